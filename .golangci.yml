@@ -1,0 +1,184 @@
+version: "2"
+run:
+  allow-parallel-runners: true
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, misspell, nilerr, revive, unconvert, unparam, wastedassign]
+  settings:
+    depguard:
+      # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
+      rules:
+        row1:
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,statemachine,wire}/*.go"]
+          list-mode: lax
+          allow:
+            - github.com/fallowmere/hopgate/app$
+            - github.com/fallowmere/hopgate/event
+            - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/statemachine
+            - github.com/fallowmere/hopgate/internal/wire
+            - github.com/fallowmere/hopgate/ir
+            - github.com/fallowmere/hopgate/merkle
+            - github.com/fallowmere/hopgate/registry
+            - github.com/fallowmere/hopgate/signature
+          deny:
+            - { pkg: github.com/fallowmere/hopgate, desc: row 1 imports only row 1 }
+        row2:
+          files: ["!$test", "**/{proofjson,verifier}/*.go", "**/protocol/**"]
+          list-mode: lax
+          allow:
+            - github.com/fallowmere/hopgate/app$
+            - github.com/fallowmere/hopgate/event
+            - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/statemachine
+            - github.com/fallowmere/hopgate/internal/wire
+            - github.com/fallowmere/hopgate/ir
+            - github.com/fallowmere/hopgate/merkle
+            - github.com/fallowmere/hopgate/proofjson
+            - github.com/fallowmere/hopgate/protocol
+            - github.com/fallowmere/hopgate/registry
+            - github.com/fallowmere/hopgate/signature
+            - github.com/fallowmere/hopgate/verifier
+          deny:
+            - { pkg: github.com/fallowmere/hopgate, desc: row 2 imports only rows 1 and 2 }
+        row3:
+          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go"]
+          list-mode: lax
+          allow:
+            - github.com/fallowmere/hopgate/app$
+            - github.com/fallowmere/hopgate/apps/
+            - github.com/fallowmere/hopgate/event
+            - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/gateway$
+            - github.com/fallowmere/hopgate/internal/inspect
+            - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/linkquery
+            - github.com/fallowmere/hopgate/internal/routing
+            - github.com/fallowmere/hopgate/internal/statemachine
+            - github.com/fallowmere/hopgate/internal/wire
+            - github.com/fallowmere/hopgate/ir
+            - github.com/fallowmere/hopgate/merkle
+            - github.com/fallowmere/hopgate/proofjson
+            - github.com/fallowmere/hopgate/protocol
+            - github.com/fallowmere/hopgate/registry
+            - github.com/fallowmere/hopgate/signature
+            - github.com/fallowmere/hopgate/verifier
+          deny:
+            - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
+        row4:
+          files: ["!$test", "**/internal/{atomicfile,keys,ledger,netdir,storage,timeutil,transport}/**"]
+          list-mode: lax
+          allow:
+            - github.com/fallowmere/hopgate/app$
+            - github.com/fallowmere/hopgate/event
+            - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/atomicfile
+            - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/keys
+            - github.com/fallowmere/hopgate/internal/ledger
+            - github.com/fallowmere/hopgate/internal/netdir
+            - github.com/fallowmere/hopgate/internal/statemachine
+            - github.com/fallowmere/hopgate/internal/storage
+            - github.com/fallowmere/hopgate/internal/timeutil
+            - github.com/fallowmere/hopgate/internal/transport
+            - github.com/fallowmere/hopgate/internal/wire
+            - github.com/fallowmere/hopgate/ir
+            - github.com/fallowmere/hopgate/merkle
+            - github.com/fallowmere/hopgate/registry
+            - github.com/fallowmere/hopgate/signature
+          deny:
+            - { pkg: github.com/fallowmere/hopgate, desc: row 4 imports only rows 1 and 4 }
+        row5:
+          files: ["!$test", "**/client/*.go", "**/internal/{agent,agents,api,archive,explorer,metrics,relayer}/**"]
+          list-mode: lax
+          allow:
+            - github.com/fallowmere/hopgate/app$
+            - github.com/fallowmere/hopgate/apps/
+            - github.com/fallowmere/hopgate/client
+            - github.com/fallowmere/hopgate/event
+            - github.com/fallowmere/hopgate/internal/actor$
+            - github.com/fallowmere/hopgate/internal/agent
+            - github.com/fallowmere/hopgate/internal/api
+            - github.com/fallowmere/hopgate/internal/archive
+            - github.com/fallowmere/hopgate/internal/atomicfile
+            - github.com/fallowmere/hopgate/internal/explorer
+            - github.com/fallowmere/hopgate/internal/gateway$
+            - github.com/fallowmere/hopgate/internal/inspect
+            - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/keys
+            - github.com/fallowmere/hopgate/internal/ledger
+            - github.com/fallowmere/hopgate/internal/linkquery
+            - github.com/fallowmere/hopgate/internal/metrics
+            - github.com/fallowmere/hopgate/internal/netdir
+            - github.com/fallowmere/hopgate/internal/relayer
+            - github.com/fallowmere/hopgate/internal/routing
+            - github.com/fallowmere/hopgate/internal/statemachine
+            - github.com/fallowmere/hopgate/internal/storage
+            - github.com/fallowmere/hopgate/internal/timeutil
+            - github.com/fallowmere/hopgate/internal/transport
+            - github.com/fallowmere/hopgate/internal/wire
+            - github.com/fallowmere/hopgate/ir
+            - github.com/fallowmere/hopgate/merkle
+            - github.com/fallowmere/hopgate/proofjson
+            - github.com/fallowmere/hopgate/proto/
+            - github.com/fallowmere/hopgate/protocol
+            - github.com/fallowmere/hopgate/registry
+            - github.com/fallowmere/hopgate/signature
+            - github.com/fallowmere/hopgate/verifier
+          deny:
+            - { pkg: github.com/fallowmere/hopgate, desc: row 5 imports only rows 1 to 5 }
+        row6:
+          files: ["!$test", "**/internal/{audit,bench,chaos,deploy,node,rollout,topology}/**", "**/internal/forge/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/internal/cli, desc: row 6 does not import row 7 }
+        product:
+          files: ["!$test", "**/internal/{audit,bench,chaos,cli,deploy,node,rollout,topology}/**", "**/internal/forge/*.go", "**/cmd/hopgate/*.go", "**/hopgate.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/apptest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/actor/actortest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/forge/forgetest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/sim, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/testnet, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/virtualnet, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
+        pure:
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "!**/internal/actor/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: net, desc: rows 1 to 3 do no I/O }
+            - { pkg: os, desc: rows 1 to 3 do no I/O }
+            - { pkg: math/rand, desc: rows 1 to 3 are deterministic }
+        audit:
+          files: ["!$test", "**/internal/audit/**"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway, desc: the audit shares no logic with the gateway }
+            - { pkg: github.com/fallowmere/hopgate/internal/routing, desc: the audit shares no logic with the gateway }
+            - { pkg: github.com/fallowmere/hopgate/verifier, desc: the audit shares no logic with the gateway }
+        promises:
+          files: ["!$test", "**/test/promises/**"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/internal, desc: the check of the promises uses only the public API }
+    forbidigo:
+      forbid:
+        - { pattern: '^time\.(Now|Since|Until|After|AfterFunc|Sleep|NewTimer|NewTicker)$', msg: deterministic code takes its time from the block or from actor.Environment }
+  exclusions:
+    generated: lax
+    presets: [std-error-handling]
+    rules:
+      - linters: [forbidigo]
+        path: _test\.go$
+      - linters: [forbidigo]
+        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|ledger|linkquery|relayer|routing|statemachine|wire))/
+formatters:
+  enable: [gofmt]
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

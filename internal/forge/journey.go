@@ -1,0 +1,90 @@
+package forge
+
+import (
+	"fmt"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// transitTime is the time between a checkpoint and its receipt, besides any challenge window.
+const transitTime ir.Duration = 100
+
+// Position is where a batch is in its sender's history.
+type Position struct {
+	// Sequence is the batch's sequence on its link.
+	Sequence uint64
+	Height   uint64
+	Time     ir.Time
+}
+
+// Deliver returns the authentic delivery of packets, which must fit one batch, on link.
+func (f Forge) Deliver(link ir.LinkID, position Position, packets ...*ir.Packet) (*ir.Delivery, error) {
+	profile, err := f.getProfile(link)
+	if err != nil {
+		return nil, err
+	}
+	deliveries := ir.NewDeliveries(link, position.Sequence, packets)
+	if len(deliveries) != 1 {
+		return nil, fmt.Errorf("%d packets make %d batches, expected 1", len(packets), len(deliveries))
+	}
+	checkpoint := ir.Checkpoint{Ledger: profile.From.ID, Height: position.Height, Time: position.Time}
+	ir.SealCheckpoint(&checkpoint, deliveries, nil)
+	deliveries[0].Evidence, err = f.SignCheckpoint(link, checkpoint)
+	return deliveries[0], err
+}
+
+// Passage is a batch's passage over its whole path.
+type Passage struct {
+	// Deliveries has one element per link.
+	Deliveries []*ir.Delivery
+	// Packets are as the destination holds them.
+	Packets []*ir.Packet
+	// ReceivedAt is the time of the destination's block that accepted the last delivery.
+	ReceivedAt ir.Time
+}
+
+// Carry passes packets, which have the same remaining path, to the end of that path. Every batch
+// has the sequence and height of start, and every challenge window is observed.
+func (f Forge) Carry(start Position, packets ...*ir.Packet) (*Passage, error) {
+	passage := &Passage{Packets: packets, ReceivedAt: start.Time}
+	for link := packets[0].GetNextLink(); link != 0; link = passage.Packets[0].GetNextLink() {
+		delivery, err := f.Deliver(link, Position{
+			Sequence: start.Sequence,
+			Height:   start.Height,
+			Time:     passage.ReceivedAt,
+		}, passage.Packets...)
+		if err != nil {
+			return nil, err
+		}
+		passage.ReceivedAt = passage.ReceivedAt.Add(transitTime + f.Registry.GetProfile(link).Link.ChallengeWindow)
+		arrival, err := delivery.Open(f.Registry.Network(), passage.ReceivedAt)
+		if err != nil {
+			return nil, err
+		}
+		if arrival.BodyErr != nil {
+			return nil, arrival.BodyErr
+		}
+		passage.Deliveries = append(passage.Deliveries, delivery)
+		passage.Packets = arrival.Packets
+	}
+	return passage, nil
+}
+
+// ProveJourney returns the proof of the first of decisions, which are the decisions of the block
+// at checkpoint under the forge's registry. It ignores the checkpoint's root.
+func (f Forge) ProveJourney(checkpoint ir.Checkpoint, decisions ...ir.Decision) (*ir.Proof, error) {
+	history := ir.History{Checkpoint: checkpoint, Revision: f.Registry.Revision(), Decisions: decisions}
+	history.OutcomesProof = ir.SealCheckpoint(&history.Checkpoint, nil, history.ComputeLeaves())
+	journey, err := history.BuildJourney(0)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := f.Certify(checkpoint.Ledger, journey.Checkpoint)
+	return &ir.Proof{Revisions: f.Registry.Revisions(), Journey: journey, Certificate: certificate}, err
+}
+
+// ProveStatus returns the proof of status.
+func (f Forge) ProveStatus(status ir.Status) (*ir.Proof, error) {
+	certificate, err := f.Certify(status.ID.Destination, status)
+	return &ir.Proof{Revisions: f.Registry.Revisions(), Status: &status, Certificate: certificate}, err
+}

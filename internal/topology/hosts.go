@@ -1,0 +1,158 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// DefaultBasePort is the first port of each host.
+	DefaultBasePort = 7000
+	// LocalHost is the host of every process of a network that has no hosts file.
+	LocalHost = "local"
+
+	loopbackAddress = "127.0.0.1"
+	maxPort         = 65535
+	// maxHostPort keeps the ports of a hosts file below every common ephemeral port range.
+	maxHostPort = 16383
+	maxCores    = 4096
+)
+
+var dnsNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
+
+// Host is a machine.
+type Host struct {
+	Name string `yaml:"name"`
+	// Address is the DNS name or IP address at which the other hosts reach it; the default is Name.
+	Address string `yaml:"address"`
+	// Cores is its capacity; the default is 1.
+	Cores int `yaml:"cores"`
+	// Site names the group of hosts that can fail together.
+	Site string `yaml:"site"`
+}
+
+// ParseHosts decodes and checks a YAML or JSON hosts file.
+func ParseHosts(encoded []byte) ([]Host, error) {
+	var file struct {
+		Hosts []Host `yaml:"hosts"`
+	}
+	sections, err := decodeDocument(encoded, &file)
+	if err != nil {
+		return nil, ir.Errorf(ir.CodeMalformed, "hosts: %v", err)
+	}
+	if len(file.Hosts) == 0 {
+		return nil, newLineError(0, "the hosts file lists no hosts")
+	}
+	names, siteSpellings := map[string]bool{}, map[string]string{}
+	for index := range file.Hosts {
+		host := &file.Hosts[index]
+		host.Address, host.Cores = cmp.Or(host.Address, host.Name), cmp.Or(host.Cores, 1)
+		siteKey := strings.ToLower(strings.Trim(host.Site, " ."))
+		siteSpellings[siteKey] = cmp.Or(siteSpellings[siteKey], host.Site)
+		switch err = registry.CheckName(host.Name); {
+		case err != nil:
+		case names[host.Name] || host.Name == LocalHost:
+			err = fmt.Errorf("the name is a duplicate or the reserved name %q", LocalHost)
+		case host.Cores < 1 || host.Cores > maxCores:
+			err = fmt.Errorf("cores is %d, expected 1 to %d", host.Cores, maxCores)
+		case host.Site != "" && registry.CheckName(host.Site) != nil:
+			err = fmt.Errorf("site: %w", registry.CheckName(host.Site))
+		case host.Site != siteSpellings[siteKey]:
+			err = fmt.Errorf("site is %q, and an earlier host has %q; use one spelling for one site", host.Site, siteSpellings[siteKey])
+		default:
+			err = CheckHostAddress(host.Address)
+		}
+		if err != nil {
+			return nil, newLineError(getItemLine(sections["hosts"], index), "host %q: %v", host.Name, err)
+		}
+		names[host.Name] = true
+	}
+	return file.Hosts, nil
+}
+
+// CheckHostAddress fails unless address is a DNS name or an IP address.
+func CheckHostAddress(address string) error {
+	if net.ParseIP(address) == nil && !dnsNamePattern.MatchString(address) {
+		return fmt.Errorf("address is %q, expected a DNS name or an IP address without a port", address)
+	}
+	return nil
+}
+
+// portAllocator hands out consecutive ports. Hosts with the same address share a sequence.
+type portAllocator struct {
+	basePort  int
+	nextPorts map[string]int
+}
+
+// assignAddresses puts process on host.
+func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) error {
+	allocate := func() string {
+		port := max(a.basePort, a.nextPorts[host.Address])
+		a.nextPorts[host.Address] = port + 1
+		return net.JoinHostPort(host.Address, strconv.Itoa(port))
+	}
+	process.Host, process.Address = host.Name, allocate()
+	if process.Role == registry.RoleReplica {
+		process.APIAddress = allocate()
+	}
+	lastPort := maxHostPort
+	if host.Name == LocalHost {
+		lastPort = maxPort
+	}
+	if a.basePort < 1 || a.nextPorts[host.Address]-1 > lastPort {
+		return newLineError(0, "the ports of host %s from base port %d do not fit in 1 to %d; change the base port", host.Name, a.basePort, lastPort)
+	}
+	return nil
+}
+
+// placeAddedProcesses puts each process of added on the host with the fewest processes among those
+// with the fewest members of its key set.
+func placeAddedProcesses(existing []registry.Process, added *registry.Records) error {
+	ports := portAllocator{basePort: 1, nextPorts: map[string]int{}}
+	hosts := map[string]*Host{}
+	processCounts := map[string]int{}
+	for _, process := range existing {
+		processCounts[process.Host]++
+		for _, address := range []string{process.Address, cmp.Or(process.APIAddress, process.Address)} {
+			hostAddress, portText, _ := net.SplitHostPort(address)
+			port, err := strconv.Atoi(portText)
+			if err != nil {
+				return newLineError(0, "process %s has the address %q, expected host:port", process.Name, address)
+			}
+			hosts[process.Host] = &Host{Name: process.Host, Address: hostAddress}
+			ports.nextPorts[hostAddress] = max(ports.nextPorts[hostAddress], port+1)
+		}
+	}
+	hostNames := slices.Sorted(maps.Keys(hosts))
+	memberCounts := map[string]map[string]int{}
+	for _, keySet := range added.KeySets {
+		counts := map[string]int{}
+		for _, member := range keySet.Members {
+			memberCounts[member] = counts
+		}
+	}
+	for index := range added.Processes {
+		process := &added.Processes[index]
+		counts := memberCounts[process.Name]
+		name := slices.MinFunc(hostNames, func(left, right string) int {
+			return cmp.Or(counts[left]-counts[right], processCounts[left]-processCounts[right])
+		})
+		processCounts[name]++
+		if counts != nil {
+			counts[name]++
+		}
+		if err := ports.assignAddresses(process, hosts[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Expected CPU load of a process, in arbitrary units, with its share of the network stack
+// (journal/multi-machine.md).
+const (
+	replicaBaseLoad = 4.0
+	// replicaLinkLoad is per link of the ledger; hubFactor accounts for a hub's transit traffic.
+	replicaLinkLoad = 1.0
+	hubFactor       = 2.0
+	// leaderFactor applies to a ledger's first replica, which normally wins the first election.
+	leaderFactor = 1.5
+	// relayerLoadShare is a primary's load relative to a replica of the ledger.
+	relayerLoadShare = 0.5
+	// signerLinkLoad is per link direction that the process signs for.
+	signerLinkLoad = 0.25
+)
+
+// QuorumGroup is a set of processes that stops if more than Tolerance of them are down.
+type QuorumGroup struct {
+	Name      string
+	Members   []string
+	Tolerance int
+}
+
+// ListQuorumGroups returns the key sets and each ledger's relayers.
+func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
+	for _, keySet := range records.KeySets {
+		groups = append(groups, QuorumGroup{
+			Name:      keySet.Name,
+			Members:   keySet.Members,
+			Tolerance: len(keySet.Members) - keySet.GetEpoch(keySet.Active).Threshold,
+		})
+	}
+	for _, ledger := range records.Ledgers {
+		groups = append(groups, QuorumGroup{
+			Name:      "the relayers of " + ledger.Name,
+			Members:   ledger.Relayers,
+			Tolerance: len(ledger.Relayers) - 1,
+		})
+	}
+	return groups
+}
+
+// estimateLoads returns the expected load of each process.
+func estimateLoads(records *registry.Records) map[string]float64 {
+	loads := map[string]float64{}
+	members := map[string][]string{}
+	for _, keySet := range records.KeySets {
+		members[keySet.Name] = keySet.Members
+	}
+	linkCounts := CountLinks(records.Links)
+	hubs := FindHubs(records)
+	for _, ledger := range records.Ledgers {
+		load := replicaBaseLoad + replicaLinkLoad*float64(linkCounts[ledger.ID])
+		if hubs[ledger.ID] {
+			load *= hubFactor
+		}
+		for _, replica := range members[ledger.Validators] {
+			loads[replica] = load
+		}
+		loads[members[ledger.Validators][0]] *= leaderFactor
+		loads[ledger.Relayers[0]] += relayerLoadShare * load
+	}
+	for _, link := range records.Links {
+		for _, keySets := range link.KeySets {
+			for _, keySet := range keySets {
+				for _, member := range members[keySet] {
+					loads[member] += signerLinkLoad
+				}
+			}
+		}
+	}
+	return loads
+}
+
+// placementGroup counts a group's placed members.
+type placementGroup struct {
+	QuorumGroup
+	hostCounts map[*Host]int
+	siteCounts map[string]int
+}
+
+// candidate is the cost of putting a process on a host. Fields are in order of importance.
+type candidate struct {
+	host *Host
+	// siteExcess is the number of the process's groups that a failure of the site would then stop.
+	siteExcess int
+	// neighborCount is the number of members of the process's groups on the host.
+	neighborCount int
+	loadPerCore   float64
+}
+
+// placeProcesses sets the host and addresses of every process. It takes the processes in order of
+// decreasing load, so that the hubs get the largest machines.
+func placeProcesses(records *registry.Records, hosts []Host, basePort int) error {
+	chosen := map[string]*Host{}
+	if len(hosts) > 0 {
+		loads := estimateLoads(records)
+		hostLoads := map[*Host]float64{}
+		groups := map[string][]*placementGroup{}
+		for _, group := range ListQuorumGroups(records) {
+			placed := &placementGroup{QuorumGroup: group, hostCounts: map[*Host]int{}, siteCounts: map[string]int{}}
+			for _, member := range group.Members {
+				groups[member] = append(groups[member], placed)
+			}
+		}
+		for _, process := range slices.SortedStableFunc(slices.Values(records.Processes), func(left, right registry.Process) int {
+			return cmp.Compare(loads[right.Name], loads[left.Name])
+		}) {
+			host, err := chooseHost(process.Name, loads[process.Name], groups[process.Name], hosts, hostLoads)
+			if err != nil {
+				return err
+			}
+			chosen[process.Name] = host
+			hostLoads[host] += loads[process.Name]
+			for _, group := range groups[process.Name] {
+				group.hostCounts[host]++
+				group.siteCounts[host.Site]++
+			}
+		}
+	}
+	ports := portAllocator{basePort: basePort, nextPorts: map[string]int{}}
+	local := &Host{Name: LocalHost, Address: loopbackAddress}
+	for index := range records.Processes {
+		process := &records.Processes[index]
+		if err := ports.assignAddresses(process, cmp.Or(chosen[process.Name], local)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseHost returns the best host whose failure stops none of groups. A group that tolerates no
+// failure gets one member per host.
+func chooseHost(name string, load float64, groups []*placementGroup, hosts []Host, hostLoads map[*Host]float64) (*Host, error) {
+	var best candidate
+	var fullGroup *placementGroup
+	for index := range hosts {
+		host := &hosts[index]
+		current := candidate{host: host, loadPerCore: (hostLoads[host] + load) / float64(max(1, host.Cores))}
+		for _, group := range groups {
+			if group.hostCounts[host] >= max(1, group.Tolerance) {
+				fullGroup, current.host = group, nil
+			}
+			current.siteExcess += max(0, group.siteCounts[host.Site]+1-group.Tolerance)
+			current.neighborCount += group.hostCounts[host]
+		}
+		if current.host != nil && (best.host == nil || cmp.Or(current.siteExcess-best.siteExcess,
+			current.neighborCount-best.neighborCount, cmp.Compare(current.loadPerCore, best.loadPerCore)) < 0) {
+			best = current
+		}
+	}
+	if best.host == nil {
+		return nil, newLineError(0, "cannot place %s on %d hosts: one host may hold at most %d of the %d members of %s, or its failure stops the group; add hosts",
+			name, len(hosts), max(1, fullGroup.Tolerance), len(fullGroup.Members), fullGroup.Name)
+	}
+	return best.host, nil
+}

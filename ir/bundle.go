@@ -1,0 +1,206 @@
+package ir
+
+import (
+	"fmt"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/merkle"
+)
+
+// RawBundle is the wire form of a list of packets, with each hop stored once. Nothing in it is
+// checked. It is for converting proofs between formats and for building invalid evidence in tests.
+type RawBundle struct {
+	Hops    []RawHop
+	Packets []RawPacket
+}
+
+// RawHop is the wire form of a Hop. Checkpoint.Root is not encoded.
+type RawHop struct {
+	Link       LinkID
+	Sequence   uint64
+	Checkpoint Checkpoint
+	ReceivedAt Time
+	Evidence   []byte
+	// Proof has one leaf position per packet that refers to the hop, in the packets' order.
+	Proof []byte
+}
+
+// RawPacket is the wire form of a Packet.
+type RawPacket struct {
+	Header, Payload []byte
+	Attempt         Attempt
+	// HopIndices refers to RawBundle.Hops.
+	HopIndices []int
+}
+
+// Encode returns the canonical encoding.
+func (b *RawBundle) Encode() []byte {
+	size := 8
+	for index := range b.Hops {
+		size += 40 + len(b.Hops[index].Evidence) + len(b.Hops[index].Proof)
+	}
+	for index := range b.Packets {
+		size += 32 + len(b.Packets[index].Header) + len(b.Packets[index].Payload)
+	}
+	buffer := wire.AppendUint(make([]byte, 0, size), len(b.Hops))
+	for index := range b.Hops {
+		hop := &b.Hops[index]
+		buffer = hop.Checkpoint.appendPosition(wire.AppendUint(wire.AppendUint(buffer, hop.Link), hop.Sequence))
+		buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendUint(buffer, hop.ReceivedAt), hop.Evidence), hop.Proof)
+	}
+	buffer = wire.AppendUint(buffer, len(b.Packets))
+	for index := range b.Packets {
+		packet := &b.Packets[index]
+		buffer = packet.Attempt.Append(wire.AppendBytes(wire.AppendBytes(buffer, packet.Header), packet.Payload))
+		buffer = wire.AppendUint(buffer, len(packet.HopIndices))
+		for _, hopIndex := range packet.HopIndices {
+			buffer = wire.AppendUint(buffer, hopIndex)
+		}
+	}
+	return buffer
+}
+
+// The shortest encodings, which bound allocations by the size of the input.
+const minHopSize, minPacketSize = 8, 7
+
+// DecodeRawBundle decodes a bundle without hashing it.
+func DecodeRawBundle(encoded []byte) (RawBundle, error) {
+	reader := wire.NewReader(encoded)
+	readCount := func(elementSize, limit int) int {
+		return int(reader.Bounded(uint64(min(limit, reader.Remaining()/elementSize))))
+	}
+	bundle := RawBundle{Hops: make([]RawHop, readCount(minHopSize, MaxHops*MaxBatchPackets))}
+	for index := range bundle.Hops {
+		bundle.Hops[index] = RawHop{
+			Link:       ReadLinkID(reader),
+			Sequence:   reader.Uint(),
+			Checkpoint: readPosition(reader),
+			ReceivedAt: ReadTime(reader),
+			Evidence:   reader.Bytes(MaxEvidenceSize),
+			Proof:      reader.Blob(),
+		}
+	}
+	bundle.Packets = make([]RawPacket, readCount(minPacketSize, MaxBatchPackets))
+	hopIndices := make([]int, 0, 2*len(bundle.Packets))
+	for index := range bundle.Packets {
+		packet := RawPacket{Header: reader.Bytes(MaxHeaderSize), Payload: reader.Bytes(MaxPayloadSize), Attempt: ReadAttempt(reader)}
+		start := len(hopIndices)
+		for range reader.Bounded(MaxHops) {
+			hopIndices = append(hopIndices, int(reader.Bounded(MaxHops*MaxBatchPackets)))
+		}
+		packet.HopIndices = hopIndices[start:len(hopIndices):len(hopIndices)]
+		bundle.Packets[index] = packet
+	}
+	return bundle, reader.Finish()
+}
+
+// DecodeBundle decodes packets and recomputes every receipt and checkpoint root from them. It
+// checks the structure only; the verifier checks the evidence. The packets alias encoded.
+func DecodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
+	return decodeBundle(network, encoded, new(merkle.Forest))
+}
+
+func decodeBundle(network Hash, encoded []byte, forest *merkle.Forest) ([]*Packet, error) {
+	raw, err := DecodeRawBundle(encoded)
+	if err != nil {
+		return nil, err
+	}
+	linker := bundleLinker{raw: raw, forest: forest, hops: make([]Hop, len(raw.Hops)), usages: make([]hopUsage, len(raw.Hops))}
+	packets, err := linker.linkPackets(network)
+	for position := 0; position < MaxHops && err == nil; position++ {
+		err = linker.extendChains(network, packets, position)
+	}
+	return packets, err
+}
+
+// hopUsage is how a bundle's packets refer to one hop.
+type hopUsage struct {
+	position  int // in every referring packet's path
+	leafCount int32
+	leaves    []merkle.Node
+}
+
+type bundleLinker struct {
+	raw    RawBundle
+	forest *merkle.Forest
+	hops   []Hop
+	usages []hopUsage
+}
+
+// linkPackets resolves the references. Hops are numbered in the order of their first use.
+func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
+	storage := make([]Packet, len(l.raw.Packets))
+	packets := make([]*Packet, len(l.raw.Packets))
+	usedCount, referenceCount := 0, 0
+	for packetIndex := range l.raw.Packets {
+		raw := &l.raw.Packets[packetIndex]
+		packet := &storage[packetIndex]
+		packet.Header = raw.Header
+		packet.Payload = raw.Payload
+		packet.Attempt = raw.Attempt
+		packet.hopCount = len(raw.HopIndices)
+		for position, index := range raw.HopIndices {
+			if index == usedCount && index < len(l.hops) {
+				l.usages[index].position = position
+				usedCount++
+			}
+			if index >= usedCount || l.usages[index].position != position {
+				return nil, fmt.Errorf("%w: packet %d refers to hop record %d out of order", wire.ErrMalformed, packetIndex, index)
+			}
+			packet.hops[position] = &l.hops[index]
+			packet.leafIndices[position] = l.usages[index].leafCount
+			l.usages[index].leafCount++
+			referenceCount++
+		}
+		if packetIndex > 0 && comparePackets(packets[packetIndex-1], packet) > 0 {
+			return nil, fmt.Errorf("%w: packet %d is not sorted by its remaining path", wire.ErrMalformed, packetIndex)
+		}
+		packet.startChain(network)
+		packets[packetIndex] = packet
+	}
+	if len(packets) == 0 || usedCount < len(l.hops) {
+		return nil, fmt.Errorf("%w: %d packets use %d of %d hop records", wire.ErrMalformed, len(packets), usedCount, len(l.hops))
+	}
+	leaves := make([]merkle.Node, referenceCount)
+	for index := range l.usages {
+		usage := &l.usages[index]
+		usage.leaves, leaves = leaves[:0:usage.leafCount], leaves[usage.leafCount:]
+	}
+	l.forest.Grow(2*(referenceCount+len(packets)) + 16*(len(l.hops)+1))
+	return packets, nil
+}
+
+// extendChains computes the roots of the hops at position and each packet's receipt for its hop.
+func (l *bundleLinker) extendChains(network Hash, packets []*Packet, position int) error {
+	for packetIndex, packet := range packets {
+		if position < packet.hopCount {
+			index := l.raw.Packets[packetIndex].HopIndices[position]
+			packet.PreviousReceipt = packet.LastReceipt
+			packet.LastReceipt = hashLeaf(packet.LastReceipt, position, l.raw.Hops[index].Link, l.raw.Hops[index].Sequence)
+			l.usages[index].leaves = append(l.usages[index].leaves, l.forest.AddLeaf(packet.LastReceipt))
+		}
+	}
+	for index := range l.hops {
+		if raw := &l.raw.Hops[index]; l.usages[index].position == position {
+			root, err := l.forest.AddProof(raw.Proof, l.usages[index].leaves, MaxProofDepth)
+			if err != nil {
+				return Errorf(CodeMalformed, "Merkle proof: %v", err).AtHop(position)
+			}
+			l.hops[index] = Hop{
+				Link:       raw.Link,
+				Sequence:   raw.Sequence,
+				Checkpoint: raw.Checkpoint,
+				ReceivedAt: raw.ReceivedAt,
+				Evidence:   raw.Evidence,
+			}
+			l.hops[index].sizePerPacket = shareHopSize(len(raw.Evidence)+len(raw.Proof), len(l.usages[index].leaves))
+			l.hops[index].seal(network, l.forest, root)
+		}
+	}
+	for _, packet := range packets {
+		if position < packet.hopCount {
+			packet.LastReceipt = packet.hops[position].hashReceipt(packet.LastReceipt)
+		}
+	}
+	return nil
+}

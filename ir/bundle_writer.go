@@ -1,0 +1,129 @@
+package ir
+
+import (
+	"slices"
+	"sync"
+)
+
+// hopAtPosition identifies a hop record. One batch mixes packets that have passed different numbers
+// of hops, and a record serves one position of their paths.
+type hopAtPosition struct {
+	hop      *Hop
+	position int
+}
+
+// hopRecord is a hop with the leaves that a bundle proves in it.
+type hopRecord struct {
+	hop         *Hop
+	leafIndices []int32
+}
+
+// bundleWriter converts packets to their wire form. It keeps its memory between bundles.
+type bundleWriter struct {
+	bundle     RawBundle
+	records    []hopRecord
+	indexByHop map[hopAtPosition]int
+	hopIndices []int
+	proofs     []byte
+}
+
+var bundleWriters = sync.Pool{New: func() any { return &bundleWriter{} }}
+
+// NewRawBundle returns the wire form of packets, with each hop's tree pruned to those packets.
+// Packets share a hop's record while they are in the order that they had in that hop's batch.
+func NewRawBundle(packets []*Packet) RawBundle {
+	var writer bundleWriter
+	writer.convertPackets(packets)
+	return writer.bundle
+}
+
+// EncodeBundle encodes NewRawBundle(packets).
+func EncodeBundle(packets []*Packet) []byte {
+	writer := bundleWriters.Get().(*bundleWriter)
+	writer.convertPackets(packets)
+	encoded := writer.bundle.Encode()
+	writer.reset()
+	bundleWriters.Put(writer)
+	return encoded
+}
+
+func (w *bundleWriter) convertPackets(packets []*Packet) {
+	w.bundle.Packets, w.hopIndices = slices.Grow(w.bundle.Packets, len(packets)), slices.Grow(w.hopIndices, MaxHops*len(packets))
+	for _, packet := range packets {
+		start := len(w.hopIndices)
+		for position, hop := range packet.Hops() {
+			w.hopIndices = append(w.hopIndices, w.addLeaf(hopAtPosition{hop: hop, position: position}, packet.leafIndices[position]))
+		}
+		w.bundle.Packets = append(w.bundle.Packets, RawPacket{
+			Header:     packet.Header,
+			Payload:    packet.Payload,
+			Attempt:    packet.Attempt,
+			HopIndices: slices.Clip(w.hopIndices[start:]),
+		})
+	}
+	for _, record := range w.records {
+		hop, start := record.hop, len(w.proofs)
+		w.proofs = hop.forest.AppendProof(w.proofs, hop.root, record.leafIndices)
+		w.bundle.Hops = append(w.bundle.Hops, RawHop{
+			Link:       hop.Link,
+			Sequence:   hop.Sequence,
+			Checkpoint: hop.Checkpoint,
+			ReceivedAt: hop.ReceivedAt,
+			Evidence:   hop.Evidence,
+			Proof:      slices.Clip(w.proofs[start:]),
+		})
+	}
+}
+
+// addLeaf returns the index of the record that proves the leaf.
+func (w *bundleWriter) addLeaf(key hopAtPosition, leafIndex int32) int {
+	index, ok := w.indexByHop[key]
+	if !ok || leafIndex <= w.records[index].leafIndices[len(w.records[index].leafIndices)-1] {
+		if w.indexByHop == nil {
+			w.indexByHop = map[hopAtPosition]int{}
+		}
+		index, w.indexByHop[key] = len(w.records), len(w.records)
+		w.records = slices.Grow(w.records, 1)[:index+1]
+		w.records[index] = hopRecord{hop: key.hop, leafIndices: w.records[index].leafIndices[:0]}
+	}
+	w.records[index].leafIndices = append(w.records[index].leafIndices, leafIndex)
+	return index
+}
+
+// reset empties the writer and drops its references to the packets.
+func (w *bundleWriter) reset() {
+	for index := range w.records {
+		w.records[index].hop = nil
+	}
+	clear(w.indexByHop)
+	clear(w.bundle.Hops)
+	clear(w.bundle.Packets)
+	w.bundle = RawBundle{Hops: w.bundle.Hops[:0], Packets: w.bundle.Packets[:0]}
+	w.records = w.records[:0]
+	w.hopIndices = w.hopIndices[:0]
+	w.proofs = w.proofs[:0]
+}
+
+// Bundle is a list of packets with its encoding.
+type Bundle struct {
+	Packets []*Packet
+	Encoded []byte
+}
+
+// SplitBundles encodes packets, in their order, into bundles within MaxBatchPackets and MaxBatchSize.
+func SplitBundles(packets []*Packet) []Bundle {
+	if len(packets) == 0 {
+		return nil
+	}
+	payloadSize := 0
+	for _, packet := range packets {
+		payloadSize += len(packet.Payload)
+	}
+	if len(packets) <= MaxBatchPackets && payloadSize <= MaxBatchSize {
+		// One packet always fits: its payload, header and hops have limits far below MaxBatchSize.
+		if encoded := EncodeBundle(packets); len(encoded) <= MaxBatchSize {
+			return []Bundle{{packets, encoded}}
+		}
+	}
+	return append(SplitBundles(packets[:len(packets)/2]), SplitBundles(packets[len(packets)/2:])...)
+}

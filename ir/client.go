@@ -1,0 +1,137 @@
+package ir
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// Limits of client transactions.
+const (
+	// MaxValidity bounds how far ValidUntil may be after the block's time.
+	MaxValidity = 24 * Hour
+	// ProducerRetention is how long a ledger remembers a producer after its last ValidUntil. A
+	// client may sign a transaction again with a later ValidUntil only within this period.
+	ProducerRetention = 24 * Hour
+	// MaxUnacknowledged bounds Sequence minus Acknowledged.
+	MaxUnacknowledged = 1 << 14
+	// MaxCallOutputSize bounds the output of an application call.
+	MaxCallOutputSize = 64 << 10
+	// ResponseBudget bounds a transaction's response. Once the results so far exceed it, the
+	// remaining operations are refused with CodeTooLarge and do not run.
+	ResponseBudget = 2 << 20
+)
+
+// ProducerID names one ordered series of a client's transactions. A client draws it at random, or
+// derives it from an idempotency key.
+type ProducerID [16]byte
+
+// ClientTransaction is a signed list of operations. The ledger applies a producer's transactions
+// in Sequence order and once each: a repeat with the same operations gets the stored result, one
+// with other operations CodeIdempotencyConflict, and one that is ahead CodeSequenceGap.
+type ClientTransaction struct {
+	Ledger LedgerID
+	// Sender is the client's name in the registry.
+	Sender   string
+	Producer ProducerID
+	// Sequence starts at 1. A producer that the ledger does not know starts at Acknowledged + 1.
+	Sequence uint64
+	// Acknowledged is the sequence up to which the client has the results, so the ledger drops them.
+	Acknowledged uint64
+	ValidUntil   Time
+	Operations   []Operation
+	Signature    Signature
+
+	encodedOperations []byte // set by decoding
+}
+
+func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
+	buffer = append(wire.AppendBytes(wire.AppendUint(buffer, t.Ledger), t.Sender), t.Producer[:]...)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
+}
+
+func (t *ClientTransaction) encodeOperations() []byte {
+	if t.encodedOperations != nil {
+		return t.encodedOperations
+	}
+	buffer := wire.AppendUint(make([]byte, 0, 256*len(t.Operations)), len(t.Operations))
+	for _, operation := range t.Operations {
+		buffer = operation.appendOperation(buffer)
+	}
+	return buffer
+}
+
+// Hash returns the digest that the sender signs, and the hash of the operations alone.
+func (t *ClientTransaction) Hash(network Hash) (digest, operationsHash Hash) {
+	operationsHash = sha256.Sum256(t.encodeOperations())
+	return hashTagged(tagTransaction, network, operationsHash[:], t.appendPrefix(nil)), operationsHash
+}
+
+// Encode implements Transaction.
+func (t *ClientTransaction) Encode() []byte {
+	operations := t.encodeOperations()
+	buffer := t.appendPrefix(startTransaction(transactionClient, 192+len(operations)))
+	return append(append(buffer, operations...), t.Signature[:]...)
+}
+
+func readClientTransaction(reader *wire.Reader) *ClientTransaction {
+	t := &ClientTransaction{Ledger: ReadLedgerID(reader), Sender: ReadName(reader)}
+	copy(t.Producer[:], reader.Fixed(len(t.Producer)))
+	t.Sequence, t.Acknowledged, t.ValidUntil = reader.Uint(), reader.Uint(), ReadTime(reader)
+	start := reader.Offset()
+	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))
+	for index := range t.Operations {
+		t.Operations[index] = readOperation(reader)
+	}
+	t.encodedOperations = reader.Since(start)
+	copy(t.Signature[:], reader.Fixed(ed25519.SignatureSize))
+	return t
+}
+
+// OperationResult is the result of one operation. Operations succeed or fail one by one.
+type OperationResult struct {
+	Err *Error
+	// Sent lists the messages that the operation saved: one for a Send, any number for a Call.
+	Sent []MessageID
+	// Output is the output of a Call.
+	Output []byte
+}
+
+// Response is a ledger's final answer to a transaction.
+type Response struct {
+	// Err refuses the whole transaction, which then does not use its producer sequence.
+	Err *Error
+	// Results has one element per operation of a client transaction.
+	Results []OperationResult
+}
+
+// Encode returns the canonical encoding.
+func (r *Response) Encode() []byte {
+	buffer := wire.AppendUint(appendError(append(make([]byte, 0, 8+16*len(r.Results)), Version), r.Err), len(r.Results))
+	for _, result := range r.Results {
+		buffer = wire.AppendUint(wire.AppendBytes(appendError(buffer, result.Err), result.Output), len(result.Sent))
+		for _, id := range result.Sent {
+			buffer = id.Append(buffer)
+		}
+	}
+	return buffer
+}
+
+// DecodeResponse decodes a response. An empty buffer is a success without results.
+func DecodeResponse(encoded []byte) (Response, error) {
+	if len(encoded) == 0 {
+		return Response{}, nil
+	}
+	reader := wire.NewReader(encoded)
+	reader.Version(Version)
+	response := Response{Err: readError(reader), Results: make([]OperationResult, reader.Count(3))}
+	for index := range response.Results {
+		result := OperationResult{Err: readError(reader), Output: reader.Bytes(MaxCallOutputSize)}
+		for range reader.Count(4) {
+			result.Sent = append(result.Sent, ReadMessageID(reader))
+		}
+		response.Results[index] = result
+	}
+	return response, reader.Finish()
+}

@@ -1,0 +1,93 @@
+package ir
+
+import (
+	"cmp"
+	"unicode/utf8"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// MaxHeaderSize bounds an encoded message header.
+const MaxHeaderSize = 8 << 10
+
+// ReadName reads a UTF-8 string of at most MaxNameSize bytes.
+func ReadName(reader *wire.Reader) string {
+	name := reader.String(MaxNameSize)
+	if !utf8.ValidString(name) {
+		reader.Fail("name %q is not UTF-8", name)
+	}
+	return name
+}
+
+// Stream is the unit within which sequences are dense.
+type Stream struct {
+	Source      LedgerID `json:"source"`
+	Destination LedgerID `json:"destination"`
+	Application string   `json:"application"`
+}
+
+// Compare orders streams by source, destination and application.
+func (s Stream) Compare(other Stream) int {
+	return cmp.Or(cmp.Compare(s.Source, other.Source), cmp.Compare(s.Destination, other.Destination), cmp.Compare(s.Application, other.Application))
+}
+
+// Append appends the canonical encoding.
+func (s Stream) Append(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(buffer, s.Source), s.Destination), s.Application)
+}
+
+// MessageID is a message's identity. Sequences start at 1; an acknowledgement has sequence 0.
+type MessageID struct {
+	Stream
+	Sequence uint64 `json:"sequence"`
+}
+
+// Append appends the canonical encoding.
+func (id MessageID) Append(buffer []byte) []byte {
+	return wire.AppendUint(id.Stream.Append(buffer), id.Sequence)
+}
+
+// ReadMessageID reads a message ID.
+func ReadMessageID(reader *wire.Reader) MessageID {
+	return MessageID{
+		Stream:   Stream{Source: ReadLedgerID(reader), Destination: ReadLedgerID(reader), Application: ReadName(reader)},
+		Sequence: reader.Uint(),
+	}
+}
+
+// Header is everything in a message but its payload. Nothing in it depends on the path.
+type Header struct {
+	ID MessageID
+	// Sender is the client that signed the send, or empty if the application sent the message.
+	Sender  string
+	Channel string
+	// ChannelSequence is the 1-based position on an ordered channel, or 0 if the message is unordered.
+	ChannelSequence uint64
+	Deadline        Time
+	Policy          Policy
+}
+
+// Append appends the canonical encoding.
+func (h *Header) Append(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(h.ID.Append(buffer), h.Sender), h.Channel)
+	return h.Policy.Append(wire.AppendUint(wire.AppendUint(buffer, h.ChannelSequence), h.Deadline))
+}
+
+// DecodeHeader decodes a buffer that holds exactly one header.
+func DecodeHeader(encoded []byte) (Header, error) {
+	reader := wire.NewReader(encoded)
+	header := Header{
+		ID:              ReadMessageID(reader),
+		Sender:          ReadName(reader),
+		Channel:         ReadName(reader),
+		ChannelSequence: reader.Uint(),
+		Deadline:        ReadTime(reader),
+		Policy:          ReadPolicy(reader),
+	}
+	return header, reader.Finish()
+}
+
+// HashMessage returns the message digest.
+func HashMessage(network Hash, encodedHeader []byte, payloadHash Hash) Hash {
+	return hashTagged(tagMessage, network, payloadHash[:], encodedHeader)
+}

@@ -1,0 +1,130 @@
+package ir
+
+import "github.com/fallowmere/hopgate/internal/wire"
+
+// Limits of a message's timeout.
+const (
+	DefaultTimeout = 24 * Hour
+	MaxTimeout     = 30 * 24 * Hour
+)
+
+// Operation is a *Send, *Call, *Cancel, *Retry, *Archive or *DetachArchive.
+type Operation interface{ appendOperation(buffer []byte) []byte }
+
+type operationKind uint8
+
+const (
+	operationSend operationKind = 1 + iota
+	operationCall
+	operationCancel
+	operationRetry
+	operationArchive
+	operationDetachArchive
+)
+
+// Send saves a message for an application that accepts sends from clients.
+type Send struct {
+	Destination LedgerID
+	Application string
+	Channel     string
+	Ordered     bool
+	// Timeout is the time from the send's block to the deadline; 0 means DefaultTimeout.
+	Timeout Duration
+	Policy  Policy
+	// Via pins the path to these ledgers, both ends included. Empty lets the source route.
+	Via     []LedgerID
+	Payload []byte
+}
+
+func (s *Send) appendOperation(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendUint(append(buffer, byte(operationSend)), s.Destination), s.Application)
+	buffer = wire.AppendUint(wire.AppendBool(wire.AppendBytes(buffer, s.Channel), s.Ordered), s.Timeout)
+	return wire.AppendBytes(AppendLedgers(s.Policy.Append(buffer), s.Via), s.Payload)
+}
+
+// Call runs an application's OnCall handler.
+type Call struct {
+	Application string
+	Input       []byte
+}
+
+func (c *Call) appendOperation(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(append(buffer, byte(operationCall)), c.Application), c.Input)
+}
+
+// Cancel asks the source for cancel attempts. Only the message's sender or an administrator may.
+type Cancel struct{ ID MessageID }
+
+func (c *Cancel) appendOperation(buffer []byte) []byte {
+	return c.ID.Append(append(buffer, byte(operationCancel)))
+}
+
+// Retry asks the source for one more attempt now. Only the message's sender or an administrator may.
+type Retry struct {
+	ID MessageID
+	// Via is as in Send, for this attempt only.
+	Via []LedgerID
+}
+
+func (r *Retry) appendOperation(buffer []byte) []byte {
+	return AppendLedgers(r.ID.Append(append(buffer, byte(operationRetry))), r.Via)
+}
+
+// Archive reports that an archive holds the ledger's history up to the record at Index. From then
+// on pruning stays behind it. Only an administrator may send it.
+type Archive struct{ Index uint64 }
+
+func (a *Archive) appendOperation(buffer []byte) []byte {
+	return wire.AppendUint(append(buffer, byte(operationArchive)), a.Index)
+}
+
+// DetachArchive removes the archive cursor, so that pruning follows the history quota alone until
+// the next Archive. Only an administrator may send it.
+type DetachArchive struct{}
+
+func (*DetachArchive) appendOperation(buffer []byte) []byte {
+	return append(buffer, byte(operationDetachArchive))
+}
+
+// AppendLedgers appends the ledgers of a path.
+func AppendLedgers(buffer []byte, ledgers []LedgerID) []byte {
+	buffer = wire.AppendUint(buffer, len(ledgers))
+	for _, ledger := range ledgers {
+		buffer = wire.AppendUint(buffer, ledger)
+	}
+	return buffer
+}
+
+// ReadLedgers reads the ledgers of a path: at most MaxHops + 1.
+func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
+	for range reader.Bounded(MaxHops + 1) {
+		ledgers = append(ledgers, ReadLedgerID(reader))
+	}
+	return ledgers
+}
+
+func readOperation(reader *wire.Reader) Operation {
+	switch readEnum(reader, operationDetachArchive) {
+	case operationSend:
+		return &Send{
+			Destination: ReadLedgerID(reader),
+			Application: ReadName(reader),
+			Channel:     ReadName(reader),
+			Ordered:     reader.Bool(),
+			Timeout:     Duration(reader.Bounded(MaxTime)),
+			Policy:      ReadPolicy(reader),
+			Via:         ReadLedgers(reader),
+			Payload:     reader.Blob(),
+		}
+	case operationCall:
+		return &Call{Application: ReadName(reader), Input: reader.Blob()}
+	case operationCancel:
+		return &Cancel{ID: ReadMessageID(reader)}
+	case operationRetry:
+		return &Retry{ID: ReadMessageID(reader), Via: ReadLedgers(reader)}
+	case operationArchive:
+		return &Archive{Index: reader.Uint()}
+	default:
+		return &DetachArchive{}
+	}
+}

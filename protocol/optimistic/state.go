@@ -1,0 +1,209 @@
+package optimistic
+
+import (
+	"encoding/binary"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+)
+
+// The first bytes of the Store's keys.
+const (
+	// prefixClaim is followed by the height, the time and the root, so that a false claim never
+	// occupies the key of the true one.
+	prefixClaim = 'c'
+	// prefixLog is followed by an index. The log lists the claims in the order of their
+	// transactions, which lets a watcher read each once.
+	prefixLog   = 'l'
+	prefixState = 's'
+)
+
+const (
+	// sweepInterval is the number of delivered checkpoints between scans for obsolete claims.
+	sweepInterval = 64
+	// maxSweepCount bounds the claims that one scan visits.
+	maxSweepCount = 4096
+	// maxPruneCount bounds the log entries that one delivery deletes.
+	maxPruneCount = 8
+)
+
+type proposerState struct {
+	// generation counts the proposer's removals. Claims of an earlier generation are void.
+	generation uint64
+	// removedBelow is the UnfreezeCount that reinstates the proposer.
+	removedBelow uint64
+	openCount    uint64
+}
+
+// state is a link's fixed-size record, with access to its claims.
+type state struct {
+	link *protocol.Link
+	// delivered is the checkpoint of the last accepted batch.
+	delivered ir.Checkpoint
+	// passedHeight is the height up to which no claim is accepted: that of delivered, or 0 after an unfreeze.
+	passedHeight uint64
+	// unfreezeCount is the link's UnfreezeCount that the record reflects. The claims up to staleHeight
+	// with a log index below staleIndex were passed before an unfreeze, so no watcher could challenge them.
+	unfreezeCount, staleHeight, staleIndex uint64
+	// sweptHeight is the lowest height that may have a claim.
+	sweptHeight       uint64
+	logFirst, logNext uint64
+	lastRemovalAt     ir.Time
+	proposers         []proposerState
+
+	deliveryCount, claimCount, challengeCount, answerCount, lieCount uint64
+}
+
+type claim struct {
+	checkpoint ir.Checkpoint
+	state      State
+	proposer   int
+	generation uint64
+	postedAt   ir.Time
+	logIndex   uint64
+}
+
+func (s *state) listCounters() [12]*uint64 {
+	return [...]*uint64{
+		&s.sweptHeight, &s.logFirst, &s.logNext, &s.deliveryCount, &s.claimCount, &s.challengeCount, &s.answerCount, &s.lieCount,
+		&s.passedHeight, &s.unfreezeCount, &s.staleHeight, &s.staleIndex,
+	}
+}
+
+func loadState(link *protocol.Link) *state {
+	loaded := &state{link: link, proposers: make([]proposerState, len(link.Profile.KeySets[RoleProposer].Members))}
+	encoded := link.Store.Get([]byte{prefixState})
+	if encoded == nil {
+		loaded.applyUnfreeze()
+		return loaded
+	}
+	reader := wire.NewReader(encoded)
+	reader.Version(version)
+	loaded.delivered, loaded.lastRemovalAt = ir.ReadCheckpoint(reader), ir.ReadTime(reader)
+	for _, counter := range loaded.listCounters() {
+		*counter = reader.Uint()
+	}
+	for index := range loaded.proposers {
+		loaded.proposers[index] = proposerState{generation: reader.Uint(), removedBelow: reader.Uint(), openCount: reader.Uint()}
+	}
+	loaded.applyUnfreeze()
+	return loaded
+}
+
+// applyUnfreeze accepts claims of every height again once the link's UnfreezeCount has increased.
+// Otherwise one batch that stolen keys delivered at a huge height would block the link forever.
+func (s *state) applyUnfreeze() {
+	if count := uint64(s.link.Profile.Link.UnfreezeCount); count > s.unfreezeCount {
+		s.unfreezeCount = count
+		s.staleHeight = max(s.staleHeight, s.passedHeight)
+		s.staleIndex = s.logNext
+		s.passedHeight, s.sweptHeight = 0, 0
+	}
+}
+
+func (s *state) save() {
+	encoded := wire.AppendUint(s.delivered.Append(append(make([]byte, 0, 96), version)), s.lastRemovalAt)
+	for _, counter := range s.listCounters() {
+		encoded = wire.AppendUint(encoded, *counter)
+	}
+	for _, proposer := range s.proposers {
+		encoded = wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, proposer.generation), proposer.removedBelow), proposer.openCount)
+	}
+	s.link.Store.Set([]byte{prefixState}, encoded)
+}
+
+func (s *state) isRemoved(proposerIndex int) bool {
+	return uint64(s.link.Profile.Link.UnfreezeCount) < s.proposers[proposerIndex].removedBelow
+}
+
+func (s *state) isVoid(stored claim) bool {
+	return stored.generation != s.proposers[stored.proposer].generation
+}
+
+func getIndexKey(prefix byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 49), prefix), index)
+}
+
+func getClaimKey(checkpoint ir.Checkpoint) []byte {
+	return append(binary.BigEndian.AppendUint64(getIndexKey(prefixClaim, checkpoint.Height), uint64(checkpoint.Time)), checkpoint.Root[:]...)
+}
+
+func decodeClaim(checkpoint ir.Checkpoint, encoded []byte) claim {
+	reader := wire.NewReader(encoded)
+	reader.Version(version)
+	return claim{
+		checkpoint: checkpoint,
+		state:      State(reader.Byte()),
+		proposer:   int(reader.Byte()),
+		generation: reader.Uint(),
+		postedAt:   ir.ReadTime(reader),
+		logIndex:   reader.Uint(),
+	}
+}
+
+func (s *state) loadClaim(checkpoint ir.Checkpoint) (claim, bool) {
+	encoded := s.link.Store.Get(getClaimKey(checkpoint))
+	if encoded == nil {
+		return claim{}, false
+	}
+	return decodeClaim(checkpoint, encoded), true
+}
+
+func (s *state) saveClaim(stored claim) {
+	encoded := append(make([]byte, 0, 16), version, byte(stored.state), byte(stored.proposer))
+	s.link.Store.Set(getClaimKey(stored.checkpoint), wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, stored.generation), stored.postedAt), stored.logIndex))
+}
+
+func (s *state) deleteClaim(stored claim) {
+	if !s.isVoid(stored) {
+		s.proposers[stored.proposer].openCount--
+	}
+	s.link.Store.Delete(getClaimKey(stored.checkpoint))
+}
+
+// listClaims returns up to maxSweepCount claims with heights from first to last, inclusive.
+func (s *state) listClaims(first, last uint64) (claims []claim) {
+	// The byte after the height is the top byte of a time, which is below 0xff.
+	s.link.Store.Scan(getIndexKey(prefixClaim, first), append(getIndexKey(prefixClaim, last), 0xff), func(key, value []byte) bool {
+		checkpoint := ir.Checkpoint{
+			Ledger: s.link.Profile.From.ID,
+			Height: binary.BigEndian.Uint64(key[1:]),
+			Time:   ir.Time(binary.BigEndian.Uint64(key[9:])),
+			Root:   ir.Hash(key[17:]),
+		}
+		claims = append(claims, decodeClaim(checkpoint, value))
+		return len(claims) < maxSweepCount
+	})
+	return claims
+}
+
+func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
+	if checkpoint.Height <= s.passedHeight || checkpoint == s.delivered {
+		return Status{State: StatePassed}
+	}
+	stored, ok := s.loadClaim(checkpoint)
+	if !ok || s.isVoid(stored) || checkpoint.Height <= s.staleHeight && stored.logIndex < s.staleIndex {
+		return Status{State: StateMissing}
+	}
+	return Status{State: stored.state, Proposer: stored.proposer, MaturesAt: stored.postedAt.Add(s.link.Profile.Link.ChallengeWindow)}
+}
+
+// sweepClaims deletes the false, void and unused claims that the deliveries have passed.
+func (s *state) sweepClaims() {
+	claims := s.listClaims(s.sweptHeight, s.delivered.Height)
+	for _, stored := range claims {
+		s.deleteClaim(stored)
+	}
+	s.sweptHeight = s.delivered.Height
+	if len(claims) == maxSweepCount {
+		s.sweptHeight = claims[maxSweepCount-1].checkpoint.Height
+	}
+}
+
+// pruneLog deletes entries below deliveredIndex, whose windows have all passed.
+func (s *state) pruneLog(deliveredIndex uint64) {
+	for end := min(deliveredIndex, s.logFirst+maxPruneCount); s.logFirst < end; s.logFirst++ {
+		s.link.Store.Delete(getIndexKey(prefixLog, s.logFirst))
+	}
+}

@@ -1,0 +1,41 @@
+package signature
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func TestFirstInvalidCheckOfEachGroupIsExact(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, invalidPercent := range []int{1, 20, 90} {
+		pool := make([]Check, 1000)
+		for index := range pool {
+			key, digest := NewPrivateKey(Seed{byte(index % 7)}), ir.Hash{byte(index), byte(index >> 8)}
+			if pool[index] = (Check{key.Public(), digest, key.Sign(digest)}); random.IntN(100) < invalidPercent {
+				pool[index].Digest[31] = 1
+			}
+		}
+		var checks []Check
+		var expected []bool
+		var groupEnds []int
+		for index := range len(pool) {
+			checks = append(checks, pool[random.IntN(len(pool))])
+			if expected = append(expected, checks[index].Digest[31] == 0); random.IntN(5) == 0 {
+				groupEnds = append(groupEnds, index+1)
+			}
+		}
+		if !slices.Equal(NewVerifier(0).VerifyBatch(checks), expected) {
+			t.Errorf("%d%% invalid: VerifyBatch differs from the expected validity", invalidPercent)
+		}
+		valid, first := NewVerifier(0).VerifyGroups(checks, groupEnds), 0
+		for _, end := range groupEnds {
+			if index, expectedIndex := slices.Index(valid[first:end], false), slices.Index(expected[first:end], false); index != expectedIndex {
+				t.Errorf("%d%% invalid: the first invalid check of [%d, %d) has index %d, expected %d", invalidPercent, first, end, index, expectedIndex)
+			}
+			first = end
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package signature
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// DefaultCacheSize is the number of valid signatures that a replica remembers per generation.
+const DefaultCacheSize = 1 << 15
+
+// maxRememberedBatch is the largest batch whose signatures enter the cache. A leader checks a
+// transaction alone at admission and again with its block; what a block adds is seldom seen again.
+const maxRememberedBatch = 32
+
+// maxExpandedKeys bounds the cache of decompressed keys.
+const maxExpandedKeys = 4096
+
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Check is the claim that Signature is Key's signature of Digest.
+type Check struct {
+	Key       ir.PublicKey
+	Digest    ir.Hash
+	Signature ir.Signature
+}
+
+func (c *Check) computeCacheKey() ir.Hash {
+	var input [128]byte
+	copy(input[:], c.Key[:])
+	copy(input[32:], c.Digest[:])
+	copy(input[64:], c.Signature[:])
+	return sha256.Sum256(input[:])
+}
+
+// expandedKey is a decompressed key. Each form with precomputed multiples is made at its first use.
+type expandedKey struct {
+	getSingle func() *ed25519.ExpandedPublicKey
+	getPoint  func() *curve.ExpandedEdwardsPoint
+}
+
+// pendingCheck is a check that is not in the cache, with a key that is a curve point.
+type pendingCheck struct {
+	*Check
+	key      *expandedKey
+	cacheKey ir.Hash
+	// group is the index of the check's group. isRepeated is set if the check occurs more than once.
+	group               int
+	isRepeated, isValid bool
+}
+
+// Verifier verifies signatures and remembers the valid ones. Its results never depend on the
+// contents of its caches. It is safe for concurrent use.
+type Verifier struct {
+	mutex             sync.Mutex
+	cacheSize         int
+	current, previous map[ir.Hash]struct{}
+	keys              map[ir.PublicKey]*expandedKey
+}
+
+// NewVerifier returns a Verifier that remembers between cacheSize and twice as many signatures.
+func NewVerifier(cacheSize int) *Verifier {
+	return &Verifier{
+		cacheSize: cacheSize,
+		current:   map[ir.Hash]struct{}{},
+		previous:  map[ir.Hash]struct{}{},
+		keys:      map[ir.PublicKey]*expandedKey{},
+	}
+}
+
+// Verify reports whether check is valid.
+func (v *Verifier) Verify(check Check) bool { return v.VerifyBatch([]Check{check})[0] }
+
+// VerifyBatch reports for each of checks whether it is valid. The cost per check falls with their
+// number, and with the number of them that share a key.
+func (v *Verifier) VerifyBatch(checks []Check) []bool { return v.VerifyGroups(checks, nil) }
+
+// VerifyGroups is VerifyBatch for a caller that needs only the first invalid check of each group: the
+// later ones of that group may be reported as invalid without being verified. groupEnds has the
+// ascending end indices of consecutive groups. Each check after the last group is its own group.
+func (v *Verifier) VerifyGroups(checks []Check, groupEnds []int) []bool {
+	valid := make([]bool, len(checks))
+	pending, pendingIndices := v.lookUp(checks, groupEnds, valid)
+	if len(pending) == 0 {
+		return valid
+	}
+	verifyPending(pending)
+	for index, pendingIndex := range pendingIndices {
+		if pendingIndex >= 0 {
+			valid[index] = pending[pendingIndex].isValid
+		}
+	}
+	if len(pending) > maxRememberedBatch {
+		return valid
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index := range pending {
+		if pending[index].isValid {
+			v.remember(pending[index].cacheKey)
+		}
+	}
+	return valid
+}
+
+// lookUp sets valid for the cached checks. It returns the distinct other checks, and for each of
+// checks its index among them, or -1.
+func (v *Verifier) lookUp(checks []Check, groupEnds []int, valid []bool) (pending []pendingCheck, pendingIndices []int) {
+	pending = make([]pendingCheck, 0, len(checks))
+	pendingIndices = make([]int, len(checks))
+	indexByCacheKey := make(map[ir.Hash]int, len(checks))
+	group := 0
+	for index := range checks {
+		for group < len(groupEnds) && groupEnds[group] <= index {
+			group++
+		}
+		if group >= len(groupEnds) {
+			group++
+		}
+		cacheKey := checks[index].computeCacheKey()
+		pendingIndex, isRepeat := indexByCacheKey[cacheKey]
+		if isRepeat {
+			pending[pendingIndex].isRepeated = true
+		} else {
+			var key *expandedKey
+			pendingIndex = -1
+			if v.isCached(cacheKey) {
+				valid[index] = true
+			} else if key = v.expandKey(checks[index].Key); key != nil {
+				pendingIndex = len(pending)
+				indexByCacheKey[cacheKey] = len(pending)
+				pending = append(pending, pendingCheck{Check: &checks[index], key: key, cacheKey: cacheKey, group: group})
+			}
+		}
+		pendingIndices[index] = pendingIndex
+	}
+	return pending, pendingIndices
+}
+
+func (v *Verifier) isCached(cacheKey ir.Hash) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	_, ok := v.current[cacheKey]
+	if !ok {
+		_, ok = v.previous[cacheKey]
+	}
+	return ok
+}
+
+func (v *Verifier) remember(cacheKey ir.Hash) {
+	if len(v.current) >= v.cacheSize {
+		v.previous, v.current = v.current, v.previous
+		clear(v.current)
+	}
+	v.current[cacheKey] = struct{}{}
+}
+
+// expandKey returns nil if key is not a curve point.
+func (v *Verifier) expandKey(key ir.PublicKey) *expandedKey {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	expanded, ok := v.keys[key]
+	if ok {
+		return expanded
+	}
+	if len(v.keys) >= maxExpandedKeys {
+		clear(v.keys)
+	}
+	v.keys[key] = newExpandedKey(key)
+	return v.keys[key]
+}
+
+func newExpandedKey(key ir.PublicKey) *expandedKey {
+	point, err := decompressPoint(new(curve.EdwardsPoint), key)
+	if err != nil {
+		return nil
+	}
+	return &expandedKey{
+		getPoint: sync.OnceValue(func() *curve.ExpandedEdwardsPoint { return curve.NewExpandedEdwardsPoint(point) }),
+		getSingle: sync.OnceValue(func() *ed25519.ExpandedPublicKey {
+			single, _ := ed25519.NewExpandedPublicKey(key[:]) // key decompresses
+			return single
+		}),
+	}
+}
+
+// IsStrongKey reports whether key is a curve point that is not of small order. Under ZIP-215 anyone
+// can sign for a small-order key, such as the zero value, so the registry refuses them.
+func IsStrongKey(key ir.PublicKey) bool {
+	var point curve.EdwardsPoint
+	return point.UnmarshalBinary(key[:]) == nil && !point.IsSmallOrder()
+}

@@ -1,0 +1,159 @@
+package verifier
+
+import (
+	"fmt"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// Report describes a valid proof.
+type Report struct {
+	Contents
+	// Hops is empty for KindStatus.
+	Hops []HopReport
+	// Warnings name the proof's key epochs that a later revision has revoked, or has ended before
+	// the outcome's time. Whoever stole those keys could have made the proof.
+	Warnings []string
+}
+
+// HopReport describes one verified hop.
+type HopReport struct {
+	From     string `json:"from"`
+	To       string `json:"to"`
+	Protocol string `json:"protocol"`
+	// Threshold is the highest threshold among the hop's attestations.
+	Threshold  int     `json:"threshold"`
+	ReceivedAt ir.Time `json:"received_at"`
+}
+
+// VerifyProof checks proof offline. The root of trust is trusted: the registry of the network's
+// manifest, at revision 0 or later. The proof's revisions must agree with those that trusted has,
+// and later ones yield Report.Warnings. Every error is an *ir.Error.
+func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.Proof) (*Report, error) {
+	contents, err := OpenProof(trusted, proof)
+	if err != nil {
+		return nil, err
+	}
+	var statement ir.Statement = contents.Checkpoint
+	if contents.Kind == KindStatus {
+		statement = *proof.Status
+	}
+	// A status has no time, so the end of an epoch cannot be judged: its checkpoint's time is 0.
+	batch := Verifier{
+		Registry:   contents.Registry,
+		Protocols:  protocols,
+		Signatures: signature.NewVerifier(signature.DefaultCacheSize),
+	}.NewBatch(contents.Checkpoint.Time)
+	certificate := NewCertificate(contents.Registry, contents.ID.Destination, statement, proof.Certificate)
+	certified := batch.AddAttestations(certificate)
+	if contents.Kind == KindJourney {
+		batch.Registry = contents.DecisionRegistry
+		batch.AddPacket(contents.Packet)
+	}
+	batch.Verify()
+	if err := batch.checkContents(contents); err != nil {
+		return nil, err
+	}
+	if certified.Err != nil {
+		return nil, ir.Errorf(certified.Err.Code, "the outcome's certificate: %s", certified.Err.Detail)
+	}
+	latest := contents.Registry
+	if trusted.Revision() > latest.Revision() {
+		latest = trusted
+	}
+	return batch.buildReport(contents, certificate, latest), nil
+}
+
+func (b *Batch) checkContents(contents *Contents) *ir.Error {
+	if contents.Kind == KindJourney {
+		if _, err := b.CheckChain(contents.Packet, contents.ID.Destination); err != nil {
+			return err
+		}
+		return checkOutcome(contents)
+	}
+	id := contents.ID
+	if b.Registry.GetLedger(id.Source) == nil || b.Registry.GetLedger(id.Destination) == nil || id.Source == id.Destination {
+		return ir.Errorf(ir.CodeWrongEndpoint, "message %s is not between two different known ledgers", b.Registry.FormatMessageID(id))
+	}
+	if id.Sequence == 0 {
+		return ir.Errorf(ir.CodeMalformed, "the message's sequence is zero")
+	}
+	return nil
+}
+
+// checkOutcome checks the outcome of a journey whose chain is valid.
+func checkOutcome(contents *Contents) *ir.Error {
+	checkpoint := contents.Checkpoint
+	hops := contents.Packet.Hops()
+	kind := contents.Packet.Attempt.Kind
+	switch last := len(hops) - 1; {
+	case checkpoint.Ledger != contents.ID.Destination:
+		return ir.Errorf(ir.CodeWrongEndpoint, "the outcome's checkpoint is of %s, which is not the destination",
+			contents.Registry.GetLedgerName(checkpoint.Ledger))
+	case checkpoint.Height == 0 || checkpoint.Time == 0:
+		return ir.Errorf(ir.CodeMalformed, "the height or time of the outcome's checkpoint is zero")
+	case hops[last].ReceivedAt > checkpoint.Time:
+		return ir.Errorf(ir.CodeInvalidOutcome, "the packet was received at %d, after its outcome at %d",
+			hops[last].ReceivedAt, checkpoint.Time).AtHop(last)
+	case kind == ir.KindAcknowledge || !isVerdictPossible(contents.Outcome.Verdict, kind, &contents.Header, checkpoint.Time):
+		return ir.Errorf(ir.CodeInvalidOutcome, "an attempt of kind %s with deadline %d and channel sequence %d cannot lead to the verdict %s at %d",
+			kind, contents.Header.Deadline, contents.Header.ChannelSequence, contents.Outcome.Verdict, checkpoint.Time)
+	}
+	return nil
+}
+
+func isVerdictPossible(verdict ir.Verdict, kind ir.AttemptKind, header *ir.Header, decidedAt ir.Time) bool {
+	switch verdict {
+	case ir.VerdictExecuted, ir.VerdictApplicationError:
+		return kind == ir.KindDeliver && decidedAt <= header.Deadline
+	case ir.VerdictExpired:
+		return decidedAt > header.Deadline
+	case ir.VerdictCancelled:
+		return kind == ir.KindCancel
+	case ir.VerdictPolicyRefused:
+		return kind == ir.KindDeliver
+	case ir.VerdictChannelClosed:
+		return header.ChannelSequence > 0
+	}
+	return false
+}
+
+func (b *Batch) buildReport(contents *Contents, certificate protocol.Attestation, latest *registry.Registry) *Report {
+	report := &Report{Contents: *contents}
+	if contents.Kind == KindJourney {
+		for index, hop := range contents.Packet.Hops() {
+			result := b.hops[hop]
+			profile := result.Profile
+			report.Hops = append(report.Hops, HopReport{
+				From:       profile.From.Name,
+				To:         profile.To.Name,
+				Protocol:   profile.Link.Protocol,
+				Threshold:  result.Threshold,
+				ReceivedAt: hop.ReceivedAt,
+			})
+			attestations, _ := b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.CheckpointDigest, hop.Evidence) // CheckChain accepted it
+			report.addWarnings(fmt.Sprintf("hop %d", index+1), latest, attestations...)
+		}
+	}
+	report.addWarnings("outcome", latest, certificate)
+	return report
+}
+
+func (r *Report) addWarnings(subject string, latest *registry.Registry, attestations ...protocol.Attestation) {
+	for _, attestation := range attestations {
+		name := attestation.KeySet.Name
+		number := attestation.Quorum.Epoch
+		prefix := fmt.Sprintf("%s: epoch %d of key set %s", subject, number, name)
+		switch epoch := latest.GetKeySet(name).GetEpoch(number); {
+		case epoch.Revoked:
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s is revoked as of revision %d", prefix, latest.Revision()))
+		case epoch.ValidUntil != 0 && r.Kind == KindStatus:
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ends at %d as of revision %d, and a status has no time", prefix, epoch.ValidUntil, latest.Revision()))
+		case epoch.ValidUntil != 0 && r.Checkpoint.Time > epoch.ValidUntil:
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ended at %d, before the outcome, as of revision %d", prefix, epoch.ValidUntil, latest.Revision()))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package verifier_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/forge/forgetest"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proofjson"
+)
+
+var shouldUpdate = flag.Bool("update", false, "regenerate testdata/vectors")
+
+func checkVector(t *testing.T, name string, expected []byte) {
+	t.Helper()
+	path := filepath.Join("..", "testdata", "vectors", name)
+	if *shouldUpdate {
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, expected, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("%s differs from the generated vector (read error: %v); if the format change is intended, run with -update", path, err)
+	}
+}
+
+func checkJSONVector(t *testing.T, name string, value any) {
+	t.Helper()
+	encoded, err := json.MarshalIndent(value, "", " ")
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkVector(t, name, append(encoded, '\n'))
+}
+
+func TestVectors(t *testing.T) {
+	n := forgetest.New(t)
+	checkJSONVector(t, "manifest.json", n.Manifest)
+	var proofs []map[string]any
+	for _, test := range append(forgetest.ListValidCases(t), forgetest.ListInvalidCases(t)...) {
+		entry := map[string]any{"name": test.Name, "binary": test.Proof.Encode(), "valid": test.Code == ""}
+		if proofs = append(proofs, entry); test.Code != "" {
+			entry["code"], entry["hop"] = test.Code, test.Hop
+			continue
+		}
+		text, err := proofjson.Encode(n.Registry, test.Proof)
+		n.Check(err)
+		checkVector(t, filepath.Join("json", test.Name+".json"), text)
+		if test.Name == "executed_4_hops" {
+			checkJSONVector(t, "hashes.json", computeHashes(t, n, test.Proof.Journey))
+		}
+	}
+	checkJSONVector(t, "proofs.json", proofs)
+}
+
+func hashParts(tag byte, parts ...[]byte) []byte {
+	digest := sha256.Sum256(append([]byte{tag}, slices.Concat(parts...)...))
+	return digest[:]
+}
+
+func encodeUint(value uint64) []byte { return binary.AppendUvarint(nil, value) }
+
+// computeHashes follows the specification's table of hashes, and compares its results with ir's.
+func computeHashes(t *testing.T, n *forgetest.Network, journey *ir.Journey) map[string]any {
+	network, text := n.Registry.Network(), hex.EncodeToString
+	packets, err := ir.DecodeBundle(network, journey.Bundle)
+	n.Check(err)
+	packet := packets[0]
+	payloadHash := sha256.Sum256(packet.Payload)
+	digest := hashParts(0x02, network[:], payloadHash[:], packet.Header)
+	attemptHash := hashParts(0x03, digest, packet.Attempt.Append(nil))
+	previous, hops := attemptHash, []map[string]any{}
+	for index, hop := range packet.Hops() {
+		leaf := hashParts(0x04, previous, []byte{byte(index)}, encodeUint(uint64(hop.Link)), encodeUint(hop.Sequence))
+		checkpointDigest := hashParts(0x09, network[:], hop.Checkpoint.Encode())
+		evidenceDigest := hashParts(0x05, checkpointDigest, hop.Evidence)
+		previous = hashParts(0x06, leaf, evidenceDigest, encodeUint(uint64(hop.ReceivedAt)))
+		roleDigests := map[string]string{}
+		for role := range n.Registry.GetProfile(hop.Link).KeySets {
+			if roleDigests[role] = text(hashParts(0x0b, checkpointDigest, []byte(role))); roleDigests[role] != ir.HashForRole(role, hop.CheckpointDigest).String() {
+				t.Errorf("hop %d: the digest of role %s differs from the specification's", index+1, role)
+			}
+		}
+		hops = append(hops, map[string]any{
+			"packet_leaf": text(leaf), "root": hop.Checkpoint.Root, "checkpoint": text(hop.Checkpoint.Encode()), "checkpoint_digest": text(checkpointDigest),
+			"role_digests": roleDigests, "evidence_digest": text(evidenceDigest), "receipt": text(previous),
+		})
+	}
+	outcomeLeaf := hashParts(0x08, digest, previous, encodeUint(journey.Revision), journey.Outcome.Append(nil))
+	if ir.Hash(outcomeLeaf) != journey.Outcome.Hash(packet, journey.Revision) {
+		t.Error("the outcome leaf differs from the specification's")
+	}
+	return map[string]any{
+		"header": text(packet.Header), "payload_hash": text(payloadHash[:]), "message_digest": text(digest), "attempt": text(packet.Attempt.Append(nil)),
+		"attempt_hash": text(attemptHash), "hops": hops, "outcome": text(journey.Outcome.Append(nil)), "outcome_leaf": text(outcomeLeaf),
+		"checkpoint": text(journey.Checkpoint.Encode()), "checkpoint_digest": journey.Checkpoint.Hash(network),
+	}
+}
