@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	subscriptionLease  = 6 * time.Second
+	maxSubscriberCount = 4096
+	maxTopicCount      = 256
+)
+
+// subscriber is an agent that gets a leader's keep-alives and the publications on its topics.
+type subscriber struct {
+	name              string
+	topics            []byte
+	expiresAt, sentAt time.Duration
+}
+
+type topicData struct {
+	topic statemachine.Topic
+	data  []byte
+}
+
+func (r *Replica) receiveRequest(from string, frame []byte) error {
+	request, err := clientwire.DecodeRequest(frame)
+	if err != nil {
+		return err
+	}
+	reply := func(payload []byte, refusal *ir.Error) {
+		encoded := clientwire.Reply{ID: request.ID, Err: refusal, Payload: payload}.Encode()
+		if len(encoded) > actor.MaxFrameSize {
+			refusal = ir.Errorf(ir.CodeTooLarge, "reply of %d bytes exceeds the frame limit of %d", len(encoded), actor.MaxFrameSize)
+			encoded = clientwire.Reply{ID: request.ID, Err: refusal}.Encode()
+		}
+		r.env.Send(from, encoded)
+	}
+	switch {
+	case request.Ledger != r.config.Ledger:
+		reply(nil, ir.Errorf(ir.CodeUnknownLedger, "replica %s belongs to ledger %d, not %d", r.self.name, r.config.Ledger, request.Ledger))
+	case !r.proposer.isActive:
+		// The client repeats other requests at the leader by itself.
+		r.env.Send(from, r.encodeStatus())
+		if request.Kind == clientwire.KindSubmit {
+			reply(nil, r.newNotLeaderError())
+		}
+	case request.Kind == clientwire.KindSubmit:
+		if refusal := r.admitTransaction(request.Payload, nil); refusal != nil {
+			reply(nil, refusal)
+		}
+	case request.Kind == clientwire.KindQuery:
+		reply(r.machine.Query(request.Payload))
+	case request.Kind == clientwire.KindCertify:
+		r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) { reply(certificate.Append(nil), refusal) })
+	default:
+		return r.subscribe(from, request.Payload)
+	}
+	return nil
+}
+
+func (r *Replica) encodeStatus() []byte {
+	status := clientwire.Status{Term: r.hardState.Term}
+	if r.leader != nil && (r.leader != r.self || r.proposer.isActive) {
+		status.Leader = uint64(r.leader.index) + 1
+	}
+	return status.Encode()
+}
+
+func (r *Replica) subscribe(name string, topics []byte) error {
+	if len(topics) > maxTopicCount {
+		return fmt.Errorf("%d topics exceed the limit of %d", len(topics), maxTopicCount)
+	}
+	index := slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == name })
+	if index < 0 {
+		index = len(r.subscribers)
+		if index >= maxSubscriberCount {
+			return fmt.Errorf("the limit of %d subscribers is reached", maxSubscriberCount)
+		}
+		r.subscribers = append(r.subscribers, &subscriber{name: name})
+	}
+	renewed := r.subscribers[index]
+	renewed.topics, renewed.expiresAt = topics, r.env.Elapsed()+subscriptionLease
+	r.sendToSubscriber(renewed, r.encodeStatus())
+	return nil
+}
+
+func (r *Replica) sendToSubscriber(receiver *subscriber, frame []byte) {
+	receiver.sentAt = r.env.Elapsed()
+	r.env.Send(receiver.name, frame)
+}
+
+// keepSubscribersAlive drops the expired subscribers and sends the status to the quiet ones.
+func (r *Replica) keepSubscribersAlive() {
+	now := r.env.Elapsed()
+	r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool { return now >= s.expiresAt })
+	for _, receiver := range r.subscribers {
+		if now-receiver.sentAt >= heartbeatInterval {
+			r.sendToSubscriber(receiver, r.encodeStatus())
+		}
+	}
+}
+
+func (r *Replica) redirectSubscribers() {
+	for _, receiver := range r.subscribers {
+		r.sendToSubscriber(receiver, r.encodeStatus())
+	}
+	r.subscribers = nil
+}
+
+func (r *Replica) hasTopicSubscriber() bool {
+	return slices.ContainsFunc(r.subscribers, func(s *subscriber) bool { return len(s.topics) > 0 })
+}
+
+// collectTopics returns a block's output on the topics that have subscribers.
+func (r *Replica) collectTopics(result statemachine.Result) (topics []topicData) {
+	var isVisited [maxTopicCount]bool
+	for _, receiver := range r.subscribers {
+		for _, topic := range receiver.topics {
+			if isVisited[topic] {
+				continue
+			}
+			isVisited[topic] = true
+			if data := result.Publish(statemachine.Topic(topic)); data != nil {
+				topics = append(topics, topicData{topic: statemachine.Topic(topic), data: data})
+			}
+		}
+	}
+	return topics
+}
+
+// publish skips what is not certified or does not fit a frame. Subscribers fill gaps with queries.
+func (r *Replica) publish(ended *publication) {
+	if ended.certificate.Signers == 0 {
+		return
+	}
+	for _, output := range ended.topics {
+		frame := clientwire.Publication{
+			Height: ended.height, Topic: output.topic, Certificate: ended.certificate, Statement: ended.statement, Data: output.data,
+		}.Encode()
+		for _, receiver := range r.subscribers {
+			if len(frame) <= actor.MaxFrameSize && slices.Contains(receiver.topics, byte(output.topic)) {
+				r.sendToSubscriber(receiver, frame)
+			}
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	blockVersion    = 1
+	metadataVersion = 1
+	// maxBlockSize bounds the total of getEncodedSize over a block's transactions.
+	maxBlockSize = 4 << 20
+)
+
+func getEncodedSize(transaction []byte) int { return len(transaction) + 4 }
+
+// encodeBlock returns the data of a block's log entry. An entry without data is not a block. The
+// height is not stored: it is the number of blocks in the log.
+func encodeBlock(blockTime ir.Time, transactions [][]byte, transactionBytes int) []byte {
+	data := append(make([]byte, 0, transactionBytes+16), blockVersion)
+	data = wire.AppendUint(wire.AppendUint(data, blockTime), len(transactions))
+	for _, transaction := range transactions {
+		data = wire.AppendBytes(data, transaction)
+	}
+	return data
+}
+
+// scanBlock checks data and, unless block is nil, stores its time and transactions there.
+func scanBlock(data []byte, block *statemachine.Block) error {
+	reader := wire.NewReader(data)
+	reader.Version(blockVersion)
+	blockTime, count := ir.ReadTime(reader), reader.Count(1)
+	if block != nil {
+		block.Time = blockTime
+		block.Transactions = make([][]byte, count)
+	}
+	for index := range count {
+		if transaction := reader.Blob(); block != nil {
+			block.Transactions[index] = transaction
+		}
+	}
+	return reader.Finish()
+}
+
+// decodeBlock decodes an entry of the replica's own log.
+func decodeBlock(height uint64, data []byte) statemachine.Block {
+	block := statemachine.Block{Height: height}
+	if err := scanBlock(data, &block); err != nil {
+		checkError(fmt.Errorf("block %d: %w", height, err))
+	}
+	return block
+}
+
+// logPosition identifies a log entry.
+type logPosition struct{ term, index uint64 }
+
+// isBefore is Raft's order of logs by their last entries.
+func (p logPosition) isBefore(other logPosition) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func (p logPosition) append(frame []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(frame, p.term), p.index)
+}
+
+func readLogPosition(reader *wire.Reader) logPosition {
+	return logPosition{term: reader.Bounded(maxLogValue), index: reader.Bounded(maxLogValue)}
+}
+
+// appliedState is the last applied entry and the last applied block.
+type appliedState struct {
+	logPosition
+	height uint64
+	time   ir.Time
+	digest ir.Hash
+}
+
+func (a *appliedState) toPosition() storage.Position {
+	metadata := append(wire.AppendUint(wire.AppendUint([]byte{metadataVersion}, a.height), a.time), a.digest[:]...)
+	return storage.Position{Index: a.index, Term: a.term, Metadata: metadata}
+}
+
+func decodeAppliedState(position storage.Position) (appliedState, error) {
+	if position.Index == 0 {
+		return appliedState{}, nil
+	}
+	reader := wire.NewReader(position.Metadata)
+	reader.Version(metadataVersion)
+	state := appliedState{
+		logPosition: logPosition{term: position.Term, index: position.Index},
+		height:      reader.Uint(),
+		time:        ir.ReadTime(reader),
+		digest:      reader.Hash(),
+	}
+	if err := reader.Finish(); err != nil {
+		return state, fmt.Errorf("metadata of the state at index %d: %w", position.Index, err)
+	}
+	return state, nil
+}

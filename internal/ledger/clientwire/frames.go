@@ -1,0 +1,142 @@
+// Package clientwire is the format of the frames between agents and a ledger's replicas.
+package clientwire
+
+import (
+	"math"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Version is the second byte of every frame.
+const Version = 1
+
+// Kind is the first byte of a frame.
+type Kind byte
+
+// Kinds of requests.
+const (
+	KindSubmit Kind = 0x20 + iota
+	KindQuery
+	KindCertify
+	// KindSubscribe replaces the sender's topics with the payload's bytes and renews its lease.
+	KindSubscribe
+)
+
+// Kinds of frames from a replica.
+const (
+	KindReply Kind = 0x30 + iota
+	KindStatus
+	KindPublication
+)
+
+// MaxKind is the highest first byte that is reserved for the ledger.
+const MaxKind = 0x3f
+
+// IsRequest reports whether k is the kind of a request.
+func (k Kind) IsRequest() bool { return k >= KindSubmit && k <= KindSubscribe }
+
+func startFrame(kind Kind, payloadSize int) []byte {
+	return append(make([]byte, 0, payloadSize+32), byte(kind), Version)
+}
+
+func openFrame(frame []byte) (Kind, *wire.Reader) {
+	reader := wire.NewReader(frame)
+	kind := Kind(reader.Byte())
+	reader.Version(Version)
+	return kind, reader
+}
+
+// Request is a frame from an agent.
+type Request struct {
+	Kind    Kind
+	Ledger  ir.LedgerID
+	ID      uint64
+	Payload []byte
+}
+
+// Encode returns the frame.
+func (r Request) Encode() []byte {
+	return append(wire.AppendUint(wire.AppendUint(startFrame(r.Kind, len(r.Payload)), r.Ledger), r.ID), r.Payload...)
+}
+
+// DecodeRequest decodes a frame whose kind is a request.
+func DecodeRequest(frame []byte) (Request, error) {
+	kind, reader := openFrame(frame)
+	request := Request{Kind: kind, Ledger: ir.ReadLedgerID(reader), ID: reader.Uint(), Payload: reader.Rest()}
+	return request, reader.Finish()
+}
+
+// Reply answers the request with the same ID.
+type Reply struct {
+	ID      uint64
+	Err     *ir.Error
+	Payload []byte
+}
+
+// Encode returns the frame.
+func (r Reply) Encode() []byte {
+	frame := wire.AppendBool(wire.AppendUint(startFrame(KindReply, len(r.Payload)), r.ID), r.Err != nil)
+	if r.Err != nil {
+		return wire.AppendBytes(wire.AppendUint(wire.AppendBytes(frame, r.Err.Code), r.Err.Hop), r.Err.Detail)
+	}
+	return append(frame, r.Payload...)
+}
+
+// DecodeReply decodes a frame of KindReply.
+func DecodeReply(frame []byte) (Reply, error) {
+	_, reader := openFrame(frame)
+	reply := Reply{ID: reader.Uint()}
+	if reader.Bool() {
+		reply.Err = &ir.Error{Code: ir.Code(reader.Blob()), Hop: int(reader.Bounded(math.MaxInt32)), Detail: string(reader.Blob())}
+	} else {
+		reply.Payload = reader.Rest()
+	}
+	return reply, reader.Finish()
+}
+
+// Status is a leader's keep-alive, or another replica's redirect.
+type Status struct {
+	Term uint64
+	// Leader is the leader's replica index plus 1, or 0 if the sender knows of no serving leader.
+	Leader uint64
+}
+
+// Encode returns the frame.
+func (s Status) Encode() []byte {
+	return wire.AppendUint(wire.AppendUint(startFrame(KindStatus, 0), s.Term), s.Leader)
+}
+
+// DecodeStatus decodes a frame of KindStatus.
+func DecodeStatus(frame []byte) (Status, error) {
+	_, reader := openFrame(frame)
+	status := Status{Term: reader.Uint(), Leader: reader.Bounded(ir.MaxSigners)}
+	return status, reader.Finish()
+}
+
+// Publication is a final block's certified output on one topic.
+type Publication struct {
+	Height      uint64
+	Topic       statemachine.Topic
+	Certificate ir.Quorum
+	Statement   []byte
+	Data        []byte
+}
+
+// Encode returns the frame.
+func (p Publication) Encode() []byte {
+	frame := startFrame(KindPublication, len(p.Statement)+len(p.Data)+len(p.Certificate.Signatures)*len(ir.Signature{}))
+	frame = p.Certificate.Append(append(wire.AppendUint(frame, p.Height), byte(p.Topic)))
+	return append(wire.AppendBytes(frame, p.Statement), p.Data...)
+}
+
+// DecodePublication decodes a frame of KindPublication.
+func DecodePublication(frame []byte) (Publication, error) {
+	_, reader := openFrame(frame)
+	publication := Publication{
+		Height: reader.Uint(), Topic: statemachine.Topic(reader.Byte()), Certificate: ir.ReadQuorum(reader),
+		Statement: reader.Blob(), Data: reader.Rest(),
+	}
+	return publication, reader.Finish()
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// maxDirtyFactor times Config.CommitBytes of dirty state pauses Apply until a commit has finished.
+const maxDirtyFactor = 4
+
+// committer makes the machine's state durable in the background and compacts the log behind it.
+type committer struct {
+	// index is the last entry of the newest commit, which is still in progress if isRunning.
+	index     uint64
+	isRunning bool
+	// compactableIndex is the index of a finished commit for which the log is not compacted yet.
+	compactableIndex uint64
+	timer            deadline
+}
+
+func (r *Replica) isCommitBehind() bool {
+	return r.committer.isRunning && r.log.state.GetDirtyBytes() > maxDirtyFactor*r.config.CommitBytes
+}
+
+// scheduleStateCommit makes sure that a commit will include the applied entries. The jitter keeps
+// the replicas on one machine from writing at the same time.
+func (r *Replica) scheduleStateCommit() {
+	c := &r.committer
+	switch {
+	case c.isRunning || c.index == r.applied.index:
+	case r.log.state.GetDirtyBytes() >= r.config.CommitBytes:
+		r.startStateCommit()
+	case c.timer.timer == nil:
+		delay := r.config.CommitInterval/2 + r.drawDuration(r.config.CommitInterval)
+		r.setDeadline(&c.timer, r.env.Elapsed()+delay, (*Replica).startStateCommit)
+	}
+}
+
+func (r *Replica) beginStateCommit() (write func() error, finish func()) {
+	r.committer.timer.stop()
+	r.committer.index = r.applied.index
+	r.committer.isRunning = true
+	r.counters.StateCommits++
+	r.machine.Save()
+	return r.log.state.BeginCommit(r.applied.toPosition())
+}
+
+func (r *Replica) startStateCommit() {
+	generation := r.generation
+	write, finish := r.beginStateCommit()
+	r.offloadDiskJob(write, func(err error) {
+		checkError(err)
+		finish()
+		if generation == r.generation {
+			r.committer.isRunning = false
+			r.committer.compactableIndex = r.committer.index
+			r.compactLog()
+			r.scheduleStateCommit()
+		}
+	})
+}
+
+// compactLog waits for a gap between log writes, so that the actor does not wait for an fsync.
+func (r *Replica) compactLog() {
+	index, log := r.committer.compactableIndex, r.log
+	if index == 0 || r.consensus.isWriting {
+		return
+	}
+	r.committer.compactableIndex = 0
+	if log.advanceBase(index, r.getNeededIndex(), r.config.LogSlackBytes, r.config.MaxLogBytes) {
+		baseIndex := log.baseIndex
+		r.offloadDiskJob(func() error { return log.compact(baseIndex) }, checkError)
+	}
+}
+
+// commitStateNow commits on the actor's thread, so that the next start replays nothing.
+func (r *Replica) commitStateNow() {
+	if r.node != nil && !r.committer.isRunning && r.committer.index != r.applied.index {
+		write, finish := r.beginStateCommit()
+		checkError(write())
+		finish()
+	}
+}
+
+// getNeededIndex returns the index after which a responsive follower still needs the log.
+func (r *Replica) getNeededIndex() uint64 {
+	needed := r.applied.index
+	if r.leader == r.self {
+		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			switch follower := &r.members[id-1].follower; {
+			case follower.upload != nil:
+				needed = min(needed, follower.upload.position.index)
+			case follower.silentTickCount <= maxSilentTickCount && progress.State == tracker.StateReplicate:
+				needed = min(needed, progress.Match)
+			case follower.silentTickCount <= maxSilentTickCount:
+				needed = min(needed, progress.Next-1)
+			}
+		})
+	}
+	return needed
+}

@@ -1,0 +1,103 @@
+// Package ledger is the stand-in chain: a replica that orders transactions into blocks with Raft,
+// applies each block to a state machine when it is final, and certifies the machine's statements.
+//
+// docs/ledger.md describes its behaviour.
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// Config configures a replica. Zero values of the optional fields select their defaults.
+type Config struct {
+	Ledger ir.LedgerID
+	// Replicas names the members' processes, in the order of their validator keys.
+	Replicas      []string
+	FinalityDelay ir.Duration
+	// BlockInterval is the least time between two blocks that are not full. The default is 40 ms.
+	// A leader that is short of CPU adds up to 110 ms.
+	BlockInterval ir.Duration
+	// Disk stays owned by the caller, who closes it once offloaded work has ended. One Log.Append
+	// at a time runs concurrently with the use of its State.
+	Disk    storage.Disk
+	Open    statemachine.Open
+	Keyring ir.Keyring
+	// OnBlock is called after each applied block. Unlike a watcher, it does not make the replica apply
+	// blocks at the moment of their finality. It is optional.
+	OnBlock func(machine statemachine.Machine)
+	// Verifier checks each peer's first signature of an epoch. It is optional.
+	Verifier *signature.Verifier
+
+	// ForceRecovery lets this start recover from a majority of the members instead of all. It
+	// restores a ledger that has no leader while a member is gone for good. It is off because it
+	// can lose final blocks if one of that majority has an old disk. See journal/recovery-rule.md.
+	ForceRecovery bool
+
+	// ReplicationInterval is the time within which blocks share one append and one fsync. That
+	// delays no block, because it happens inside the finality delay. The default is half of what
+	// FinalityDelay leaves before Machine.Prepare, and at most 240 ms.
+	ReplicationInterval time.Duration
+	// CommitInterval is the mean time from an applied block to the state commit that includes it.
+	// The default is 10 s.
+	CommitInterval time.Duration
+	// CommitBytes is the amount of dirty state that starts a commit early. The default is 16 MiB.
+	CommitBytes uint64
+	// LogSlackBytes of log are kept behind the committed state. The default is 8 MiB.
+	LogSlackBytes uint64
+	// MaxLogBytes bounds the log that is kept for a follower that catches up. The default is 1 GiB.
+	MaxLogBytes uint64
+	// MaxPendingBytes bounds the committed blocks that wait for finality in memory. The others are
+	// read from the log later. The default is 64 MiB.
+	MaxPendingBytes int
+	// MaxUncommittedBytes is the amount of uncommitted transactions at which clients are refused.
+	// Agents are refused at twice the amount. The default is 16 MiB.
+	MaxUncommittedBytes int
+	// SnapshotChunkBytes is the size of a snapshot's chunks. The default is 1 MiB.
+	SnapshotChunkBytes int
+}
+
+func (c *Config) setDefaults() {
+	c.BlockInterval = cmp.Or(c.BlockInterval, 40)
+	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 240*time.Millisecond))
+	c.CommitInterval = cmp.Or(c.CommitInterval, 10*time.Second)
+	c.CommitBytes = cmp.Or(c.CommitBytes, 16<<20)
+	c.LogSlackBytes = cmp.Or(c.LogSlackBytes, 8<<20)
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 1<<30)
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 64<<20)
+	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 16<<20)
+	c.SnapshotChunkBytes = min(cmp.Or(c.SnapshotChunkBytes, 1<<20), maxBlockSize)
+	if c.Verifier == nil {
+		c.Verifier = signature.NewVerifier(ir.MaxSigners)
+	}
+}
+
+// getPrepareLead returns how long before its finality a block's Prepare starts. A longer finality
+// delay gives larger groups of blocks, which need more time.
+func (c *Config) getPrepareLead() time.Duration {
+	return min(max(c.FinalityDelay.Std()/3, minPrepareLead), maxGroupSpan)
+}
+
+func (c *Config) validate(name string) error {
+	switch {
+	case !slices.Contains(c.Replicas, name):
+		return fmt.Errorf("process %q is not one of the replicas %q", name, c.Replicas)
+	case len(c.Replicas) > ir.MaxSigners:
+		return fmt.Errorf("%d replicas exceed the limit of %d", len(c.Replicas), ir.MaxSigners)
+	case len(slices.Compact(slices.Sorted(slices.Values(c.Replicas)))) != len(c.Replicas):
+		return fmt.Errorf("replicas %q contain a name twice", c.Replicas)
+	case c.FinalityDelay < 0 || c.BlockInterval < 0:
+		return fmt.Errorf("finality delay %d ms and block interval %d ms must not be negative", c.FinalityDelay, c.BlockInterval)
+	case c.Disk == nil || c.Open == nil || c.Keyring == nil:
+		return errors.New("the configuration needs a Disk, an Open function and a Keyring")
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// A follower campaigns after minElectionTimeout plus up to electionJitter of silence.
+	minElectionTimeout = 700 * time.Millisecond
+	electionJitter     = 500 * time.Millisecond
+	// leaderLease is how long after the leader's last message a follower ignores pre-votes.
+	leaderLease = 600 * time.Millisecond
+	// maxSilentTickCount is the number of heartbeat ticks without a quorum after which a leader
+	// steps down. A stalled process does not tick, so its own stall does not count.
+	maxSilentTickCount = 7
+	// maxStalledTickCount is the number of ticks after which a leader hands over if its own log
+	// write has not ended while a majority has committed the entries. It cannot apply them.
+	maxStalledTickCount = 10
+	// campaignStagger separates the members' campaigns when they all lose the leader at once.
+	campaignStagger = 25 * time.Millisecond
+	// campaignRetry is the mean delay of the first repeat of a campaign. Later ones back off.
+	campaignRetry = 200 * time.Millisecond
+)
+
+// election replaces Raft's ticks and its unseeded random timeouts.
+type election struct {
+	// timer is the election timer, or the heartbeat timer on a leader.
+	timer deadline
+	// campaignAt moves with every message of the leader; timer follows it lazily.
+	campaignAt, leaseEnd time.Duration
+	timeout              time.Duration
+	campaignCount        int
+	tickCount            uint64
+	stalledTickCount     int
+}
+
+func (r *Replica) startElectionTimer() {
+	r.election.timeout = minElectionTimeout + r.drawDuration(electionJitter)
+	// A group that starts together has no leader to wait for. PreVote protects one that exists.
+	r.scheduleCampaign(time.Duration(1+r.self.index)*campaignStagger + r.drawDuration(campaignStagger))
+}
+
+func (r *Replica) scheduleCampaign(delay time.Duration) {
+	r.election.campaignAt = r.env.Elapsed() + delay
+	r.setDeadline(&r.election.timer, r.election.campaignAt, (*Replica).handleElectionTimer)
+}
+
+func (r *Replica) recordLeaderContact() {
+	now := r.env.Elapsed()
+	r.election.campaignAt = now + r.election.timeout
+	r.election.leaseEnd = now + leaderLease
+	r.election.campaignCount = 0
+}
+
+// startFastElection reacts to a hint that the leader's process has ended. If the hint is wrong,
+// the other followers' leases defeat the pre-vote.
+func (r *Replica) startFastElection() {
+	if r.election.leaseEnd == 0 {
+		return
+	}
+	r.election.leaseEnd = 0
+	rank := (r.self.index - r.leader.index - 1 + len(r.members)) % len(r.members)
+	r.scheduleCampaign(campaignStagger/5 + time.Duration(rank)*campaignStagger)
+}
+
+func (r *Replica) handleElectionTimer() {
+	e, now := &r.election, r.env.Elapsed()
+	if now < e.campaignAt {
+		r.setDeadline(&e.timer, e.campaignAt, (*Replica).handleElectionTimer)
+		return
+	}
+	if now-e.timer.at > heartbeatInterval {
+		// This process stalled, so the leader's messages may be waiting in its queue.
+		r.scheduleCampaign(heartbeatInterval)
+		return
+	}
+	e.campaignCount++
+	retry := min(time.Duration(e.campaignCount)*campaignRetry, minElectionTimeout)
+	r.scheduleCampaign(retry/2 + r.drawDuration(retry))
+	if !r.recovery.isCurrent && e.campaignCount > 1 {
+		r.repeatPoll()
+	}
+	if !r.log.last.isBefore(r.recovery.floor) {
+		r.counters.Elections++
+		_ = r.node.Campaign() // Campaign has no error path with a static membership.
+	}
+}
+
+// isElectionMessageAllowed applies the leader's lease and the recovery rule's floor.
+func (r *Replica) isElectionMessageAllowed(message *pb.Message) bool {
+	if message.GetType() == pb.MsgTimeoutNow {
+		return !r.log.last.isBefore(r.recovery.floor)
+	}
+	if message.GetType() == pb.MsgPreVote && (r.leader == r.self || r.env.Elapsed() < r.election.leaseEnd) {
+		return false
+	}
+	candidate := logPosition{term: message.GetLogTerm(), index: message.GetIndex()}
+	if candidate.isBefore(r.recovery.floor) {
+		return false
+	}
+	if message.GetTerm() > r.hardState.Term && !candidate.isBefore(r.log.last) && r.leader != r.self {
+		// The candidate gets this vote, and time to win before this replica competes with it.
+		r.election.campaignAt = max(r.election.campaignAt, r.env.Elapsed()+campaignRetry+r.drawDuration(campaignRetry))
+	}
+	return true
+}
+
+// handleLeaderChange runs when the leader, the term or the Raft role has changed.
+func (r *Replica) handleLeaderChange(leaderID uint64) {
+	wasLeader := r.leader == r.self
+	r.leader = nil
+	if leaderID != raft.None {
+		r.leader = r.members[leaderID-1]
+		r.counters.LeaderChanges++
+		r.env.Logger().Info("new leader", "ledger", r.config.Ledger, "leader", r.leader.name, "term", r.hardState.Term)
+	}
+	r.certifier.isSignerRequested = false
+	if wasLeader {
+		r.stopLeading()
+		r.scheduleCampaign(r.election.timeout)
+	}
+	if r.leader == r.self {
+		r.election.campaignCount = 0
+		r.election.leaseEnd = 0
+		r.consensus.readContext = 0
+		r.consensus.proposedIndex = r.log.last.index
+		r.election.timer.stop()
+		r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
+		r.updateQuorumClock()
+	}
+	r.reads.retryAt = 0
+	r.notifyWatchers()
+}
+
+// stopLeading drops everything that only a leader has.
+func (r *Replica) stopLeading() {
+	r.clock.isMedian = false
+	for _, peer := range r.peers {
+		r.abortUpload(peer)
+		peer.follower = followerState{}
+	}
+	r.certifier.publications = nil
+	r.stopProposer()
+	r.redirectSubscribers()
+}
+
+func (r *Replica) handleHeartbeatTimer() {
+	r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
+	activeCount := 1
+	for _, peer := range r.peers {
+		peer.follower.silentTickCount++
+		if peer.follower.silentTickCount <= maxSilentTickCount {
+			activeCount++
+		}
+		r.checkUpload(peer)
+	}
+	if activeCount < r.majority {
+		// The first check clears Raft's activity flags, so that the second one fails.
+		r.stepLocal(pb.MsgCheckQuorum)
+		r.stepLocal(pb.MsgCheckQuorum)
+		return
+	}
+	if r.consensus.isWriting && r.hardState.Commit > r.consensus.writtenIndex {
+		r.election.stalledTickCount++
+		if r.election.stalledTickCount%maxStalledTickCount == 0 {
+			r.env.Logger().Warn("handing over the leadership because a log write is stalled", "ledger", r.config.Ledger)
+			r.handOverLeadership()
+		}
+	}
+	r.updateQuorumClock()
+	r.stepLocal(pb.MsgBeat)
+	r.election.tickCount++
+	if r.election.tickCount%2 == 0 {
+		r.keepSubscribersAlive()
+	}
+}
+
+// handOverLeadership proposes the open block and makes the most advanced follower campaign at
+// once. The request follows the appends on the same connection.
+func (r *Replica) handOverLeadership() {
+	if r.node == nil || r.leader != r.self {
+		return
+	}
+	if len(r.proposer.transactions) > 0 {
+		r.closeBlock()
+	}
+	r.replicateBlocks()
+	r.processReady()
+	var successor, bestMatch uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != r.self.getRaftID() && progress.State == tracker.StateReplicate && progress.Match > bestMatch && r.members[id-1].follower.silentTickCount < 2 {
+			successor, bestMatch = id, progress.Match
+		}
+	})
+	if successor != raft.None {
+		r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &successor, Term: new(r.hardState.Term)})
+	}
+}

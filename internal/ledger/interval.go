@@ -1,0 +1,25 @@
+package ledger
+
+import "time"
+
+// Much of the CPU cost is per block, so a machine without spare CPU delivers sooner with fewer
+// blocks. The leader measures that by how late it starts to apply blocks, and stretches the block interval
+// by stretchFactor times the mean lag beyond ordinaryApplyLag (journal/cpu.md).
+const (
+	ordinaryApplyLag = 500 * time.Microsecond
+	stretchFactor    = 12
+	maxStretch       = 110 * time.Millisecond
+	// applyLagWindow is the number of blocks that the mean covers.
+	applyLagWindow = 64
+)
+
+// recordApplyLag bounds lag, so that one stall or a leader change does not stretch many blocks.
+func (r *Replica) recordApplyLag(lag time.Duration) {
+	p := &r.proposer
+	p.meanApplyLag += (min(lag, maxStretch/6) - p.meanApplyLag) / applyLagWindow
+}
+
+// getBlockInterval returns the least time until the next block that is not full.
+func (r *Replica) getBlockInterval() time.Duration {
+	return r.config.BlockInterval.Std() + min(stretchFactor*max(r.proposer.meanApplyLag-ordinaryApplyLag, 0), maxStretch)
+}

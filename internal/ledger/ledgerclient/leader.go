@@ -1,0 +1,161 @@
+package ledgerclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+)
+
+const (
+	// A leader sends a frame to each subscriber at least every 600 ms, and forgets it after 6 s.
+	connectedTickInterval = 400 * time.Millisecond
+	maxSilentTickCount    = 3
+	renewalInterval       = 2 * time.Second
+	// The search interval grows by minSearchInterval with every second pass over the replicas.
+	minSearchInterval = 50 * time.Millisecond
+	maxSearchInterval = 400 * time.Millisecond
+)
+
+// leaderSearch is a client's view of who leads. The client asks one replica at a time, so it
+// normally holds one or two connections per ledger.
+type leaderSearch struct {
+	// target is the index of the leader or, without hasLeader, of the replica that was asked last.
+	target          int
+	hasLeader       bool
+	term            uint64
+	attemptCount    int
+	hasFollowedHint bool
+	silentTickCount int
+	renewedAt       time.Duration
+	// timer is nil while the client is idle.
+	timer actor.Timer
+}
+
+// Disconnect is the hint that the connection to peer broke.
+func (c *Client) Disconnect(peer string) {
+	if c.hasLeader && peer == c.replicas[c.target] {
+		c.startSearch()
+	}
+}
+
+// activate starts the keep-alive of an idle client and reports whether the client was idle.
+func (c *Client) activate() bool {
+	if c.timer != nil || c.isClosed {
+		return false
+	}
+	c.silentTickCount, c.attemptCount = 0, 0
+	c.sendSubscription()
+	c.scheduleTick()
+	return true
+}
+
+func (c *Client) stopTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+		c.timer = nil
+	}
+}
+
+func (c *Client) scheduleTick() {
+	c.stopTimer()
+	interval := connectedTickInterval
+	if !c.hasLeader {
+		interval = min(minSearchInterval*time.Duration(1+c.attemptCount/(2*len(c.replicas))), maxSearchInterval)
+	}
+	c.timer = c.env.After(interval, c.handleTick)
+}
+
+func (c *Client) handleTick() {
+	c.expireRequests()
+	if c.isClosed || len(c.requests) == 0 && len(c.subscriptions) == 0 {
+		c.timer = nil
+		return
+	}
+	c.silentTickCount++
+	switch {
+	case !c.hasLeader || c.silentTickCount >= maxSilentTickCount:
+		c.askNextReplica()
+	case c.env.Elapsed()-c.renewedAt >= renewalInterval:
+		c.sendSubscription()
+	}
+	c.scheduleTick()
+}
+
+func (c *Client) startSearch() {
+	c.hasLeader = false
+	if c.timer != nil {
+		c.askNextReplica()
+		c.scheduleTick()
+	}
+}
+
+// askNextReplica rotates by attemptCount, so that hints to a dead leader cannot trap the search.
+func (c *Client) askNextReplica() {
+	c.hasLeader, c.hasFollowedHint = false, false
+	c.attemptCount++
+	if next := c.attemptCount % len(c.replicas); next != c.target {
+		c.target = next
+	} else {
+		c.attemptCount++
+		c.target = c.attemptCount % len(c.replicas)
+	}
+	c.sendSubscription()
+}
+
+// sendSubscription sends the current topics to the target, which answers with its status.
+func (c *Client) sendSubscription() {
+	if c.isClosed {
+		return
+	}
+	var topics []byte
+	for _, subscriber := range c.subscriptions {
+		if !slices.Contains(topics, byte(subscriber.topic)) {
+			topics = append(topics, byte(subscriber.topic))
+		}
+	}
+	c.renewedAt = c.env.Elapsed()
+	c.env.Send(c.replicas[c.target], clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}.Encode())
+}
+
+func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
+	leaderIndex := int(status.Leader) - 1
+	switch {
+	case leaderIndex == replicaIndex:
+		if status.Term > c.term || !c.hasLeader {
+			c.adoptLeader(leaderIndex, status.Term)
+		}
+	case replicaIndex != c.target:
+	case leaderIndex >= 0 && !c.hasFollowedHint && c.timer != nil:
+		c.hasLeader = false
+		c.hasFollowedHint = true
+		c.target = leaderIndex
+		c.sendSubscription()
+		c.scheduleTick()
+	case c.hasLeader:
+		c.startSearch()
+	}
+}
+
+func (c *Client) adoptLeader(leaderIndex int, term uint64) {
+	isOtherReplica := leaderIndex != c.target
+	c.target, c.term, c.hasLeader = leaderIndex, term, true
+	c.attemptCount = 0
+	c.silentTickCount = 0
+	c.hasFollowedHint = false
+	if c.timer != nil {
+		if isOtherReplica {
+			c.sendSubscription()
+		}
+		c.scheduleTick()
+	}
+	for _, pending := range c.requests {
+		c.sendRequest(pending)
+	}
+	for _, changed := range c.watchers {
+		if !c.isClosed {
+			changed()
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const peerFrameVersion = 1
+
+// Kinds of the frames between members: their first byte.
+const (
+	frameRaft byte = 1 + iota
+	framePoll
+	framePollReply
+	frameFence
+	frameSignRequest
+	frameSignature
+	frameSnapshotChunk
+	frameSnapshotAck
+	frameDigest
+)
+
+// member is a replica's view of a member of its ledger.
+type member struct {
+	name  string
+	index int
+	// incarnation identifies one start of the member's process. It is 0 until the first frame.
+	incarnation uint64
+	clock       peerClock
+	// appliedHeight is the height in the member's last frame.
+	appliedHeight uint64
+	// verifiedKey is the validator key under which a signature of the member was last verified.
+	verifiedKey ir.PublicKey
+	// reportedDigest is the member's last answer in a dispute about the state digest.
+	reportedDigest heightDigest
+	follower       followerState
+}
+
+// followerState is what a leader tracks per follower during one term.
+type followerState struct {
+	sentAt          time.Duration
+	sentCommit      uint64
+	silentTickCount int
+	// fenceIndex is the first entry created after the follower asked to recover, or 0.
+	fenceIndex   uint64
+	isFenceAsked bool
+	upload       *snapshotUpload
+}
+
+func (m *member) getRaftID() uint64 { return uint64(m.index) + 1 }
+
+func (r *Replica) findPeer(name string) *member {
+	for _, peer := range r.peers {
+		if peer.name == name {
+			return peer
+		}
+	}
+	return nil
+}
+
+// header starts every frame between members.
+type header struct {
+	// receiverIncarnation is the sender's latest knowledge of the receiver.
+	senderIncarnation, receiverIncarnation uint64
+	clock                                  clockReading
+	// isSignerRequested asks a follower to send its signature of each block's statement unasked.
+	isSignerRequested bool
+	applied           heightDigest
+}
+
+// maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
+const maxHeaderSize = 192
+
+// startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
+func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {
+	frame := append(make([]byte, 0, maxHeaderSize+payloadSize), kind, peerFrameVersion)
+	frame = binary.LittleEndian.AppendUint64(frame, r.self.incarnation)
+	frame = binary.LittleEndian.AppendUint64(frame, peer.incarnation)
+	frame = r.readClock(peer).append(frame)
+	frame = wire.AppendBool(frame, r.isSignerRequested(peer))
+	return r.applied.getHeightDigest().append(frame)
+}
+
+func readUint64(reader *wire.Reader) uint64 {
+	var value [8]byte
+	copy(value[:], reader.Fixed(len(value)))
+	return binary.LittleEndian.Uint64(value[:])
+}
+
+func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
+	reader := wire.NewReader(frame)
+	kind := reader.Byte()
+	reader.Version(peerFrameVersion)
+	received := header{
+		senderIncarnation: readUint64(reader), receiverIncarnation: readUint64(reader), clock: readClockReading(reader),
+		isSignerRequested: reader.Bool(), applied: readHeightDigest(reader),
+	}
+	if reader.Err() != nil || r.machine == nil {
+		return reader.Err()
+	}
+	if peer.incarnation != received.senderIncarnation {
+		r.handleNewIncarnation(peer, received.senderIncarnation)
+	}
+	peer.appliedHeight = received.applied.height
+	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
+	peer.clock.addReading(received.clock, isForThisIncarnation, r.env.Elapsed())
+
+	var err error
+	switch {
+	case kind == framePoll:
+		err = r.receivePoll(peer, reader)
+	case kind == frameRaft:
+		err = r.receiveRaftMessage(peer, reader, isForThisIncarnation)
+	case (kind == framePollReply || kind == frameFence) && !isForThisIncarnation:
+		// An answer to an earlier incarnation proves nothing about this one.
+	case kind == framePollReply:
+		err = r.receivePollReply(peer, reader)
+	case kind == frameFence:
+		err = r.receiveFence(reader)
+	case r.node == nil:
+	case kind == frameSignRequest:
+		err = r.receiveSignRequest(peer, reader)
+	case kind == frameSignature:
+		err = r.receiveSignature(peer, reader)
+	case kind == frameSnapshotChunk:
+		err = r.receiveSnapshotChunk(peer, reader)
+	case kind == frameSnapshotAck:
+		err = r.receiveSnapshotAck(peer, reader)
+	case kind == frameDigest:
+		err = r.receiveDigest(peer, reader)
+	default:
+		err = fmt.Errorf("unknown frame kind %d", kind)
+	}
+	if err == nil && r.node != nil {
+		r.updateQuorumClock()
+		r.compareDigest(received.applied)
+		if peer == r.leader {
+			r.certifier.isSignerRequested = received.isSignerRequested
+		}
+	}
+	return err
+}
+
+// handleNewIncarnation forgets what peer acknowledged, because its disk may have lost it.
+func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
+	isRestart := peer.incarnation != 0
+	peer.incarnation, peer.clock = incarnation, peerClock{}
+	if !isRestart {
+		return
+	}
+	r.handlePeerLoss(peer)
+	if r.node != nil && r.leader == r.self {
+		r.abortUpload(peer)
+		peer.follower = followerState{silentTickCount: peer.follower.silentTickCount}
+		r.resetProgress(peer)
+	}
+}
+
+// handlePeerLoss reacts to a hint that peer's process has ended.
+func (r *Replica) handlePeerLoss(peer *member) {
+	if r.node == nil {
+		return
+	}
+	r.certifier.preferredSigners &^= 1 << peer.index
+	switch r.leader {
+	case r.self:
+		r.node.ReportUnreachable(peer.getRaftID())
+	case peer:
+		r.startFastElection()
+	}
+}

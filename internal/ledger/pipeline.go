@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+)
+
+const (
+	// minPrepareLead is the least time from the start of a block's Prepare to its finality.
+	minPrepareLead = 170 * time.Millisecond
+	// A block is prepared at the first event within prepareSlack of its lead. A timer fires only if
+	// there is none, which saves that wake-up under load.
+	prepareSlack = 60 * time.Millisecond
+	// maxApplyDelay is how long after finality a replica may apply a block that nobody waits for.
+	maxApplyDelay = 300 * time.Millisecond
+	// One Prepare takes the committed blocks that follow its first one within these bounds.
+	maxGroupSpan  = time.Second
+	maxGroupBytes = 2 << 20
+	// Bounds of the groups that are being prepared, and of the blocks prepared but not applied.
+	maxPreparingCount = 8
+	maxPreparedCount  = 256
+	maxPreparedBytes  = 32 << 20
+	// pendingOverhead is the memory of a pending entry besides its data.
+	pendingOverhead = 256
+)
+
+// pendingBlock is a committed entry that is not applied yet.
+type pendingBlock struct {
+	position logPosition
+	// block has height 0 if the entry is not a block.
+	block statemachine.Block
+	size  int
+	// finalAt is the quorum's time at which the block is final.
+	finalAt    time.Duration
+	prepared   any
+	isPrepared bool
+	waiters    []waiter
+}
+
+// pipeline takes committed entries through Prepare to Apply.
+type pipeline struct {
+	blocks       []*pendingBlock
+	pendingBytes int
+	// Prepare has been started for the first startedCount blocks, which have startedBytes.
+	startedCount, startedBytes int
+	preparingCount             int
+	deliveredHeight            uint64
+	// heldResponses make Raft deliver more entries. They are held while the pipeline is full.
+	heldResponses []*pb.Message
+	timer         deadline
+}
+
+// applyTarget is reached when every block up to index that is final at time is applied.
+type applyTarget struct {
+	index uint64
+	time  time.Duration
+}
+
+func (r *Replica) hasReached(target applyTarget) bool {
+	return r.applied.index >= target.index || len(r.pipeline.blocks) > 0 && r.pipeline.blocks[0].finalAt > target.time
+}
+
+func (r *Replica) getApplyLag() time.Duration {
+	if !r.clock.isKnown {
+		return 0
+	}
+	for _, pending := range r.pipeline.blocks {
+		if pending.block.Height > 0 {
+			return max(r.getQuorumTime()-pending.finalAt, 0)
+		}
+	}
+	return 0
+}
+
+func (r *Replica) deliverEntries(message *pb.Message) {
+	p := &r.pipeline
+	for _, entry := range message.GetEntries() {
+		pending := &pendingBlock{position: getEntryPosition(entry), size: pendingOverhead + len(entry.GetData())}
+		if len(entry.GetData()) > 0 {
+			p.deliveredHeight++
+			pending.block = decodeBlock(p.deliveredHeight, entry.GetData())
+			pending.finalAt = toClockValue(pending.block.Time.Add(r.config.FinalityDelay))
+			pending.waiters = r.proposer.takeWaiters(pending.position)
+		}
+		p.blocks = append(p.blocks, pending)
+		p.pendingBytes += pending.size
+	}
+	p.heldResponses = append(p.heldResponses, message.GetResponses()...)
+}
+
+// advancePipeline applies the final blocks, prepares the next ones and sets the timer.
+func (r *Replica) advancePipeline() {
+	p := &r.pipeline
+	if r.clock.isKnown {
+		wake := never
+		if r.leader == r.self {
+			wake = r.announceCommit()
+		}
+		for r.startPrepares(); r.canApply(); r.startPrepares() {
+			r.applyBlock()
+		}
+		r.setDeadline(&p.timer, r.toDeadline(min(wake, r.getPipelineWake())), nil)
+	}
+	if p.pendingBytes < r.config.MaxPendingBytes {
+		r.deliverResponses(p.heldResponses)
+		clear(p.heldResponses)
+		p.heldResponses = p.heldResponses[:0]
+	}
+}
+
+func (p *pipeline) canStartPrepare() bool {
+	return p.startedCount < min(len(p.blocks), maxPreparedCount) && p.preparingCount < maxPreparingCount && p.startedBytes < maxPreparedBytes
+}
+
+func (r *Replica) isHeadReady() bool {
+	return r.pipeline.startedCount > 0 && r.pipeline.blocks[0].isPrepared && !r.isCommitBehind()
+}
+
+func (r *Replica) canApply() bool {
+	return r.isHeadReady() && r.pipeline.blocks[0].finalAt <= r.getQuorumTime()
+}
+
+// getApplyDelay returns how late the timer for a final block may fire. Every event applies the final
+// blocks, so a replica that neither signs nor serves applies several at once, when an append arrives.
+func (r *Replica) getApplyDelay() time.Duration {
+	if r.leader == r.self || r.certifier.isSignerRequested || len(r.certifier.waitingRequests) > 0 || len(r.watchers) > 0 || r.reads.count > 0 {
+		return 0
+	}
+	return maxApplyDelay
+}
+
+// getPipelineWake returns the quorum's time at which the pipeline can advance without another event.
+func (r *Replica) getPipelineWake() time.Duration {
+	p, wake := &r.pipeline, never
+	if r.isHeadReady() {
+		wake = p.blocks[0].finalAt + r.getApplyDelay()
+	}
+	if p.canStartPrepare() {
+		wake = min(wake, p.blocks[p.startedCount].finalAt-r.config.getPrepareLead())
+	}
+	return wake
+}
+
+// startPrepares prepares the blocks that are due, each with the committed blocks after it. Larger
+// groups need fewer wake-ups and verify signatures at a lower cost.
+func (r *Replica) startPrepares() {
+	p, machine := &r.pipeline, r.machine
+	for p.canStartPrepare() && p.blocks[p.startedCount].finalAt-r.config.getPrepareLead()-prepareSlack <= r.getQuorumTime() {
+		group, blocks, transactionCount := p.takeGroup()
+		var values []any
+		prepare := func() { values = machine.Prepare(blocks...) }
+		finish := func() {
+			for index, pending := range group {
+				pending.prepared, pending.isPrepared = values[index], true
+			}
+			p.preparingCount--
+		}
+		p.preparingCount++
+		if transactionCount > 0 {
+			r.offload(prepare, finish)
+		} else {
+			prepare()
+			finish()
+		}
+	}
+}
+
+// takeGroup marks the next entries as started, and returns those that are blocks.
+func (p *pipeline) takeGroup() (group []*pendingBlock, blocks []statemachine.Block, transactionCount int) {
+	for endBytes := p.startedBytes + maxGroupBytes; p.canStartPrepare() && p.startedBytes < endBytes; p.startedCount++ {
+		pending := p.blocks[p.startedCount]
+		if len(group) > 0 && pending.finalAt > group[0].finalAt+maxGroupSpan {
+			break
+		}
+		p.startedBytes += pending.size
+		pending.isPrepared = pending.block.Height == 0
+		if !pending.isPrepared {
+			group = append(group, pending)
+			blocks = append(blocks, pending.block)
+			transactionCount += len(pending.block.Transactions)
+		}
+	}
+	return group, blocks, transactionCount
+}
+
+func (r *Replica) applyBlock() {
+	p := &r.pipeline
+	pending := p.blocks[0]
+	var result statemachine.Result
+	if pending.block.Height > 0 {
+		// The lag of an earlier leader's block measures the failover, not the CPU.
+		if r.proposer.isActive && pending.position.term == r.hardState.Term {
+			r.recordApplyLag(r.getQuorumTime() - pending.finalAt)
+		}
+		// The block stays in the pipeline during Apply, so that a fault ends its waiters.
+		result = r.machine.Apply(pending.block, pending.prepared)
+		if len(pending.waiters) > 0 && len(result.Responses) != len(pending.block.Transactions) {
+			checkError(fmt.Errorf("the machine returned %d responses for %d transactions",
+				len(result.Responses), len(pending.block.Transactions)))
+		}
+		r.applied.height = pending.block.Height
+		r.applied.time = pending.block.Time
+		r.applied.digest = result.Digest
+		r.digests.add(r.applied.getHeightDigest())
+		r.counters.BlocksApplied++
+		r.counters.TransactionsApplied += uint64(len(pending.block.Transactions))
+		if result.Statement != nil && r.recovery.isCurrent {
+			r.certifyBlock(pending, result)
+		}
+	}
+	r.applied.logPosition = pending.position
+	p.blocks[0], p.blocks = nil, p.blocks[1:]
+	p.startedCount--
+	p.startedBytes -= pending.size
+	p.pendingBytes -= pending.size
+	for _, waiting := range pending.waiters {
+		waiting.done(result.Responses[waiting.position], nil)
+	}
+	r.scheduleStateCommit()
+	if pending.block.Height > 0 {
+		if r.proposer.isActive {
+			r.proposer.wake = r.machine.GetNextWake()
+		}
+		r.answerWaitingSignRequests()
+		if r.config.OnBlock != nil {
+			r.config.OnBlock(r.machine)
+		}
+		r.notifyWatchers()
+	}
+}

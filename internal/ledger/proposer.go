@@ -1,0 +1,272 @@
+package ledger
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A transaction is refused when applying lags finality by its submitter's limit. Agents are refused
+// last, because their transactions reduce the backlog of the whole network.
+const (
+	maxClientApplyLag = time.Second
+	maxAgentApplyLag  = 3 * time.Second
+)
+
+// waiter is a client that waits for the response to the transaction at position in its block.
+type waiter struct {
+	position int
+	done     func(response []byte, err *ir.Error)
+}
+
+func failWaiters(waiters []waiter, err *ir.Error) {
+	for _, waiting := range waiters {
+		waiting.done(nil, err)
+	}
+}
+
+// proposal is a block that this leader has closed and that is not in the pipeline yet.
+type proposal struct {
+	// position is set when the block enters the log.
+	position logPosition
+	// finalAt is the quorum's time at which the block is due to be final.
+	finalAt time.Duration
+	// uncommittedBytes becomes 0 when the block is committed and on the leader's disk.
+	uncommittedBytes int
+	waiters          []waiter
+}
+
+// proposer is a leader's block production.
+type proposer struct {
+	// isActive is set on a leader that is current and has the quorum's time.
+	isActive bool
+	// transactions, size and waiters are the open block.
+	transactions [][]byte
+	size         int
+	waiters      []waiter
+
+	// The last len(heldEntries) proposals wait for the next replication.
+	proposals   []proposal
+	heldEntries []*pb.Entry
+	// nextReplicationAt is the monotonic time until which closed blocks are held.
+	nextReplicationAt time.Duration
+	// uncommittedBytes includes the open block.
+	uncommittedBytes int
+	lastBlockTime    ir.Time
+	// nextBlockAt is the monotonic time before which only a full block is closed.
+	nextBlockAt time.Duration
+	// meanApplyLag is the moving average of the time from a block's finality to the start of its Apply.
+	meanApplyLag time.Duration
+	// wake is the machine's GetNextWake after the last applied block.
+	wake  ir.Time
+	timer deadline
+}
+
+// Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
+// machine's response when the block is final, or an error. After ir.CodeUnavailable the
+// transaction may or may not take effect; after any other code it does not.
+func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.Error)) {
+	var refusal *ir.Error
+	isAdmitted := false
+	r.runEvent(func() {
+		refusal = r.admitTransaction(transaction, done)
+		isAdmitted = refusal == nil
+	})
+	if refusal != nil {
+		done(nil, refusal)
+	} else if !isAdmitted {
+		done(nil, r.newUnavailableError("is stopping or reloading its state"))
+	}
+}
+
+func (r *Replica) newNotLeaderError() *ir.Error {
+	if r.leader == nil || r.leader == r.self {
+		return ir.Errorf(ir.CodeNotLeader, "replica %s knows no serving leader of ledger %d; retry shortly", r.self.name, r.config.Ledger)
+	}
+	return ir.Errorf(ir.CodeNotLeader, "replica %s does not lead ledger %d; send the request to %s",
+		r.self.name, r.config.Ledger, r.leader.name)
+}
+
+// admitTransaction adds a transaction to the open block or returns its refusal. done is nil for an
+// agent's transaction.
+func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Error)) *ir.Error {
+	p := &r.proposer
+	if !p.isActive {
+		return r.newNotLeaderError()
+	}
+	if len(transaction) > ir.MaxTransactionSize {
+		return ir.Errorf(ir.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), ir.MaxTransactionSize)
+	}
+	maxBytes := r.config.MaxUncommittedBytes
+	lag, maxLag := r.getApplyLag(), maxClientApplyLag
+	if done == nil {
+		maxBytes, maxLag = 2*maxBytes, maxAgentApplyLag
+	} else if len(p.proposals) > 0 {
+		// With slow disks, the late blocks are uncommitted and so not in the pipeline.
+		lag = max(lag, r.getQuorumTime()-p.proposals[0].finalAt)
+	}
+	if p.uncommittedBytes >= maxBytes || lag > maxLag {
+		r.counters.OverloadRefusals++
+		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
+			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
+	}
+	admission := r.machine.Admit(transaction, r.getNextBlockTime())
+	if admission.Include == nil {
+		if admission.Err == nil && done != nil {
+			return ir.Errorf(ir.CodeInternal, "the machine of ledger %d neither admitted nor refused the transaction", r.config.Ledger)
+		}
+		return admission.Err
+	}
+	size := getEncodedSize(admission.Include)
+	if p.size+size > maxBlockSize {
+		r.closeBlock()
+	}
+	if admission.Err == nil && done != nil {
+		p.waiters = append(p.waiters, waiter{position: len(p.transactions), done: done})
+	}
+	p.transactions = append(p.transactions, admission.Include)
+	p.size += size
+	p.uncommittedBytes += size
+	return admission.Err
+}
+
+// advanceProposer proposes a block if one is due, and sets the timer for the next one.
+func (r *Replica) advanceProposer() {
+	p := &r.proposer
+	if !p.isActive {
+		if r.leader != r.self || !r.recovery.isCurrent || !r.clock.isMedian {
+			return
+		}
+		r.startProposer()
+	}
+	for index := range p.proposals[:len(p.proposals)-len(p.heldEntries)] {
+		if proposed := &p.proposals[index]; proposed.position.index <= min(r.hardState.Commit, r.consensus.writtenIndex) {
+			p.uncommittedBytes -= proposed.uncommittedBytes
+			proposed.uncommittedBytes = 0
+		}
+	}
+	if r.getProposalDeadline() <= r.env.Elapsed() {
+		r.closeBlock()
+	}
+	if r.getReplicationDeadline() <= r.env.Elapsed() {
+		r.replicateBlocks()
+	}
+	r.setDeadline(&p.timer, min(r.getProposalDeadline(), r.getReplicationDeadline()), nil)
+}
+
+// getReplicationDeadline leaves time for the block that is due then to close and replicate first.
+func (r *Replica) getReplicationDeadline() time.Duration {
+	if len(r.proposer.heldEntries) == 0 {
+		return never
+	}
+	return r.proposer.nextReplicationAt + r.getBlockInterval()/2
+}
+
+func (r *Replica) getProposalDeadline() time.Duration {
+	switch p := &r.proposer; {
+	case len(p.transactions) > 0:
+		return p.nextBlockAt
+	case p.wake <= r.applied.time && r.applied.height > 0:
+		// Work is left over. More blocks do not help a replica that cannot keep up with them.
+		if r.getApplyLag() > maxClientApplyLag {
+			return never
+		}
+		return p.nextBlockAt
+	case p.wake > p.lastBlockTime || p.lastBlockTime == 0:
+		return max(p.nextBlockAt, r.toDeadline(toClockValue(p.wake)))
+	}
+	return never
+}
+
+// startProposer rebuilds the machine's admission state from the blocks that are not applied yet.
+func (r *Replica) startProposer() {
+	var blocks []statemachine.Block
+	lastBlockTime := r.applied.time
+	for index := r.applied.index + 1; index <= r.log.last.index; {
+		entries, err := r.log.Entries(index, r.log.last.index+1, maxBlockSize)
+		checkError(err)
+		for _, entry := range entries {
+			if len(entry.GetData()) > 0 {
+				block := decodeBlock(r.applied.height+uint64(len(blocks))+1, entry.GetData())
+				blocks, lastBlockTime = append(blocks, block), block.Time
+			}
+		}
+		index += uint64(len(entries))
+	}
+	r.machine.ResetAdmission(blocks)
+	r.proposer = proposer{isActive: true, lastBlockTime: lastBlockTime, wake: r.machine.GetNextWake()}
+	r.notifyWatchers()
+}
+
+// closeBlock gives the open block, which may be empty, its time.
+func (r *Replica) closeBlock() {
+	p := &r.proposer
+	p.lastBlockTime = r.getNextBlockTime()
+	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(p.lastBlockTime, p.transactions, p.size)})
+	p.proposals = append(p.proposals, proposal{
+		finalAt:          toClockValue(p.lastBlockTime.Add(r.config.FinalityDelay)),
+		uncommittedBytes: p.size,
+		waiters:          p.waiters,
+	})
+	clear(p.transactions)
+	p.transactions = p.transactions[:0]
+	p.size = 0
+	p.waiters = nil
+	p.nextBlockAt = r.env.Elapsed() + r.getBlockInterval()
+	r.counters.BlocksProposed++
+	if r.env.Elapsed() >= p.nextReplicationAt || getDataSize(p.heldEntries) >= maxAppendBytes/2 {
+		r.replicateBlocks()
+	}
+}
+
+// replicateBlocks puts the held blocks into the log together.
+func (r *Replica) replicateBlocks() {
+	p := &r.proposer
+	if len(p.heldEntries) == 0 {
+		return
+	}
+	firstIndex := r.proposeEntries(p.heldEntries...)
+	held := p.proposals[len(p.proposals)-len(p.heldEntries):]
+	for offset := range held {
+		held[offset].position = logPosition{term: r.hardState.Term, index: firstIndex + uint64(offset)}
+	}
+	p.heldEntries, p.nextReplicationAt = nil, r.env.Elapsed()+r.config.ReplicationInterval
+}
+
+// proposeEntries appends entries to a leader's log and returns the index of the first.
+func (r *Replica) proposeEntries(entries ...*pb.Entry) uint64 {
+	checkError(r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.self.getRaftID()), Entries: entries}))
+	firstIndex := r.consensus.proposedIndex + 1
+	r.consensus.proposedIndex += uint64(len(entries))
+	return firstIndex
+}
+
+// takeWaiters returns the clients that wait for the committed entry at position.
+func (p *proposer) takeWaiters(position logPosition) []waiter {
+	if len(p.proposals) == 0 || p.proposals[0].position != position {
+		return nil
+	}
+	taken := p.proposals[0]
+	p.proposals[0], p.proposals = proposal{}, p.proposals[1:]
+	p.uncommittedBytes -= taken.uncommittedBytes
+	return taken.waiters
+}
+
+func (r *Replica) stopProposer() {
+	r.proposer.timer.stop()
+	stopped := r.proposer
+	r.proposer = proposer{}
+	for _, proposed := range stopped.proposals {
+		if proposed.position.index == 0 {
+			failWaiters(proposed.waiters, r.newNotLeaderError())
+		} else {
+			failWaiters(proposed.waiters, r.newUnavailableError("stopped leading, so the transaction may or may not take effect"))
+		}
+	}
+	if len(stopped.waiters) > 0 {
+		failWaiters(stopped.waiters, r.newNotLeaderError())
+	}
+}

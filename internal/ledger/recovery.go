@@ -1,0 +1,283 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// The recovery rule. A disk may be old without looking so, so a replica that starts takes no part
+// in Raft until it has a term and a floor from one of two proofs:
+//
+//   - Fence: a leader has committed an entry that it created after it heard from this incarnation.
+//     The term is the leader's, and the floor is that entry.
+//   - Poll: every other member has answered two consecutive rounds from one incarnation. The term
+//     is the highest term and the floor is the most advanced log among the answers.
+//
+// The replica then counts as having voted in that term, and neither votes for nor campaigns with a
+// log that is behind the floor. journal/recovery-rule.md has the argument; models/recovery.pml
+// checks it.
+
+const (
+	minPollInterval = 50 * time.Millisecond
+	maxPollInterval = 400 * time.Millisecond
+	// forcedPollDelay is how long a forced recovery still waits for all members.
+	forcedPollDelay = 2 * time.Second
+	pollLogInterval = 10 * time.Second
+)
+
+type recovery struct {
+	floor logPosition
+	// isCurrent is set once the replica has applied what was final when the floor was committed.
+	isCurrent bool
+	// target is that point, and targetHeight the leader's height then, once hasTarget is set.
+	target       applyTarget
+	targetHeight uint64
+	hasTarget    bool
+	// isDiskReset is set from a corruption until the replica is current again.
+	isDiskReset bool
+
+	// round identifies the poll's current round. It is odd for a first round, and 0 before any.
+	round        uint64
+	answers      []pollAnswer
+	attemptCount int
+	startedAt    time.Duration
+	loggedAt     time.Duration
+	pollTimer    deadline
+}
+
+// genesisTerm tells a member of a new ledger from an empty directory. No leader has it.
+const genesisTerm = 1
+
+type pollAnswer struct {
+	round, incarnation, term uint64
+	last                     logPosition
+}
+
+// startIncarnation starts the replica as a process that remembers nothing but its disk.
+func (r *Replica) startIncarnation() {
+	r.self.incarnation = (r.env.Random().Uint64() ^ uint64(r.env.Now().UnixNano())) | 1
+	r.openSession()
+	if r.config.Disk.IsGenesis() {
+		r.hardState.Term = max(r.hardState.Term, genesisTerm)
+	}
+	r.recovery.startedAt, r.recovery.loggedAt = r.env.Elapsed(), r.env.Elapsed()
+	r.startPoll()
+	r.handlePollTimer()
+}
+
+// openSession loads the log and the machine from the disk.
+func (r *Replica) openSession() {
+	disk := r.config.Disk
+	applied, err := decodeAppliedState(disk.State().GetPosition())
+	checkError(err)
+	log := newRaftLog(disk, len(r.members))
+	if !log.contains(applied.logPosition) {
+		checkError(fmt.Errorf("%w: the log (%d, %d] lacks the state's entry %d of term %d",
+			storage.ErrCorrupt, log.baseIndex, log.last.index, applied.index, applied.term))
+	}
+	machine, err := r.config.Open(disk.State())
+	checkError(err)
+	r.session = session{machine: machine, log: log, applied: applied, hardState: disk.Log().GetHardState()}
+	r.hardState.Term = max(r.hardState.Term, log.last.term)
+	r.pipeline.deliveredHeight = applied.height
+	r.committer.index = applied.index
+	r.digests.add(applied.getHeightDigest())
+}
+
+func (r *Replica) startPoll() {
+	r.recovery.round += 1 + r.recovery.round%2
+	r.recovery.answers = make([]pollAnswer, len(r.members))
+}
+
+// repeatPoll may lower the floor, in case the log that set it has lost entries since.
+func (r *Replica) repeatPoll() {
+	if r.recovery.floor != (logPosition{}) {
+		r.startPoll()
+		r.sendPolls()
+	}
+}
+
+// sendPolls also asks the members that have answered, because one of them may lead by now.
+func (r *Replica) sendPolls() {
+	for _, peer := range r.peers {
+		frame := wire.AppendUint(r.startPeerFrame(peer, framePoll, 0), r.recovery.round)
+		// A poll that succeeds at once needs no fence, and so no log entry.
+		r.env.Send(peer.name, wire.AppendBool(frame, r.node == nil && r.recovery.attemptCount > 1))
+	}
+}
+
+func (r *Replica) handlePollTimer() {
+	state, now := &r.recovery, r.env.Elapsed()
+	state.attemptCount++
+	r.setDeadline(&state.pollTimer, now+min(time.Duration(state.attemptCount)*minPollInterval, maxPollInterval), (*Replica).handlePollTimer)
+	isForced := r.config.ForceRecovery && !state.isDiskReset && now-state.startedAt >= forcedPollDelay
+	if isForced || len(r.peers) == 0 {
+		if term, floor, answerCount, _ := r.summarizePoll(); answerCount >= r.majority && term > 0 {
+			r.joinGroup("majority", term, floor)
+			return
+		}
+	}
+	if now-state.loggedAt >= pollLogInterval {
+		state.loggedAt = now
+		r.env.Logger().Warn("recovery needs a leader, or answers from all members with most disks not empty; force it only if a member is gone for good",
+			"ledger", r.config.Ledger, "silent_members", r.getSilentMembers())
+	}
+	r.sendPolls()
+}
+
+// getSilentMembers returns the names of the peers that have not answered the current round.
+func (r *Replica) getSilentMembers() (names []string) {
+	for _, peer := range r.peers {
+		if r.recovery.answers[peer.index].round != r.recovery.round {
+			names = append(names, peer.name)
+		}
+	}
+	return names
+}
+
+func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
+	round, isFenceAsked := reader.Uint(), reader.Bool()
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, framePollReply, 0), round), r.hardState.Term)
+	r.env.Send(peer.name, r.log.last.append(frame))
+	if isFenceAsked && r.node != nil && r.leader == r.self {
+		peer.follower.isFenceAsked = true
+		if peer.follower.fenceIndex == 0 {
+			peer.follower.fenceIndex = r.proposeEntries(&pb.Entry{})
+		}
+	}
+	return nil
+}
+
+func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
+	state := &r.recovery
+	answer := pollAnswer{
+		round:       reader.Uint(),
+		incarnation: peer.incarnation,
+		term:        reader.Bounded(maxLogValue),
+		last:        readLogPosition(reader),
+	}
+	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
+		return err
+	}
+	previous := &state.answers[peer.index]
+	isSecondRound := state.round%2 == 0
+	if isSecondRound && previous.incarnation != answer.incarnation {
+		r.startPoll()
+		r.sendPolls()
+		return nil
+	}
+	*previous = answer
+	if r.node == nil && r.isNewLedger() {
+		r.joinGroup("genesis", genesisTerm, logPosition{})
+		return nil
+	}
+	if len(r.getSilentMembers()) > 0 {
+		return nil
+	}
+	if !isSecondRound {
+		state.round++
+		r.sendPolls()
+		return nil
+	}
+	term, floor, _, emptyCount := r.summarizePoll()
+	switch {
+	case emptyCount >= r.majority:
+		// A committed entry may be lost, or this is no ledger at all: only an operator can decide.
+	case r.node == nil:
+		r.joinGroup("poll", term, floor)
+	case floor.isBefore(state.floor):
+		state.floor = floor
+	}
+	return nil
+}
+
+// isNewLedger reports whether so many peers are still at genesisTerm that no majority can have elected
+// a leader. The genesis mark alone proves nothing: the directory may be a copy from before the first start.
+func (r *Replica) isNewLedger() bool {
+	newCount := 0
+	for _, peer := range r.peers {
+		switch term := r.recovery.answers[peer.index].term; {
+		case term > genesisTerm:
+			return false
+		case term == genesisTerm:
+			newCount++
+		}
+	}
+	return r.hardState.Term == genesisTerm && newCount > len(r.members)-r.majority
+}
+
+// summarizePoll combines the latest answers with this replica's own state.
+func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, emptyCount int) {
+	r.recovery.answers[r.self.index] = pollAnswer{round: r.recovery.round, term: r.hardState.Term, last: r.log.last}
+	for _, answer := range r.recovery.answers {
+		if answer.round == 0 {
+			continue
+		}
+		answerCount++
+		if answer.term == 0 {
+			emptyCount++
+		}
+		term = max(term, answer.term)
+		if floor.isBefore(answer.last) {
+			floor = answer.last
+		}
+	}
+	return term, floor, answerCount, emptyCount
+}
+
+func (r *Replica) receiveFence(reader *wire.Reader) error {
+	fence := readLogPosition(reader)
+	if err := reader.Finish(); err != nil || r.node != nil {
+		return err
+	}
+	r.joinGroup("fence", max(fence.term, r.hardState.Term), fence)
+	return nil
+}
+
+func (r *Replica) joinGroup(proof string, term uint64, floor logPosition) {
+	r.env.Logger().Info("joining the group", "ledger", r.config.Ledger, "proof", proof, "term", term,
+		"floor_index", floor.index, "last_index", r.log.last.index)
+	r.recovery.pollTimer.stop()
+	r.recovery.floor, r.recovery.answers = floor, nil
+	r.startRaft(term, r.self.getRaftID())
+	checkError(r.config.Disk.ClearGenesis())
+}
+
+// updateRecovery sends the fences that are committed, and ends this replica's own recovery.
+func (r *Replica) updateRecovery() {
+	for _, peer := range r.peers {
+		if follower := &peer.follower; follower.isFenceAsked && follower.fenceIndex <= r.hardState.Commit {
+			follower.isFenceAsked = false
+			r.env.Send(peer.name, logPosition{
+				term:  r.hardState.Term,
+				index: follower.fenceIndex,
+			}.append(r.startPeerFrame(peer, frameFence, 0)))
+		}
+	}
+	state := &r.recovery
+	if state.isCurrent || r.leader == nil || !r.clock.isKnown {
+		return
+	}
+	if !state.hasTarget {
+		committed := logPosition{term: r.log.getTerm(r.hardState.Commit), index: r.hardState.Commit}
+		if committed.isBefore(state.floor) {
+			return
+		}
+		state.target = applyTarget{index: committed.index, time: r.getQuorumTime()}
+		state.hasTarget = true
+		state.targetHeight = r.leader.appliedHeight
+	}
+	if r.hasReached(state.target) && r.applied.height >= state.targetHeight {
+		*state = recovery{isCurrent: true}
+		r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
+		r.notifyWatchers()
+	}
+}

@@ -1,0 +1,67 @@
+package netdir
+
+import (
+	"net"
+	"net/netip"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// StatusPath is the path on a replica's API address that returns its ReplicaStatus as JSON.
+const StatusPath = "/process"
+
+// ReplicaStatus is what a replica reports without contacting its peers.
+type ReplicaStatus struct {
+	Name   string `json:"name"`
+	PID    int    `json:"pid"`
+	Leader bool   `json:"leader"`
+	// State is the replica's part in the consensus, such as "follower" or "recovering".
+	State  string `json:"state"`
+	Term   uint64 `json:"term"`
+	Height uint64 `json:"height"`
+	// RulesVersion is the newest rules version that the replica's binary implements.
+	RulesVersion uint32 `json:"rules_version"`
+	// Applications names the applications that are linked into the replica's binary.
+	Applications []string `json:"applications"`
+}
+
+// IsLoopback reports whether address is a loopback IP address with a port.
+func IsLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
+}
+
+// GetListenAddress returns where a process listens to be reachable at address: a loopback address
+// itself, and otherwise its port on all interfaces.
+func GetListenAddress(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && !IsLoopback(address) {
+		return ":" + port
+	}
+	return address
+}
+
+// ResolveProcess returns the record of the process called name, or an error for the user.
+func ResolveProcess(current *registry.Registry, name string) (*registry.Process, error) {
+	if process := current.GetProcess(name); process != nil {
+		return process, nil
+	}
+	return nil, ir.Errorf(ir.CodeInvalidArgument, "no process is called %q; `hopgate ps` shows the names", name)
+}
+
+// MapReplicasToLedgers returns the ledger of each replica, by process name.
+func MapReplicasToLedgers(current *registry.Registry) map[string]*registry.Ledger {
+	ledgers := map[string]*registry.Ledger{}
+	for _, ledger := range current.Records().Ledgers {
+		for _, member := range current.GetValidators(ledger.ID).Members {
+			ledgers[member] = current.GetLedger(ledger.ID)
+		}
+	}
+	return ledgers
+}
+
+// GetHost returns the host of an address "host:port", or "" for any other string.
+func GetHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}

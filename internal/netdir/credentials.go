@@ -1,0 +1,124 @@
+package netdir
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// Client is a client's secrets.
+type Client struct {
+	Name string
+	// Key signs transactions.
+	Key signature.PrivateKey
+	// Credentials authenticate the client to the replicas' API.
+	Credentials *keys.Credentials
+}
+
+// GetOperatorKeyring returns the keys that sign revisions.
+func (d Directory) GetOperatorKeyring() *keys.Directory {
+	return keys.NewDirectory(filepath.Join(d.GetOperatorDirectory(), "keys"))
+}
+
+// GetProcessKeyring returns a process's signing keys.
+func (d Directory) GetProcessKeyring(name string) *keys.Directory {
+	return keys.NewDirectory(filepath.Join(d.GetProcessDirectory(name), "keys"))
+}
+
+// LoadAuthority reads the certificate authority, which only the operator's directory has.
+func (d Directory) LoadAuthority() (*keys.Authority, error) {
+	return keys.LoadAuthority(d.GetOperatorDirectory())
+}
+
+// LoadProcessCredentials reads the TLS credentials of a process, or of OperatorTool.
+func (d Directory) LoadProcessCredentials(name string) (*keys.Credentials, error) {
+	return d.loadCredentials(d.GetProcessDirectory(name))
+}
+
+func (d Directory) loadCredentials(directory string) (*keys.Credentials, error) {
+	manifest, err := d.LoadManifest()
+	if err != nil {
+		return nil, err
+	}
+	return keys.LoadCredentials(directory, []byte(manifest.Authority))
+}
+
+// LoadClient reads the secrets of the client called name; an empty name is DefaultClient.
+func (d Directory) LoadClient(name string) (*Client, error) {
+	if name == "" {
+		name = DefaultClient
+	}
+	if err := registry.CheckName(name); err != nil {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "client %v", err)
+	}
+	directory := d.GetClientDirectory(name)
+	if _, err := os.Stat(directory); err != nil && d.HasNetwork() {
+		return nil, ir.Errorf(ir.CodeUnauthorized, "%s has no keys of client %q; get them with `hopgate bundle --client %s`", d, name, name)
+	}
+	credentials, err := d.loadCredentials(directory)
+	if err != nil {
+		return nil, err
+	}
+	publicKeys, err := listKeys(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(publicKeys) != 1 {
+		return nil, ir.Errorf(ir.CodeMalformed, "%s has %d signing keys, expected 1", directory, len(publicKeys))
+	}
+	key, err := keys.NewDirectory(directory).Load(publicKeys[0])
+	if err != nil {
+		return nil, err
+	}
+	return &Client{Name: name, Key: key, Credentials: credentials}, nil
+}
+
+func listKeys(directory string) (publicKeys []ir.PublicKey, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		var key ir.PublicKey
+		if text, isKey := strings.CutSuffix(entry.Name(), ".key"); isKey && key.UnmarshalText([]byte(text)) == nil {
+			publicKeys = append(publicKeys, key)
+		}
+	}
+	return publicKeys, err
+}
+
+// SaveClient writes a new client's signing key and issues its TLS credentials.
+func (d Directory) SaveClient(authority *keys.Authority, name string, key signature.PrivateKey) error {
+	directory := d.GetClientDirectory(name)
+	if publicKeys, _ := listKeys(directory); len(publicKeys) > 0 {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s already has a signing key; choose another client name", directory)
+	}
+	if err := keys.NewDirectory(directory).Save(key); err != nil {
+		return err
+	}
+	_, err := authority.IssueCredentials(directory, keys.Identity{Name: name, Kind: keys.KindClient})
+	return err
+}
+
+// SaveProcess adds signingKeys to a process's keyring and issues its TLS credentials, for the
+// host and the generation in its record.
+func (d Directory) SaveProcess(authority *keys.Authority, process *registry.Process, signingKeys signature.Keyring) error {
+	keyring := d.GetProcessKeyring(process.Name)
+	for _, key := range signingKeys {
+		if err := keyring.Save(key); err != nil {
+			return err
+		}
+	}
+	if _, err := authority.IssueCredentials(d.GetProcessDirectory(process.Name), GetProcessIdentity(process), GetHost(process.Address)); err != nil {
+		return fmt.Errorf("issue the credentials of %s: %w", process.Name, err)
+	}
+	return nil
+}
+
+// GetProcessIdentity returns the subject of a new certificate for process.
+func GetProcessIdentity(process *registry.Process) keys.Identity {
+	return keys.Identity{Name: process.Name, Kind: keys.KindProcess, Generation: process.Generation}
+}

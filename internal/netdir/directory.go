@@ -1,0 +1,152 @@
+// Package netdir reads and writes a network directory:
+//
+//	manifest.json     the public manifest
+//	revisions/        the signed registry revisions
+//	operator/         the certificate authority and the operator's signing key
+//	clients/NAME/     a client's signing key and TLS credentials
+//	processes/NAME/   a process's signing keys and TLS credentials
+//	data/NAME/        a replica's state, without keys or configuration
+//	logs/, run/       log files and profiles; process locks and fault injection files
+package netdir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// DefaultClient is the administrator client that every new network has.
+	DefaultClient = "admin"
+	// OperatorTool is a process identity without an address, for tools that dial the actor transport.
+	OperatorTool = "operator-tool"
+
+	publicFileMode = 0o644
+)
+
+// Directory is the path of a network directory.
+type Directory string
+
+func (d Directory) join(elements ...string) string {
+	return filepath.Join(string(d), filepath.Join(elements...))
+}
+
+// GetManifestPath returns the path of the manifest.
+func (d Directory) GetManifestPath() string { return d.join("manifest.json") }
+
+// GetRevisionsDirectory returns the directory of the signed revisions.
+func (d Directory) GetRevisionsDirectory() string { return d.join("revisions") }
+
+// GetOperatorDirectory returns the directory of the authority and the operator's keys.
+func (d Directory) GetOperatorDirectory() string { return d.join("operator") }
+
+// GetClientDirectory returns the directory of a client's key and credentials.
+func (d Directory) GetClientDirectory(name string) string { return d.join("clients", name) }
+
+// GetProcessDirectory returns the directory of a process's keys and credentials.
+func (d Directory) GetProcessDirectory(name string) string { return d.join("processes", name) }
+
+// GetDataDirectory returns the directory of a replica's state.
+func (d Directory) GetDataDirectory(name string) string { return d.join("data", name) }
+
+// GetLogDirectory returns the directory of all log files and profiles.
+func (d Directory) GetLogDirectory() string { return d.join("logs") }
+
+// GetLogPath returns the path of a process's JSON log.
+func (d Directory) GetLogPath(name string) string { return d.join("logs", name+".log") }
+
+// GetStderrPath returns the path of a detached process's standard error: start failures and panics.
+func (d Directory) GetStderrPath(name string) string { return d.join("logs", name+".stderr") }
+
+// GetLockPath returns the path of the file that a running process keeps locked.
+func (d Directory) GetLockPath(name string) string { return d.join("run", name+".lock") }
+
+// GetBlockedPath returns the path of a process's BlockedPeers, which it reads on SIGUSR2.
+func (d Directory) GetBlockedPath(name string) string { return d.join("run", name+".blocked") }
+
+// GetClockPath returns the path of a process's wall clock offset, a duration such as "-5s", which
+// it reads on SIGUSR2.
+func (d Directory) GetClockPath(name string) string { return d.join("run", name+".clock") }
+
+// GetHaltedPath returns the path of a JSON list of link IDs on which a replica refuses the relayers'
+// batches. The replica reads it on SIGUSR2.
+func (d Directory) GetHaltedPath(name string) string { return d.join("run", name+".halted") }
+
+// BlockedPeers is the JSON contents of the file at GetBlockedPath.
+type BlockedPeers struct {
+	Inbound  []string `json:"inbound"`
+	Outbound []string `json:"outbound"`
+}
+
+// HasNetwork reports whether the directory has a manifest.
+func (d Directory) HasNetwork() bool {
+	_, err := os.Stat(d.GetManifestPath())
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// LoadManifest reads the manifest.
+func (d Directory) LoadManifest() (*registry.Manifest, error) {
+	encoded, err := os.ReadFile(d.GetManifestPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "%s has no network; create one with `hopgate up`, or name another directory with --dir", d)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return registry.DecodeManifest(encoded)
+}
+
+// SaveManifest writes the manifest.
+func (d Directory) SaveManifest(manifest *registry.Manifest) error {
+	encoded, err := json.MarshalIndent(manifest, "", " ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(d.GetManifestPath(), append(encoded, '\n'), publicFileMode)
+}
+
+// LoadGenesis returns the registry at revision 0.
+func (d Directory) LoadGenesis() (*registry.Registry, error) {
+	manifest, err := d.LoadManifest()
+	if err != nil {
+		return nil, err
+	}
+	return registry.New(manifest)
+}
+
+// LoadRegistry returns the registry after every saved revision.
+func (d Directory) LoadRegistry() (*registry.Registry, error) {
+	genesis, err := d.LoadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return d.ApplyRevisions(genesis)
+}
+
+func (d Directory) getRevisionPath(number uint64) string {
+	return filepath.Join(d.GetRevisionsDirectory(), fmt.Sprintf("%06d.revision", number))
+}
+
+// ApplyRevisions returns current after the saved revisions that follow it.
+func (d Directory) ApplyRevisions(current *registry.Registry) (*registry.Registry, error) {
+	for {
+		path := d.getRevisionPath(current.Revision() + 1)
+		signed, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return current, nil
+		}
+		if err == nil {
+			current, err = current.Apply(signed)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+}

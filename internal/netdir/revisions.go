@@ -1,0 +1,60 @@
+package netdir
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// SaveRevision saves a signed revision that the caller has checked. Saving it again does nothing.
+// It fails if another revision with the same number is saved, also when two processes race.
+func (d Directory) SaveRevision(signed []byte) error {
+	revision, err := registry.DecodeRevision(signed)
+	if err != nil {
+		return err
+	}
+	path := d.getRevisionPath(revision.Number)
+	saved, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = createFileExclusive(path, signed)
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		saved, err = os.ReadFile(path)
+	}
+	if err == nil && !bytes.Equal(saved, signed) {
+		return ir.Errorf(ir.CodeInvalidRevision, "%s holds a different revision %d; repeat the change on the current registry",
+			path, revision.Number)
+	}
+	return err
+}
+
+// SaveRevisions saves every revision of current.
+func (d Directory) SaveRevisions(current *registry.Registry) error {
+	for _, signed := range current.Revisions() {
+		if err := d.SaveRevision(signed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createFileExclusive creates path with complete contents, or fails with fs.ErrExist.
+func createFileExclusive(path string, contents []byte) error {
+	temporary := path + "." + rand.Text()
+	defer os.Remove(temporary)
+	if err := atomicfile.Write(temporary, contents, publicFileMode); err != nil {
+		return err
+	}
+	if err := os.Link(temporary, path); err != nil {
+		return err
+	}
+	// Replacing the file with the same contents synchronizes the directory entry.
+	return atomicfile.Write(path, contents, publicFileMode)
+}

@@ -1,0 +1,81 @@
+// Package statemachine is the interface between a ledger and the deterministic machine it runs.
+//
+// A ledger applies a block only once the block is final, so everything that a machine holds,
+// signs or answers is final.
+package statemachine
+
+import "github.com/fallowmere/hopgate/ir"
+
+// Block is a committed list of transactions. Heights are dense and start at 1. Times never
+// decrease. Transactions are immutable: the machine may keep references into them.
+type Block struct {
+	Height       uint64
+	Time         ir.Time
+	Transactions [][]byte
+}
+
+// Topic names a feed of certified publications.
+type Topic uint8
+
+// Result is the effect of one block.
+type Result struct {
+	// Responses has one element per transaction, for the client that submitted it.
+	Responses [][]byte
+	// Statement is the block's checkpoint if it must be certified and published at once, else nil.
+	Statement []byte
+	// Publish returns what subscribers of topic receive with the certified Statement, or nil for
+	// nothing. It is set with Statement and stays valid after later blocks.
+	Publish func(topic Topic) []byte
+	// Digest covers the effects of this and every earlier block. Replicas compare it.
+	Digest ir.Hash
+}
+
+// Admission is the leader's decision about a submitted transaction.
+type Admission struct {
+	// Include is the transaction for the next block, or nil. With Err set, it is a record of the
+	// refusal instead of the submitted transaction.
+	Include []byte
+	// Err is the refusal for the submitter, or nil.
+	Err *ir.Error
+}
+
+// Validators is the key epoch with which a ledger signs now. Keys[i] belongs to replica i.
+type Validators struct {
+	Epoch     uint32
+	Keys      []ir.PublicKey
+	Threshold int
+}
+
+// Machine is a deterministic state machine. Only Prepare may run concurrently with other methods.
+// A method that meets a storage failure panics with a Fault.
+type Machine interface {
+	// Admit screens a transaction on the leader, in the order in which it would enter the log. It
+	// changes only the leader's local view of the transactions that are not final yet.
+	Admit(transaction []byte, now ir.Time) Admission
+	// ResetAdmission rebuilds that view on a new leader from the blocks that are in its log but
+	// not yet applied, oldest first. The leader calls it before the first Admit of its term.
+	ResetAdmission(pending []Block)
+	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns
+	// one value per block, which does not depend on the other blocks; only its cost does.
+	Prepare(blocks ...Block) []any
+	// Apply executes a final block with the value that Prepare returned for it.
+	Apply(block Block, prepared any) Result
+	// GetNextWake returns the earliest block time at which an empty block has work to do, or
+	// ir.Never. The leader proposes a block at that time unless one at or after it is pending. If
+	// it is not after the last applied block's time, work is left over, and the leader proposes a
+	// block at every block interval.
+	GetNextWake() ir.Time
+	// Endorse returns the digest to sign for statement if the state proves it. A statement that is
+	// endorsed once is true forever.
+	Endorse(statement []byte) (digest ir.Hash, ok bool)
+	// GetValidators returns the current signing keys.
+	GetValidators() Validators
+	// Query answers an agent's read-only request.
+	Query(request []byte) ([]byte, *ir.Error)
+	// Save writes the state that the machine keeps in memory to its Store. The ledger calls it
+	// before each Store commit; replicas may do so at different heights.
+	Save()
+}
+
+// Open creates a machine from store, which is empty or holds what a machine saved.
+type Open func(store Store) (Machine, error)

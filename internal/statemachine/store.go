@@ -1,0 +1,46 @@
+package statemachine
+
+// Store is a machine's bulk state: an ordered key-value map and named FIFO queues. Reads see every
+// earlier write. The ledger makes it durable at block boundaries and replays the log from there.
+//
+// A Store is not safe for concurrent use. It copies its arguments. Callers must not modify a
+// returned slice, and may keep it. An I/O error or a checksum mismatch panics with a Fault.
+type Store interface {
+	// Get returns the value of key, or nil if there is none. Values are never empty.
+	Get(key []byte) []byte
+	// Set stores a non-empty value.
+	Set(key, value []byte)
+	// Delete removes key if it exists.
+	Delete(key []byte)
+	// Scan visits the keys in [start, end) in order until visit returns false. Its arguments are
+	// valid only during the call, and visit must not write to the Store.
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+	// Queue returns the queue called name, which is empty with First() == Next() == 1 if it was
+	// never appended to. The handle stays valid for the life of the Store.
+	Queue(name string) Queue
+}
+
+// ColdPrefix starts the name of a queue whose records are kept long and seldom read. It changes no
+// result: a Store only keeps such records apart from short-lived ones, and out of its caches.
+const ColdPrefix = "cold/"
+
+// Queue is a sequence of records with dense indices, appended at the end and released from the
+// start. Its memory use does not grow with its length. Every result depends only on the calls
+// made, never on the physical layout, so replicas agree.
+type Queue interface {
+	// Append adds a non-empty record and returns its index.
+	Append(record []byte) uint64
+	// Read returns the record at index, or nil outside [First(), Next()).
+	Read(index uint64) []byte
+	// First returns the index of the oldest retained record, or Next() if there is none.
+	First() uint64
+	// Next returns the index of the next appended record.
+	Next() uint64
+	// Size returns the total length in bytes of the retained records.
+	Size() uint64
+	// Release drops the records with an index below before, which is clamped to Next().
+	Release(before uint64)
+}
+
+// Fault is the panic value for a storage failure. Only the ledger recovers it, to stop the replica.
+type Fault struct{ Err error }

@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+const (
+	// extentHeaderSize covers the lengths of a chunk's key and of its records.
+	extentHeaderSize = 8
+	dataBufferSize   = 128 << 10
+)
+
+// The classes of chunk. Moved chunks have outlived their neighbours, so they get their own files
+// and are seldom moved again. So do the chunks of cold queues, whose files empty in order.
+const (
+	classAppended = iota
+	classMoved
+	classCold
+	classCount
+)
+
+// dataFileUsage is a data file's committed length and the part of it that chunks refer to.
+type dataFileUsage struct{ size, liveBytes int64 }
+
+// dataFileTable appends chunks to data files and accounts for their space.
+type dataFileTable struct {
+	files        numberedFiles
+	maxFileBytes int64
+	usage        map[uint64]*dataFileUsage
+	// newest holds the file that receives each class of chunk, if it is in usage and not full.
+	newest [classCount]uint64
+
+	// output is open during a commit that appends.
+	output      vfs.File
+	outputClass int
+	buffer      *bufio.Writer
+}
+
+func (t *dataFileTable) appendEncoding(buffer []byte) []byte {
+	for _, number := range t.newest {
+		buffer = wire.AppendUint(buffer, number)
+	}
+	buffer = wire.AppendUint(buffer, len(t.usage))
+	for _, number := range slices.Sorted(maps.Keys(t.usage)) {
+		buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, number), t.usage[number].size), t.usage[number].liveBytes)
+	}
+	return buffer
+}
+
+func (t *dataFileTable) readEncoding(reader *wire.Reader) {
+	for class := range t.newest {
+		t.newest[class] = reader.Uint()
+	}
+	for range reader.Count(3) {
+		number := reader.Uint()
+		t.usage[number] = &dataFileUsage{size: int64(reader.Bounded(math.MaxInt64)), liveBytes: int64(reader.Bounded(math.MaxInt64))}
+	}
+}
+
+// reconcileFiles verifies that the table's files exist and deletes all others.
+func (t *dataFileTable) reconcileFiles() error {
+	for number, usage := range t.usage {
+		path := t.files.getPath(number)
+		info, err := t.files.fs.Stat(path)
+		if err != nil {
+			return classifyReadError(path, err)
+		}
+		if info.Size() < usage.size {
+			return newCorruptionError("%s has %d bytes, expected at least %d", path, info.Size(), usage.size)
+		}
+	}
+	numbers, err := t.files.listNumbers()
+	for _, number := range numbers {
+		if t.usage[number] == nil {
+			t.files.removeObsolete(number)
+		}
+	}
+	return err
+}
+
+func (t *dataFileTable) getLastNumber() uint64 { return slices.Max(t.newest[:]) }
+
+// writeChunk appends the data of c, which is stored under key, and sets c.extent. The caller calls
+// closeOutput before it changes class.
+func (t *dataFileTable) writeChunk(class int, key []byte, c *chunk) error {
+	usage := t.usage[t.newest[class]]
+	if usage == nil || usage.size >= t.maxFileBytes {
+		if err := t.closeOutput(); err != nil {
+			return err
+		}
+		usage = new(dataFileUsage)
+		t.newest[class] = t.getLastNumber() + 1
+		t.usage[t.newest[class]] = usage
+	}
+	if t.output == nil {
+		file, err := t.files.openForWrite(t.newest[class])
+		if err != nil {
+			return err
+		}
+		t.output, t.outputClass, t.buffer = file, class, bufio.NewWriterSize(io.NewOffsetWriter(file, usage.size), dataBufferSize)
+		if usage.size == 0 {
+			if err := syncDirectory(t.files.fs, t.files.directory); err != nil {
+				return err
+			}
+		}
+	}
+	header := binary.LittleEndian.AppendUint32(t.buffer.AvailableBuffer(), uint32(len(key)))
+	header = append(binary.LittleEndian.AppendUint32(header, uint32(len(c.data))), key...)
+	c.extent = extent{file: t.newest[class], offset: usage.size, length: int64(len(header) + len(c.data))}
+	usage.size += c.extent.length
+	usage.liveBytes += c.extent.length
+	_, headerErr := t.buffer.Write(header)
+	_, err := t.buffer.Write(c.data)
+	return errors.Join(headerErr, err)
+}
+
+// closeOutput makes the appended chunks durable.
+func (t *dataFileTable) closeOutput() error {
+	if t.output == nil {
+		return nil
+	}
+	err := errors.Join(t.buffer.Flush(), t.output.SyncData())
+	if err == nil && t.outputClass == classCold {
+		dropCachedPages(t.output)
+	}
+	err = errors.Join(err, t.output.Close())
+	t.output, t.buffer = nil, nil
+	return err
+}
+
+func (t *dataFileTable) releaseExtent(released extent) error {
+	usage := t.usage[released.file]
+	if usage == nil || usage.liveBytes < released.length {
+		return newCorruptionError("%s has no live chunk at offset %d", t.files.getPath(released.file), released.offset)
+	}
+	usage.liveBytes -= released.length
+	return nil
+}
+
+// evictFiles removes files from the table and returns them: those without a live chunk, and then
+// the emptiest while the garbage exceeds half of the live data. The caller must copy their live
+// chunks, which exceed copyBudget bytes by less than one file.
+func (t *dataFileTable) evictFiles(copyBudget int64) map[uint64]dataFileUsage {
+	evicted := map[uint64]dataFileUsage{}
+	excessGarbage := -t.maxFileBytes / 16
+	for number, usage := range t.usage {
+		if usage.liveBytes == 0 && number != t.newest[classAppended] {
+			evicted[number] = *usage
+			delete(t.usage, number)
+		} else {
+			excessGarbage += usage.size - usage.liveBytes - usage.liveBytes/2
+		}
+	}
+	for excessGarbage > 0 && copyBudget > 0 {
+		emptiest, lowestRatio := uint64(0), math.Inf(1)
+		for number, usage := range t.usage {
+			if ratio := float64(usage.liveBytes) / float64(usage.size); ratio < lowestRatio {
+				emptiest, lowestRatio = number, ratio
+			}
+		}
+		usage := *t.usage[emptiest]
+		evicted[emptiest] = usage
+		delete(t.usage, emptiest)
+		excessGarbage -= usage.size - usage.liveBytes
+		copyBudget -= usage.liveBytes
+	}
+	return evicted
+}

@@ -1,0 +1,97 @@
+// Package storage keeps a replica's Raft log and its machine's state on disk.
+package storage
+
+import (
+	"errors"
+	"io"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+)
+
+// ErrCorrupt is wrapped by errors for data that fails its checksum or is inconsistent. The
+// replica then discards the disk with Reset and recovers from its peers.
+var ErrCorrupt = errors.New("corrupt data")
+
+// Entry is a Raft log entry.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// HardState is Raft's durable vote and a lower bound of the commit index.
+type HardState struct{ Term, Vote, Commit uint64 }
+
+// Position identifies the last log entry that a committed state includes.
+type Position struct {
+	Index, Term uint64
+	// Metadata is the ledger's own state at Index.
+	Metadata []byte
+}
+
+// Log is the durable Raft log. Entries are in (GetBase index, GetLastIndex].
+type Log interface {
+	// GetHardState returns the last appended hard state.
+	GetHardState() HardState
+	// GetBase returns the index and term of the entry before the first retained one.
+	GetBase() (index, term uint64)
+	// GetLastIndex returns the index of the last entry, or the base index.
+	GetLastIndex() uint64
+	// GetTerm returns the term at an index in [base, last].
+	GetTerm(index uint64) uint64
+	// Read returns entries from [low, high): at least one, and no more than fit in maxBytes.
+	Read(low, high, maxBytes uint64) ([]Entry, error)
+	// Append stores state and entries, which replace any entries from entries[0].Index on. With
+	// sync it returns after one fsync has made them, and everything before, durable.
+	Append(state HardState, entries []Entry, sync bool) error
+	// Compact allows the entries up to index to be dropped. The base may stay lower.
+	Compact(index uint64) error
+	// GetSize returns the bytes of the entries after index.
+	GetSize(index uint64) uint64
+}
+
+// State is the machine's Store with atomic commits.
+type State interface {
+	statemachine.Store
+	// GetPosition returns the position of the last durable commit; zero on an empty disk.
+	GetPosition() Position
+	// GetDirtyBytes returns the memory held by writes since the last BeginCommit.
+	GetDirtyBytes() uint64
+	// BeginCommit freezes the writes so far as the state at position. The caller runs write on
+	// any goroutine while it continues to use the Store, and then, if write succeeded, finish on
+	// the Store's goroutine. One commit is in progress at a time.
+	BeginCommit(position Position) (write func() error, finish func())
+}
+
+// Disk is a replica's data directory. Only functions documented so may run concurrently with it.
+type Disk interface {
+	// Log returns the log. The value is invalid after Reset or a snapshot's install.
+	Log() Log
+	// State returns the state. The value is invalid after Reset or a snapshot's install.
+	State() State
+	// IsGenesis reports whether the directory was formatted for a new ledger and ClearGenesis was
+	// never called. A directory that is merely empty is not a genesis.
+	IsGenesis() bool
+	// ClearGenesis durably removes the genesis mark.
+	ClearGenesis() error
+	// OpenSnapshot streams the last durable commit without holding it in memory. The reader may
+	// be used and closed on any goroutine while the disk is in use.
+	OpenSnapshot() (Position, io.ReadCloser, error)
+	// ReceiveSnapshot starts to stage a stream from OpenSnapshot and discards any staged before.
+	ReceiveSnapshot() (SnapshotWriter, error)
+	// Reset discards the log, the hard state and the state.
+	Reset() error
+	// Close releases the disk. No commit may be in progress.
+	Close() error
+}
+
+// SnapshotWriter stages a snapshot. Write and Seal may run on any goroutine.
+type SnapshotWriter interface {
+	io.Writer
+	// Seal verifies that the stream is complete, makes it durable and returns its position.
+	Seal() (Position, error)
+	// Install atomically replaces the state with the sealed snapshot and the log with an empty
+	// one based at its position, with the given hard state. No commit may be in progress.
+	Install(state HardState) error
+	// Abort discards the staged data.
+	Abort()
+}

@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+)
+
+func newFileLog(generationDirectory string, options Options) *fileLog {
+	files := numberedFiles{fs: options.fs, directory: filepath.Join(generationDirectory, "log"), suffix: ".log"}
+	return &fileLog{minSegmentBytes: options.minSegmentBytes, pool: segmentPool{files: files}}
+}
+
+// createLog durably creates an empty log that is based at position.
+func createLog(generationDirectory string, options Options, position Position, state HardState) (*fileLog, error) {
+	log := newFileLog(generationDirectory, options)
+	log.summary = logSummary{
+		hardState:     state,
+		baseIndex:     position.Index,
+		baseTerm:      position.Term,
+		lastIndex:     position.Index,
+		firstSequence: 1,
+	}
+	err := createDirectory(options.fs, log.pool.files.directory)
+	if err == nil {
+		err = log.Append(state, nil, true)
+	}
+	if err != nil {
+		_ = log.close() // The first error names the cause.
+		return nil, err
+	}
+	return log, nil
+}
+
+// openLog verifies and indexes an existing log.
+func openLog(generationDirectory string, options Options) (*fileLog, error) {
+	log := newFileLog(generationDirectory, options)
+	if err := log.load(); err != nil {
+		_ = log.close() // The first error names the cause.
+		return nil, err
+	}
+	return log, nil
+}
+
+func (l *fileLog) load() error {
+	if err := l.openSegments(); err != nil {
+		return err
+	}
+	// The newest segment says how far back the log goes.
+	var buffer []byte
+	var history [][]entryLocation
+	for next := (*segment)(nil); next == nil || next.sequence > l.summary.firstSequence; {
+		count := len(l.pool.free)
+		if count == 0 || l.pool.free[count-1].sequence == 0 || next != nil && l.pool.free[count-1].sequence != next.sequence-1 {
+			return newCorruptionError("%s: a segment is missing", l.pool.files.directory)
+		}
+		current := l.pool.free[count-1]
+		l.pool.free = l.pool.free[:count-1]
+		l.segments = append(l.segments, current)
+		buffer = slices.Grow(buffer[:0], int(current.capacity))[:current.capacity]
+		if err := current.readAt(buffer, 0); err != nil {
+			return err
+		}
+		summary, locations, err := decodeRecords(buffer, current)
+		if err != nil {
+			return err
+		}
+		if next == nil {
+			l.summary = summary
+		} else if current.length != next.previousLength {
+			return newCorruptionError("%s has %d valid bytes, expected %d", current.path, current.length, next.previousLength)
+		}
+		history, next = append(history, locations), current
+	}
+	slices.Reverse(l.segments)
+	for _, locations := range slices.Backward(history) {
+		l.indexEntries(locations)
+	}
+	if last := l.summary.baseIndex + uint64(len(l.entries)); last != l.summary.lastIndex {
+		return newCorruptionError("%s ends at index %d, expected %d", l.pool.files.directory, last, l.summary.lastIndex)
+	}
+	// A process that was killed may have left valid records, and a new file, unsynced.
+	if err := l.getActive().file.SyncData(); err != nil {
+		return err
+	}
+	return syncDirectory(l.pool.files.fs, l.pool.files.directory)
+}
+
+// openSegments adds every file to the pool, ordered by sequence.
+func (l *fileLog) openSegments() error {
+	numbers, err := l.pool.files.listNumbers()
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		opened, err := l.pool.openSegment(number)
+		if err != nil {
+			return err
+		}
+		l.pool.free = append(l.pool.free, opened)
+		l.pool.lastNumber = number
+		if err := opened.loadHeader(); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(l.pool.free, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	return nil
+}
