@@ -1,0 +1,113 @@
+package governance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fallowmere/hopgate/app"
+)
+
+// Execution is one action of a passed proposal.
+type Execution struct {
+	Proposal uint64 `json:"proposal"`
+	Rank     uint64 `json:"rank"`
+	// Index is the action's position in the proposal, from 0.
+	Index int `json:"index"`
+	Action
+}
+
+// Progress is the state of a proposal's fan-out to one ledger. The executed actions are a prefix.
+type Progress struct {
+	Ledger   string `json:"ledger"`
+	Executed int    `json:"executed"`
+	Pending  int    `json:"pending"`
+	// Failure says why the fan-out stopped. The resume method sends the remaining actions.
+	Failure string `json:"failure,omitempty"`
+	// Round counts the ordered channels used: a failure closes one for good.
+	Round int `json:"round"`
+}
+
+func getProgressKey(proposal uint64, ledger string) string {
+	return fmt.Sprintf("1/progress/%d/%s", proposal, ledger)
+}
+
+func getParameterKey(home, key string) string { return "1/parameter/" + home + "/" + key }
+
+func getExecutedKey(home string, proposal uint64) string {
+	return fmt.Sprintf("1/executed/%s/%d", home, proposal)
+}
+
+// executeAction sets a parameter, unless a proposal that passed later has overtaken this one.
+func executeAction(ctx app.Context, home string, execution Execution) {
+	if current, _ := app.Load[Execution](ctx, getParameterKey(home, execution.Key)); current.Rank <= execution.Rank {
+		app.Store(ctx, getParameterKey(home, execution.Key), execution)
+	}
+	indices, _ := app.Load[[]int](ctx, getExecutedKey(home, execution.Proposal))
+	app.Store(ctx, getExecutedKey(home, execution.Proposal), append(indices, execution.Index))
+}
+
+func startFanOut(ctx app.Context, proposal Proposal) {
+	for index, action := range proposal.Actions {
+		executeAction(ctx, ctx.Ledger(), Execution{Proposal: proposal.Number, Rank: proposal.Rank, Index: index, Action: action})
+	}
+	for _, ledger := range ctx.Ledgers() {
+		if ledger != ctx.Ledger() {
+			sendActions(ctx, proposal, Progress{Ledger: ledger})
+		}
+	}
+}
+
+// sendActions sends the actions that a ledger has not executed, on a new ordered channel. A refusal
+// stops only that ledger's fan-out.
+func sendActions(ctx app.Context, proposal Proposal, progress Progress) {
+	progress.Round, progress.Failure = progress.Round+1, ""
+	for index := progress.Executed; index < len(proposal.Actions); index++ {
+		if _, err := ctx.Send(app.Send{
+			Destination: progress.Ledger, Channel: fmt.Sprintf("proposal-%d.%d", proposal.Number, progress.Round), Ordered: true,
+			Timeout: time.Duration(proposal.TimeoutMS) * time.Millisecond,
+			Payload: app.EncodeJSON(payload{Execution: &Execution{
+				Proposal: proposal.Number,
+				Rank:     proposal.Rank,
+				Index:    index,
+				Action:   proposal.Actions[index],
+			}}),
+		}); err != nil {
+			progress.Failure = fmt.Sprintf("action %d: %v", index+1, err)
+			break
+		}
+		progress.Pending++
+	}
+	app.Store(ctx, getProgressKey(proposal.Number, progress.Ledger), progress)
+}
+
+// listProgress covers every other ledger, including those that were added after the proposal passed.
+func listProgress(view app.View, proposal Proposal) (list []Progress) {
+	for _, ledger := range view.Ledgers() {
+		if ledger != view.Ledger() && proposal.State == StatePassed {
+			progress, _ := app.Load[Progress](view, getProgressKey(proposal.Number, ledger))
+			progress.Ledger = ledger
+			list = append(list, progress)
+		}
+	}
+	return list
+}
+
+// resumeFanOut continues with each ledger that lacks actions and has none pending. The request
+// may replace the timeout, because one below a path's floor would be refused on every resume.
+func resumeFanOut(ctx app.Context, request Request) error {
+	proposal, err := loadProposal(ctx, request.Proposal)
+	if err != nil {
+		return err
+	}
+	proposal.TimeoutMS = cmp.Or(request.TimeoutMS, proposal.TimeoutMS)
+	err = errors.New("no ledger's fan-out has stopped")
+	for _, progress := range listProgress(ctx, proposal) {
+		if progress.Pending == 0 && progress.Executed < len(proposal.Actions) {
+			sendActions(ctx, proposal, progress)
+			err = nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+// Package inbox is the built-in application for off-ledger consumers. It keeps each executed
+// message until a consumer commits a cursor at or after it.
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Name is the application's name.
+const Name = "inbox"
+
+// QuotaBytes bounds the uncommitted entries. A message over it executes with an application error.
+const QuotaBytes = 1 << 30
+
+const (
+	version      = 1
+	maxPageBytes = 2 << 20
+)
+
+// Application implements app.Application.
+type Application struct{}
+
+// Name implements app.Application.
+func (Application) Name() string { return Name }
+
+// AllowClientSends implements app.ClientSendable.
+func (Application) AllowClientSends() {}
+
+// OnMessage appends message to the inbox.
+func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+	record := wire.AppendUint(wire.AppendBytes(append(make([]byte, 0, 64+len(message.Payload)), version), message.ID.Source), message.ID.Sequence)
+	record = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(record, message.Sender), message.Channel), message.Ordered)
+	record = wire.AppendBytes(wire.AppendUint(record, message.Deadline.UnixMilli()), message.Payload)
+	if ctx.Queue().Size()+uint64(len(record)) > QuotaBytes {
+		return nil, fmt.Errorf("the inbox is full (%d bytes); its consumer must commit a cursor", QuotaBytes)
+	}
+	ctx.Append(record)
+	return nil, nil
+}
+
+// OnOutcome implements app.Application. Senders read outcomes from a message's status.
+func (Application) OnOutcome(app.Context, app.Message, app.Outcome) error { return nil }
+
+// EncodeCommit returns the input of the call that releases the entries up to cursor.
+func EncodeCommit(cursor uint64) []byte { return wire.AppendUint([]byte{version}, cursor) }
+
+// OnCall commits a cursor. Releasing drops entries for every consumer, so it needs an administrator.
+func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
+	reader := wire.NewReader(call.Input)
+	reader.Version(version)
+	cursor := reader.Uint()
+	switch err := reader.Finish(); {
+	case err != nil:
+		return nil, fmt.Errorf("the input is not an inbox commit; use `hopgate inbox --commit`: %w", err)
+	case !call.Administrator:
+		return nil, errors.New("only an administrator client may commit the inbox")
+	case cursor >= ctx.Queue().Next():
+		return nil, fmt.Errorf("cursor %d is after the last entry, %d", cursor, ctx.Queue().Next()-1)
+	}
+	ctx.Release(cursor + 1)
+	return nil, nil
+}
+
+// EncodeRead returns the query for up to limit entries with a cursor above after.
+func EncodeRead(after uint64, limit int) []byte {
+	return wire.AppendUint(wire.AppendUint([]byte{version}, after), limit)
+}
+
+// Query answers EncodeRead with an encoded Page.
+func (Application) Query(view app.View, request []byte) ([]byte, error) {
+	reader := wire.NewReader(request)
+	reader.Version(version)
+	after, limit := reader.Uint(), reader.Uint()
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("the request is not an inbox read; use `hopgate inbox`: %w", err)
+	}
+	queue := view.Queue()
+	first := max(min(after, queue.Next()-1)+1, queue.First())
+	page := wire.AppendUint(wire.AppendUint(wire.AppendBytes([]byte{version}, view.Ledger()), queue.Next()-1), first)
+	for cursor := first; cursor < queue.Next() && cursor-first < limit && len(page) < maxPageBytes; cursor++ {
+		page = append(page, queue.Read(cursor)...)
+	}
+	return page, nil
+}
+
+// Entry is an executed message. Cursors are dense and follow the order of execution.
+type Entry struct {
+	Cursor  uint64
+	Message app.Message
+}
+
+// Page is a part of the inbox.
+type Page struct {
+	Entries []Entry
+	// Last is the cursor of the newest entry that the inbox ever had, or 0.
+	Last uint64
+}
+
+// DecodePage decodes a query's response. The payloads alias response.
+func DecodePage(response []byte) (Page, error) {
+	reader := wire.NewReader(response)
+	reader.Version(version)
+	destination := ir.ReadName(reader)
+	page := Page{Last: reader.Uint()}
+	for cursor := reader.Uint(); reader.Remaining() > 0; cursor++ {
+		reader.Version(version)
+		page.Entries = append(page.Entries, Entry{Cursor: cursor, Message: app.Message{
+			ID:     app.MessageID{Source: ir.ReadName(reader), Destination: destination, Application: Name, Sequence: reader.Uint()},
+			Sender: ir.ReadName(reader), Channel: ir.ReadName(reader), Ordered: reader.Bool(),
+			Deadline: time.UnixMilli(int64(reader.Uint())).UTC(), Payload: reader.Blob(),
+		}})
+	}
+	return page, reader.Finish()
+}

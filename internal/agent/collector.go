@@ -1,0 +1,197 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+const (
+	// hedgeDelay is how long the preferred signers have before the others are asked too.
+	hedgeDelay        = 50 * time.Millisecond
+	collectionTimeout = time.Second
+	// verificationPeriod is how long replies are verified after a receiver found an invalid signature.
+	verificationPeriod = time.Minute
+)
+
+// SignatureRequest names the signatures to collect.
+type SignatureRequest struct {
+	Role       string
+	KeySet     *registry.KeySet
+	Checkpoint ir.Checkpoint
+	// Certificate may be empty for signers that follow the ledger themselves.
+	Certificate ir.Quorum
+}
+
+type quorumKey struct {
+	keySet     string
+	checkpoint ir.Checkpoint
+}
+
+// signerGroup orders a key set's members by preference. A late or faulty member moves to the end.
+type signerGroup struct {
+	members []string
+	order   []int
+}
+
+func (g *signerGroup) demote(memberIndex int) {
+	if position := slices.Index(g.order, memberIndex); position >= 0 {
+		g.order = append(slices.Delete(g.order, position, position+1), memberIndex)
+	}
+}
+
+// collector gathers signatures. It leaves their verification to the receiving ledger, which must do
+// it anyway, until that ledger reports an invalid one.
+type collector struct {
+	host        *Host
+	quorums     memo[quorumKey, ir.Quorum]
+	groups      map[string]*signerGroup
+	collections map[uint64]*collection
+	verifyUntil time.Duration
+}
+
+type collection struct {
+	SignatureRequest
+	id    uint64
+	group *signerGroup
+	frame []byte
+	// asked and answered are bitmaps of members.
+	asked, answered uint32
+	// quorums has one element per epoch, because members may learn of a rotation at different times.
+	quorums     []ir.Quorum
+	lastRefusal string
+	timer       actor.Timer
+	finish      func(ir.Quorum, *ir.Error)
+}
+
+// CollectSignatures returns a quorum of the key set's signatures of the checkpoint in its role. It
+// asks once for all links, and may call done before it returns.
+func (h *Host) CollectSignatures(request SignatureRequest, done func(ir.Quorum, *ir.Error)) {
+	h.collector.quorums.get(quorumKey{
+		keySet:     request.KeySet.Name,
+		checkpoint: request.Checkpoint,
+	}, done, func(finish func(ir.Quorum, *ir.Error)) {
+		h.collector.start(&collection{SignatureRequest: request, finish: finish})
+	})
+}
+
+func (c *collector) getGroup(keySet *registry.KeySet) *signerGroup {
+	group := c.groups[keySet.Name]
+	if group == nil {
+		group = &signerGroup{members: keySet.Members}
+		for index := range keySet.Members {
+			group.order = append(group.order, index)
+		}
+		c.groups[keySet.Name] = group
+	}
+	return group
+}
+
+func (c *collector) start(started *collection) {
+	env, keySet := c.host.Env, started.KeySet
+	started.id, started.group = env.Random().Uint64(), c.getGroup(keySet)
+	started.frame = signRequest{
+		id:          started.id,
+		revision:    c.host.Registry().Revision(),
+		keySet:      keySet.Name,
+		checkpoint:  started.Checkpoint,
+		certificate: started.Certificate,
+	}.encode()
+	c.collections[started.id] = started
+	c.requestSignatures(started, keySet.GetEpoch(keySet.Active).Threshold)
+	started.timer = env.After(hedgeDelay, func() {
+		for index := range keySet.Members {
+			if (started.asked&^started.answered)&(1<<index) != 0 {
+				started.group.demote(index)
+			}
+		}
+		c.requestSignatures(started, len(keySet.Members))
+		started.timer = env.After(collectionTimeout, func() { c.fail(started) })
+	})
+}
+
+// requestSignatures sends the request to up to count members that have not been asked.
+func (c *collector) requestSignatures(pending *collection, count int) {
+	for _, index := range pending.group.order {
+		if count > 0 && pending.asked&(1<<index) == 0 {
+			pending.asked |= 1 << index
+			count--
+			c.host.Env.Send(pending.group.members[index], pending.frame)
+		}
+	}
+}
+
+func (c *collector) finishCollection(ended *collection, quorum ir.Quorum, err *ir.Error) {
+	ended.timer.Stop()
+	delete(c.collections, ended.id)
+	ended.finish(quorum, err)
+}
+
+func (c *collector) fail(failed *collection) {
+	c.finishCollection(failed, ir.Quorum{}, ir.Errorf(ir.CodeUnavailable, "too few members of key set %s signed height %d (answered: %b, last refusal: %q)",
+		failed.KeySet.Name, failed.Checkpoint.Height, failed.answered, failed.lastRefusal))
+}
+
+// demoteEverywhere stops preferring peer, whose connection broke.
+func (c *collector) demoteEverywhere(peer string) {
+	for _, name := range slices.Sorted(maps.Keys(c.groups)) {
+		c.groups[name].demote(slices.Index(c.groups[name].members, peer))
+	}
+}
+
+func (c *collector) handleReply(from string, reader *wire.Reader) {
+	reply := readSignReply(reader)
+	pending := c.collections[reply.id]
+	if reader.Finish() != nil || pending == nil {
+		return
+	}
+	index := slices.Index(pending.group.members, from)
+	if index < 0 || pending.answered&(1<<index) != 0 {
+		return
+	}
+	pending.answered |= 1 << index
+	epoch := c.host.Registry().GetKeySet(pending.KeySet.Name).GetEpoch(reply.signer.Epoch)
+	if c.isUsable(pending, epoch, index, reply.signer) {
+		if quorum := pending.add(index, reply.signer); len(quorum.Signatures) == epoch.Threshold {
+			c.finishCollection(pending, quorum, nil)
+			return
+		}
+	} else {
+		pending.lastRefusal = reply.refusal
+		pending.group.demote(index)
+	}
+	switch {
+	case pending.answered == 1<<len(pending.group.members)-1:
+		c.fail(pending)
+	case pending.answered == pending.asked:
+		c.requestSignatures(pending, len(pending.group.members))
+	}
+}
+
+func (c *collector) isUsable(pending *collection, epoch *registry.Epoch, memberIndex int, signer ir.Quorum) bool {
+	if epoch == nil || epoch.Revoked || epoch.ValidUntil != 0 && c.host.GetTime() > epoch.ValidUntil || signer.Signers != 1<<memberIndex {
+		return false
+	}
+	if c.host.Env.Elapsed() >= c.verifyUntil {
+		return true
+	}
+	digest := ir.HashForRole(pending.Role, pending.Checkpoint.Hash(c.host.Registry().Network()))
+	return c.host.config.Signatures.Verify(signature.Check{Key: epoch.Keys[memberIndex], Digest: digest, Signature: signer.Signatures[0]})
+}
+
+// add returns the quorum of signer's epoch with signer's signature added.
+func (c *collection) add(memberIndex int, signer ir.Quorum) ir.Quorum {
+	index := slices.IndexFunc(c.quorums, func(quorum ir.Quorum) bool { return quorum.Epoch == signer.Epoch })
+	if index < 0 {
+		index = len(c.quorums)
+		c.quorums = append(c.quorums, ir.Quorum{Epoch: signer.Epoch})
+	}
+	c.quorums[index].Add(memberIndex, signer.Signatures[0])
+	return c.quorums[index]
+}

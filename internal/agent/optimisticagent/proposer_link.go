@@ -1,0 +1,279 @@
+package optimisticagent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/optimistic"
+)
+
+const (
+	// takeoverDelay is how long a checkpoint stays unclaimed per preceding proposer before a standby claims it.
+	takeoverDelay = time.Second
+	// standbyDelay lets a primary that is back claim first, which makes an active standby yield.
+	standbyDelay = claimInterval + 30*time.Millisecond
+	// headProbeTickCount is the number of ticks between checks that the receiver's next batch is claimed.
+	headProbeTickCount = 10
+	// tailLength is the number of newest batches whose claims are checked after a restart or a leader change.
+	tailLength = 128
+	// scanPageSize is the number of positions that one request reads from the outbox.
+	scanPageSize = 256
+)
+
+// candidate is a checkpoint with a batch on the link whose claim has not been seen yet.
+type candidate struct {
+	checkpoint ir.Checkpoint
+	addedAt    time.Duration
+	// isDue is set while a claim should be submitted.
+	isDue bool
+	// isProbe stands for older batches: if its claim is missing, the whole outbox is scanned.
+	isProbe                  bool
+	isConfirming, isVerified bool
+}
+
+// proposerLink keeps every undelivered batch of one link claimed. It remembers only the checkpoints
+// whose claims it has not seen; after any doubt it reads positions from the outbox again.
+type proposerLink struct {
+	endpoint
+	proposer    *proposer
+	memberIndex int
+	isActive    bool
+	// proposers is the receiver's last answer, or nil.
+	proposers []optimistic.Proposer
+
+	// The outbox is [first, next); next is 0 until it is known.
+	first, next uint64
+	candidates  []*candidate
+	// The positions in [scanNext, scanEnd) are still to be read; the first is a probe if isScanProbe.
+	scanNext, scanEnd uint64
+	isScanProbe       bool
+
+	isScanning, isAuditing bool
+	tickCount              int
+}
+
+func (l *proposerLink) isStopped() bool {
+	return l.getProfile().Link.Removed || l.proposers != nil && l.proposers[l.memberIndex].IsRemoved
+}
+
+// advanceOutbox notes that the outbox ends at next, and scans the batches that were not published.
+func (l *proposerLink) advanceOutbox(next uint64) {
+	switch known := l.next; {
+	case known == 0:
+		l.next = next
+		l.rescanTail()
+	case next > known:
+		l.next = next
+		l.extendScan(known, next, false)
+	}
+}
+
+func (l *proposerLink) addPublished(sequence uint64, checkpoint ir.Checkpoint) {
+	l.advanceOutbox(sequence)
+	l.next = max(l.next, sequence+1)
+	if len(l.candidates) >= optimistic.MaxCheckpoints {
+		l.extendScan(sequence, sequence+1, false)
+		return
+	}
+	l.addCandidate(&candidate{checkpoint: checkpoint, isDue: true})
+	if l.proposers == nil {
+		l.auditClaims()
+	}
+}
+
+func (l *proposerLink) addCandidate(added *candidate) {
+	if count := len(l.candidates); added.isProbe || count == 0 || l.candidates[count-1].checkpoint != added.checkpoint {
+		added.addedAt = l.host.Env.Elapsed()
+		l.candidates = append(l.candidates, added)
+	}
+}
+
+// rescanTail checks the newest claims, which a restart or a lost leader may have dropped.
+func (l *proposerLink) rescanTail() {
+	l.extendScan(max(l.next, tailLength+1)-tailLength, l.next, l.next > tailLength+1)
+}
+
+func (l *proposerLink) extendScan(first, end uint64, isProbe bool) {
+	if first >= end {
+		return
+	}
+	if l.scanNext >= l.scanEnd || first < l.scanNext {
+		l.scanNext, l.isScanProbe = first, isProbe
+	}
+	l.scanEnd = max(l.scanEnd, end)
+	l.scanOutbox()
+}
+
+// getHead returns the sequence of the batch that the receiver admits next.
+func (l *proposerLink) getHead(done func(sequence uint64, err *ir.Error)) {
+	l.receiver.GetInbound([]ir.LinkID{l.id}, func(inbound []linkquery.Inbound, err *ir.Error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		done(inbound[0].Admitted+1, nil)
+	})
+}
+
+// scanOutbox reads the next page of the scan, without the batches that are delivered.
+func (l *proposerLink) scanOutbox() {
+	if l.isScanning || l.scanNext >= l.scanEnd || len(l.candidates) > optimistic.MaxCheckpoints/2 || l.isStopped() {
+		return
+	}
+	l.isScanning = true
+	l.getHead(func(head uint64, err *ir.Error) {
+		l.scanNext = max(l.scanNext, head)
+		first := l.scanNext
+		if err != nil || first >= l.scanEnd {
+			l.isScanning = false
+			return
+		}
+		l.sender.ReadPositions(l.id, first, int(min(l.scanEnd-first, scanPageSize)), func(checkpoints []ir.Checkpoint, _ *ir.Error) {
+			l.isScanning = false
+			if len(checkpoints) == 0 || l.scanNext != first {
+				return
+			}
+			for index, checkpoint := range checkpoints {
+				l.addCandidate(&candidate{checkpoint: checkpoint, isProbe: index == 0 && l.isScanProbe})
+			}
+			l.scanNext = first + uint64(len(checkpoints))
+			l.isScanProbe = false
+			l.auditClaims()
+		})
+	})
+}
+
+// probeHead finds a claim that is missing although it was seen, or that a faulty proposer skipped.
+func (l *proposerLink) probeHead() {
+	l.getHead(func(head uint64, err *ir.Error) {
+		if err != nil {
+			return
+		}
+		l.first = max(l.first, head)
+		if head >= l.next || len(l.candidates) >= optimistic.MaxCheckpoints {
+			return
+		}
+		l.sender.ReadPositions(l.id, head, 1, func(checkpoints []ir.Checkpoint, _ *ir.Error) {
+			if len(checkpoints) == 1 && !slices.ContainsFunc(l.candidates, func(other *candidate) bool {
+				return other.checkpoint == checkpoints[0]
+			}) {
+				l.addCandidate(&candidate{checkpoint: checkpoints[0], isProbe: true})
+			}
+		})
+	})
+}
+
+func (l *proposerLink) handleTick() {
+	if l.getProfile().Link.Removed {
+		return
+	}
+	l.tickCount++
+	isWaiting := l.first < l.next
+	if isWaiting && l.tickCount%headProbeTickCount == 0 && !l.isStopped() {
+		l.probeHead()
+	}
+	if isWaiting || len(l.candidates) > 0 {
+		l.auditClaims()
+	}
+	l.scanOutbox()
+}
+
+// auditClaims drops the candidates that are claimed and makes the others due.
+func (l *proposerLink) auditClaims() {
+	if l.isAuditing {
+		return
+	}
+	l.isAuditing = true
+	checkpoints := make([]ir.Checkpoint, min(len(l.candidates), optimistic.MaxCheckpoints))
+	// A candidate that is due now may be submitted after the query, which then says nothing about it.
+	wasDue := make([]bool, len(checkpoints))
+	for index := range checkpoints {
+		checkpoints[index] = l.candidates[index].checkpoint
+		wasDue[index] = l.candidates[index].isDue
+	}
+	l.queryStatuses(checkpoints, func(response optimistic.StatusResponse, err *ir.Error) {
+		l.isAuditing = false
+		if err != nil {
+			return
+		}
+		needsFullScan := l.proposers != nil && !slices.Equal(l.proposers, response.Proposers)
+		l.proposers = response.Proposers
+		for index, status := range response.Claims {
+			audited := l.candidates[index]
+			if status.State == optimistic.StateMissing {
+				needsFullScan = needsFullScan || audited.isProbe
+				audited.isProbe = false
+				audited.isDue = audited.isDue || !wasDue[index]
+				continue
+			}
+			if status.State.IsValid() && status.Proposer < l.memberIndex {
+				l.isActive = false
+			}
+			l.candidates[index] = nil
+		}
+		l.candidates = slices.DeleteFunc(l.candidates, func(kept *candidate) bool { return kept == nil || l.isStopped() })
+		l.updateRole()
+		if needsFullScan {
+			l.extendScan(1, l.next, false)
+		}
+		l.scanOutbox()
+	})
+}
+
+// getRank returns the number of proposers before this one that are not removed.
+func (l *proposerLink) getRank() (rank int) {
+	for _, other := range l.proposers[:l.memberIndex] {
+		if !other.IsRemoved {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (l *proposerLink) updateRole() {
+	rank, hasCandidate := l.getRank(), len(l.candidates) > 0
+	if !l.isActive && (rank == 0 || hasCandidate && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay) {
+		l.isActive = true
+		l.host.Env.Logger().Info("taking over the claims of a link", "link", l.host.Registry().FormatLink(l.id))
+	}
+	if l.isActive && hasCandidate {
+		l.proposer.scheduleFlush()
+	}
+}
+
+// submitClaims claims the due candidates whose certificates are verified.
+func (l *proposerLink) submitClaims() {
+	if !l.isActive || l.proposers == nil || l.isStopped() {
+		return
+	}
+	var checkpoints []ir.Checkpoint
+	isStandby := l.getRank() > 0
+	for _, due := range l.candidates {
+		switch {
+		case !due.isDue || due.isConfirming:
+		case len(checkpoints) == optimistic.MaxCheckpoints || isStandby && l.host.Env.Elapsed()-due.addedAt < standbyDelay:
+			l.proposer.scheduleFlush()
+		case due.isVerified || l.proposer.checker.Has(due.checkpoint):
+			checkpoints = append(checkpoints, due.checkpoint)
+			due.isDue = false
+		default:
+			l.confirmCandidate(due)
+		}
+	}
+	if len(checkpoints) > 0 {
+		l.submitSigned(optimistic.RoleProposer, l.memberIndex, optimistic.NewClaim(l.proposers[l.memberIndex].Generation, checkpoints))
+	}
+}
+
+func (l *proposerLink) confirmCandidate(unverified *candidate) {
+	unverified.isConfirming = true
+	l.proposer.checker.Confirm(unverified.checkpoint, func(err *ir.Error) {
+		unverified.isConfirming = false
+		unverified.isVerified = err == nil
+		if err == nil {
+			l.proposer.scheduleFlush()
+		}
+	})
+}

@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// errPanicked has a fixed text, because a panic's value may differ between replicas.
+var errPanicked = errors.New("the application panicked")
+
+// application is a linked application with its part of the store.
+type application struct {
+	handlers app.Application
+	store    prefixedStore
+	queue    statemachine.Queue
+}
+
+func newApplication(handlers app.Application, store statemachine.Store) *application {
+	name := handlers.Name()
+	return &application{
+		handlers: handlers,
+		store:    prefixedStore{store: store, prefix: wire.AppendBytes([]byte{prefixApplication}, name)},
+		queue:    store.Queue("application/" + name),
+	}
+}
+
+// getApplication returns an application of the registry, all of which are linked.
+func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
+	if g.registry.GetApplication(name) == nil {
+		return nil, ir.Errorf(ir.CodeUnknownApplication, "application %q is not in the registry; `hopgate policy list` shows the names", name)
+	}
+	return g.applications[name], nil
+}
+
+// handlerContext implements app.Context. It stages every effect until the handler has succeeded.
+type handlerContext struct {
+	gateway       *Gateway
+	application   *application
+	store         overlayStore
+	appended      [][]byte
+	releaseBefore uint64
+	sends         sendPlan
+}
+
+func (g *Gateway) newHandlerContext(application *application) *handlerContext {
+	return &handlerContext{gateway: g, application: application, store: overlayStore{base: &application.store}}
+}
+
+// callHandler turns a panic of handler into an error, unless it is a storage fault.
+func callHandler(ctx *handlerContext, handler func(app.Context) ([]byte, error)) (output []byte, err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			if fault, ok := recovered.(statemachine.Fault); ok {
+				panic(fault)
+			}
+			output, err = nil, errPanicked
+		}
+	}()
+	if output, err = handler(ctx); err != nil {
+		return nil, errors.New(err.Error()) // the application's Error method may panic too
+	}
+	return bytes.Clone(output), nil
+}
+
+// runHandler runs handler as a transaction and returns its output and the messages that it sent.
+func (g *Gateway) runHandler(application *application, maxOutputSize int, handler func(app.Context) ([]byte, error)) ([]byte, []ir.MessageID, error) {
+	ctx := g.newHandlerContext(application)
+	output, err := callHandler(ctx, handler)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(output) > maxOutputSize {
+		return nil, nil, fmt.Errorf("the application returned %d bytes, the limit is %d", len(output), maxOutputSize)
+	}
+	ctx.store.writes.Scan(func(key string, value []byte) bool {
+		if len(value) == 0 {
+			application.store.Delete([]byte(key))
+		} else {
+			application.store.Set([]byte(key), value)
+		}
+		g.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, key), value))
+		return true
+	})
+	for _, record := range ctx.appended {
+		application.queue.Append(record)
+		g.block.effects.Write(record)
+	}
+	if ctx.releaseBefore > 0 {
+		application.queue.Release(ctx.releaseBefore)
+	}
+	return output, g.commitSends(&ctx.sends), nil
+}
+
+// QueryApplication implements inspect.Gateway.
+func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
+	application, err := g.getApplication(name)
+	if err != nil {
+		return nil, err
+	}
+	response, queryErr := callHandler(g.newHandlerContext(application), func(ctx app.Context) ([]byte, error) {
+		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
+	})
+	return response, ir.AsError(queryErr, ir.CodeApplicationError)
+}
+
+func (g *Gateway) nameMessage(id ir.MessageID) app.MessageID {
+	return app.MessageID{
+		Source:      g.registry.GetLedgerName(id.Source),
+		Destination: g.registry.GetLedgerName(id.Destination),
+		Application: id.Application,
+		Sequence:    id.Sequence,
+	}
+}
+
+// newMessage copies payload, whose bytes the gateway still has to store and hash.
+func (g *Gateway) newMessage(header *ir.Header, payload []byte) app.Message {
+	return app.Message{
+		ID: g.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
+		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload),
+	}
+}
+
+func (c *handlerContext) Ledger() string  { return c.gateway.ledger.Name }
+func (c *handlerContext) Time() time.Time { return c.gateway.state.Time.Std().UTC() }
+
+func (c *handlerContext) Ledgers() []string {
+	ledgers := c.gateway.registry.Records().Ledgers
+	names := make([]string, len(ledgers))
+	for index := range ledgers {
+		names[index] = ledgers[index].Name
+	}
+	return names
+}
+
+func (c *handlerContext) Get(key string) []byte        { return bytes.Clone(c.store.Get([]byte(key))) }
+func (c *handlerContext) Set(key string, value []byte) { c.store.Set([]byte(key), value) }
+func (c *handlerContext) Delete(key string)            { c.store.Delete([]byte(key)) }
+
+func (c *handlerContext) Scan(prefix, after string, visit func(key string, value []byte) bool) {
+	start := prefix
+	if after != "" {
+		start = max(prefix, after+"\x00")
+	}
+	c.store.Scan([]byte(start), nil, func(key, value []byte) bool {
+		return bytes.HasPrefix(key, []byte(prefix)) && visit(string(key), value)
+	})
+}
+
+func (c *handlerContext) Queue() app.QueueReader { return (*stagedQueue)(c) }
+
+func (c *handlerContext) Append(record []byte) uint64 {
+	if len(record) == 0 {
+		panic("a queue record must not be empty")
+	}
+	c.appended = append(c.appended, bytes.Clone(record))
+	return c.Queue().Next() - 1
+}
+
+func (c *handlerContext) Release(before uint64) {
+	c.releaseBefore = max(c.releaseBefore, min(before, c.Queue().Next()))
+}
+
+func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
+	current, policy := c.gateway.registry, &send.Policy
+	ledgers, err := current.ResolveLedgers(append([]string{send.Destination}, policy.ExcludedLedgers...))
+	if err != nil {
+		return app.MessageID{}, err
+	}
+	for _, name := range append([]string{send.Channel}, policy.Protocols...) {
+		if len(name) > ir.MaxNameSize || !utf8.ValidString(name) {
+			return app.MessageID{}, ir.Errorf(ir.CodeInvalidArgument, "channel and protocol names are UTF-8 of at most %d bytes", ir.MaxNameSize)
+		}
+	}
+	if max(len(policy.Protocols), len(policy.ExcludedLedgers)) > ir.MaxPolicyListLength {
+		return app.MessageID{}, ir.Errorf(ir.CodeTooLarge, "a policy's lists have at most %d elements", ir.MaxPolicyListLength)
+	}
+	id, refusal := c.gateway.planSend(&c.sends, "", &ir.Send{
+		Destination: ledgers[0],
+		Application: c.application.handlers.Name(),
+		Channel:     send.Channel,
+		Ordered:     send.Ordered,
+		Timeout:     ir.Duration((send.Timeout + time.Millisecond - 1).Milliseconds()),
+		Payload:     bytes.Clone(send.Payload),
+		Policy: ir.Policy{
+			Protocols:       slices.Clone(policy.Protocols),
+			MinThreshold:    policy.MinThreshold,
+			MaxHops:         policy.MaxHops,
+			ExcludedLedgers: ledgers[1:],
+		},
+	})
+	if refusal != nil {
+		return app.MessageID{}, refusal
+	}
+	return c.gateway.nameMessage(id), nil
+}
+
+// stagedQueue is the application's queue with the handler's own changes.
+type stagedQueue handlerContext
+
+func (q *stagedQueue) First() uint64 { return max(q.application.queue.First(), q.releaseBefore) }
+func (q *stagedQueue) Next() uint64  { return q.application.queue.Next() + uint64(len(q.appended)) }
+func (q *stagedQueue) Size() uint64  { return q.application.queue.Size() }
+
+func (q *stagedQueue) Read(index uint64) []byte {
+	switch stored := q.application.queue; {
+	case index < q.First() || index >= q.Next():
+		return nil
+	case index >= stored.Next():
+		return bytes.Clone(q.appended[index-stored.Next()])
+	default:
+		return bytes.Clone(stored.Read(index))
+	}
+}

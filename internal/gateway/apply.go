@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"hash"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// block is the output of the block that is being applied. Packets for links are in outboundLink.
+type block struct {
+	batch        *verifier.Batch
+	nextRegistry *registry.Registry
+	decisions    []ir.Decision
+	// events holds the block's header and eventCount events.
+	events     []byte
+	eventCount int
+	// effects hashes the responses and the applications' writes.
+	effects hash.Hash
+}
+
+// Apply implements statemachine.Machine.
+func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result {
+	prepared := value.(*preparedBlock)
+	if prepared.batch.Registry != g.registry {
+		prepared = g.Prepare(input)[0].(*preparedBlock)
+	}
+	g.state.Height, g.state.Time = input.Height, input.Time
+	g.block = block{
+		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(),
+		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time),
+	}
+	responses := make([][]byte, len(prepared.transactions))
+	for index := range prepared.transactions {
+		responses[index] = g.applyTransaction(&prepared.transactions[index])
+		g.block.effects.Write(responses[index])
+	}
+	g.drainChannels()
+	g.serviceLanes()
+	g.flushAcknowledgements()
+	result := g.sealBlock()
+	result.Responses = responses
+	g.prune()
+	g.activateRegistry()
+	g.block = block{events: g.block.events}
+	return result
+}
+
+func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []byte) {
+	err := prepared.check.Err
+	switch transaction := prepared.decoded.(type) {
+	case *ir.ClientTransaction:
+		if err == nil {
+			response, err = g.applyClientTransaction(transaction, prepared.operationsHash)
+		}
+		g.admission.finishClientTransaction(transaction, err)
+	case *ir.Delivery:
+		err = g.applyDelivery(transaction, prepared)
+		g.admission.chargeForgeries(transaction.Link, prepared.forgedSignatureCount, g.state.Time)
+		g.admission.finishDelivery(transaction.Link, g.getCursor(transaction.Link), err)
+	case *ir.CursorTransaction:
+		if err == nil {
+			err = g.applyCursor(transaction.Cursor)
+		}
+	case *ir.SkipTransaction:
+		if err == nil {
+			err = g.applyOutboxStart(transaction.Start)
+		}
+	case *ir.ProtocolTransaction:
+		if err == nil {
+			err = prepared.linkChange.Execute(g.newLinkState(transaction.Link))
+		}
+		g.admission.finishProtocolTransaction(transaction.Link)
+	case *ir.RevisionTransaction:
+		err = g.applyRevision(transaction.Revision)
+	case *ir.RefusalReport:
+		g.logRefusal(transaction.Refusal)
+	}
+	if err == nil {
+		return response
+	}
+	if isLogged(prepared.decoded, err) {
+		g.logRefusal(describeRefusal(prepared.decoded, err))
+	}
+	return (&ir.Response{Err: err}).Encode()
+}
+
+func (g *Gateway) emit(entry *event.Event) {
+	g.block.events = entry.Append(g.block.events)
+	g.block.eventCount++
+}
+
+// sealBlock makes the block's batches and checkpoint, and stores them with its history and events.
+func (g *Gateway) sealBlock() (result statemachine.Result) {
+	var deliveries []*ir.Delivery
+	for _, link := range g.state.Outbound {
+		if len(link.packets) > 0 {
+			deliveries = append(deliveries, ir.NewDeliveries(link.Link, link.batches.Next(), link.packets)...)
+			link.Packets += uint64(len(link.packets))
+			link.packets = nil
+		}
+	}
+	history := ir.History{
+		Checkpoint: ir.Checkpoint{Ledger: g.config.Ledger, Height: g.state.Height, Time: g.state.Time},
+		Revision:   g.registry.Revision(), Decisions: g.block.decisions,
+	}
+	history.OutcomesProof = ir.SealCheckpoint(&history.Checkpoint, deliveries, history.ComputeLeaves())
+	statement := history.Checkpoint.Encode()
+	g.checkpoints.Append(statement)
+	for _, delivery := range deliveries {
+		g.appendBatch(delivery)
+	}
+	if len(history.Decisions) > 0 {
+		g.recordHistory(&history)
+	}
+	if g.block.eventCount > 0 {
+		g.events.Append(g.block.events)
+	}
+	for _, part := range [][]byte{g.state.Digest[:], statement, g.block.events} {
+		g.block.effects.Write(part)
+	}
+	g.block.effects.Sum(g.state.Digest[:0])
+	result.Digest = g.state.Digest
+	if current := g.registry; len(deliveries) > 0 {
+		result.Statement = statement
+		result.Publish = func(topic statemachine.Topic) []byte { return linkquery.Publish(current, topic, deliveries) }
+	}
+	return result
+}
+
+// GetNextWake implements statemachine.Machine.
+func (g *Gateway) GetNextWake() ir.Time {
+	if len(g.state.Draining) > 0 {
+		return g.state.Time
+	}
+	wake := ir.Never
+	for _, stream := range g.state.OutStreams {
+		for _, lane := range stream.Lanes {
+			wake = min(wake, lane.CheckAt, lane.Expiry.At)
+		}
+	}
+	for _, stream := range g.state.InStreams {
+		for _, pending := range stream.Pending {
+			wake = min(wake, pending.DueAt)
+		}
+	}
+	return wake
+}
+
+// roundUp returns the first time at or after t that is phase past a multiple of interval. Timers
+// that are rounded alike share a block, and their packets share a checkpoint's signatures.
+func roundUp(t ir.Time, interval, phase ir.Duration) ir.Time {
+	return t.Add((phase%interval - ir.Duration(t)%interval + interval) % interval)
+}
+
+// getPhase spreads different ledgers' timers over time.
+func (g *Gateway) getPhase() ir.Duration { return ir.Duration(g.config.Ledger) * 797 }

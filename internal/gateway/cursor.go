@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Stolen keys can put either end of a link ahead of the other. The end that is behind then skips to
+// the other's certified position, in constant time, and the sources retry the dropped packets.
+
+// sequencesPerMillisecond times the block time bounds the target of a skip. The bound grows faster
+// than a link consumes batches, so the other end can always follow and a sequence never overflows.
+const sequencesPerMillisecond = 1 << 10
+
+// offsetQueue is a queue whose indices are higher by *offset than those of the stored one.
+type offsetQueue struct {
+	statemachine.Queue
+	offset *uint64
+}
+
+func (q offsetQueue) toStored(index uint64) uint64 { return index - min(index, *q.offset) }
+func (q offsetQueue) Append(record []byte) uint64  { return q.Queue.Append(record) + *q.offset }
+func (q offsetQueue) Read(index uint64) []byte     { return q.Queue.Read(q.toStored(index)) }
+func (q offsetQueue) First() uint64                { return q.Queue.First() + *q.offset }
+func (q offsetQueue) Next() uint64                 { return q.Queue.Next() + *q.offset }
+func (q offsetQueue) Release(before uint64)        { q.Queue.Release(q.toStored(before)) }
+
+// checkSkipTarget refuses a sequence above the bound at the time now.
+func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
+	if sequence/sequencesPerMillisecond > uint64(now) {
+		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d times the block time %d; revoke the keys that certified it",
+			sequence, sequencesPerMillisecond, now)
+	}
+	return nil
+}
+
+// checkCursor refuses a cursor that would release nothing.
+func (g *Gateway) checkCursor(cursor ir.Cursor, now ir.Time) *ir.Error {
+	switch link := g.outbound[cursor.Link]; {
+	case link == nil:
+		return ir.Errorf(ir.CodeSequenceGap, "%s has no batch for cursor %d", g.registry.FormatLink(cursor.Link), cursor.Sequence)
+	case cursor.Sequence < link.batches.First():
+		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is released already", cursor.Sequence)
+	}
+	return checkSkipTarget(cursor.Sequence, now)
+}
+
+// applyCursor releases the outbox up to cursor. The sender skips to a cursor beyond the outbox,
+// because the receiver would drop the batches up to it as repeats.
+func (g *Gateway) applyCursor(cursor ir.Cursor) *ir.Error {
+	if err := g.checkCursor(cursor, g.state.Time); err != nil {
+		return err
+	}
+	link := g.outbound[cursor.Link]
+	link.release(cursor.Sequence + 1)
+	if last := link.batches.Next() - 1; cursor.Sequence > last {
+		link.SkippedCount += cursor.Sequence - last
+		g.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
+			"the receiver has consumed batch %d, but the last one sent is %d; revoke the link's keys and both ledgers' validator keys", cursor.Sequence, last)})
+	}
+	return nil
+}
+
+// checkOutboxStart refuses a start that would skip nothing.
+func (g *Gateway) checkOutboxStart(start ir.OutboxStart, now ir.Time) *ir.Error {
+	if next := g.getCursor(start.Link) + 1; start.Sequence <= next {
+		return ir.Errorf(ir.CodeDuplicateBatch, "the outbox starts at batch %d, and the next batch is %d", start.Sequence, next)
+	}
+	return checkSkipTarget(start.Sequence, now)
+}
+
+// applyOutboxStart moves the cursor past the batches that the sender no longer has. It changes
+// neither the link's protocol state nor the state of any message.
+func (g *Gateway) applyOutboxStart(start ir.OutboxStart) *ir.Error {
+	if err := g.checkOutboxStart(start, g.state.Time); err != nil {
+		return err
+	}
+	link := g.openInbound(start.Link)
+	next := link.getCursor() + 1
+	link.SkippedCount += start.Sequence - next
+	g.logRefusal(ir.Refusal{Link: start.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
+		"the sender has released batches %d to %d, which never arrived; revoke both ledgers' validator keys", next, start.Sequence-1)})
+	return nil
+}

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// GetValidators implements statemachine.Machine.
+func (g *Gateway) GetValidators() statemachine.Validators {
+	keySet := g.registry.GetValidators(g.config.Ledger)
+	epoch := keySet.GetEpoch(keySet.Active)
+	return statemachine.Validators{Epoch: keySet.Active, Keys: epoch.Keys, Threshold: epoch.Threshold}
+}
+
+// Endorse implements statemachine.Machine.
+func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
+	statement, err := ir.DecodeStatement(encoded)
+	isTrue := false
+	if err == nil {
+		switch claimed := statement.(type) {
+		case ir.Checkpoint:
+			checkpoint, err := g.GetCheckpoint(claimed.Height)
+			isTrue = err == nil && checkpoint == claimed
+		case ir.Cursor:
+			link := g.inbound[claimed.Link]
+			isTrue = link != nil && claimed.Sequence <= link.getCursor()
+		case ir.OutboxStart:
+			link := g.outbound[claimed.Link]
+			isTrue = link != nil && claimed.Sequence <= link.batches.First()
+		case ir.Status:
+			stream := g.inStreams[claimed.ID.Stream]
+			isTrue = stream != nil && stream.Decided.get(claimed.ID.Sequence) == claimed.Verdict
+		}
+	}
+	return ir.HashStatement(g.network, encoded), isTrue
+}

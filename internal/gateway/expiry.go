@@ -1,0 +1,59 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// maxSweepLength bounds the messages of one lane that one block examines for expiry.
+const maxSweepLength = 1024
+
+// expiryState finds a lane's messages that are past their deadline without an index by deadline.
+// A lane's timeouts differ by less than a factor of two, so a sweep from the oldest message ends early.
+type expiryState struct {
+	// At is no later than the first deadline's timer, or ir.Never.
+	At ir.Time
+	// MinTimeout is the shortest timeout since the lane was last empty.
+	MinTimeout ir.Duration
+	// A sweep that spans blocks resumes at sequence Next. Earliest is the first deadline that it passed over.
+	Next     uint64
+	Earliest ir.Time
+}
+
+func newExpiryState() expiryState {
+	return expiryState{At: ir.Never, MinTimeout: ir.MaxTimeout, Earliest: ir.Never}
+}
+
+// sweepExpired moves expired messages to the settlement lane, with an expire attempt each. The
+// destination answers with the outcome that it has, or decides that they expired.
+func (g *Gateway) sweepExpired(stream *outStream, l *lane) {
+	now, expiry := g.state.Time, &l.Expiry
+	sequences := l.Unsettled.list(expiry.Next, maxSweepLength)
+	isComplete := len(sequences) < maxSweepLength
+	for _, sequence := range sequences {
+		message := g.loadMessage(stream, sequence)
+		if bound := message.first.Time.Add(expiry.MinTimeout); bound >= now {
+			expiry.Earliest = min(expiry.Earliest, bound)
+			isComplete = true
+			break
+		}
+		deadline := message.decodeHeader().Deadline
+		switch {
+		case deadline >= now:
+			expiry.Earliest = min(expiry.Earliest, deadline)
+		case g.getRetryTokens() <= 0:
+			return
+		default:
+			settlement := g.openSettlementLane(stream)
+			g.retryFromBudget(stream, message, g.startAttempt(stream, settlement.Route.Path))
+			g.addToLane(stream, settlement, message, deadline)
+			l.remove(sequence)
+			if l.Unsettled.IsEmpty() {
+				return
+			}
+		}
+		expiry.Next = sequence + 1
+	}
+	if isComplete {
+		expiry.At = g.scheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
+		expiry.Next = 0
+		expiry.Earliest = ir.Never
+	}
+}

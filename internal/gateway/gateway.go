@@ -1,0 +1,134 @@
+// Package gateway is the deterministic state machine that every ledger runs. It saves and routes
+// messages, forwards packets, verifies journeys, runs applications and settles outcomes.
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// Config is what a gateway needs besides its state. It must be the same on all of a ledger's replicas.
+type Config struct {
+	Ledger ir.LedgerID
+	// Genesis is the registry at any revision that has the ledger.
+	Genesis      *registry.Registry
+	Protocols    protocol.Set
+	Applications []app.Application
+	Signatures   *signature.Verifier
+	// ObserveHistory, unless nil, is called with each applied block's decisions, which it must not
+	// keep or modify. It is for local metrics and may differ among replicas.
+	ObserveHistory func(current *registry.Registry, history *ir.History)
+}
+
+// Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
+type Gateway struct {
+	config       Config
+	network      ir.Hash
+	store        statemachine.Store
+	applications map[string]*application
+
+	// registry is in force for the next block. Prepare reads sharedRegistry, which has the same value.
+	registry       *registry.Registry
+	sharedRegistry atomic.Pointer[registry.Registry]
+	ledger         *registry.Ledger
+	limits         registry.Limits
+
+	state state
+	// Indexes of state.
+	outbound   map[ir.LinkID]*outboundLink
+	inbound    map[ir.LinkID]*inboundLink
+	outStreams map[ir.Stream]*outStream
+	inStreams  map[ir.Stream]*inStream
+
+	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
+
+	// record is reused to encode what a queue copies at once.
+	record    []byte
+	block     block
+	admission admission
+}
+
+// Open returns the gateway whose state is in store. A new ledger starts at the first revision of
+// config.Genesis that has the ledger, so replicas that know different later revisions still agree.
+func Open(config Config, store statemachine.Store) (*Gateway, error) {
+	g := &Gateway{
+		config:           config,
+		network:          config.Genesis.Network(),
+		store:            store,
+		applications:     map[string]*application{},
+		outbound:         map[ir.LinkID]*outboundLink{},
+		inbound:          map[ir.LinkID]*inboundLink{},
+		outStreams:       map[ir.Stream]*outStream{},
+		inStreams:        map[ir.Stream]*inStream{},
+		checkpoints:      store.Queue("checkpoints"),
+		events:           store.Queue(statemachine.ColdPrefix + "events"),
+		history:          store.Queue(statemachine.ColdPrefix + "history"),
+		refusals:         store.Queue("refusals"),
+		revisions:        store.Queue("revisions"),
+		producerExpiries: store.Queue("producers"),
+	}
+	for _, handlers := range config.Applications {
+		g.applications[handlers.Name()] = newApplication(handlers, store)
+	}
+	if err := g.loadState(); err != nil {
+		return nil, err
+	}
+	if err := g.loadRegistry(); err != nil {
+		return nil, err
+	}
+	g.ResetAdmission(nil)
+	return g, nil
+}
+
+func (g *Gateway) loadState() error {
+	g.state = state{Version: stateVersion, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{}}
+	if saved := g.store.Get([]byte{prefixState}); saved != nil {
+		if err := json.Unmarshal(saved, &g.state); err != nil {
+			return fmt.Errorf("decode the gateway's state: %w", err)
+		}
+	}
+	if s := &g.state; s.Version != stateVersion || s.Network != g.network || s.Ledger != g.config.Ledger {
+		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; expected format %d, ledger %d, network %s",
+			s.Version, s.Ledger, s.Network, stateVersion, g.config.Ledger, g.network)
+	}
+	for _, link := range g.state.Outbound {
+		g.attachOutbound(link)
+	}
+	for _, link := range g.state.Inbound {
+		g.attachInbound(link)
+	}
+	for _, stream := range g.state.OutStreams {
+		g.attachOutStream(stream)
+	}
+	for _, stream := range g.state.InStreams {
+		g.attachInStream(stream)
+	}
+	return nil
+}
+
+func (g *Gateway) newBatch(current *registry.Registry, now ir.Time) *verifier.Batch {
+	return verifier.Verifier{Registry: current, Protocols: g.config.Protocols, Signatures: g.config.Signatures}.NewBatch(now)
+}
+
+// Save implements statemachine.Machine.
+func (g *Gateway) Save() {
+	encoded, err := json.Marshal(&g.state)
+	checkStored(err)
+	g.store.Set([]byte{prefixState}, encoded)
+}
+
+// checkStored stops the replica if data that the gateway itself wrote cannot be coded.
+func checkStored(err error) {
+	if err != nil {
+		panic(statemachine.Fault{Err: fmt.Errorf("gateway state: %w", err)})
+	}
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// decisionSpan says which of a stream's sequences one history record may hold. A stream's spans
+// replace an index with a key per message: highest and watermark never decrease, so the search for
+// a sequence starts by bisection and ends once the watermark has passed it.
+type decisionSpan struct {
+	historyIndex uint64
+	// low and high bound the sequences that the block decided.
+	low, high uint64
+	// highest is the stream's highest decided sequence after the block; watermark is from before it.
+	highest, watermark uint64
+}
+
+func (s *decisionSpan) add(sequence, watermark uint64) {
+	if s.high == 0 {
+		s.low, s.watermark = sequence, watermark
+	}
+	s.low, s.high = min(s.low, sequence), max(s.high, sequence)
+}
+
+func (s *inStream) loadSpan(index uint64) (span decisionSpan) {
+	decodeFields(s.index.Read(index), &span.historyIndex, &span.low, &span.high, &span.highest, &span.watermark)
+	return span
+}
+
+func (g *Gateway) recordHistory(history *ir.History) {
+	if g.config.ObserveHistory != nil {
+		g.config.ObserveHistory(g.registry, history)
+	}
+	g.record = history.Append(g.record[:0])
+	historyIndex := g.history.Append(g.record)
+	for _, stream := range g.state.InStreams {
+		if span := stream.span; span.high > 0 {
+			stream.HighestDecided = max(stream.HighestDecided, span.high)
+			stream.span = decisionSpan{}
+			stream.index.Append(encodeFields(historyIndex, span.low, span.high, stream.HighestDecided, span.watermark))
+		}
+	}
+}
+
+// findDecision returns the history record of a decided message and its index there, or nil after pruning.
+func (g *Gateway) findDecision(stream *inStream, sequence uint64) (*ir.History, int) {
+	index := searchQueue(stream.index.First(), stream.index.Next(), func(index uint64) bool {
+		return stream.loadSpan(index).highest >= sequence
+	})
+	for ; index < stream.index.Next(); index++ {
+		span := stream.loadSpan(index)
+		if span.watermark >= sequence {
+			break
+		}
+		if span.low > sequence || span.high < sequence || span.historyIndex < g.history.First() {
+			continue
+		}
+		history, err := ir.DecodeHistory(g.network, g.history.Read(span.historyIndex))
+		checkStored(err)
+		if position := history.Find(ir.MessageID{Stream: stream.Stream, Sequence: sequence}); position >= 0 {
+			return history, position
+		}
+	}
+	return nil, 0
+}
+
+// GetCheckpoint implements linkquery.Server.
+func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
+	if height > g.state.Height {
+		return ir.Checkpoint{}, ir.Errorf(ir.CodeUnavailable, "height %d is above the last final height, %d", height, g.state.Height)
+	}
+	if encoded := g.checkpoints.Read(height); encoded != nil {
+		statement, err := ir.DecodeStatement(encoded)
+		checkStored(err)
+		return statement.(ir.Checkpoint), nil
+	}
+	var found ir.Checkpoint
+	searchQueue(g.history.First(), g.history.Next(), func(index uint64) bool {
+		checkpoint, err := ir.DecodeHistoryCheckpoint(g.history.Read(index))
+		checkStored(err)
+		if checkpoint.Height == height {
+			found = checkpoint
+		}
+		return checkpoint.Height >= height
+	})
+	if found.Height == 0 {
+		return found, ir.Errorf(ir.CodePruned, "the checkpoint at height %d is pruned", height)
+	}
+	return found, nil
+}
+
+// ReadLog implements inspect.Gateway.
+func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+	queue := g.events
+	if log == inspect.LogHistory {
+		queue = g.history
+	}
+	page := inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
+	for index := page.First; index < page.Next; index++ {
+		record := queue.Read(index)
+		maxBytes -= len(record)
+		if maxBytes < 0 && len(page.Records) > 0 {
+			break
+		}
+		page.Records = append(page.Records, record)
+	}
+	return page
+}

@@ -1,0 +1,101 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestStragglerSettlesAfterLaterMessages(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	straggler, send := f.alpha.Send(1, newPinnedSend(0))[0], newSend(beta)
+	send.Via = []ir.LedgerID{alpha, bypass, beta}
+	later := f.alpha.Send(3000, send)
+	f.Run(10 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, later...)
+	expectEqual(t, "the unsettled message", f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 10, true, f.Now)[0].Header.ID, straggler)
+	expectCode(t, f.alpha.Execute(&ir.Retry{ID: straggler, Via: send.Via})[0].Err, "")
+	f.Finish(10 * ir.Second)
+	for _, id := range []ir.MessageID{straggler, later[0], later[2999]} {
+		expectEqual(t, "the proof's hop count", len(f.Verify(f.Prove(id)).Hops), 2)
+	}
+}
+
+func TestPruningStaysBehindArchiveAndLeavesStatusProofs(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = 4 << 10 })
+	expectCode(t, f.beta.Execute(&ir.Archive{Index: 1})[0].Err, ir.CodeInvalidArgument)
+	expectCode(t, f.beta.Execute(&ir.Archive{})[0].Err, "")
+	first := f.alpha.Send(1, newSend(beta))[0]
+	f.runLoad(6*ir.Second, 1, newSend(beta))
+	f.Settle(ir.Minute)
+	expectEqual(t, "the first retained record", f.beta.ReadLog(inspect.LogHistory, 0, 0).First, 1)
+	f.Run(5 * ir.Second)
+	expectCode(t, f.beta.Execute(&ir.Archive{Index: 10})[0].Err, "")
+	expectEqual(t, "the first retained record", f.beta.ReadLog(inspect.LogHistory, 0, 0).First, 11)
+	for sequence := uint64(1); sequence <= 12; sequence++ {
+		proof := f.Prove(ir.MessageID{Stream: first.Stream, Sequence: sequence})
+		expectEqual(t, "whether the proof is a status", proof.Status != nil, sequence <= 10)
+		expectEqual(t, "the proved verdict", f.Verify(proof).Outcome.Verdict, ir.VerdictExecuted)
+	}
+	for _, statement := range []ir.Statement{
+		ir.Status{ID: first, Verdict: ir.VerdictExpired}, ir.Status{ID: ir.MessageID{Stream: first.Stream, Sequence: 99}, Verdict: ir.VerdictExecuted},
+		ir.Cursor{Link: f.GetLink("hub", "beta").ID, Sequence: 999}, ir.Checkpoint{Ledger: beta, Height: 1, Time: 1},
+	} {
+		if _, ok := f.beta.Endorse(statement.Encode()); ok {
+			t.Fatalf("the false statement %+v is endorsed", statement)
+		}
+	}
+	f.Finish(ir.Minute)
+}
+
+func TestListUnsettledPages(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	var expected, listed []ir.MessageID
+	for _, send := range []*ir.Send{newSend(gamma), newPinnedSend(0), newSend(hub), newPinnedSend(ir.Minute), newPinnedSend(0)} {
+		expected = append(expected, f.alpha.Send(5, send)...)
+	}
+	for page := f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 3, false, f.Now); len(page) > 0; page = f.alpha.ListUnsettled(page[len(page)-1].Cursor, 3, false, f.Now) {
+		for _, status := range page {
+			listed = append(listed, status.Header.ID)
+		}
+	}
+	if !slices.Equal(listed, expected) {
+		t.Fatalf("the pages hold %v, expected %v", listed, expected)
+	}
+	expectEqual(t, "the overdue count", len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, true, f.Now)), 0)
+	expectEqual(t, "the later overdue count", len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, true, f.Now.Add(ir.Minute))), 25)
+	f.hub.IsDown = false
+	f.Finish(ir.Minute)
+}
+
+func TestFindArrivalFollowsMessage(t *testing.T) {
+	f := newFixture(t)
+	f.runLoad(ir.Second, 1, newSend(hub))
+	id := f.alpha.Send(1, newSend(gamma))[0]
+	status, _ := f.alpha.GetSourceStatus(id)
+	height, path := status.Attempts[0].Height, status.Attempts[0].Path
+	expectEqual(t, "the arrival before the delivery", f.hub.FindArrival(path[0], height), inspect.Arrival{})
+	f.Finish(ir.Minute)
+	for _, link := range path.Links() {
+		height = f.Ledgers[f.Registry.GetProfile(link).To.ID-1].FindArrival(link, height).Height
+	}
+	expectEqual(t, "the last arrival's height", height, f.GetLedger("gamma").GetDestinationStatus(id).Height)
+}
+
+func TestProducersAreForgotten(t *testing.T) {
+	f := newFixture(t)
+	transaction := ir.ClientTransaction{Sequence: 1, Operations: repeatSend(1, newSend(beta))}
+	signed := f.alpha.Sign(transaction)
+	expectCode(t, f.alpha.Submit(signed, func(ir.Response) {}), "")
+	f.Settle(ir.Minute)
+	f.Now = f.Now.Add(ir.ProducerRetention + ir.Hour)
+	f.alpha.Execute()
+	expectCode(t, f.alpha.Submit(signed, nil), ir.CodeTransactionExpired)
+	expectEqual(t, "the saved count", f.Finish(ir.Minute).Saved, 1)
+}

@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// outboundLink is the sender's side of a link.
+type outboundLink struct {
+	Link    ir.LinkID
+	Packets uint64
+	// OldestHeight and OldestTime are of the oldest batch in the outbox, or 0 if it is empty.
+	OldestHeight uint64
+	OldestTime   ir.Time
+	// SkippedCount is the number of sequences that no batch has taken.
+	SkippedCount uint64
+
+	// batches is the outbox: encoded deliveries, indexed by their sequence.
+	batches statemachine.Queue
+	// packets are those of the current block.
+	packets []*ir.Packet
+}
+
+// inboundLink is the receiver's side of a link.
+type inboundLink struct {
+	Link       ir.LinkID
+	AcceptedAt ir.Time
+	Packets    uint64
+	// SkippedCount is the number of sequences up to the cursor whose batch never arrived.
+	SkippedCount uint64
+
+	// arrivals has the sender's height and this ledger's height and time of recent batches. Its end
+	// is the number of consumed batches.
+	arrivals statemachine.Queue
+}
+
+func (l *inboundLink) getCursor() uint64 { return l.arrivals.Next() - 1 + l.SkippedCount }
+
+func (g *Gateway) getCursor(link ir.LinkID) uint64 {
+	if inbound := g.inbound[link]; inbound != nil {
+		return inbound.getCursor()
+	}
+	return 0
+}
+
+func (g *Gateway) attachOutbound(link *outboundLink) {
+	link.batches, g.outbound[link.Link] = offsetQueue{
+		Queue:  g.store.Queue("outbox/" + strconv.FormatUint(uint64(link.Link), 10)),
+		offset: &link.SkippedCount,
+	}, link
+}
+
+func (g *Gateway) attachInbound(link *inboundLink) {
+	link.arrivals, g.inbound[link.Link] = g.store.Queue("arrivals/"+strconv.FormatUint(uint64(link.Link), 10)), link
+}
+
+func (g *Gateway) openOutbound(id ir.LinkID) *outboundLink {
+	if g.outbound[id] == nil {
+		link := &outboundLink{Link: id}
+		g.state.Outbound = append(g.state.Outbound, link)
+		g.attachOutbound(link)
+	}
+	return g.outbound[id]
+}
+
+func (g *Gateway) openInbound(id ir.LinkID) *inboundLink {
+	if g.inbound[id] == nil {
+		link := &inboundLink{Link: id}
+		g.state.Inbound = append(g.state.Inbound, link)
+		g.attachInbound(link)
+	}
+	return g.inbound[id]
+}
+
+func (g *Gateway) appendBatch(delivery *ir.Delivery) {
+	g.record = delivery.Append(g.record[:0])
+	if l := g.outbound[delivery.Link]; l.batches.Append(g.record) == l.batches.First() {
+		l.OldestHeight = delivery.Checkpoint.Height
+		l.OldestTime = delivery.Checkpoint.Time
+	}
+}
+
+// release drops the batches with a sequence below before.
+func (l *outboundLink) release(before uint64) {
+	l.batches.Release(before)
+	l.OldestHeight, l.OldestTime = 0, 0
+	if encoded := l.batches.Read(l.batches.First()); encoded != nil {
+		oldest, err := ir.DecodeDelivery(encoded)
+		checkStored(err)
+		l.OldestHeight = oldest.Checkpoint.Height
+		l.OldestTime = oldest.Checkpoint.Time
+	}
+}
+
+// getInboundProfile returns the profile of a link into ledger that is not removed.
+func getInboundProfile(current *registry.Registry, ledger ir.LedgerID, link ir.LinkID) (*registry.Profile, *ir.Error) {
+	switch profile := current.GetProfile(link); {
+	case profile == nil:
+		return nil, ir.Errorf(ir.CodeUnknownLink, "link %d is unknown at registry revision %d", link, current.Revision())
+	case profile.To.ID != ledger:
+		return nil, ir.Errorf(ir.CodeWrongEndpoint, "%s does not end at %s", current.FormatLink(link), current.GetLedgerName(ledger))
+	case profile.Link.Removed:
+		return nil, ir.Errorf(ir.CodeInactiveProfile, "%s is removed", current.FormatLink(link))
+	default:
+		return profile, nil
+	}
+}
+
+// checkSequence accepts only the batch after cursor.
+func checkSequence(delivery *ir.Delivery, cursor uint64) *ir.Error {
+	switch {
+	case delivery.Sequence <= cursor:
+		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is a repeat; the next batch is %d", delivery.Sequence, cursor+1)
+	case delivery.Sequence > cursor+1:
+		return ir.Errorf(ir.CodeSequenceGap, "batch %d is ahead; the next batch is %d", delivery.Sequence, cursor+1)
+	}
+	return nil
+}
+
+// applyDelivery accepts a batch, advances the cursor, and forwards or receives each packet, all in
+// one state transition. A packet that is refused does not block the link.
+func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransaction) *ir.Error {
+	if err := cmp.Or(prepared.check.Err, checkSequence(delivery, g.getCursor(delivery.Link))); err != nil {
+		return err
+	}
+	linkState := g.newLinkState(delivery.Link)
+	checkpoint := prepared.arrival.Hop.Checkpoint
+	rules := g.config.Protocols[linkState.Profile.Link.Protocol]
+	if err := rules.CheckDelivery(linkState, checkpoint); err != nil {
+		return err
+	}
+	if err := rules.AcceptDelivery(linkState, checkpoint); err != nil {
+		return err
+	}
+	link := g.openInbound(delivery.Link)
+	link.arrivals.Append(encodeFields(checkpoint.Height, g.state.Height, uint64(g.state.Time)))
+	link.AcceptedAt = g.state.Time
+	link.Packets += uint64(len(prepared.packets))
+	if err := prepared.arrival.BodyErr; err != nil {
+		g.logRefusal(describeRefusal(delivery, err))
+	}
+	for index, packet := range prepared.arrival.Packets {
+		checked := &prepared.packets[index]
+		err := checked.err
+		if !checked.isTerminal {
+			err = g.forwardPacket(packet, checked.header.ID)
+		} else if err == nil {
+			err = g.receivePacket(packet, &checked.header)
+		}
+		if err != nil {
+			g.refusePacket(packet, checked.header.ID, err)
+		}
+	}
+	return nil
+}
+
+// forwardPacket puts a transit packet on the link that its path pins.
+func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID) *ir.Error {
+	hops := packet.Hops()
+	isAcknowledgement := packet.Attempt.Kind == ir.KindAcknowledge
+	hopIndex := len(hops) - 1
+	arrivedOn, next := hops[hopIndex].Link, packet.GetNextLink()
+	switch {
+	case arrivedOn != packet.Attempt.Path[hopIndex]:
+		return ir.Errorf(ir.CodeBrokenChain, "the packet arrived on %s, its path has %s",
+			g.registry.FormatLink(arrivedOn), g.registry.FormatLink(packet.Attempt.Path[hopIndex])).AtHop(hopIndex)
+	case arrivedOn.IsSettlement() || next.IsSettlement():
+		return ir.Errorf(ir.CodePolicyViolation, "a settlement link is not a part of a longer path").AtHop(hopIndex)
+	case g.ledger.NoTransit && !isAcknowledgement:
+		return ir.Errorf(ir.CodePolicyViolation, "%s allows no transit", g.ledger.Name).AtHop(hopIndex + 1)
+	}
+	if err := g.checkOutbound(next, packet.Attempt.Kind); err != nil {
+		return err.AtHop(hopIndex + 1)
+	}
+	g.enqueuePacket(packet)
+	if !isAcknowledgement {
+		g.state.Totals.Forwarded++
+		g.emit(&event.Event{
+			Kind:     event.Forwarded,
+			ID:       id,
+			Attempt:  describeAttempt(packet),
+			HopCount: uint8(len(hops)),
+			Previous: event.NewFingerprint(packet.PreviousReceipt),
+		})
+	}
+	return nil
+}
+
+// checkOutbound says whether a packet of kind can be put on link now.
+func (g *Gateway) checkOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
+	if _, err := getInboundProfile(g.registry, g.config.Ledger, link.Reverse()); err != nil {
+		return ir.Errorf(err.Code, "%s is not a usable link out of %s", g.registry.FormatLink(link), g.ledger.Name)
+	}
+	quota := g.limits.OutboxBytes
+	if kind == ir.KindAcknowledge {
+		quota += quota/4 + ir.MaxBatchSize
+	}
+	if outbound := g.outbound[link]; outbound != nil && outbound.batches.Size() >= quota {
+		return ir.Errorf(ir.CodeBacklogFull, "the outbox of %s holds %d bytes, its limit is %d; retry when the link has drained",
+			g.registry.FormatLink(link), outbound.batches.Size(), quota)
+	}
+	return nil
+}
+
+// enqueuePacket adds a packet that passed checkOutbound to this block's batch on its next link.
+func (g *Gateway) enqueuePacket(packet *ir.Packet) {
+	link := g.openOutbound(packet.GetNextLink())
+	link.packets = append(link.packets, packet)
+}
+
+func describeAttempt(packet *ir.Packet) event.Attempt {
+	attempt := &packet.Attempt
+	return event.Attempt{Number: attempt.Number, Kind: attempt.Kind, Path: attempt.Path, Chain: event.NewFingerprint(packet.LastReceipt)}
+}
+
+// newLinkState returns the final state of a known link into this ledger, for the current block.
+func (g *Gateway) newLinkState(link ir.LinkID) *protocol.Link {
+	return &protocol.Link{
+		Network: g.network, Profile: g.registry.GetProfile(link), Now: g.state.Time,
+		Store:  prefixedStore{store: g.store, prefix: appendOrdered([]byte{prefixLinkState}, uint64(link))},
+		Report: func(err *ir.Error) { g.logRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
+	}
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// stragglerSlack is how many settled messages may stay behind an unsettled one in a stream's queue,
+// besides one per unsettled message.
+const stragglerSlack = 1024
+
+// outStream is the source's side of a stream.
+type outStream struct {
+	Stream  ir.Stream
+	Settled verdictSet
+	// Every unsettled message is in exactly one lane.
+	Lanes []*lane
+	// LastAttemptNumber is shared by the stream's messages, so no message needs a counter of its own.
+	LastAttemptNumber uint64
+	// Cancelled and Requested hold the unsettled messages that a client cancelled, or made an attempt of.
+	Cancelled, Requested sequenceSet
+
+	// messages has the saved messages from the oldest unsettled one on, indexed by their sequence.
+	messages statemachine.Queue
+}
+
+func (g *Gateway) attachOutStream(stream *outStream) {
+	stream.messages = g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	g.outStreams[stream.Stream] = stream
+}
+
+func (g *Gateway) openOutStream(id ir.Stream) *outStream {
+	if g.outStreams[id] == nil {
+		stream := &outStream{Stream: id, LastAttemptNumber: 1}
+		g.state.OutStreams = append(g.state.OutStreams, stream)
+		g.attachOutStream(stream)
+	}
+	return g.outStreams[id]
+}
+
+// findOutStream returns the stream of a message that this ledger saved.
+func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
+	stream := g.outStreams[id.Stream]
+	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() {
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.ledger.Name, g.registry.FormatMessageID(id))
+	}
+	return stream, nil
+}
+
+// findLane returns the lane of sequence, or nil if it is not unsettled.
+func (s *outStream) findLane(sequence uint64) *lane {
+	if index := slices.IndexFunc(s.Lanes, func(l *lane) bool { return l.Unsettled.Contains(sequence) }); index >= 0 {
+		return s.Lanes[index]
+	}
+	return nil
+}
+
+func (s *outStream) countUnsettled() uint64 {
+	return s.messages.Next() - 1 - s.Settled.Watermark - s.Settled.Above.GetCardinality()
+}
+
+// savedMessage is an unsettled message with its first attempt.
+type savedMessage struct {
+	sequence        uint64
+	first           inspect.AttemptStatus
+	header, payload []byte
+}
+
+func (m *savedMessage) appendRecord(record []byte) []byte {
+	record = wire.AppendUint(wire.AppendUint(record, m.first.Height), m.first.Time)
+	return append(wire.AppendBytes(m.first.Path.Append(record), m.header), m.payload...)
+}
+
+// getSize returns what the message counts towards the backlog.
+func (m *savedMessage) getSize() uint64 { return uint64(len(m.header) + len(m.payload)) }
+
+func (m *savedMessage) decodeHeader() ir.Header {
+	header, err := ir.DecodeHeader(m.header)
+	checkStored(err)
+	return header
+}
+
+// loadMessage returns an unsettled message.
+func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage {
+	record := stream.messages.Read(sequence)
+	if record == nil {
+		record = g.store.Get(getMessageKey(prefixStraggler, stream.Stream, sequence))
+	}
+	reader := wire.NewReader(record)
+	first := inspect.AttemptStatus{
+		Number: 1,
+		Kind:   ir.KindDeliver,
+		Height: reader.Uint(),
+		Time:   ir.ReadTime(reader),
+		Path:   ir.ReadPath(reader),
+	}
+	message := &savedMessage{sequence: sequence, first: first, header: reader.Blob(), payload: reader.Rest()}
+	checkStored(reader.Finish())
+	return message
+}
+
+// releaseSettled frees the queue's settled messages. A few old unsettled messages must not pin all
+// later ones, so they move to keys.
+func (g *Gateway) releaseSettled(stream *outStream) {
+	first := max(stream.messages.First(), stream.Settled.Watermark+1)
+	next := stream.messages.Next()
+	for maxLength := 2*stream.countUnsettled() + stragglerSlack; next-first > maxLength; first++ {
+		if stream.Settled.get(first) == 0 {
+			g.store.Set(getMessageKey(prefixStraggler, stream.Stream, first), stream.messages.Read(first))
+		}
+	}
+	stream.messages.Release(first)
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"maps"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// releaseSlack is how long relayers may take to bring a cursor back, beyond the link's delays.
+	releaseSlack       = 15 * ir.Second
+	maxStalledChannels = 1000
+)
+
+// GetOverview implements inspect.Gateway.
+func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
+	overview := inspect.Overview{
+		Height:          g.state.Height,
+		Time:            g.state.Time,
+		Revision:        g.registry.Revision(),
+		Totals:          g.state.Totals,
+		Refusals:        maps.Clone(g.state.Refusals),
+		BacklogBytes:    g.state.BacklogBytes,
+		StalledChannels: g.listStalledChannels(maxStalledChannels),
+		History: inspect.History{
+			First: g.history.First(), Next: g.history.Next(), Bytes: g.history.Size(),
+			ArchiveCursor: g.state.ArchiveCursor, OverrideBytes: archiveQuotaFactor * g.limits.HistoryBytes,
+		},
+	}
+	for _, link := range g.state.Outbound {
+		releaseDelay := routing.GetFloor(g.registry, ir.NewPath(link.Link)) + g.ledger.FinalityDelay + releaseSlack
+		overview.Outbound = append(overview.Outbound, inspect.OutboundLink{
+			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(), Packets: link.Packets,
+			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
+		})
+	}
+	for _, reverse := range g.registry.GetOutbound(g.config.Ledger) {
+		overview.Inbound = append(overview.Inbound, g.describeInbound(reverse.ID.Reverse()))
+	}
+	for _, link := range g.state.Inbound {
+		if link.Link.IsSettlement() {
+			overview.Inbound = append(overview.Inbound, g.describeInbound(link.Link))
+		}
+	}
+	for _, stream := range g.state.OutStreams {
+		if stream.countUnsettled() > 0 {
+			overview.Streams = append(overview.Streams, g.describeStream(stream))
+		}
+	}
+	return overview
+}
+
+func (g *Gateway) describeInbound(id ir.LinkID) inspect.InboundLink {
+	linkState := g.newLinkState(id)
+	described := inspect.InboundLink{Link: id, Status: g.config.Protocols[linkState.Profile.Link.Protocol].GetStatus(linkState)}
+	if link := g.inbound[id]; link != nil {
+		described.Cursor = link.getCursor()
+		described.AcceptedAt = link.AcceptedAt
+		described.Packets = link.Packets
+	}
+	return described
+}
+
+func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
+	described := inspect.Stream{
+		Stream:     stream.Stream,
+		Unsettled:  stream.countUnsettled(),
+		OldestTime: g.loadMessage(stream, stream.Settled.Watermark+1).first.Time,
+	}
+	for _, l := range stream.Lanes {
+		if since := l.Retry.OverdueSince; since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
+			described.OverdueSince = since
+		}
+		if l.NoPath != nil && !l.Unsettled.IsEmpty() {
+			described.NoPath = l.NoPath.Detail
+		}
+	}
+	return described
+}
+
+var _ inspect.Gateway = (*Gateway)(nil)

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/signature"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// preparedBlock is a pure function of a block and of the registry in its batch.
+type preparedBlock struct {
+	batch        *verifier.Batch
+	transactions []preparedTransaction
+}
+
+type preparedTransaction struct {
+	// decoded is nil if the bytes are malformed.
+	decoded ir.Transaction
+	// check is the result of every stateless check.
+	check *verifier.Result
+
+	operationsHash ir.Hash              // of a client transaction
+	linkChange     protocol.Transaction // of a protocol transaction
+	arrival        ir.Arrival           // of a delivery
+	packets        []preparedPacket     // one per packet of arrival
+	// forgedSignatureCount is the number of signatures in the hops of arrival that have an invalid one.
+	forgedSignatureCount int
+}
+
+type preparedPacket struct {
+	// header has only its ID unless isTerminal is set.
+	header ir.Header
+	// isTerminal is set if the packet's path or its ID ends at this ledger.
+	isTerminal bool
+	// err is the chain checker's refusal of a terminal packet.
+	err *ir.Error
+}
+
+// Prepare implements statemachine.Machine. It verifies the signatures of all blocks in one batch.
+func (g *Gateway) Prepare(blocks ...statemachine.Block) []any {
+	current := g.sharedRegistry.Load()
+	values := make([]any, len(blocks))
+	batches := make([]*verifier.Batch, len(blocks))
+	for index, block := range blocks {
+		batches[index] = g.newBatch(current, block.Time)
+		values[index] = g.decodeBlock(batches[index], block)
+	}
+	verifier.VerifyBatches(g.config.Signatures, batches...)
+	for _, value := range values {
+		g.checkChains(value.(*preparedBlock))
+	}
+	return values
+}
+
+func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *preparedBlock {
+	prepared := &preparedBlock{batch: batch, transactions: make([]preparedTransaction, len(block.Transactions))}
+	batch.Grow(2 * len(block.Transactions))
+	for index, encoded := range block.Transactions {
+		transaction := &prepared.transactions[index]
+		*transaction = g.decodeTransaction(batch, encoded)
+		if delivery, ok := transaction.decoded.(*ir.Delivery); ok && transaction.check.Err == nil {
+			g.openDelivery(batch, transaction, delivery, block.Time)
+		}
+	}
+	return prepared
+}
+
+func (g *Gateway) checkChains(prepared *preparedBlock) {
+	for index := range prepared.transactions {
+		transaction := &prepared.transactions[index]
+		for packetIndex := range transaction.packets {
+			if packet := &transaction.packets[packetIndex]; packet.isTerminal {
+				packet.header, packet.err = prepared.batch.CheckChain(transaction.arrival.Packets[packetIndex], g.config.Ledger)
+			}
+		}
+		transaction.countForgedSignatures(prepared.batch)
+	}
+}
+
+func (t *preparedTransaction) countForgedSignatures(batch *verifier.Batch) {
+	isCounted := map[*ir.Hop]bool{}
+	for index := range t.packets {
+		if t.packets[index].err == nil {
+			continue
+		}
+		for _, hop := range t.arrival.Packets[index].Hops() {
+			if err := batch.AddHop(hop).Err; err != nil && err.Code == ir.CodeInvalidSignature && !isCounted[hop] {
+				isCounted[hop] = true
+				t.forgedSignatureCount += len(hop.Evidence) / len(ir.Signature{})
+			}
+		}
+	}
+}
+
+// decodeTransaction adds a transaction's checks to batch, except those of a delivery's evidence.
+func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prepared preparedTransaction) {
+	decoded, decodeErr := ir.DecodeTransaction(encoded)
+	err := ir.AsError(decodeErr, ir.CodeMalformed)
+	prepared.decoded = decoded
+	switch transaction := decoded.(type) {
+	case *ir.ClientTransaction:
+		client := batch.Registry.GetClient(transaction.Sender)
+		switch {
+		case transaction.Ledger != g.config.Ledger:
+			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s", batch.Registry.GetLedgerName(transaction.Ledger))
+		case client == nil || client.Revoked:
+			err = ir.Errorf(ir.CodeUnauthorized, "client %q is unknown or revoked", transaction.Sender)
+		default:
+			var digest ir.Hash
+			digest, prepared.operationsHash = transaction.Hash(g.network)
+			prepared.check = batch.AddSignature(signature.Check{Key: client.Key, Digest: digest, Signature: transaction.Signature})
+		}
+	case *ir.Delivery:
+		_, err = getInboundProfile(batch.Registry, g.config.Ledger, transaction.Link)
+	case *ir.CursorTransaction:
+		// The reverse of an outbound link is inbound, and its sender holds the cursor.
+		if reverse, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Cursor.Link.Reverse()); linkErr != nil {
+			err = linkErr
+		} else {
+			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, reverse.From.ID, transaction.Cursor, transaction.Certificate))
+		}
+	case *ir.SkipTransaction:
+		profile, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Start.Link)
+		if err = linkErr; err == nil {
+			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID, transaction.Start, transaction.Certificate))
+		}
+	case *ir.ProtocolTransaction:
+		profile, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Link)
+		if err = linkErr; err == nil {
+			prepared.linkChange, err = g.config.Protocols[profile.Link.Protocol].DecodeTransaction(g.network, profile, transaction.Body)
+		}
+		if err == nil {
+			prepared.check = batch.AddAttestations(prepared.linkChange.Attestations()...)
+		}
+	}
+	if prepared.check == nil {
+		prepared.check = &verifier.Result{Err: err}
+	}
+	return prepared
+}
+
+// openDelivery adds the delivery's own evidence, and every hop of the packets that end here.
+func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time) {
+	arrival, err := delivery.Open(g.network, now)
+	if err != nil {
+		prepared.check.Err = ir.AsError(err, ir.CodeMalformed)
+		return
+	}
+	prepared.arrival, prepared.check, prepared.packets = arrival, batch.AddHop(arrival.Hop), make([]preparedPacket, len(arrival.Packets))
+	for index, packet := range arrival.Packets {
+		id := readClaimedID(packet.Header)
+		prepared.packets[index] = preparedPacket{
+			header:     ir.Header{ID: id},
+			isTerminal: packet.GetNextLink() == 0 || id.Destination == g.config.Ledger,
+		}
+		if prepared.packets[index].isTerminal {
+			batch.AddPacket(packet)
+		}
+	}
+}
+
+// readClaimedID returns the ID at the start of an encoded header, or zero if it is malformed.
+func readClaimedID(header []byte) ir.MessageID {
+	reader := wire.NewReader(header)
+	if id := ir.ReadMessageID(reader); reader.Err() == nil {
+		return id
+	}
+	return ir.MessageID{}
+}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	pruneInterval = 5 * ir.Second
+	// retainedCheckpoints and retainedArrivals are kept even when no batch needs them.
+	retainedCheckpoints, retainedArrivals = 1 << 14, 1 << 15
+	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
+	archiveQuotaFactor = 64
+)
+
+// prune brings the logs back within their bounds. What is outside them is not needed for safety.
+func (g *Gateway) prune() {
+	g.expireProducers()
+	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time {
+		return
+	}
+	g.state.PrunedAt = g.state.Time
+	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
+	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
+	trimQueue(g.history, archiveQuotaFactor*g.limits.HistoryBytes, g.history.Next())
+	for _, stream := range g.state.InStreams {
+		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
+			stream.index.Release(searchQueue(first, stream.index.Next(), func(index uint64) bool {
+				return stream.loadSpan(index).historyIndex >= g.history.First()
+			}))
+		}
+	}
+	for _, link := range g.state.Inbound {
+		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
+	}
+	oldestHeight := g.state.Height - min(g.state.Height, retainedCheckpoints)
+	for _, link := range g.state.Outbound {
+		oldestHeight = min(oldestHeight, cmp.Or(link.OldestHeight, oldestHeight))
+	}
+	g.checkpoints.Release(oldestHeight)
+}
+
+// trimQueue releases the oldest records below limit until queue holds at most maxBytes. It
+// estimates their number from the mean size, so it reads none of them.
+func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {
+	for queue.Size() > maxBytes && queue.First() < limit {
+		meanSize := queue.Size() / (queue.Next() - queue.First())
+		queue.Release(min(queue.First()+(queue.Size()-maxBytes)/meanSize/2+1, limit))
+	}
+}
+
+func (g *Gateway) moveArchiveCursor(client *registry.Client, index uint64) *ir.Error {
+	switch {
+	case !client.Administrator:
+		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may move the archive cursor")
+	case index >= g.history.Next():
+		return ir.Errorf(ir.CodeInvalidArgument, "history record %d does not exist; the last is %d", index, g.history.Next()-1)
+	}
+	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index+1)
+	return nil
+}
+
+func (g *Gateway) removeArchiveCursor(client *registry.Client) *ir.Error {
+	if !client.Administrator {
+		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may remove the archive cursor")
+	}
+	g.state.ArchiveCursor = 0
+	return nil
+}

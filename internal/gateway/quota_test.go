@@ -1,0 +1,69 @@
+package gateway_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/forge"
+	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestChannelBeyondTheSourcesLimitFailsAndOthersContinue(t *testing.T) {
+	gateway.SetMaxInboundChannels(t, 2)
+	f := newSeededFixture(t, 1)
+	executed := append(f.alpha.Send(2, newOrderedSend("first")), f.alpha.Send(2, newOrderedSend("second"))...)
+	refused := f.alpha.Send(1, newOrderedSend("third"))
+	executed = slices.Concat(executed, f.alpha.Send(1, newOrderedSend("first")), f.alpha.Send(1, newSend(beta)), f.hub.Send(1, newOrderedSend("third")))
+	f.Finish(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, executed...)
+	f.expectVerdict(ir.VerdictPolicyRefused, refused...)
+	expectEqual(t, "the refusal count", f.countRefusals(beta, ir.CodeBacklogFull), 1)
+}
+
+func TestFullResultQuotaDelaysMessagesAndLosesNone(t *testing.T) {
+	for name, send := range map[string]*ir.Send{"unordered": newSend(beta), "ordered": newOrderedSend("c")} {
+		t.Run(name, func(t *testing.T) {
+			f, result := newFixture(t), strings.Repeat("r", 96)
+			f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 8 * 128 })
+			f.dropFirstAttempts(1) // the later results fill the quota, and only message 1 can release them
+			send.Payload = []byte("return:" + result)
+			ids := f.alpha.Send(20, send)
+			f.RunUntil(ir.Minute, "a refusal", func() bool { return f.countRefusals(beta, ir.CodeBacklogFull) > 0 })
+			expectEqual(t, "the executed count", f.beta.GetOverview(f.Now).Totals.Executed, 8)
+			f.Finish(5 * ir.Minute)
+			f.expectVerdict(ir.VerdictExecuted, ids...)
+			f.expectKeys(alpha, "outcome/beta/20", "outcome/beta/20=executed:"+result+";")
+		})
+	}
+}
+
+func TestLinkWithForgedHopsIsSlowedAndOthersAreNot(t *testing.T) {
+	const forgedHopCount = 6000 // of 2 signatures each
+	f := newFixture(t)
+	upstream, link := f.GetLink("alpha", "hub").ID, f.GetLink("hub", "beta").ID
+	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: alpha, Destination: beta, Application: "script"}, Sequence: 1}, Deadline: ir.Never}
+	packet := ir.NewPacket(f.Registry.Network(), header.Append(nil), nil, ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(upstream, link)})
+	genuine, err := f.Deliver(upstream, forge.Position{Sequence: 1, Height: 1, Time: f.Now}, packet)
+	expectEqual(t, "the signing error", err, nil)
+	var packets []*ir.Packet
+	for range forgedHopCount {
+		genuine.Checkpoint.Height++
+		arrival, err := genuine.Open(f.Registry.Network(), f.Now)
+		expectEqual(t, "the decoding error", err, nil)
+		packets = append(packets, arrival.Packets...)
+	}
+	for part := range slices.Chunk(packets, forgedHopCount/2) {
+		f.deliverForged(link, part...)
+	}
+	expectEqual(t, "the refusal count", f.countRefusals(beta, ir.CodeInvalidSignature), forgedHopCount)
+	next, err := f.Deliver(link, forge.Position{Sequence: 3, Height: 3, Time: f.Now}, packets[0])
+	expectEqual(t, "the signing error", err, nil)
+	expectCode(t, f.beta.Submit(next.Encode(), nil), ir.CodeRateLimited)
+	other := f.GetLink("bypass", "beta").ID
+	f.deliverForged(other, f.newForgedPacket(other, ir.KindDeliver, "script", 1, nil))
+	f.Run(2 * ir.Second)
+	expectCode(t, f.beta.Submit(next.Encode(), nil), "")
+}

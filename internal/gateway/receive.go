@@ -1,0 +1,212 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// repeatLogInterval is the shortest time between two log entries for a stream's repeated attempts.
+// Retries repeat attempts in bulk, which must not push other refusals out of the log.
+const repeatLogInterval = ir.Second
+
+// A stream's state is in memory forever. These limits bound what a source's stolen keys can add to it.
+const (
+	// maxUnregisteredStreams bounds a source's streams of applications that this ledger does not know.
+	// Only a settlement link opens them, so that a message expires even if a revision never arrives.
+	maxUnregisteredStreams = 16
+	// maxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.
+	maxSequenceLead = 1 << 32
+)
+
+// resultOverhead is the size that a stored result counts for its key.
+const resultOverhead = 32
+
+// inStream is the destination's side of a stream.
+type inStream struct {
+	Stream ir.Stream
+	// Decided is the replay state.
+	Decided verdictSet
+	// Results holds the sequences whose result is stored, until the source has settled them.
+	Results sequenceSet
+	// ResultBytes is the size of those results, and ChannelCount the number of stored ordered channels.
+	ResultBytes, ChannelCount uint64
+	Pending                   []*pendingAcknowledgement
+	// EarlyBytes is the size of the packets that wait for a predecessor.
+	EarlyBytes uint64
+	// HighestDecided is the highest sequence with a verdict.
+	HighestDecided uint64
+	RepeatLoggedAt ir.Time
+
+	// index locates decisions in the history; see decisionSpan.
+	index statemachine.Queue
+	// span is that of the current block.
+	span decisionSpan
+}
+
+func (g *Gateway) attachInStream(stream *inStream) {
+	stream.index = g.store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
+	g.inStreams[stream.Stream] = stream
+}
+
+func (g *Gateway) openInStream(id ir.Stream) *inStream {
+	if g.inStreams[id] == nil {
+		stream := &inStream{Stream: id}
+		g.state.InStreams = append(g.state.InStreams, stream)
+		g.attachInStream(stream)
+	}
+	return g.inStreams[id]
+}
+
+// checkStreamLimits says whether the replay state can take id.
+func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
+	stream := g.inStreams[id.Stream]
+	if id.Sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(id.Sequence-maxSequenceLead)) {
+		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
+			id.Sequence, uint64(maxSequenceLead))
+	}
+	if stream != nil || g.registry.GetApplication(id.Application) != nil {
+		return nil
+	}
+	unregisteredCount := 0
+	for _, other := range g.state.InStreams {
+		if other.Stream.Source == id.Source && g.registry.GetApplication(other.Stream.Application) == nil {
+			unregisteredCount++
+		}
+	}
+	if unregisteredCount >= maxUnregisteredStreams {
+		return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d, like %d others from this source; install the revision that adds it",
+			id.Application, g.registry.Revision(), unregisteredCount)
+	}
+	return nil
+}
+
+// receivePacket handles a packet whose whole chain is verified. Nothing before this point touches
+// the state of a message's identity.
+func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+	attempt := &packet.Attempt
+	if attempt.Kind == ir.KindAcknowledge {
+		return g.receiveAcknowledgement(packet, header)
+	}
+	if err := g.checkStreamLimits(header.ID); err != nil {
+		return err
+	}
+	stream := g.openInStream(header.ID.Stream)
+	g.releaseResults(stream, attempt.Settled)
+	if verdict := stream.Decided.get(header.ID.Sequence); verdict != 0 {
+		g.state.Totals.RepeatedAttempts++
+		g.scheduleAcknowledgement(stream, header.ID.Sequence, attempt)
+		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.state.Time {
+			return nil
+		}
+		stream.RepeatLoggedAt = g.state.Time
+		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
+			attempt.Number, verdict)
+	}
+	if attempt.Kind == ir.KindExpire && g.state.Time <= header.Deadline {
+		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.state.Time)
+	}
+	if header.ChannelSequence > 0 {
+		return g.receiveOrdered(stream, packet, header)
+	}
+	failure := g.findFailure(packet, header)
+	if failure == 0 {
+		if err := g.checkResultQuota(stream, header.ID.Sequence); err != nil {
+			return err
+		}
+	}
+	g.decide(stream, packet, header, failure)
+	return nil
+}
+
+// checkResultQuota says whether a message may execute and store a result. The source releases results
+// only up to its oldest unsettled message, so that one passes once every earlier result is released.
+func (g *Gateway) checkResultQuota(stream *inStream, sequence uint64) *ir.Error {
+	if stream.ResultBytes < g.limits.BacklogBytes || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
+		return nil
+	}
+	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of the stream's results are not settled, the limit is %d; the source will resend the message",
+		stream.ResultBytes, g.limits.BacklogBytes)
+}
+
+// findFailure returns the verdict that keeps a message from executing now, or 0.
+func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
+	switch {
+	case g.state.Time > header.Deadline:
+		return ir.VerdictExpired
+	case packet.Attempt.Kind == ir.KindCancel:
+		return ir.VerdictCancelled
+	}
+	record := g.registry.GetApplication(header.ID.Application)
+	if len(record.AllowedSources) > 0 && !slices.Contains(record.AllowedSources, header.ID.Source) ||
+		len(record.AllowedSenders) > 0 && header.Sender != "" && !slices.Contains(record.AllowedSenders, header.Sender) {
+		return ir.VerdictPolicyRefused
+	}
+	return 0
+}
+
+// decide gives an undecided message its one outcome: failure, or if that is 0, its execution.
+func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, failure ir.Verdict) {
+	sequence := header.ID.Sequence
+	outcome := ir.Outcome{Verdict: failure}
+	if failure == 0 {
+		outcome = g.execute(packet, header)
+		g.state.Totals.Executed++
+	} else {
+		g.state.Totals.Failed++
+	}
+	stream.span.add(sequence, stream.Decided.Watermark)
+	stream.Decided.add(sequence, outcome.Verdict)
+	if len(outcome.Result) > 0 {
+		stream.Results.Add(sequence)
+		stream.ResultBytes += resultOverhead + uint64(len(outcome.Result))
+		g.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
+	}
+	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
+	g.scheduleAcknowledgement(stream, sequence, &packet.Attempt)
+	g.emit(&event.Event{
+		Kind:          event.Decided,
+		ID:            header.ID,
+		Attempt:       describeAttempt(packet),
+		Message:       describeMessage(header, packet),
+		HopCount:      uint8(len(packet.Hops())),
+		Previous:      event.NewFingerprint(packet.PreviousReceipt),
+		Verdict:       outcome.Verdict,
+		EvidenceBytes: uint32(packet.GetEvidenceSize()),
+	})
+}
+
+func (g *Gateway) execute(packet *ir.Packet, header *ir.Header) ir.Outcome {
+	application := g.applications[header.ID.Application]
+	result, _, err := g.runHandler(application, ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
+		return application.handlers.OnMessage(ctx, g.newMessage(header, packet.Payload))
+	})
+	if err != nil {
+		return ir.Outcome{Verdict: ir.VerdictApplicationError, Result: []byte(ir.TruncateText(err.Error(), ir.MaxResultSize))}
+	}
+	return ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}
+}
+
+// loadOutcome returns the outcome of sequence, without its result once the source has settled it.
+func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
+	outcome := ir.Outcome{Verdict: stream.Decided.get(sequence)}
+	if stream.Results.Contains(sequence) {
+		outcome.Result = g.store.Get(getMessageKey(prefixResult, stream.Stream, sequence))
+	}
+	return outcome
+}
+
+// releaseResults drops stored results up to settled: a bounded number, and more than one packet adds.
+func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
+	for count := 0; count < 16 && !stream.Results.IsEmpty() && stream.Results.Minimum() <= settled; count++ {
+		sequence := stream.Results.Minimum()
+		stream.Results.Remove(sequence)
+		key := getMessageKey(prefixResult, stream.Stream, sequence)
+		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
+		g.store.Delete(key)
+	}
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// GetRegistry returns the registry in force.
+func (g *Gateway) GetRegistry() *registry.Registry { return g.registry }
+
+func (g *Gateway) loadRegistry() error {
+	current := g.config.Genesis.Genesis()
+	known := g.config.Genesis.Revisions()
+	for current.Revision() < g.revisions.Next()-1 || current.GetLedger(g.config.Ledger) == nil {
+		if current.Revision() == g.revisions.Next()-1 {
+			if current.Revision() >= uint64(len(known)) {
+				return fmt.Errorf("ledger %d is not in the registry at revision %d", g.config.Ledger, current.Revision())
+			}
+			g.revisions.Append(known[current.Revision()])
+		}
+		next, err := current.Apply(g.revisions.Read(current.Revision() + 1))
+		if err != nil {
+			return fmt.Errorf("load the stored registry: %w", err)
+		}
+		current = next
+	}
+	if err := g.checkSupport(current); err != nil {
+		return err
+	}
+	g.setRegistry(current)
+	return nil
+}
+
+// checkSupport fails if this binary cannot follow the rules of current.
+func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
+	if version := current.GetLedger(g.config.Ledger).RulesVersion; version > registry.RulesVersion {
+		return ir.Errorf(ir.CodeInvalidRevision, "the registry activates rules version %d, and this binary implements %d; upgrade it",
+			version, registry.RulesVersion)
+	}
+	for _, record := range current.Records().Applications {
+		if g.applications[record.Name] == nil {
+			return ir.Errorf(ir.CodeInvalidRevision, "the registry has application %q, which is not linked into this binary", record.Name)
+		}
+	}
+	return g.config.Protocols.CheckRegistry(current)
+}
+
+func (g *Gateway) setRegistry(current *registry.Registry) {
+	g.registry, g.ledger = current, current.GetLedger(g.config.Ledger)
+	g.limits = g.ledger.Limits.WithDefaults()
+	g.sharedRegistry.Store(current)
+}
+
+// applyRevision installs a revision. The rest of the block still runs under the earlier registry.
+func (g *Gateway) applyRevision(signed []byte) *ir.Error {
+	next, err := extendRegistry(g.block.nextRegistry, signed)
+	if err != nil {
+		return err
+	}
+	if err := g.checkSupport(next); err != nil {
+		panic(statemachine.Fault{Err: err}) // the leader's binary supports it, so going on would diverge
+	}
+	g.revisions.Append(signed)
+	g.block.nextRegistry = next
+	return nil
+}
+
+// extendRegistry returns current after a signed revision, or CodeDuplicateBatch if it has it.
+func extendRegistry(current *registry.Registry, signed []byte) (*registry.Registry, *ir.Error) {
+	for index, known := range current.Revisions() {
+		if bytes.Equal(known, signed) {
+			return nil, ir.Errorf(ir.CodeDuplicateBatch, "revision %d is installed already", index+1)
+		}
+	}
+	next, err := current.Apply(bytes.Clone(signed))
+	return next, ir.AsError(err, ir.CodeInvalidRevision)
+}
+
+// activateRegistry puts the revisions of the current block in force.
+func (g *Gateway) activateRegistry() {
+	if g.block.nextRegistry == g.registry {
+		return
+	}
+	g.setRegistry(g.block.nextRegistry)
+	for _, link := range g.admission.links {
+		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys
+	}
+	for _, link := range g.state.Outbound {
+		if g.registry.GetProfile(link.Link).Link.Removed {
+			link.release(link.batches.Next())
+		}
+	}
+	for _, stream := range g.state.OutStreams {
+		for _, lane := range stream.Lanes {
+			g.refreshRoute(stream, lane)
+		}
+	}
+}

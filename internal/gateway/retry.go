@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// An attempt is overdue this long after its acknowledgement was expected. The slack covers a
+	// leader change or a relayer failover, neither of which should cause a retry.
+	overdueSlack, overdueSlackPerHop ir.Duration = 2000, 250
+	maxBackoff                                   = 30 * ir.Second
+	// maxCongestionDelay is how much longer a path may take while it still settles messages in order.
+	// Resending what a congested path has only delayed would add to the congestion.
+	maxCongestionDelay = 8 * ir.Second
+
+	// firstProbeSize is the number of messages in the first probe after a failure; later probes have one.
+	firstProbeSize = 64
+
+	// The retry budget of a ledger grows by retriesPerSecond, and by one per settled message, so the
+	// resend rate rises only while paths deliver. A message costs one, plus one per retryBytesPerToken.
+	retriesPerSecond, retryBurst = 2000, 8000
+	retryBytesPerToken           = 2048
+	// maxRetriesPerBlock bounds one lane's share of a block.
+	maxRetriesPerBlock = 512
+)
+
+// retryState is a lane's recovery from overdue messages. The lane probes a path with its oldest
+// messages, with backoff. Once the probe is acknowledged it resends the rest at a bounded rate.
+// Links are FIFO, so by then whatever was only delayed on that path has settled and is not resent.
+type retryState struct {
+	// Probe is in flight, Resend is in progress, and Resent is the last completed resend.
+	Probe, Resend, Resent *retryPass
+	// FailureCount counts the timeouts since OverdueSince.
+	FailureCount int
+	OverdueSince ir.Time
+	// HighestAcknowledged is the highest sequence acknowledged over the lane's current path,
+	// and AcknowledgedAt the time of the last such acknowledgement.
+	HighestAcknowledged uint64
+	AcknowledgedAt      ir.Time
+}
+
+// retryPass is one attempt of a range of a lane's messages.
+type retryPass struct {
+	Attempt inspect.AttemptStatus
+	// Next is the first sequence that has not made the attempt. Through is the last to be resent.
+	Next, Through uint64
+}
+
+// getRoundTrip returns the block time from an attempt over path until it is overdue.
+func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
+	floor := routing.GetFloor(g.registry, path)
+	ends := g.ledger.FinalityDelay + g.registry.GetLedger(stream.Stream.Destination).FinalityDelay
+	return 2*floor - ends + acknowledgementInterval + overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
+}
+
+// getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures,
+// so a lane searches its untried paths without delay.
+func (l *lane) getBackoff(path ir.Path) ir.Duration {
+	failureCount := l.Retry.FailureCount
+	if !l.IsSettlement {
+		failureCount = min(failureCount, l.Detour.getFailureCount(path))
+	}
+	if failureCount <= 2 {
+		return 0
+	}
+	return min(ir.Second<<min(failureCount-3, 16), maxBackoff)
+}
+
+// getLastAttempt returns the last attempt that the lane's schedule made of message. For a completed
+// resend, the height and time are those of its end.
+func (l *lane) getLastAttempt(message *savedMessage) inspect.AttemptStatus {
+	for _, pass := range []*retryPass{l.Retry.Resend, l.Retry.Probe, l.Retry.Resent} {
+		if pass != nil && message.sequence < pass.Next {
+			return pass.Attempt
+		}
+	}
+	if l.IsSettlement { // the first expire attempt follows the deadline
+		return inspect.AttemptStatus{Number: message.first.Number + 1, Path: l.Route.Path, Time: message.decodeHeader().Deadline}
+	}
+	return message.first
+}
+
+func (g *Gateway) getDueTime(stream *outStream, l *lane, attempt inspect.AttemptStatus) ir.Time {
+	return attempt.Time.Add(g.getRoundTrip(stream, attempt.Path) + l.getBackoff(attempt.Path))
+}
+
+// checkLane continues a resend, or probes if the lane's oldest message is overdue.
+func (g *Gateway) checkLane(stream *outStream, l *lane) {
+	retry, now := &l.Retry, g.state.Time
+	if retry.Resend != nil {
+		g.continueResend(stream, l)
+		return
+	}
+	oldest := g.loadMessage(stream, l.Unsettled.Minimum())
+	attempt := l.getLastAttempt(oldest)
+	if retry.Probe != nil && oldest.sequence > retry.Probe.Through ||
+		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, l, attempt) > now {
+		// Everything overdue has settled.
+		*retry = retryState{HighestAcknowledged: retry.HighestAcknowledged, AcknowledgedAt: retry.AcknowledgedAt}
+	}
+	if retry.Probe != nil {
+		attempt = retry.Probe.Attempt
+	}
+	due := g.getDueTime(stream, l, attempt)
+	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.sequence {
+		due = max(due, min(retry.AcknowledgedAt.Add(acknowledgementInterval+overdueSlack), due.Add(maxCongestionDelay)))
+	}
+	if due > now {
+		l.CheckAt = g.scheduleAt(due)
+		return
+	}
+	retry.FailureCount++
+	if retry.OverdueSince == 0 {
+		retry.OverdueSince = now
+	}
+	if l.NoPath != nil {
+		retry.Probe, l.CheckAt = nil, ir.Never // refreshRoute restarts the timer
+		return
+	}
+	// If a later message came through, the path works and the oldest was lost on the way.
+	if isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence; !isLoss && !l.IsSettlement {
+		g.avoidPath(stream, l, attempt.Path, oldest)
+	}
+	g.startProbe(stream, l)
+}
+
+func (g *Gateway) startProbe(stream *outStream, l *lane) {
+	probe := &retryPass{Attempt: g.startAttempt(stream, l.Route.Path), Through: l.Unsettled.Maximum()}
+	size := 1
+	if l.Retry.FailureCount == 1 {
+		size = int(min(max(g.getRetryTokens(), 1), firstProbeSize))
+	}
+	for index, sequence := range l.Unsettled.list(0, size) {
+		if index > 0 && g.getRetryTokens() <= 0 {
+			break
+		}
+		g.retryFromBudget(stream, g.loadMessage(stream, sequence), probe.Attempt)
+		probe.Next = sequence + 1
+	}
+	l.Retry.Probe, l.CheckAt = probe, g.scheduleAt(g.getDueTime(stream, l, probe.Attempt))
+}
+
+// confirmPath handles an acknowledgement of attempts up to number that took path.
+func (g *Gateway) confirmPath(stream *outStream, l *lane, path ir.Path, number uint64) {
+	g.confirmPreferredPath(stream, l, path, number)
+	if probe := l.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
+		g.startResend(stream, l, path, probe.Through)
+	}
+}
+
+// startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
+func (g *Gateway) startResend(stream *outStream, l *lane, path ir.Path, through uint64) {
+	l.Retry.Probe, l.Retry.Resend, l.CheckAt = nil, &retryPass{Attempt: g.startAttempt(stream, path), Through: through}, g.state.Time
+}
+
+func (g *Gateway) continueResend(stream *outStream, l *lane) {
+	resend := l.Retry.Resend
+	sequences := l.Unsettled.list(resend.Next, maxRetriesPerBlock)
+	isComplete := len(sequences) < maxRetriesPerBlock
+	for _, sequence := range sequences {
+		if sequence > resend.Through || g.getRetryTokens() <= 0 {
+			isComplete = sequence > resend.Through
+			break
+		}
+		g.retryFromBudget(stream, g.loadMessage(stream, sequence), resend.Attempt)
+		resend.Next = sequence + 1
+	}
+	resend.Attempt.Height, resend.Attempt.Time, l.CheckAt = g.state.Height, g.state.Time, g.state.Time
+	if isComplete {
+		l.Retry.Resend, l.Retry.Resent = nil, resend
+		g.checkLane(stream, l)
+	}
+}
+
+func (g *Gateway) getRetryTokens() int64 {
+	return g.state.RetryBudget.refill(g.state.Time, retriesPerSecond, retryBurst)
+}
+
+// retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
+func (g *Gateway) retryFromBudget(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) {
+	g.state.RetryBudget.add(-1 - int64(len(message.payload)/retryBytesPerToken))
+	_ = g.repeatMessage(stream, message, attempt)
+}

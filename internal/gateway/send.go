@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxChannels bounds the ordered channels that one source opens.
+const maxChannels = 1 << 22
+
+// sendPlan is the sends of one operation or handler. They are checked and numbered, but not saved.
+type sendPlan struct {
+	sends []plannedSend
+	bytes uint64
+}
+
+type plannedSend struct {
+	stream  *outStream
+	lane    *lane
+	header  ir.Header
+	payload []byte
+}
+
+// planSend refuses what the source can tell will not work, and otherwise adds send to plan.
+func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send) (ir.MessageID, *ir.Error) {
+	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
+	if err := g.checkSendLimits(plan, send, timeout); err != nil {
+		return ir.MessageID{}, err
+	}
+	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application})
+	lane, err := g.openLane(stream, send, timeout)
+	if err != nil {
+		return ir.MessageID{}, err
+	}
+	if timeout < lane.Preferred.Floor {
+		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
+			timeout, lane.Preferred.Floor)
+	}
+	if err := g.checkOutbound(lane.Route.Path[0], ir.KindDeliver); err != nil {
+		return ir.MessageID{}, err
+	}
+	header := ir.Header{
+		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.messages.Next()}, Sender: sender, Channel: send.Channel,
+		Deadline: g.state.Time.Add(timeout), Policy: send.Policy,
+	}
+	predecessorLane := lane
+	if send.Ordered {
+		if header.ChannelSequence, predecessorLane, err = g.findChannelEnd(stream, &header); err != nil {
+			return ir.MessageID{}, err
+		}
+	}
+	for index := range plan.sends {
+		if earlier := &plan.sends[index]; earlier.stream == stream {
+			header.ID.Sequence++
+			if send.Ordered && earlier.header.ChannelSequence > 0 && earlier.header.Channel == send.Channel {
+				header.ChannelSequence++
+				predecessorLane = earlier.lane
+			}
+		}
+	}
+	if predecessorLane != nil && predecessorLane != lane {
+		lane = stream.openChannelLane(lane, sender+"/"+send.Channel)
+	}
+	plan.sends = append(plan.sends, plannedSend{stream: stream, lane: lane, header: header, payload: send.Payload})
+	plan.bytes += uint64(len(send.Payload))
+	return header.ID, nil
+}
+
+func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration) *ir.Error {
+	switch rateLimit := int64(g.ledger.RateLimit); {
+	case g.registry.GetLedger(send.Destination) == nil:
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination, g.registry.Revision())
+	case uint64(len(send.Payload)) > g.limits.PayloadBytes:
+		return ir.Errorf(ir.CodeTooLarge, "the payload has %d bytes, the limit is %d", len(send.Payload), g.limits.PayloadBytes)
+	case timeout < 0 || timeout > ir.MaxTimeout:
+		return ir.Errorf(ir.CodeInvalidArgument, "the timeout of %d ms is outside 0 to %d ms (30 days)", timeout, ir.MaxTimeout)
+	case len(plan.sends) >= ir.MaxOperations:
+		return ir.Errorf(ir.CodeTooLarge, "one handler sends at most %d messages", ir.MaxOperations)
+	case g.ledger.Paused:
+		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", g.ledger.Name)
+	case g.state.BacklogBytes+plan.bytes+uint64(len(send.Payload)) > g.limits.BacklogBytes:
+		return ir.Errorf(ir.CodeBacklogFull, "%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
+			g.ledger.Name, g.state.BacklogBytes, g.limits.BacklogBytes)
+	case rateLimit > 0 && g.state.SendBudget.refill(g.state.Time, rateLimit, rateLimit) <= 0:
+		// A fan-out passes as a whole, and later sends pay for it.
+		return ir.Errorf(ir.CodeRateLimited, "%s saves %d messages per second; retry later", g.ledger.Name, rateLimit)
+	}
+	return nil
+}
+
+func getOutChannelKey(header *ir.Header) []byte {
+	return addPrefix(prefixOutChannel, encodeChannel(header.ID.Stream, header.Sender, header.Channel))
+}
+
+// closedChannel is the next channel sequence of a channel that the source knows to be closed.
+const closedChannel = 0
+
+// findChannelEnd returns the next sequence of header's channel, and the lane of the channel's last
+// message, or nil if that is settled.
+func (g *Gateway) findChannelEnd(stream *outStream, header *ir.Header) (uint64, *lane, *ir.Error) {
+	next, lastSequence := uint64(1), uint64(0)
+	switch isKnown := decodeFields(g.store.Get(getOutChannelKey(header)), &next, &lastSequence); {
+	case next == closedChannel:
+		return 0, nil, ir.Errorf(ir.CodeChannelClosed, "a message on ordered channel %q has failed, which closed the channel; use a new channel name", header.Channel)
+	case !isKnown && g.state.ChannelCount >= maxChannels:
+		return 0, nil, ir.Errorf(ir.CodeBacklogFull, "%s has opened %d ordered channels, which is the limit; use an existing channel",
+			g.ledger.Name, maxChannels)
+	}
+	return next, stream.findLane(lastSequence), nil
+}
+
+// commitSends saves the planned messages and makes their first attempts.
+func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
+	for index := range plan.sends {
+		g.saveMessage(&plan.sends[index])
+		ids = append(ids, plan.sends[index].header.ID)
+	}
+	return ids
+}
+
+func (g *Gateway) saveMessage(send *plannedSend) {
+	stream, lane, header := send.stream, send.lane, &send.header
+	route := lane.Route
+	if header.Deadline.Sub(g.state.Time) < route.Floor { // a detour that is too slow cannot help
+		route = lane.Preferred
+	}
+	message := &savedMessage{
+		sequence: header.ID.Sequence, header: header.Append(make([]byte, 0, 64)), payload: send.payload,
+		first: inspect.AttemptStatus{Number: 1, Kind: ir.KindDeliver, Path: route.Path, Height: g.state.Height, Time: g.state.Time},
+	}
+	g.record = message.appendRecord(g.record[:0])
+	stream.messages.Append(g.record)
+	if header.ChannelSequence > 0 {
+		g.store.Set(getOutChannelKey(header), encodeFields(header.ChannelSequence+1, header.ID.Sequence))
+	}
+	if header.ChannelSequence == 1 {
+		g.state.ChannelCount++
+	}
+	if g.ledger.RateLimit > 0 {
+		g.state.SendBudget.add(-1)
+	}
+	g.state.BacklogBytes += message.getSize()
+	g.state.Totals.Saved++
+	packet := g.enqueueAttempt(stream, message, message.first)
+	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
+	g.addToLane(stream, lane, message, header.Deadline)
+	g.testPreferredPath(stream, lane)
+}
+
+func describeMessage(header *ir.Header, packet *ir.Packet) event.Message {
+	return event.Message{
+		Sender: header.Sender, Channel: header.Channel, ChannelSequence: header.ChannelSequence, Deadline: header.Deadline,
+		PayloadSize: uint32(len(packet.Payload)), Payload: event.NewFingerprint(packet.PayloadHash),
+	}
+}
+
+// startAttempt returns a new attempt over path, which any number of the stream's messages may make once each.
+func (g *Gateway) startAttempt(stream *outStream, path ir.Path) inspect.AttemptStatus {
+	stream.LastAttemptNumber++
+	return inspect.AttemptStatus{Number: stream.LastAttemptNumber, Path: path, Height: g.state.Height, Time: g.state.Time}
+}
+
+// getAttemptKind returns the kind of a message's next attempt over path.
+func (s *outStream) getAttemptKind(sequence uint64, path ir.Path) ir.AttemptKind {
+	switch {
+	case path[0].IsSettlement():
+		return ir.KindExpire
+	case s.Cancelled.Contains(sequence):
+		return ir.KindCancel
+	}
+	return ir.KindDeliver
+}
+
+// repeatMessage makes a later attempt of message, unless the first link's outbox is full.
+func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) *ir.Error {
+	attempt.Kind = stream.getAttemptKind(message.sequence, attempt.Path)
+	if err := g.checkOutbound(attempt.Path[0], attempt.Kind); err != nil {
+		return err
+	}
+	packet := g.enqueueAttempt(stream, message, attempt)
+	g.state.Totals.Retried++
+	g.emit(&event.Event{
+		Kind:    event.Attempted,
+		ID:      ir.MessageID{Stream: stream.Stream, Sequence: message.sequence},
+		Attempt: describeAttempt(packet),
+	})
+	return nil
+}
+
+func (g *Gateway) enqueueAttempt(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) *ir.Packet {
+	packet := ir.NewPacket(g.network, message.header, message.payload, ir.Attempt{
+		Number:  attempt.Number,
+		Kind:    attempt.Kind,
+		Path:    attempt.Path,
+		Settled: stream.Settled.Watermark,
+	})
+	g.enqueuePacket(packet)
+	return packet
+}

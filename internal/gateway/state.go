@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// stateVersion is the format version of state and of every key, value and queue record.
+const stateVersion = 1
+
+// state is the part of the replicated state that lives in memory. Its size depends on the number
+// of links and streams, not on the backlog. Save stores it as JSON, so the names of the exported
+// fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
+type state struct {
+	Version int
+	Network ir.Hash
+	Ledger  ir.LedgerID
+	// Height, Time and Digest are of the last applied block.
+	Height uint64
+	Time   ir.Time
+	Digest ir.Hash
+
+	Outbound   []*outboundLink
+	Inbound    []*inboundLink
+	OutStreams []*outStream
+	InStreams  []*inStream
+	// Draining lists the keys of the channels whose waiting messages may be decidable.
+	Draining [][]byte
+
+	BacklogBytes, ProducerCount, ChannelCount uint64
+	SendBudget, RetryBudget                   tokenBucket
+	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
+	ArchiveCursor uint64
+	PrunedAt      ir.Time
+
+	Totals   inspect.Totals
+	Refusals map[ir.Code]uint64
+}
+
+// First bytes of the Store's keys.
+const (
+	prefixState       = 'S'
+	prefixApplication = 'a' // name, the application's key
+	prefixLinkState   = 'l' // link, the protocol's key
+	prefixProducer    = 'p' // sender, producer
+	prefixResponse    = 'q' // sender, producer, sequence
+	prefixOutChannel  = 'o' // channel
+	prefixStraggler   = 'u' // message: an unsettled message that was moved out of its queue
+	prefixLastAttempt = 'm' // message: an attempt that a client asked for
+	prefixInChannel   = 'c' // channel
+	prefixStalled     = 'g' // channel: it has waiting messages
+	prefixEarlyIndex  = 'e' // channel, channel sequence: the waiting message's sequence
+	prefixEarly       = 'w' // message: the waiting packet
+	prefixResult      = 'r' // message: a result that the source may not have yet
+)
+
+// appendOrdered appends value so that byte order is numeric order.
+func appendOrdered(key []byte, value uint64) []byte { return binary.BigEndian.AppendUint64(key, value) }
+
+func getMessageKey(prefix byte, stream ir.Stream, sequence uint64) []byte {
+	return appendOrdered(stream.Append(append(make([]byte, 0, 32), prefix)), sequence)
+}
+
+// encodeChannel returns the part of a key that names an ordered channel. It has no prefix.
+func encodeChannel(stream ir.Stream, sender, channel string) []byte {
+	return wire.AppendBytes(wire.AppendBytes(stream.Append(make([]byte, 0, 48)), sender), channel)
+}
+
+func addPrefix(prefix byte, key []byte) []byte {
+	return append(append(make([]byte, 0, len(key)+9), prefix), key...)
+}
+
+// getPrefixEnd returns the first key after all keys with prefix, whose first byte is not 0xff.
+func getPrefixEnd(prefix []byte) []byte {
+	end := append([]byte(nil), prefix...)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// encodeFields returns a value that holds fields.
+func encodeFields(fields ...uint64) []byte {
+	value := make([]byte, 0, 6*len(fields))
+	for _, field := range fields {
+		value = wire.AppendUint(value, field)
+	}
+	return value
+}
+
+// decodeFields sets fields from a value of encodeFields. It returns false, and sets none, for nil.
+func decodeFields(value []byte, fields ...*uint64) bool {
+	if value == nil {
+		return false
+	}
+	reader := wire.NewReader(value)
+	for _, field := range fields {
+		*field = reader.Uint()
+	}
+	checkStored(reader.Finish())
+	return true
+}
+
+// searchQueue returns the first index in [first, next) at which isReached holds, or next. isReached
+// must be monotonic.
+func searchQueue(first, next uint64, isReached func(index uint64) bool) uint64 {
+	return first + uint64(sort.Search(int(next-first), func(offset int) bool { return isReached(first + uint64(offset)) }))
+}

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// GetSourceStatus implements inspect.Gateway.
+func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Error) {
+	stream, err := g.findOutStream(id)
+	if err != nil {
+		return inspect.SourceStatus{}, err
+	}
+	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
+		return inspect.SourceStatus{Header: ir.Header{ID: id}, Verdict: verdict}, nil
+	}
+	return g.describeUnsettled(stream, stream.findLane(id.Sequence), id.Sequence), nil
+}
+
+func (g *Gateway) describeUnsettled(stream *outStream, l *lane, sequence uint64) inspect.SourceStatus {
+	message := g.loadMessage(stream, sequence)
+	status := inspect.SourceStatus{
+		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{message.first},
+		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
+	}
+	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
+	last := l.getLastAttempt(message)
+	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
+		last = requested
+	}
+	if last.Number > 1 {
+		last.Kind = stream.getAttemptKind(sequence, last.Path)
+		status.Attempts = append(status.Attempts, last)
+	}
+	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.registry, last.Path))
+	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
+	if l.NoPath != nil {
+		status.NoPath = l.NoPath.Detail
+	}
+	return status
+}
+
+func compareCursors(a, b inspect.UnsettledCursor) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
+}
+
+// ListUnsettled implements inspect.Gateway. It merges the lanes, each of which is in cursor order.
+func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdueOnly bool, now ir.Time) (statuses []inspect.SourceStatus) {
+	type head struct {
+		status inspect.SourceStatus
+		stream *outStream
+		lane   *lane
+	}
+	var heads []head
+	insertHead := func(stream *outStream, l *lane, sequence uint64) {
+		status := g.describeUnsettled(stream, l, sequence)
+		if overdueOnly {
+			// The first attempt decides, so that a message stays overdue while it is retried.
+			first := status.Attempts[0]
+			if !l.IsSettlement && first.Time.Add(g.getRoundTrip(stream, first.Path)+g.ledger.FinalityDelay) >= now {
+				return
+			}
+		}
+		index, _ := slices.BinarySearchFunc(heads, status.Cursor, func(h head, cursor inspect.UnsettledCursor) int {
+			return compareCursors(h.status.Cursor, cursor)
+		})
+		heads = slices.Insert(heads, index, head{status: status, stream: stream, lane: l})
+	}
+	for _, stream := range g.state.OutStreams {
+		for _, l := range stream.Lanes {
+			getSequence := func(rank uint64) uint64 {
+				sequence, err := l.Unsettled.Select(rank)
+				checkStored(err)
+				return sequence
+			}
+			count := l.Unsettled.GetCardinality()
+			if rank := searchQueue(0, count, func(rank uint64) bool {
+				id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
+				return after.Height == 0 || compareCursors(inspect.UnsettledCursor{
+					Height: g.loadMessage(stream, id.Sequence).first.Height,
+					ID:     id,
+				}, after) > 0
+			}); rank < count {
+				insertHead(stream, l, getSequence(rank))
+			}
+		}
+	}
+	for len(heads) > 0 && len(statuses) < limit {
+		oldest := heads[0]
+		statuses, heads = append(statuses, oldest.status), heads[1:]
+		for _, sequence := range oldest.lane.Unsettled.list(oldest.status.Header.ID.Sequence+1, 1) {
+			insertHead(oldest.stream, oldest.lane, sequence)
+		}
+	}
+	return statuses
+}
+
+// GetDestinationStatus implements inspect.Gateway.
+func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
+	stream := g.inStreams[id.Stream]
+	if stream == nil {
+		return inspect.DestinationStatus{}
+	}
+	status := inspect.DestinationStatus{Outcome: g.loadOutcome(stream, id.Sequence)}
+	if status.Outcome.Verdict == 0 {
+		if packet, header := g.loadEarly(id.Stream, id.Sequence); packet != nil {
+			status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(id.Stream, header.Sender, header.Channel)).next
+		}
+	} else if history, index := g.findDecision(stream, id.Sequence); history != nil {
+		decision := history.Decisions[index]
+		status = inspect.DestinationStatus{
+			Outcome: decision.Outcome,
+			Packet:  decision.Packet,
+			Height:  history.Checkpoint.Height,
+			Time:    history.Checkpoint.Time,
+		}
+	}
+	return status
+}
+
+// BuildProof implements inspect.Gateway.
+func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
+	stream := g.inStreams[id.Stream]
+	if stream == nil || stream.Decided.get(id.Sequence) == 0 {
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
+			g.registry.FormatMessageID(id), g.ledger.Name)
+	}
+	history, index := g.findDecision(stream, id.Sequence)
+	if history == nil {
+		return &ir.Proof{Status: &ir.Status{ID: id, Verdict: stream.Decided.get(id.Sequence)}}, nil
+	}
+	journey, err := history.BuildJourney(index)
+	checkStored(err)
+	return &ir.Proof{Journey: journey}, nil
+}
+
+// FindArrival implements inspect.Gateway.
+func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) (arrival inspect.Arrival) {
+	if link := g.inbound[id]; link != nil {
+		var recordedHeight, time uint64
+		isReached := func(index uint64) bool {
+			decodeFields(link.arrivals.Read(index), &recordedHeight, &arrival.Height, &time)
+			return recordedHeight >= senderHeight
+		}
+		if index := searchQueue(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
+			isReached(index)
+			if recordedHeight > senderHeight {
+				return inspect.Arrival{Accepted: true}
+			}
+			return inspect.Arrival{Accepted: true, Height: arrival.Height, Time: ir.Time(time)}
+		}
+	}
+	profile, err := getInboundProfile(g.registry, g.config.Ledger, id)
+	switch {
+	case err != nil:
+		return inspect.Arrival{Blocked: err.Detail}
+	case profile.Link.Paused:
+		return inspect.Arrival{Blocked: "the link is paused"}
+	case g.ledger.Paused && !id.IsSettlement():
+		return inspect.Arrival{Blocked: g.ledger.Name + " is paused"}
+	}
+	return inspect.Arrival{Blocked: g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id)).Blocked}
+}

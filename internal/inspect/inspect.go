@@ -1,0 +1,207 @@
+// Package inspect is the read-only interface of a ledger's gateway, for the API and the simulator.
+// Everything that it returns is final, and stays valid after later blocks.
+package inspect
+
+import (
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Gateway is implemented by the gateway's statemachine.Machine, and has its rules on concurrency.
+type Gateway interface {
+	// GetRegistry returns the registry in force.
+	GetRegistry() *registry.Registry
+	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.
+	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
+	// GetDestinationStatus returns what the destination knows of a message.
+	GetDestinationStatus(id ir.MessageID) DestinationStatus
+	// FindArrival says whether this ledger has accepted what the sender of link put on it at senderHeight.
+	FindArrival(link ir.LinkID, senderHeight uint64) Arrival
+	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
+	// is the Cursor of the last one. With overdueOnly it lists those that are past their
+	// deadline or whose first attempt should have settled by now.
+	ListUnsettled(after UnsettledCursor, limit int, overdueOnly bool, now ir.Time) []SourceStatus
+	// BuildProof returns the proof of a decided message without its Certificate, which the caller
+	// gets for GetStatement. It has no Revisions either: the caller adds those that the journey and the
+	// certificate need. It fails with CodeUnknownMessage while there is no outcome.
+	BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error)
+	// ReadLog returns the records of a log with an index above after: at least one if there is
+	// any, and no more than fit in maxBytes.
+	ReadLog(log Log, after uint64, maxBytes int) Page
+	// ListRefusals returns up to limit retained refusals with an index above after.
+	ListRefusals(after uint64, limit int) []Refusal
+	// QueryApplication runs an application's Query handler.
+	QueryApplication(application string, request []byte) ([]byte, *ir.Error)
+	// GetOverview returns the state of the ledger's links, streams and channels as of now.
+	GetOverview(now ir.Time) Overview
+}
+
+// Log names a log of per-block records.
+type Log uint8
+
+// Logs.
+const (
+	// LogEvents has encoded event.Block records.
+	LogEvents Log = 1 + iota
+	// LogHistory has encoded ir.History records.
+	LogHistory
+)
+
+// Page is a part of a log.
+type Page struct {
+	// First is the index of Records[0]. It is above after + 1 if records were pruned.
+	First   uint64
+	Records [][]byte
+	// Next is the index that the log's next record will have.
+	Next uint64
+}
+
+// AttemptStatus is an attempt as its source made it.
+type AttemptStatus struct {
+	Number uint64
+	Kind   ir.AttemptKind
+	Path   ir.Path
+	Height uint64
+	Time   ir.Time
+}
+
+// UnsettledCursor is a position in the order of ListUnsettled. The zero value is the start.
+type UnsettledCursor struct {
+	Height uint64
+	ID     ir.MessageID
+}
+
+// SourceStatus is a saved message. Once Verdict is set, only Header.ID is set besides.
+type SourceStatus struct {
+	Header  ir.Header
+	Verdict ir.Verdict
+	Cursor  UnsettledCursor
+	// Attempts holds the first attempt and, if there is a later one, the last.
+	Attempts    []AttemptStatus
+	PayloadSize int
+	// Cancelling is set once a cancellation was requested.
+	Cancelling bool
+	// ExpectedBy is when the last attempt's outcome is final if nothing fails.
+	ExpectedBy ir.Time
+	// SettleBy is when the source takes the last attempt to be lost.
+	SettleBy ir.Time
+	// NoPath says why the source has no allowed path for another attempt, or is empty.
+	NoPath string
+}
+
+// DestinationStatus is a message at its destination. The zero value means that nothing arrived.
+type DestinationStatus struct {
+	// Outcome.Verdict is 0 while there is no decision. After pruning the result may be gone.
+	Outcome ir.Outcome
+	// Packet led to the decision or waits for a predecessor. It is nil after pruning.
+	Packet *ir.Packet
+	// Height and Time are of the deciding block, unless it was pruned.
+	Height uint64
+	Time   ir.Time
+	// WaitsFor is the channel sequence that an early ordered message waits for, or 0.
+	WaitsFor uint64
+}
+
+// Arrival is the answer of FindArrival.
+type Arrival struct {
+	Accepted bool
+	// Height and Time are of the accepting block, in which packets were also forwarded. They are
+	// zero if that was too long ago.
+	Height uint64
+	Time   ir.Time
+	// Blocked says why the link accepts nothing (paused, removed, frozen), or is empty.
+	Blocked string
+}
+
+// Refusal is an entry of the refusal log.
+type Refusal struct {
+	Index, Height uint64
+	Time          ir.Time
+	ir.Refusal
+}
+
+// Overview is a ledger's state for health checks, metrics and the explorer.
+type Overview struct {
+	Height   uint64
+	Time     ir.Time
+	Revision uint64
+	Totals   Totals
+	// Refusals counts refusals by code since the ledger's start.
+	Refusals map[ir.Code]uint64
+	// BacklogBytes is the size of the unsettled messages.
+	BacklogBytes uint64
+	Outbound     []OutboundLink
+	Inbound      []InboundLink
+	// Streams lists the outbound streams with unsettled messages.
+	Streams []Stream
+	// StalledChannels lists up to 1,000 ordered channels with messages that wait for a predecessor.
+	StalledChannels []StalledChannel
+	History         History
+}
+
+// History is the state of the history log.
+type History struct {
+	// First and Next delimit the retained records.
+	First, Next uint64
+	Bytes       uint64
+	// ArchiveCursor is the index of the first record that the archive lacks, or 0 without an archive.
+	ArchiveCursor uint64
+	// OverrideBytes is the size above which pruning ignores ArchiveCursor.
+	OverrideBytes uint64
+}
+
+// Totals are counters since the ledger's start.
+type Totals struct {
+	Saved, Retried, Forwarded, Executed, Failed, Settled uint64
+	// RepeatedAttempts counts verified attempts of messages that had an outcome already.
+	RepeatedAttempts uint64
+	// CallbackErrors counts outcome callbacks that failed.
+	CallbackErrors uint64
+}
+
+// OutboundLink is the sender's side of a link.
+type OutboundLink struct {
+	Link ir.LinkID
+	// First and Next delimit the batches that the receiver's cursor has not released.
+	First, Next uint64
+	Bytes       uint64
+	// Packets counts all packets ever put on the link.
+	Packets uint64
+	// OldestTime is the block time of batch First, or 0 if the outbox is empty.
+	OldestTime ir.Time
+	// Stalled is set if that batch is older than the link's delays explain.
+	Stalled bool
+}
+
+// InboundLink is the receiver's side of a link.
+type InboundLink struct {
+	Link ir.LinkID
+	// Cursor is the sequence of the last accepted batch, and AcceptedAt its block's time.
+	Cursor     uint64
+	AcceptedAt ir.Time
+	Packets    uint64
+	Status     protocol.LinkStatus
+}
+
+// Stream is an outbound stream.
+type Stream struct {
+	Stream    ir.Stream
+	Unsettled uint64
+	// OldestTime is the block time of the oldest unsettled message.
+	OldestTime ir.Time
+	// OverdueSince is when the stream became overdue, or 0 if it is not.
+	OverdueSince ir.Time
+	// NoPath is as in SourceStatus.
+	NoPath string
+}
+
+// StalledChannel is an ordered channel with a gap.
+type StalledChannel struct {
+	Stream          ir.Stream
+	Sender, Channel string
+	// WaitsFor is the missing channel sequence.
+	WaitsFor uint64
+	Waiting  uint64
+	Since    ir.Time
+}

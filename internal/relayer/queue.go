@@ -1,0 +1,128 @@
+package relayer
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// readCount batches are read from the outbox when at most readThreshold wait for submission. The
+	// rest of a backlog, such as the batches within a challenge window, stays on the sender's disk.
+	readCount     = 64
+	readThreshold = 32
+	// A queue takes no further batch above these limits, unless it is empty.
+	maxEntryCount      = maxWindow + readCount
+	maxLinkQueuedBytes = 4 << 20
+	maxQueuedBytes     = 256 << 20
+
+	evidenceRetryDelay = 250 * time.Millisecond
+	warningInterval    = 30 * time.Second
+)
+
+type entry struct {
+	delivery *ir.Delivery
+	request  *agent.Request
+	// isReady is set once the receiver would accept the delivery.
+	isReady, isDropped bool
+}
+
+// queue holds the consecutive batches from sequence base on that the receiver has not confirmed.
+type queue struct {
+	base        uint64
+	entries     []*entry
+	queuedBytes int
+	// isReadDelayed postpones the next read to the next tick.
+	isReading, isReadDelayed bool
+	nextWarningAt            time.Duration
+}
+
+func (q *queue) getQueueEnd() uint64 { return q.base + uint64(len(q.entries)) }
+
+func (l *link) hasRoom() bool {
+	return len(l.entries) == 0 ||
+		l.isActive && len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
+}
+
+func (l *link) addQueuedBytes(size int) {
+	l.queuedBytes += size
+	l.sender.relayer.queuedBytes += size
+}
+
+func (l *link) enqueue(delivery *ir.Delivery) {
+	added := &entry{delivery: delivery}
+	l.entries = append(l.entries, added)
+	l.addQueuedBytes(len(delivery.Body))
+	l.requestEvidence(added)
+}
+
+func (l *link) dropEntries(count int) {
+	for index, dropped := range l.entries[:count] {
+		l.addQueuedBytes(-len(dropped.delivery.Body))
+		dropped.isDropped = true
+		dropped.request.Done = nil
+		l.entries[index] = nil
+	}
+	l.entries = l.entries[count:]
+	l.sentCount = max(l.sentCount-count, 0)
+}
+
+func (l *link) clearQueue() {
+	l.dropEntries(len(l.entries))
+	l.takeBackSubmissions()
+}
+
+func (l *link) requestEvidence(waiting *entry) {
+	if waiting.isDropped {
+		return
+	}
+	waiting.request = &agent.Request{
+		Profile:    l.profile,
+		Checkpoint: waiting.delivery.Checkpoint,
+		IsProbe:    !l.isActive,
+		Done: func(evidence []byte, err *ir.Error) {
+			now := l.host.Env.Elapsed()
+			if err == nil {
+				waiting.delivery.Evidence = evidence
+				waiting.isReady = true
+				l.readyAt = now
+				l.advance()
+				return
+			}
+			if now >= l.nextWarningAt {
+				l.nextWarningAt = now + warningInterval
+				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.host.Registry().FormatLink(l.id), "error", err)
+			}
+			// Another relayer may have delivered the batch, after which the sender no longer certifies it.
+			l.isPollDue = true
+			l.host.Env.After(evidenceRetryDelay, func() { l.requestEvidence(waiting) })
+		},
+	}
+	l.source.GetEvidence(waiting.request)
+}
+
+// readOutbox reads the batches that no publication has brought. A standby reads only the batch
+// behind which the link has stalled.
+func (l *link) readOutbox() {
+	first := l.getQueueEnd()
+	if l.isReading || l.isReadDelayed || first >= l.next || len(l.entries)-l.sentCount > readThreshold || !l.hasRoom() || !l.isActive && !l.isStalled {
+		return
+	}
+	count := 1
+	if l.isActive {
+		count = min(readCount, maxEntryCount-len(l.entries))
+	}
+	l.isReading = true
+	l.sender.ledger.ReadBatches(l.id, first, count, func(deliveries []*ir.Delivery, _ *ir.Error) {
+		for _, delivery := range deliveries {
+			if delivery.Sequence == l.getQueueEnd() && delivery.Checkpoint.Ledger == l.sender.ledger.ID && l.isServed() && (l.isActive || l.hasRoom()) {
+				l.next = max(l.next, delivery.Sequence+1)
+				l.enqueue(delivery)
+			}
+		}
+		l.isReading, l.isReadDelayed = false, l.getQueueEnd() == first
+		l.isPollDue = l.isPollDue || l.isReadDelayed
+		l.advance()
+	})
+}

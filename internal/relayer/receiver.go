@@ -1,0 +1,79 @@
+package relayer
+
+import (
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// receiver polls one ledger's progress on all links into it, with one request at a time.
+type receiver struct {
+	host      *agent.Host
+	ledger    *agent.Ledger
+	links     []*link
+	isPolling bool
+}
+
+// poll is what a link had done when its progress was requested. The leader handles requests in
+// order, so its answer accounts for every batch below sentEnd.
+type poll struct {
+	link           *link
+	round, sentEnd uint64
+}
+
+func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
+	found := r.receivers[id]
+	if found == nil {
+		found = &receiver{host: r.host, ledger: r.host.Connect(id)}
+		r.receivers[id] = found
+		found.ledger.WatchLeader(found.handleNewLeader)
+		r.host.Repeat(tickInterval, found.handleTick)
+	}
+	return found
+}
+
+func (r *receiver) handleNewLeader() {
+	for _, served := range r.links {
+		// The primary could not deliver without a leader, so a standby's timeout starts again.
+		served.readyAt = r.host.Env.Elapsed()
+		served.isPollDue = served.isPollDue || served.final+1 < served.next
+	}
+	r.pollLinks()
+}
+
+func (r *receiver) handleTick() {
+	for _, served := range r.links {
+		served.isReadDelayed = false
+		served.isPollDue = served.isPollDue || served.needsPolling()
+	}
+	r.pollLinks()
+}
+
+// pollLinks requests the progress of the links for which a poll is due.
+func (r *receiver) pollLinks() {
+	if r.isPolling {
+		return
+	}
+	var polls []poll
+	var ids []ir.LinkID
+	for _, served := range r.links {
+		if served.isPollDue && served.isServed() && len(ids) < linkquery.MaxItemCount {
+			served.isPollDue = false
+			polls = append(polls, poll{link: served, round: served.round, sentEnd: served.base + uint64(served.sentCount)})
+			ids = append(ids, served.id)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	r.isPolling = true
+	r.ledger.GetInbound(ids, func(inbound []linkquery.Inbound, err *ir.Error) {
+		for index, progress := range inbound {
+			polls[index].link.handleProgress(progress, polls[index])
+		}
+		r.isPolling = false
+		if err == nil {
+			r.pollLinks()
+		}
+	})
+}

@@ -1,0 +1,61 @@
+// Package relayer copies batches from ledgers' outboxes to the receivers of their links. It knows no
+// protocol: an agent.Source supplies each checkpoint's evidence once it is deliverable.
+package relayer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// tickInterval is the time between polls of the outboxes, and of the receivers of batches in flight.
+const tickInterval = 500 * time.Millisecond
+
+type relayer struct {
+	host *agent.Host
+	// sources maps protocol names to their sources of evidence.
+	sources   map[string]agent.Source
+	senders   []*sender
+	receivers map[ir.LedgerID]*receiver
+	links     map[ir.LinkID]*link
+	// queuedBytes is the size of the bodies in all links' queues.
+	queuedBytes int
+}
+
+// Install makes host relay for the ledgers that list it in the registry. sources maps protocol names
+// to their sources of evidence.
+func Install(host *agent.Host, sources map[string]agent.Source) {
+	installed := &relayer{host: host, sources: sources, receivers: map[ir.LedgerID]*receiver{}, links: map[ir.LinkID]*link{}}
+	host.WatchRegistry(installed.applyRegistry)
+	host.Handle(agent.FrameYield, installed.handleYield)
+}
+
+func (r *relayer) applyRegistry() {
+	for _, record := range r.host.Registry().Records().Ledgers {
+		rank := slices.Index(record.Relayers, r.host.Env.Name())
+		index := slices.IndexFunc(r.senders, func(served *sender) bool { return served.ledger.ID == record.ID })
+		if index < 0 && rank < 0 {
+			continue
+		}
+		if index < 0 {
+			index, r.senders = len(r.senders), append(r.senders, newSender(r, record.ID))
+		}
+		r.senders[index].setRank(rank)
+		// Connecting now keeps the search for a leader out of the first delivery.
+		for _, profile := range r.host.Registry().GetOutbound(record.ID) {
+			if rank >= 0 && !profile.Link.Removed {
+				r.getReceiver(profile.To.ID).ledger.FetchRevision()
+			}
+		}
+	}
+}
+
+func (r *relayer) handleYield(from string, reader *wire.Reader) {
+	contested := r.links[ir.LinkID(reader.Uint32())]
+	if reader.Finish() == nil && contested != nil && contested.sender.rank > 0 && from == contested.profile.From.Relayers[0] {
+		contested.handleYieldNotice()
+	}
+}

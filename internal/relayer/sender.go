@@ -1,0 +1,174 @@
+package relayer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// releaseInterval is the time between the rounds in which a sender's outboxes are released.
+	releaseInterval = 5 * time.Second
+	// revisionDelay is how long, after its finality delay, a ledger may lack a revision per preceding
+	// relayer before this one submits it. Normally the operator's command submits it first.
+	revisionDelay = 2 * time.Second
+)
+
+// sender is a ledger whose outbound links the relayer serves.
+type sender struct {
+	relayer *relayer
+	ledger  *agent.Ledger
+	// rank is the relayer's index in the ledger's Relayers, or -1 if it is no longer listed.
+	rank  int
+	links []*link
+	// unsubscribe is nil without a subscription.
+	unsubscribe func()
+	// hasListing is set once the outboxes were listed: an unknown link's outbox was empty then.
+	hasListing, isListing bool
+	tickCount             int
+
+	// submittedRevision is the last revision that was submitted, and revisionDueAt the time of the
+	// next submission, or 0 while the ledger is up to date.
+	submittedRevision uint64
+	revisionDueAt     time.Duration
+}
+
+func newSender(r *relayer, id ir.LedgerID) *sender {
+	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
+	created.ledger.WatchLeader(created.listOutboxes)
+	r.host.Repeat(tickInterval, created.handleTick)
+	r.host.Repeat(releaseInterval, func() {
+		for _, served := range created.links {
+			served.startRelease()
+		}
+	})
+	return created
+}
+
+func (s *sender) getFinalityDelay() time.Duration {
+	return s.relayer.host.Registry().GetLedger(s.ledger.ID).FinalityDelay.Std()
+}
+
+// setRank applies a new registry.
+func (s *sender) setRank(rank int) {
+	hasChanged := rank != s.rank
+	s.rank = rank
+	for _, served := range s.links {
+		served.profile = s.relayer.host.Registry().GetProfile(served.id)
+		if hasChanged || !served.isServed() {
+			served.setActive(rank == 0 && served.isServed())
+		}
+	}
+	s.updateSubscription()
+}
+
+// updateSubscription subscribes the primary, and a standby that has taken over a link.
+func (s *sender) updateSubscription() {
+	isNeeded := s.rank == 0 || slices.ContainsFunc(s.links, func(served *link) bool { return served.isActive })
+	switch {
+	case isNeeded && s.unsubscribe == nil:
+		s.unsubscribe = s.ledger.Subscribe(linkquery.TopicBatches, s.handlePublication)
+	case !isNeeded && s.unsubscribe != nil:
+		s.unsubscribe()
+		s.unsubscribe = nil
+	}
+}
+
+// getLink returns the state of an outbound link, or nil if the relayer cannot serve it yet.
+func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
+	r := s.relayer
+	served = r.links[id]
+	if served != nil && served.sender == s {
+		return served, false
+	}
+	profile := r.host.Registry().GetProfile(id)
+	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil {
+		return nil, false
+	}
+	served = &link{
+		id:       id,
+		profile:  profile,
+		host:     r.host,
+		sender:   s,
+		receiver: r.getReceiver(profile.To.ID),
+		source:   r.sources[profile.Link.Protocol],
+		window:   maxWindow,
+	}
+	served.isActive = s.rank == 0 && served.isServed()
+	r.links[id], s.links, served.receiver.links = served, append(s.links, served), append(served.receiver.links, served)
+	return served, true
+}
+
+func (s *sender) handlePublication(publication linkquery.Publication) {
+	for _, batch := range publication.Batches {
+		served, isNew := s.getLink(batch.Link)
+		if served == nil {
+			continue
+		}
+		if isNew && s.hasListing {
+			// If a publication was missed since the listing, the receiver reports the gap.
+			served.first = batch.Sequence
+			served.base = batch.Sequence
+			served.isSynced = true
+		}
+		served.addPublished(batch)
+	}
+}
+
+func (s *sender) handleTick() {
+	if s.rank < 0 {
+		return
+	}
+	// The primary polls only for a missed publication.
+	s.tickCount++
+	if s.rank > 0 || s.tickCount%2 == 0 {
+		s.listOutboxes()
+	}
+}
+
+func (s *sender) listOutboxes() {
+	if s.isListing || s.rank < 0 {
+		return
+	}
+	s.isListing = true
+	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
+		s.isListing = false
+		if err != nil {
+			return
+		}
+		s.hasListing = true
+		isListed := make(map[ir.LinkID]bool, len(outboxes))
+		for _, outbox := range outboxes {
+			if served, _ := s.getLink(outbox.Link); served != nil {
+				isListed[outbox.Link] = true
+				served.setOutbox(outbox.First, outbox.Next)
+			}
+		}
+		for _, served := range s.links {
+			if !isListed[served.id] {
+				served.first = served.next
+			}
+		}
+		s.submitRevision()
+	})
+}
+
+// submitRevision resumes a rollout that has left the ledger behind.
+func (s *sender) submitRevision() {
+	host, installed := s.relayer.host, s.ledger.Revision
+	now := host.Env.Elapsed()
+	delay := s.getFinalityDelay() + time.Duration(s.rank+1)*revisionDelay
+	switch {
+	case installed >= host.Registry().Revision():
+		s.submittedRevision, s.revisionDueAt = 0, 0
+	case s.revisionDueAt == 0:
+		s.revisionDueAt = now + delay
+	case now >= s.revisionDueAt || installed > 0 && installed == s.submittedRevision:
+		s.submittedRevision = installed + 1
+		s.revisionDueAt = now + delay
+		s.ledger.Submit(&ir.RevisionTransaction{Revision: host.Registry().Revisions()[installed]}, nil)
+	}
+}
