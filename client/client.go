@@ -1,0 +1,105 @@
+// Package client is Hopgate's Go SDK. It sends messages, follows them to their outcome and reads a
+// ledger's final state, and fails over among each ledger's replicas.
+//
+// Errors carry an ir.Code (see ir.GetCode). An error of a write means that the write had no
+// effect, unless it matches ErrUnknownFate.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// Options configure a Client. The zero value is valid.
+type Options struct {
+	// Name selects the client's keys in the network directory. The default is "admin".
+	Name string
+	// FailoverTimeout is how long a replica may be silent before another one is used. The default is 1 s.
+	FailoverTimeout time.Duration
+	// RequestTimeout bounds a read. It also bounds, plus the ledger's finality delay, how long Send,
+	// Call, Cancel and Retry try a ledger that answers nothing. The default is 20 s.
+	RequestTimeout time.Duration
+}
+
+// Config is what Open reads from a network directory.
+type Config struct {
+	Options
+	// Registry is the registry at any revision. The client fetches later revisions from the ledgers.
+	Registry *registry.Registry
+	// Key signs transactions as the client called Options.Name.
+	Key signature.PrivateKey
+	// NewTLSConfig returns the TLS configuration for connections to the replica called processName.
+	NewTLSConfig func(processName string) *tls.Config
+}
+
+// Client is a connection pool for a whole network. It is safe for concurrent use.
+type Client struct {
+	config   Config
+	registry atomic.Pointer[registry.Registry]
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	refreshMutex sync.Mutex
+	refreshedAt  time.Time
+	catchingUp   atomic.Bool
+
+	verdicts verdictCache
+
+	mutex     sync.Mutex
+	endpoints map[string]*endpoint      // by process name
+	preferred map[ir.LedgerID]*ranking  // which replica to try first
+	producers map[ir.LedgerID]*Producer // shared by the synchronous writes
+}
+
+// Open returns a client for the network in directory. It opens connections on first use.
+func Open(directory string, options Options) (*Client, error) {
+	current, err := netdir.Directory(directory).LoadRegistry()
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := netdir.Directory(directory).LoadClient(options.Name)
+	if err != nil {
+		return nil, err
+	}
+	options.Name = secrets.Name
+	return New(Config{Options: options, Registry: current, Key: secrets.Key, NewTLSConfig: secrets.Credentials.ClientConfig}), nil
+}
+
+// New returns a client that needs no network directory.
+func New(config Config) *Client {
+	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, 20*time.Second)
+	c := &Client{
+		config: config, endpoints: map[string]*endpoint{},
+		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
+	}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.registry.Store(config.Registry)
+	return c
+}
+
+// Name returns the name under which the client signs.
+func (c *Client) Name() string { return c.config.Name }
+
+// Registry returns the newest registry that the client knows.
+func (c *Client) Registry() *registry.Registry { return c.registry.Load() }
+
+// Close ends all streams and producers. Unanswered writes fail; Producer.Close waits for them.
+func (c *Client) Close() {
+	c.cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, replica := range c.endpoints {
+		replica.transport.CloseIdleConnections()
+	}
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+)
+
+const (
+	maxResponseSize   = 256 << 20
+	connectionTimeout = 10 * time.Second
+)
+
+// endpoint is the API of one replica.
+type endpoint struct {
+	name, address string
+	transport     *http.Transport
+	service       hopgatev1connect.LedgerServiceClient
+	// suspectUntil is the Unix time in nanoseconds until which other replicas are tried first.
+	suspectUntil atomic.Int64
+}
+
+// ranking holds the indices of the replicas of a ledger that last served a write and a read.
+type ranking struct{ leader, reader atomic.Int32 }
+
+// newTLSConfig returns the configuration for the replica called name, which also refuses its
+// revoked certificates.
+func (c *Client) newTLSConfig(name string) *tls.Config {
+	config := c.config.NewTLSConfig(name).Clone()
+	verifyServer := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if verifyServer != nil {
+			if err := verifyServer(state); err != nil {
+				return err
+			}
+		}
+		minGeneration := c.Registry().GetGeneration(name)
+		if minGeneration == 0 {
+			return nil
+		}
+		identity, err := keys.GetPeerIdentity(state)
+		if err != nil {
+			return err
+		}
+		if err := identity.CheckGeneration(minGeneration); err != nil {
+			return err
+		}
+		return nil
+	}
+	return config
+}
+
+func (c *Client) newEndpoint(name, address string) *endpoint {
+	protocols := &http.Protocols{}
+	protocols.SetHTTP2(true)
+	replica := &endpoint{name: name, address: address, transport: &http.Transport{
+		Protocols: protocols, TLSClientConfig: c.newTLSConfig(name), DisableCompression: true,
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		TLSHandshakeTimeout: connectionTimeout, IdleConnTimeout: time.Minute,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
+	}}
+	replica.service = hopgatev1connect.NewLedgerServiceClient(replica, "https://"+address,
+		connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
+	return replica
+}
+
+// Do implements connect.HTTPClient. It closes the response when the request's context ends, which
+// net/http does not do while it waits for more of a streaming request's body.
+func (e *endpoint) Do(request *http.Request) (*http.Response, error) {
+	response, err := e.transport.RoundTrip(request)
+	if err == nil {
+		body := response.Body
+		response.Body = &cancellableBody{ReadCloser: body, stop: context.AfterFunc(request.Context(), func() { body.Close() })}
+	}
+	return response, err
+}
+
+type cancellableBody struct {
+	io.ReadCloser
+	stop func() bool
+}
+
+func (b *cancellableBody) Close() error {
+	b.stop()
+	return b.ReadCloser.Close()
+}
+
+func (e *endpoint) markSuspect(duration time.Duration) {
+	e.suspectUntil.Store(time.Now().Add(duration).UnixNano())
+}
+
+func (e *endpoint) isSuspect() bool { return time.Now().UnixNano() < e.suspectUntil.Load() }
+
+// replicaSet is a ledger's replicas at one registry revision.
+type replicaSet struct {
+	*ranking
+	ledgerName string
+	endpoints  []*endpoint
+}
+
+// getReplicas returns the replicas of ledger, which must be in the client's registry.
+func (c *Client) getReplicas(ledger ir.LedgerID) replicaSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := c.Registry()
+	if c.preferred[ledger] == nil {
+		c.preferred[ledger] = &ranking{}
+	}
+	replicas := replicaSet{ranking: c.preferred[ledger], ledgerName: current.GetLedgerName(ledger)}
+	for _, name := range current.GetValidators(ledger).Members {
+		if address := current.GetProcess(name).APIAddress; c.endpoints[name] == nil || c.endpoints[name].address != address {
+			c.endpoints[name] = c.newEndpoint(name, address)
+		}
+		replicas.endpoints = append(replicas.endpoints, c.endpoints[name])
+	}
+	return replicas
+}
+
+// findIndex returns the index of the replica called name, or -1.
+func (s replicaSet) findIndex(name string) int {
+	return slices.IndexFunc(s.endpoints, func(replica *endpoint) bool { return replica.name == name })
+}
+
+// selectFrom returns the first index from start on, cyclically, whose replica is not suspect, or
+// start if all are.
+func (s replicaSet) selectFrom(start int) int {
+	for offset := range s.endpoints {
+		if index := (start + offset) % len(s.endpoints); !s.endpoints[index].isSuspect() {
+			return index
+		}
+	}
+	return start % len(s.endpoints)
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+// ErrUnknownFate matches, with errors.Is, the error of a write that reached a ledger but got no
+// final answer. The write may have been saved. Repeat it only with an idempotency key.
+var ErrUnknownFate = errors.New("fate unknown: the write may have been saved")
+
+func newUnknownFateError(cause error) error { return fmt.Errorf("%w: %w", ErrUnknownFate, cause) }
+
+var errClosed = ir.Errorf(ir.CodeUnavailable, "the client or its producer is closed")
+
+// replicaError is a failed exchange with one replica.
+type replicaError struct {
+	cause *ir.Error
+	// leader is the replica's hint with ir.CodeNotLeader.
+	leader string
+	// answered is set if the replica itself reported cause, and silent if it exceeded a timeout.
+	answered, silent bool
+}
+
+func (e *replicaError) Error() string { return e.cause.Error() }
+func (e *replicaError) Unwrap() error { return e.cause }
+
+// isRetryable reports whether another replica or a later try may succeed.
+func (e *replicaError) isRetryable() bool {
+	switch e.cause.Code {
+	case ir.CodeNotLeader, ir.CodeUnavailable, ir.CodeOverloaded, ir.CodeRateLimited:
+		return true
+	}
+	return false
+}
+
+// mayBecomeFinal reports whether a submission that got this answer can have an effect.
+func (e *replicaError) mayBecomeFinal() bool {
+	return e.cause.Code == ir.CodeUnavailable || e.cause.Code == ir.CodeInternal
+}
+
+func decodeError(detail *hopgatev1.Error) *replicaError {
+	return &replicaError{
+		cause:    &ir.Error{Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail},
+		leader:   detail.Leader,
+		answered: true,
+	}
+}
+
+// convertError classifies the error of an RPC to replica.
+func convertError(replica *endpoint, err error) *replicaError {
+	if failure, ok := errors.AsType[*replicaError](err); ok {
+		return failure
+	}
+	if rpcErr, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range rpcErr.Details() {
+			value, _ := detail.Value() // A detail of an unknown type is skipped.
+			if coded, ok := value.(*hopgatev1.Error); ok {
+				return decodeError(coded)
+			}
+		}
+		if rpcErr.Code() == connect.CodeResourceExhausted && connect.IsWireError(err) {
+			return &replicaError{cause: ir.Errorf(ir.CodeTooLarge, "%s", rpcErr.Message()), answered: true}
+		}
+	}
+	return &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "replica %s: %v", replica.name, err)}
+}
+
+// newUnreachableError reports that no replica of ledgerName gave a usable answer.
+func newUnreachableError(ledgerName string, last *replicaError) *ir.Error {
+	if last == nil {
+		return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer; `hopgate health` shows why", ledgerName)
+	}
+	if code := last.cause.Code; code == ir.CodeOverloaded || code == ir.CodeRateLimited {
+		return last.cause
+	}
+	return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer (%s); `hopgate health` shows why and `hopgate up` starts it",
+		ledgerName, last.cause.Detail)
+}

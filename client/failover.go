@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	failoverDelayStep = 10 * time.Millisecond
+	maxFailoverDelay  = 100 * time.Millisecond
+	timeoutMemory     = 5 * time.Second
+)
+
+var errSilent = errors.New("replica is silent")
+
+// failover chooses the replicas and the timeouts for the successive connections of one stream.
+type failover struct {
+	client *Client
+	// failureCount is counted since the last received message.
+	failureCount int
+	// timeoutCount is counted since the last timeoutMemory without a timeout.
+	timeoutCount int
+	timedOutAt   time.Time
+}
+
+// connection is one stream to one replica. Its context ends when the replica is silent for too long.
+type connection struct {
+	failover *failover
+	replica  *endpoint
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	watchdog *time.Timer
+}
+
+// getTimeout doubles with every second timeout, so that a slow network still makes progress.
+func (f *failover) getTimeout() time.Duration {
+	return f.client.config.FailoverTimeout << min(f.timeoutCount/2, 3)
+}
+
+// connect returns a connection whose watchdog is running.
+func (f *failover) connect(ctx context.Context, replica *endpoint) *connection {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &connection{
+		failover: f,
+		replica:  replica,
+		ctx:      ctx,
+		cancel:   cancel,
+		watchdog: time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
+	}
+}
+
+// handle runs process for a received message. The watchdog does not count that time.
+func (c *connection) handle(process func() error) error {
+	c.watchdog.Stop()
+	c.failover.failureCount = 0
+	if c.failover.timeoutCount > 0 && time.Since(c.failover.timedOutAt) > timeoutMemory {
+		c.failover.timeoutCount = 0
+	}
+	defer c.watchdog.Reset(c.failover.getTimeout())
+	return process()
+}
+
+// close ends the connection and classifies err, the reason for it.
+func (c *connection) close(err error) *replicaError {
+	c.watchdog.Stop()
+	defer c.cancel(nil)
+	if errors.Is(context.Cause(c.ctx), errSilent) {
+		return &replicaError{
+			cause:  ir.Errorf(ir.CodeUnavailable, "replica %s was silent for %v", c.replica.name, c.failover.getTimeout()),
+			silent: true,
+		}
+	}
+	return convertError(c.replica, err)
+}
+
+// selectNext waits for a short backoff after the replica at index failed, and returns the index to try next.
+func (f *failover) selectNext(ctx context.Context, replicas replicaSet, index int, failure *replicaError) int {
+	if failure.silent {
+		f.timeoutCount, f.timedOutAt = f.timeoutCount+1, time.Now()
+		replicas.endpoints[index].markSuspect(f.client.config.FailoverTimeout)
+	}
+	f.failureCount++
+	if f.failureCount > 2 || failure.answered && failure.leader == "" {
+		timeutil.Sleep(ctx, min(time.Duration(f.failureCount)*failoverDelayStep, maxFailoverDelay))
+	}
+	if leader := replicas.findIndex(failure.leader); leader >= 0 && !replicas.endpoints[leader].isSuspect() {
+		return leader
+	}
+	return replicas.selectFrom(index + 1)
+}

@@ -1,0 +1,139 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// fault is what the fake ledger does with one transmission. The zero value applies and answers it.
+type fault struct {
+	refusal ir.Code
+	// disconnect and silence end the stream, or all its output, without an answer. The transaction
+	// is applied first unless drop is set.
+	disconnect, silence, drop bool
+}
+
+// fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
+type fakeLedger struct {
+	hopgatev1connect.UnimplementedLedgerServiceHandler
+	chooseFault func(*ir.ClientTransaction) fault
+
+	// decidedCount messages have executed at the destination. The source learns no outcome.
+	decidedCount      atomic.Uint64
+	isDestinationDown atomic.Bool
+
+	mutex     sync.Mutex
+	responses map[ir.ProducerID][][]byte
+	// payloads[i] has the sequence i + 1.
+	payloads []string
+}
+
+func (l *fakeLedger) getPayloads() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.payloads
+}
+
+func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.SubmitStreamResponse, fault) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	chosen, stored := l.chooseFault(transaction), l.responses[transaction.Producer]
+	if chosen.refusal == "" && transaction.Sequence > uint64(len(stored))+1 {
+		chosen.refusal = ir.CodeSequenceGap
+	}
+	if chosen.refusal != "" || chosen.drop {
+		return &hopgatev1.SubmitStreamResponse{Error: &hopgatev1.Error{Code: string(chosen.refusal)}}, chosen
+	}
+	if transaction.Sequence > uint64(len(stored)) {
+		var response ir.Response
+		for _, operation := range transaction.Operations {
+			l.payloads = append(l.payloads, string(operation.(*ir.Send).Payload))
+			response.Results = append(response.Results, ir.OperationResult{Sent: []ir.MessageID{{Sequence: uint64(len(l.payloads))}}})
+		}
+		stored = append(stored, response.Encode())
+		l.responses[transaction.Producer] = stored
+	}
+	return &hopgatev1.SubmitStreamResponse{Response: stored[transaction.Sequence-1]}, chosen
+}
+
+func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStream[hopgatev1.SubmitStreamRequest, hopgatev1.SubmitStreamResponse]) error {
+	requests := make(chan *hopgatev1.SubmitStreamRequest)
+	go func() {
+		for request, err := stream.Receive(); err == nil; request, err = stream.Receive() {
+			select {
+			case requests <- request:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	heartbeats := time.Tick(10 * time.Millisecond)
+	for response := (&hopgatev1.SubmitStreamResponse{}); stream.Send(response) == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-heartbeats:
+			response = &hopgatev1.SubmitStreamResponse{}
+		case request := <-requests:
+			transaction, err := ir.DecodeTransaction(request.Transaction)
+			if err != nil {
+				return err
+			}
+			var chosen fault
+			if response, chosen = l.apply(transaction.(*ir.ClientTransaction)); chosen.silence {
+				<-ctx.Done()
+			}
+			if response.Tag = request.Tag; chosen.silence || chosen.disconnect {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// startFakeLedger returns a client of a network whose ledgers A and B are both the fake ledger.
+func startFakeLedger(t testing.TB, chooseFault func(*ir.ClientTransaction) fault) (*fakeLedger, *client.Client) {
+	ledger := &fakeLedger{chooseFault: chooseFault, responses: map[ir.ProducerID][][]byte{}}
+	_, handler := hopgatev1connect.NewLedgerServiceHandler(ledger)
+	server := httptest.NewUnstartedServer(handler)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	network, err := topology.Build(&topology.Topology{
+		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+	}, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, err := registry.New(network.Manifest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, process := range current.Records().Processes {
+		current.GetProcess(process.Name).APIAddress = server.Listener.Addr().String()
+	}
+	sdk := client.New(client.Config{
+		Options:  client.Options{Name: "admin", FailoverTimeout: 100 * time.Millisecond},
+		Registry: current, Key: network.ClientKeys["admin"],
+		NewTLSConfig: func(string) *tls.Config { return server.Client().Transport.(*http.Transport).TLSClientConfig.Clone() },
+	})
+	t.Cleanup(sdk.Close)
+	return ledger, sdk
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// DefaultApplication is the application of a Message that names none.
+const DefaultApplication = "inbox"
+
+// Policy restricts the paths of one message. The zero value allows every path.
+type Policy = app.Policy
+
+// Message describes a message to send.
+type Message struct {
+	Destination string
+	// Application defaults to DefaultApplication.
+	Application string
+	Channel     string
+	// Ordered messages of one channel execute in the order of their sends.
+	Ordered bool
+	// Timeout is the time until the deadline; 0 means 24 hours.
+	Timeout time.Duration
+	// Path pins the path to these ledgers, both ends included. Empty lets the source route.
+	Path   []string
+	Policy Policy
+	// Payload must not be modified until the send has finished.
+	Payload []byte
+	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated
+	// within 24 hours. A Producer refuses a message that has one.
+	IdempotencyKey string
+}
+
+// checkText fails unless the transaction's encoding can hold text.
+func checkText(field, text string) error {
+	if len(text) > ir.MaxNameSize || !utf8.ValidString(text) {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s %.80q must be UTF-8 of at most %d bytes", field, text, ir.MaxNameSize)
+	}
+	return nil
+}
+
+// ResolvePath returns the IDs of a path's ledgers, or nil for an empty path.
+func ResolvePath(current *registry.Registry, path []string) ([]ir.LedgerID, error) {
+	if len(path) == 1 || len(path) > ir.MaxHops+1 {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "path has %d ledgers, expected 2 to %d with both ends included",
+			len(path), ir.MaxHops+1)
+	}
+	return current.ResolveLedgers(path)
+}
+
+// ResolvePolicy returns policy with ledger IDs instead of names, and protocol names in lower case.
+func ResolvePolicy(current *registry.Registry, policy Policy) (ir.Policy, error) {
+	if count := max(len(policy.Protocols), len(policy.ExcludedLedgers)); count > ir.MaxPolicyListLength {
+		return ir.Policy{}, ir.Errorf(ir.CodeInvalidArgument, "a list of the policy has %d elements, the limit is %d",
+			count, ir.MaxPolicyListLength)
+	}
+	var protocols []string
+	for _, protocol := range policy.Protocols {
+		protocol = strings.ToLower(protocol)
+		if err := checkText("protocol", protocol); err != nil {
+			return ir.Policy{}, err
+		}
+		protocols = append(protocols, protocol)
+	}
+	excluded, err := current.ResolveLedgers(policy.ExcludedLedgers)
+	return ir.Policy{Protocols: protocols, MinThreshold: policy.MinThreshold, MaxHops: policy.MaxHops, ExcludedLedgers: excluded}, err
+}
+
+// buildOperation checks everything that could make the ledger refuse a whole transaction.
+func (m *Message) buildOperation(current *registry.Registry, source ir.LedgerID) (*ir.Send, error) {
+	ledger := current.GetLedger(source)
+	if limit := min(ledger.Limits.WithDefaults().PayloadBytes, ir.MaxPayloadSize); uint64(len(m.Payload)) > limit {
+		return nil, ir.Errorf(ir.CodeTooLarge, "payload has %d bytes, the limit of ledger %s is %d", len(m.Payload), ledger.Name, limit)
+	}
+	if m.Timeout < 0 || m.Timeout > ir.MaxTimeout.Std() {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "timeout is %v, expected a positive duration of at most %v",
+			m.Timeout, ir.MaxTimeout.Std())
+	}
+	send := &ir.Send{
+		Application: cmp.Or(m.Application, DefaultApplication), Channel: m.Channel, Ordered: m.Ordered,
+		Timeout: ir.Duration((m.Timeout + time.Millisecond - 1).Milliseconds()), Payload: m.Payload,
+	}
+	var destinationErr, pathErr, policyErr error
+	send.Destination, destinationErr = current.ResolveLedger(m.Destination)
+	send.Via, pathErr = ResolvePath(current, m.Path)
+	send.Policy, policyErr = ResolvePolicy(current, m.Policy)
+	return send, cmp.Or(destinationErr, pathErr, policyErr, checkText("application", send.Application), checkText("channel", send.Channel))
+}
+
+// getSizeBound returns an upper bound of the size of operation's encoding.
+func getSizeBound(operation ir.Operation) int {
+	const fixedSize = 3 * ir.MaxNameSize
+	switch operation := operation.(type) {
+	case *ir.Send:
+		return fixedSize + len(operation.Payload) + (ir.MaxNameSize+1)*len(operation.Policy.Protocols) + 3*len(operation.Policy.ExcludedLedgers)
+	case *ir.Call:
+		return fixedSize + len(operation.Input)
+	}
+	return fixedSize
+}

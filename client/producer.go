@@ -1,0 +1,242 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// transactionValidity is above maxStallTimeout, so a transaction is never signed twice.
+	transactionValidity = time.Hour
+	maxStallTimeout     = 30 * time.Minute
+)
+
+// ProducerOptions configure a Producer. The zero value is valid.
+type ProducerOptions struct {
+	// BatchInterval is the shortest time between transactions that are not full. The default is 20 ms.
+	BatchInterval time.Duration
+	// BufferBytes bounds the messages that are not in a transaction yet. The default is 16 MiB.
+	BufferBytes int
+	// RefuseWhenFull makes Send fail with ir.CodeOverloaded, instead of blocking, while the buffer is full.
+	RefuseWhenFull bool
+	// RefuseWhenOverloaded makes Send fail at once with the ledger's ir.CodeOverloaded or
+	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
+	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
+	RefuseWhenOverloaded bool
+	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
+	// answers no transaction. It then fails all that it holds, and goes on with later messages.
+	// The default is 2 minutes, and the maximum 30 minutes.
+	StallTimeout time.Duration
+}
+
+// operation is an accepted write. done is called exactly once, unless it is withdrawn.
+type operation struct {
+	value ir.Operation
+	size  int
+	done  func(ir.OperationResult, error)
+}
+
+// Producer saves messages on one ledger, once each and in the order of the calls of Send. It
+// batches them into transactions and keeps many transactions in flight. It is safe for concurrent use.
+type Producer struct {
+	client  *Client
+	ledger  ir.LedgerID
+	options ProducerOptions
+	// lifetime ends when the producer stops trying; stopped is closed after the last callback.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	// wake tells the transmitting goroutine that its state changed.
+	wake chan struct{}
+
+	mutex      sync.Mutex
+	queue      []*operation
+	queueBytes int
+	window     window
+	// acceptedCount minus finishedCount operations are queued or in flight.
+	acceptedCount, finishedCount uint64
+	closed                       bool
+	// progressAt is the time of the last answer, or of the first operation after an idle period.
+	progressAt time.Time
+	// changed is closed when the queue shrinks or operations finish. It is nil while nobody waits.
+	changed chan struct{}
+}
+
+// NewProducer returns a producer for the ledger called ledgerName with the default options.
+func (c *Client) NewProducer(ledgerName string) (*Producer, error) {
+	return c.NewProducerWithOptions(ledgerName, ProducerOptions{})
+}
+
+// NewProducerWithOptions returns a producer for the ledger called ledgerName. It connects on first use.
+func (c *Client) NewProducerWithOptions(ledgerName string, options ProducerOptions) (*Producer, error) {
+	ledger, err := c.resolveLedger(c.lifetime, ledgerName)
+	if err != nil {
+		return nil, err
+	}
+	return c.startProducer(ledger, newProducerID(), options), nil
+}
+
+func newProducerID() (id ir.ProducerID) {
+	rand.Read(id[:])
+	return id
+}
+
+func (c *Client) startProducer(ledger ir.LedgerID, id ir.ProducerID, options ProducerOptions) *Producer {
+	options.BatchInterval = cmp.Or(options.BatchInterval, 20*time.Millisecond)
+	options.BufferBytes = cmp.Or(options.BufferBytes, 16<<20)
+	options.StallTimeout = min(cmp.Or(options.StallTimeout, 2*time.Minute), maxStallTimeout) + c.Registry().GetLedger(ledger).FinalityDelay.Std()
+	p := &Producer{
+		client:  c,
+		ledger:  ledger,
+		options: options,
+		stopped: make(chan struct{}),
+		wake:    make(chan struct{}, 1),
+		window:  window{producer: id},
+	}
+	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
+	go p.run()
+	return p
+}
+
+// Send accepts message and returns. Unless it returns an error, done is called exactly once: with
+// the ID when the message is saved, or with an error, which matches ErrUnknownFate if the message
+// may have been saved. The calls of done are in the order of the calls of Send, on one goroutine;
+// they must not wait for this producer. ctx bounds only the wait for buffer space.
+func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
+	if message.IdempotencyKey != "" {
+		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
+	}
+	send, err := p.client.buildSend(ctx, p.ledger, &message)
+	if err != nil {
+		return err
+	}
+	return p.enqueue(ctx, &operation{
+		value: send,
+		size:  getSizeBound(send),
+		done:  func(result ir.OperationResult, err error) { done(getSentID(result, err)) },
+	})
+}
+
+func (c *Client) buildSend(ctx context.Context, source ir.LedgerID, message *Message) (*ir.Send, error) {
+	return resolve(ctx, c, func(current *registry.Registry) (*ir.Send, error) { return message.buildOperation(current, source) }, source)
+}
+
+func getSentID(result ir.OperationResult, err error) (ir.MessageID, error) {
+	if err != nil {
+		return ir.MessageID{}, err
+	}
+	if len(result.Sent) != 1 {
+		return ir.MessageID{}, newUnknownFateError(ir.Errorf(ir.CodeInternal, "the result of a send has %d IDs, expected 1", len(result.Sent)))
+	}
+	return result.Sent[0], nil
+}
+
+func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
+		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
+	}
+	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
+		if p.options.RefuseWhenFull {
+			return ir.Errorf(ir.CodeOverloaded, "the producer's buffer of %d bytes is full, and the message was not sent; send more slowly or raise BufferBytes",
+				p.options.BufferBytes)
+		}
+		if err := p.waitForChange(ctx); err != nil {
+			return err
+		}
+	}
+	if p.closed {
+		return errClosed
+	}
+	if p.acceptedCount == p.finishedCount {
+		p.progressAt = time.Now()
+	}
+	p.queue = append(p.queue, accepted)
+	p.queueBytes += accepted.size
+	p.acceptedCount++
+	if len(p.queue) == 1 || p.hasFullBatch() {
+		p.wakeTransmitter()
+	}
+	return nil
+}
+
+// withdraw removes an operation that is not in a transaction yet, and reports whether it did.
+func (p *Producer) withdraw(withdrawn *operation) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.queue, withdrawn)
+	if index >= 0 {
+		p.queue = slices.Delete(p.queue, index, index+1)
+		p.queueBytes -= withdrawn.size
+		p.finishedCount++
+		p.signalChange()
+	}
+	return index >= 0
+}
+
+// Flush waits until the callbacks of all messages accepted so far have returned.
+func (p *Producer) Flush(ctx context.Context) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for target := p.acceptedCount; p.finishedCount < target; {
+		if err := p.waitForChange(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close refuses further messages and flushes. If ctx ends first, the unanswered messages fail.
+// Every callback has returned when Close does.
+func (p *Producer) Close(ctx context.Context) error {
+	p.refuseOperations()
+	err := p.Flush(ctx)
+	p.cancel()
+	<-p.stopped
+	return err
+}
+
+func (p *Producer) refuseOperations() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.closed = true
+	p.signalChange()
+}
+
+// waitForChange releases the mutex until signalChange is called or ctx ends.
+func (p *Producer) waitForChange(ctx context.Context) error {
+	if p.changed == nil {
+		p.changed = make(chan struct{})
+	}
+	changed := p.changed
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *Producer) signalChange() {
+	if p.changed != nil {
+		close(p.changed)
+		p.changed = nil
+	}
+}
+
+func (p *Producer) wakeTransmitter() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+// Query runs an application's Query handler on the final state of the ledger called ledgerName.
+func (c *Client) Query(ctx context.Context, ledgerName, application string, request []byte) ([]byte, error) {
+	if err := checkText("application", application); err != nil {
+		return nil, err
+	}
+	response, err := readByName(ctx, c, ledgerName, service.Query, &hopgatev1.QueryRequest{Application: application, Request: request})
+	return response.GetResponse(), err
+}
+
+// GetProof returns the proof of a message's outcome from its destination, or
+// ir.CodeUnknownMessage while there is no outcome. It does not verify the proof.
+func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
+	text, err := c.resolveMessageID(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := read(ctx, c, id.Destination, service.GetProof, &hopgatev1.GetProofRequest{Id: text})
+	if err != nil {
+		return nil, err
+	}
+	return ir.DecodeProof(response.Proof)
+}
+
+// CertifyHistory returns a certificate for the checkpoint of the history record at index, and the
+// signed revisions that a proof from that record needs.
+func (c *Client) CertifyHistory(ctx context.Context, ledgerName string, index uint64) (certificate ir.Quorum, revisions [][]byte, err error) {
+	response, err := readByName(ctx, c, ledgerName, service.CertifyHistory, &hopgatev1.CertifyHistoryRequest{Index: index})
+	if err != nil {
+		return ir.Quorum{}, nil, err
+	}
+	certificate, err = ir.DecodeQuorum(response.Certificate)
+	return certificate, response.Revisions, err
+}
+
+// LogBounds says that a log retains the records from First to Next - 1. Following the log after
+// Next - 1 yields only new records.
+type LogBounds struct{ First, Next uint64 }
+
+// GetLogBounds returns the bounds of a log of the ledger called ledgerName.
+func (c *Client) GetLogBounds(ctx context.Context, ledgerName string, log Log) (LogBounds, error) {
+	response, err := readByName(ctx, c, ledgerName, service.GetLogBounds, &hopgatev1.GetLogBoundsRequest{Log: log})
+	return LogBounds{First: response.GetFirst(), Next: response.GetNext()}, err
+}
+
+// Overview is the state of a ledger's links, streams and channels.
+type Overview = hopgatev1.GetOverviewResponse
+
+// GetOverview returns the overview of the ledger called ledgerName.
+func (c *Client) GetOverview(ctx context.Context, ledgerName string) (*Overview, error) {
+	return readByName(ctx, c, ledgerName, service.GetOverview, &hopgatev1.GetOverviewRequest{})
+}
+
+// Refusal is an entry of a ledger's log of refused evidence.
+type Refusal struct {
+	Index  uint64    `json:"index"`
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+	Code   ir.Code   `json:"code"`
+	Detail string    `json:"detail"`
+	// Link is nil, ID (the claimed identity) empty and Hop 0 if they cannot be told.
+	Link *Link  `json:"link"`
+	ID   string `json:"id"`
+	Hop  int    `json:"hop"`
+	// Count is the number of refusals that the entry stands for.
+	Count uint64 `json:"count"`
+}
+
+// ListRefusals returns all retained refusals with an index above after.
+func (c *Client) ListRefusals(ctx context.Context, ledgerName string, after uint64) (refusals []Refusal, err error) {
+	for {
+		response, err := readByName(ctx, c, ledgerName, service.ListRefusals, &hopgatev1.ListRefusalsRequest{After: after})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range response.Refusals {
+			refusal := Refusal{
+				Index: entry.Index, Height: entry.Height, Time: convertTime(entry.Time), ID: entry.ClaimedId, Count: entry.Count,
+				Code: ir.Code(entry.Error.GetCode()), Detail: entry.Error.GetDetail(), Hop: int(entry.Error.GetHop()),
+			}
+			if entry.Link != nil {
+				refusal.Link = new(convertLink(entry.Link))
+			}
+			refusals, after = append(refusals, refusal), entry.Index
+		}
+		if len(response.Refusals) < maxPageLength {
+			return refusals, nil
+		}
+	}
+}
+
+// maxPageLength is the length of a full page of a list.
+const maxPageLength = 1000
+
+// ReplicaStatus is one replica's own view. If Err is set, only Name is set besides.
+type ReplicaStatus struct {
+	Name string
+	Err  error
+	// Leader is the name of the leader that the replica knows, or empty.
+	Leader               string
+	IsLeader, Recovering bool
+	Height               uint64
+	// ApplyLag is how long the oldest block that the replica has not applied has been final.
+	ApplyLag time.Duration
+}
+
+// ListReplicas asks every replica of the ledger called ledgerName for its status, in parallel.
+func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]ReplicaStatus, error) {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
+	defer cancel()
+	endpoints := c.getReplicas(ledger).endpoints
+	statuses := make([]ReplicaStatus, len(endpoints))
+	var group sync.WaitGroup
+	for index, replica := range endpoints {
+		group.Go(func() {
+			response, err := replica.service.GetReplicaStatus(ctx, connect.NewRequest(&hopgatev1.GetReplicaStatusRequest{}))
+			if err != nil {
+				statuses[index] = ReplicaStatus{Name: replica.name, Err: convertError(replica, err).cause}
+				return
+			}
+			status := response.Msg
+			statuses[index] = ReplicaStatus{
+				Name:       replica.name,
+				Err:        nil,
+				Leader:     status.Leader,
+				IsLeader:   status.IsLeader,
+				Recovering: status.Recovering,
+				Height:     status.Height,
+				ApplyLag:   ir.Duration(status.ApplyLagMs).Std(),
+			}
+		})
+	}
+	group.Wait()
+	return statuses, nil
+}
+
+// convertTime returns the zero time for nil.
+func convertTime(timestamp *timestamppb.Timestamp) time.Time {
+	if timestamp == nil {
+		return time.Time{}
+	}
+	return timestamp.AsTime()
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// refreshInterval is the shortest time between refreshes that unknown names cause.
+	refreshInterval = time.Second
+	// refreshLedgerCount is the number of ledgers that RefreshRegistry asks.
+	refreshLedgerCount = 5
+)
+
+// RefreshRegistry asks some ledgers, first those in preferred, for newer revisions and returns the
+// newest registry. Ledgers that do not answer within twice FailoverTimeout are ignored.
+func (c *Client) RefreshRegistry(ctx context.Context, preferred ...ir.LedgerID) *registry.Registry {
+	ctx, cancel := context.WithTimeout(ctx, 2*c.config.FailoverTimeout)
+	defer cancel()
+	current, ledgers := c.Registry(), map[ir.LedgerID]bool{}
+	candidates := append([]ir.LedgerID{}, preferred...)
+	for _, ledger := range current.Records().Ledgers {
+		candidates = append(candidates, ledger.ID)
+	}
+	var group sync.WaitGroup
+	for _, ledger := range candidates {
+		if len(ledgers) < refreshLedgerCount && !ledgers[ledger] && current.GetLedger(ledger) != nil {
+			ledgers[ledger] = true
+			group.Go(func() { c.fetchRevisions(ctx, ledger) })
+		}
+	}
+	group.Wait()
+	return c.Registry()
+}
+
+// fetchRevisions applies the revisions that ledger has and the client lacks, as far as it can get
+// and verify them.
+func (c *Client) fetchRevisions(ctx context.Context, ledger ir.LedgerID) {
+	for {
+		current := c.Registry()
+		response, err := read(ctx, c, ledger, service.ListRevisions, &hopgatev1.ListRevisionsRequest{After: current.Revision()})
+		if err != nil || len(response.Revisions) == 0 {
+			return
+		}
+		next, err := current.ApplyAll(response.Revisions)
+		if err != nil || c.registry.CompareAndSwap(current, next) && next.Revision() >= response.Revision {
+			return
+		}
+	}
+}
+
+// observeRevision catches up in the background if ledger has a newer revision than the client.
+func (c *Client) observeRevision(ledger ir.LedgerID, revision uint64) {
+	if revision > c.Registry().Revision() && c.catchingUp.CompareAndSwap(false, true) {
+		go func() {
+			defer c.catchingUp.Store(false)
+			c.fetchRevisions(c.lifetime, ledger)
+		}()
+	}
+}
+
+// resolve calls lookUp, and calls it again with a refreshed registry if the error may come from an old one.
+func resolve[T any](ctx context.Context, c *Client, lookUp func(*registry.Registry) (T, error), preferred ...ir.LedgerID) (T, error) {
+	value, err := lookUp(c.Registry())
+	if code := ir.GetCode(err); code != ir.CodeUnknownLedger && code != ir.CodeUnknownLink && code != ir.CodeTooLarge {
+		return value, err
+	}
+	c.refreshMutex.Lock()
+	if time.Since(c.refreshedAt) >= refreshInterval {
+		c.RefreshRegistry(ctx, preferred...)
+		c.refreshedAt = time.Now()
+	}
+	c.refreshMutex.Unlock()
+	return lookUp(c.Registry())
+}
+
+func (c *Client) resolveLedger(ctx context.Context, name string) (ir.LedgerID, error) {
+	return resolve(ctx, c, func(current *registry.Registry) (ir.LedgerID, error) { return current.ResolveLedger(name) })
+}
+
+// ParseMessageID parses "source/destination/application/sequence".
+func (c *Client) ParseMessageID(ctx context.Context, text string) (ir.MessageID, error) {
+	return resolve(ctx, c, func(current *registry.Registry) (ir.MessageID, error) { return current.ParseMessageID(text) })
+}
+
+// FormatMessageID is the inverse of ParseMessageID.
+func (c *Client) FormatMessageID(id ir.MessageID) string { return c.Registry().FormatMessageID(id) }
+
+// resolveMessageID returns the text of id, and fails unless both of its ledgers are registered.
+func (c *Client) resolveMessageID(ctx context.Context, id ir.MessageID) (string, error) {
+	return resolve(ctx, c, func(current *registry.Registry) (string, error) {
+		text := current.FormatMessageID(id)
+		_, err := current.ParseMessageID(text)
+		return text, err
+	}, id.Source, id.Destination)
+}
+
+// ListRevisions returns the number of the revision in force on the ledger called ledgerName, and one
+// page of its signed revisions from number after + 1 on. It does not verify them.
+func (c *Client) ListRevisions(ctx context.Context, ledgerName string, after uint64) (revision uint64, signed [][]byte, err error) {
+	response, err := readByName(ctx, c, ledgerName, service.ListRevisions, &hopgatev1.ListRevisionsRequest{After: after})
+	return response.GetRevision(), response.GetRevisions(), err
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+// sessionIdleTimeout is how long a producer without operations keeps its stream.
+const sessionIdleTimeout = 10 * time.Second
+
+// errSessionDone ends a session for a reason that is not the replica's fault.
+var errSessionDone = errors.New("session is done")
+
+// run opens one session after another while there are operations. All callbacks run on it.
+func (p *Producer) run() {
+	defer close(p.stopped)
+	policy := failover{client: p.client}
+	index := -1
+	for p.waitForOperations() {
+		replicas := p.client.getReplicas(p.ledger)
+		if index < 0 {
+			index = replicas.selectFrom(int(replicas.leader.Load()))
+		}
+		failure := p.runSession(policy.connect(p.lifetime, replicas.endpoints[index]), func() {
+			replicas.leader.Store(int32(index))
+			replicas.reader.Store(int32(index))
+		})
+		switch {
+		case p.lifetime.Err() != nil:
+		case failure == nil:
+			p.finishRefused()
+			index = -1
+		case !failure.isRetryable():
+			p.abandonAll(failure.cause)
+		default:
+			if p.isStalled() {
+				p.abandonAll(newUnreachableError(replicas.ledgerName, failure))
+			}
+			index = policy.selectNext(p.lifetime, replicas, index, failure)
+		}
+	}
+	p.refuseOperations()
+	p.abandonAll(errClosed)
+}
+
+// waitForOperations returns false once the producer's lifetime has ended.
+func (p *Producer) waitForOperations() bool {
+	for p.lifetime.Err() == nil {
+		p.mutex.Lock()
+		idle := p.acceptedCount == p.finishedCount
+		p.mutex.Unlock()
+		if !idle {
+			return true
+		}
+		select {
+		case <-p.wake:
+		case <-p.lifetime.Done():
+		}
+	}
+	return false
+}
+
+func (p *Producer) isStalled() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.acceptedCount > p.finishedCount && time.Since(p.progressAt) > p.options.StallTimeout
+}
+
+// runSession transmits from the oldest unanswered transaction on, once the replica has confirmed
+// that it leads. It returns nil if the session ended with errSessionDone.
+func (p *Producer) runSession(current *connection, onLeader func()) *replicaError {
+	s := &session{stream: current.replica.service.SubmitStream(current.ctx), unanswered: map[uint64]*transaction{}}
+	var transmitter sync.WaitGroup
+	_ = s.stream.Send(nil) // This sends the headers. Receive reports the cause of a failure.
+	response, err := s.stream.Receive()
+	if err == nil {
+		onLeader()
+		transmitter.Go(func() { p.transmit(current.ctx, s) })
+	}
+	for err == nil {
+		if err = current.handle(func() error { return p.handleResponse(s, response) }); err == nil {
+			response, err = s.stream.Receive()
+		}
+	}
+	failure := current.close(err)
+	// The stream is cancelled already. CloseResponse ends a blocked Send, and Connect forbids
+	// calling CloseRequest during one.
+	_ = s.stream.CloseResponse()
+	transmitter.Wait()
+	_ = s.stream.CloseRequest()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.window.rewind(0)
+	if errors.Is(err, errSessionDone) {
+		return nil
+	}
+	return failure
+}
+
+// decodeResponse returns the results of a transmission, or why it has none.
+func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationResult, *replicaError) {
+	if response.Error != nil {
+		return nil, decodeError(response.Error)
+	}
+	decoded, err := ir.DecodeResponse(response.Response)
+	if err != nil {
+		return nil, &replicaError{cause: ir.Errorf(ir.CodeInternal, "the ledger's response: %v", err)}
+	}
+	if decoded.Err != nil {
+		return nil, &replicaError{cause: decoded.Err, answered: true}
+	}
+	return decoded.Results, nil
+}
+
+// handleResponse returns an error if the session must end.
+func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
+	if response.Tag == 0 {
+		p.client.observeRevision(p.ledger, response.Revision)
+		return p.checkProgress()
+	}
+	results, failure := decodeResponse(response)
+	if failure != nil && failure.mayBecomeFinal() {
+		return failure
+	}
+	p.mutex.Lock()
+	transmitted := s.unanswered[response.Tag]
+	if transmitted == nil || failure == nil && len(results) != len(transmitted.operations) {
+		p.mutex.Unlock()
+		return &replicaError{cause: ir.Errorf(ir.CodeInternal, "the response with tag %d and %d results matches no transaction",
+			response.Tag, len(results))}
+	}
+	delete(s.unanswered, response.Tag)
+	if failure != nil {
+		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
+	} else {
+		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
+	}
+	answered := p.window.popAnswered()
+	isRefused := p.window.isOldestRefused()
+	p.mutex.Unlock()
+	p.wakeTransmitter()
+	for _, final := range answered {
+		p.finish(final.operations, final.results, nil)
+	}
+	if isRefused {
+		return errSessionDone
+	}
+	if failure != nil && failure.cause.Code == ir.CodeNotLeader {
+		return failure
+	}
+	return nil
+}
+
+// checkProgress ends a session that is idle or stalled.
+func (p *Producer) checkProgress() error {
+	isStalled := p.isStalled()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isStalled {
+		return cmp.Or(p.window.overload, &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "its leader finished no transaction for %v",
+			p.options.StallTimeout)})
+	}
+	if p.acceptedCount == p.finishedCount && time.Since(p.progressAt) > sessionIdleTimeout {
+		return errSessionDone
+	}
+	return nil
+}
+
+// finish calls the callbacks of operations with their results, or with err if results is nil.
+func (p *Producer) finish(operations []*operation, results []ir.OperationResult, err error) {
+	for index, finished := range operations {
+		switch {
+		case results == nil:
+			finished.done(ir.OperationResult{}, err)
+		case results[index].Err != nil:
+			finished.done(ir.OperationResult{}, results[index].Err)
+		default:
+			finished.done(results[index], nil)
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.finishedCount, p.progressAt = p.finishedCount+uint64(len(operations)), time.Now()
+	p.signalChange()
+}
+
+// finishRefused fails the oldest transaction if the ledger refused it for good. Its sequence then
+// stays unused, so no later transaction can be applied: their operations go back to the queue.
+func (p *Producer) finishRefused() {
+	p.mutex.Lock()
+	if !p.window.isOldestRefused() {
+		p.mutex.Unlock()
+		return
+	}
+	oldest := p.window.transactions[0]
+	if oldest.unrefusedCount > 0 && oldest.refusal.Code != ir.CodeIdempotencyConflict {
+		p.mutex.Unlock()
+		p.abandonAll(oldest.refusal) // An earlier transmission may have been applied.
+		return
+	}
+	var requeued []*operation
+	for _, later := range p.window.reset()[1:] {
+		requeued = append(requeued, later.operations...)
+		p.queueBytes += later.size
+	}
+	p.queue = append(requeued, p.queue...)
+	p.mutex.Unlock()
+	p.finish(oldest.operations, nil, oldest.refusal)
+}
+
+// abandonAll fails every unanswered operation with cause, between sessions.
+func (p *Producer) abandonAll(cause error) {
+	p.mutex.Lock()
+	transactions, queue := p.window.reset(), p.queue
+	p.queue, p.queueBytes = nil, 0
+	p.mutex.Unlock()
+	for _, abandoned := range transactions {
+		if abandoned.unrefusedCount > 0 {
+			p.finish(abandoned.operations, abandoned.results, newUnknownFateError(cause))
+		} else {
+			p.finish(abandoned.operations, nil, cause)
+		}
+	}
+	p.finish(queue, nil, cause)
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+// State is a message's state. StateExecuted and StateFailed are terminal.
+type State string
+
+// States.
+const (
+	StatePending State = "pending"
+	// StateExecuted includes an execution that ended with an application error.
+	StateExecuted State = "executed"
+	StateFailed   State = "failed"
+)
+
+// Blocker is what a pending message waits for.
+type Blocker string
+
+// Blockers.
+const (
+	BlockedByFinality        Blocker = "finality"
+	BlockedByChallengeWindow Blocker = "challenge_window"
+	// BlockedByRelay means that the message waits for a relayer, attestors or watchers.
+	BlockedByRelay Blocker = "relay"
+	// BlockedByLink means that the next link is paused, frozen or removed.
+	BlockedByLink        Blocker = "link"
+	BlockedByUnreachable Blocker = "ledger_unreachable"
+	BlockedByPredecessor Blocker = "channel_predecessor"
+	// BlockedByRetry means that the last attempt is lost, and the source will make another.
+	BlockedByRetry  Blocker = "retry"
+	BlockedByNoPath Blocker = "no_path"
+	// BlockedByDeadline means that the deadline has passed, and the destination has yet to decide.
+	BlockedByDeadline Blocker = "deadline"
+)
+
+// Link is one direction of a link.
+type Link struct {
+	From     string `json:"from"`
+	To       string `json:"to"`
+	Protocol string `json:"protocol"`
+	// Settlement marks the implicit link that carries only expire attempts.
+	Settlement bool `json:"settlement,omitempty"`
+}
+
+// Hop is one link of a message's path.
+type Hop struct {
+	Link
+	// Passed is set once the receiver has accepted the hop.
+	Passed bool `json:"passed"`
+	// Receipt is the receipt's hash in hexadecimal, once the destination has verified it.
+	Receipt string `json:"receipt,omitempty"`
+	// Time is the time of the receiver's accepting block, if it is known.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// Attempt is one try of a message.
+type Attempt struct {
+	Number uint64 `json:"number"`
+	// Kind is "deliver", "cancel" or "expire".
+	Kind string `json:"kind"`
+	// Path lists the ledgers, both ends included.
+	Path []string  `json:"path"`
+	Time time.Time `json:"time,omitzero"`
+}
+
+// Status is where a message is, or how it ended.
+type Status struct {
+	ID    string `json:"id"`
+	State State  `json:"status"`
+	// OutcomeUnknown marks a pending status that the destination has not confirmed: the source has
+	// learned no outcome, but the destination may have decided one.
+	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
+	// Reason says why the message waits or failed, or gives the application's error. For a failed
+	// message it is the verdict.
+	Reason string `json:"reason"`
+	// Verdict is the name of the destination's ir.Verdict, or empty while the message is pending.
+	Verdict string `json:"verdict,omitempty"`
+	// Result is the application's result.
+	Result    []byte    `json:"result,omitempty"`
+	DecidedAt time.Time `json:"decided_at,omitzero"`
+	// Hops is the path of the deciding or the latest attempt. It is empty after pruning, and if the
+	// only ledger that knows it is unreachable.
+	Hops []Hop `json:"hops"`
+	// Attempts holds the first and the latest attempt of a pending message, or the deciding one.
+	Attempts []Attempt `json:"attempts,omitempty"`
+
+	// At is the last ledger that is known to have accepted a pending message.
+	At        string  `json:"at,omitempty"`
+	BlockedBy Blocker `json:"blocked_by,omitempty"`
+	// ExpectedBy is when the latest attempt's outcome is final if nothing fails.
+	ExpectedBy time.Time `json:"expected_by,omitzero"`
+	Cancelling bool      `json:"cancelling,omitempty"`
+
+	Sender   string    `json:"sender,omitempty"`
+	Channel  string    `json:"channel,omitempty"`
+	Ordered  bool      `json:"ordered,omitempty"`
+	Deadline time.Time `json:"deadline,omitzero"`
+	// Unreachable lists the ledgers that did not answer, so that the status may lack details.
+	Unreachable []string `json:"unreachable,omitempty"`
+}
+
+func convertLink(link *hopgatev1.Link) Link {
+	return Link{From: link.GetFrom(), To: link.GetTo(), Protocol: link.GetProtocol(), Settlement: link.GetSettlement()}
+}
+
+func convertAttempt(attempt *hopgatev1.Attempt) Attempt {
+	converted := Attempt{Number: attempt.Number, Kind: attempt.Kind, Time: convertTime(attempt.Time)}
+	for index, link := range attempt.Path {
+		if index == 0 {
+			converted.Path = append(converted.Path, link.From)
+		}
+		converted.Path = append(converted.Path, link.To)
+	}
+	return converted
+}
+
+func (s *Status) setHeader(header *hopgatev1.Header) {
+	if header != nil {
+		s.Sender, s.Channel, s.Ordered, s.Deadline = header.Sender, header.Channel, header.ChannelSequence > 0, convertTime(header.Deadline)
+	}
+}
+
+func (s *Status) setVerdict(verdict string, result []byte) {
+	switch s.Verdict = verdict; verdict {
+	case ir.VerdictExecuted.String():
+		s.State, s.Result = StateExecuted, result
+	case ir.VerdictApplicationError.String():
+		s.State, s.Reason = StateExecuted, verdict
+		if len(result) > 0 {
+			s.Reason += ": " + string(result)
+		}
+	default:
+		s.State, s.Reason = StateFailed, verdict
+	}
+}
+
+// setArrival copies what the destination has verified.
+func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse) {
+	s.setHeader(destination.Header)
+	s.Hops = []Hop{}
+	for _, hop := range destination.Hops {
+		s.Hops = append(s.Hops, Hop{Link: convertLink(hop.Link), Passed: true, Receipt: hop.Receipt, Time: convertTime(hop.ReceivedAt)})
+	}
+	if destination.Attempt != nil && s.Attempts == nil {
+		s.Attempts = []Attempt{convertAttempt(destination.Attempt)}
+	}
+}
+
+// convertSourceStatus returns the status as far as the source knows it.
+func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
+	status := &Status{ID: source.Id, State: StatePending, Hops: []Hop{}}
+	if source.Verdict != "" {
+		status.setVerdict(source.Verdict, nil)
+		return status
+	}
+	status.setHeader(source.Header)
+	status.ExpectedBy = convertTime(source.ExpectedBy)
+	status.Cancelling = source.Cancelling
+	for _, attempt := range source.Attempts {
+		status.Attempts = append(status.Attempts, convertAttempt(attempt))
+		status.Hops = status.Hops[:0]
+		for _, link := range attempt.Path {
+			status.Hops = append(status.Hops, Hop{Link: convertLink(link)})
+		}
+	}
+	return status
+}

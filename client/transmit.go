@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+const maxBatchBytes = 1 << 20
+
+// session is a producer's stream to the leader. Its fields are guarded by the producer's mutex.
+type session struct {
+	stream *connect.BidiStreamForClient[hopgatev1.SubmitStreamRequest, hopgatev1.SubmitStreamResponse]
+	// unanswered maps tags to the transactions that were transmitted with them.
+	unanswered map[uint64]*transaction
+	lastTag    uint64
+	batchedAt  time.Time
+}
+
+func (p *Producer) hasFullBatch() bool {
+	return len(p.queue) >= ir.MaxOperations || p.queueBytes >= min(maxBatchBytes, p.options.BufferBytes/2)
+}
+
+// takeBatch moves operations from the queue into a new transaction.
+func (p *Producer) takeBatch(now time.Time) *transaction {
+	batch := &transaction{ClientTransaction: ir.ClientTransaction{
+		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.Add(transactionValidity).UnixMilli()),
+		Operations: make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
+	}}
+	for _, queued := range p.queue[:cap(batch.Operations)] {
+		if batch.size > 0 && batch.size+queued.size > maxBatchBytes {
+			break
+		}
+		batch.Operations = append(batch.Operations, queued.value)
+		batch.size += queued.size
+	}
+	count := len(batch.Operations)
+	batch.operations = p.queue[:count:count]
+	p.queue = p.queue[count:]
+	p.queueBytes -= batch.size
+	if len(p.queue) == 0 {
+		p.queue = nil
+	}
+	p.signalChange()
+	return batch
+}
+
+// selectTransmission returns the transaction to transmit now and its tag. Otherwise it returns
+// nil and the time to wait, which is 0 if only a wake can change the answer.
+func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, w := time.Now(), &p.window
+	if delay := w.resumeAt.Sub(now); delay > 0 {
+		return nil, 0, delay
+	}
+	if w.next == len(w.transactions) {
+		if len(p.queue) == 0 || w.isFull() {
+			return nil, 0, 0
+		}
+		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
+			return nil, 0, delay
+		}
+		s.batchedAt = now
+		w.push(p.takeBatch(now))
+	}
+	selected := w.transactions[w.next]
+	if selected.refusal != nil {
+		return nil, 0, 0
+	}
+	w.next++
+	s.lastTag++
+	selected.unrefusedCount++
+	selected.tag, s.unanswered[s.lastTag] = s.lastTag, selected
+	return selected, s.lastTag, 0
+}
+
+// transmit writes transactions to the session's stream until ctx ends or a write fails. The
+// receiving side reports the cause of such a failure.
+func (p *Producer) transmit(ctx context.Context, s *session) {
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		selected, tag, delay := p.selectTransmission(s)
+		if selected != nil {
+			if selected.Signature == (ir.Signature{}) {
+				digest, _ := selected.Hash(p.client.Registry().Network())
+				selected.Signature = p.client.config.Key.Sign(digest)
+			}
+			if s.stream.Send(&hopgatev1.SubmitStreamRequest{Tag: tag, Transaction: selected.Encode()}) != nil {
+				return
+			}
+			continue
+		}
+		if delay > 0 {
+			timer.Reset(delay)
+		}
+		select {
+		case <-p.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	maxWindowTransactions = ir.MaxUnacknowledged / 2
+	maxWindowBytes        = 256 << 20
+	minResendDelay        = 20 * time.Millisecond
+	maxResendDelay        = 500 * time.Millisecond
+)
+
+// transaction is a batch of operations that has its sequence.
+type transaction struct {
+	ir.ClientTransaction
+	operations []*operation
+	size       int
+	// tag is of the latest transmission, or 0 if the transaction waits for another one.
+	tag uint64
+	// unrefusedCount counts the transmissions that the ledger may have applied.
+	unrefusedCount int
+	// results is the ledger's final answer, and refusal its refusal of the whole transaction.
+	results []ir.OperationResult
+	refusal *ir.Error
+}
+
+// window is a producer's unanswered transactions, in sequence order.
+type window struct {
+	producer     ir.ProducerID
+	lastSequence uint64
+	transactions []*transaction
+	bytes        int
+	// next is the index of the next transaction to transmit, not before resumeAt.
+	next        int
+	resumeAt    time.Time
+	resendDelay time.Duration
+	// overload is the latest refusal for load since the last answer, or nil.
+	overload *replicaError
+}
+
+func (w *window) isFull() bool {
+	return len(w.transactions) >= maxWindowTransactions || w.bytes >= maxWindowBytes
+}
+
+// push gives added the next sequence.
+func (w *window) push(added *transaction) {
+	added.Producer = w.producer
+	added.Sequence = w.lastSequence + 1
+	added.Acknowledged = w.lastSequence - uint64(len(w.transactions))
+	w.transactions = append(w.transactions, added)
+	w.bytes += added.size
+	w.lastSequence = added.Sequence
+}
+
+// popAnswered removes and returns the leading transactions that have results.
+func (w *window) popAnswered() (answered []*transaction) {
+	for len(w.transactions) > 0 && w.transactions[0].results != nil {
+		answered = append(answered, w.transactions[0])
+		w.bytes -= w.transactions[0].size
+		w.transactions[0] = nil
+		w.transactions = w.transactions[1:]
+		w.next = max(w.next-1, 0)
+		w.resendDelay = 0
+		w.overload = nil
+	}
+	return answered
+}
+
+// rewind makes the transactions from index on wait for another transmission.
+func (w *window) rewind(index int) {
+	for ; w.next > index; w.next-- {
+		w.transactions[w.next-1].tag = 0
+	}
+}
+
+// recordRefusal handles the refusal of the transmission of refused with tag.
+func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Error) {
+	refused.unrefusedCount--
+	if refused.tag != tag || refused.results != nil {
+		return
+	}
+	switch refusal.Code {
+	case ir.CodeOverloaded, ir.CodeRateLimited:
+		w.overload = &replicaError{cause: refusal, answered: true}
+		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
+	case ir.CodeSequenceGap, ir.CodeNotLeader:
+		w.rewind(0)
+	default:
+		// Later transactions cannot be applied. Transmission stops until this one is the oldest.
+		w.rewind(int(refused.Sequence - w.transactions[0].Sequence))
+		refused.refusal = refusal
+		return
+	}
+	w.resendDelay = min(max(2*w.resendDelay, minResendDelay), maxResendDelay)
+	w.resumeAt = time.Now().Add(w.resendDelay)
+}
+
+// reset empties the window, starts a new producer ID and returns the removed transactions.
+func (w *window) reset() []*transaction {
+	removed := w.transactions
+	*w = window{producer: newProducerID()}
+	return removed
+}
+
+func (w *window) isOldestRefused() bool {
+	return len(w.transactions) > 0 && w.transactions[0].refusal != nil
+}

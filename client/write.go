@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Send saves message on the ledger called source and returns its ID once that is final. It needs
+// no other ledger. Concurrent calls share transactions.
+func (c *Client) Send(ctx context.Context, source string, message Message) (ir.MessageID, error) {
+	ledger, err := c.resolveLedger(ctx, source)
+	if err != nil {
+		return ir.MessageID{}, err
+	}
+	send, err := c.buildSend(ctx, ledger, &message)
+	if err != nil {
+		return ir.MessageID{}, err
+	}
+	return getSentID(c.execute(ctx, ledger, send, message.IdempotencyKey))
+}
+
+// Call describes a call of an application.
+type Call struct {
+	Application string
+	Input       []byte
+	// IdempotencyKey is as in Message.
+	IdempotencyKey string
+}
+
+// CallResult is what a successful call did.
+type CallResult struct {
+	Output []byte
+	// Sent lists the messages that the application sent.
+	Sent []ir.MessageID
+}
+
+// Call runs an application's OnCall handler on the ledger called ledgerName and returns once that is final.
+func (c *Client) Call(ctx context.Context, ledgerName string, call Call) (CallResult, error) {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err != nil {
+		return CallResult{}, err
+	}
+	if err := checkText("application", call.Application); err != nil {
+		return CallResult{}, err
+	}
+	if len(call.Input) > ir.MaxPayloadSize {
+		return CallResult{}, ir.Errorf(ir.CodeTooLarge, "input has %d bytes, the limit is %d", len(call.Input), ir.MaxPayloadSize)
+	}
+	result, err := c.execute(ctx, ledger, &ir.Call{Application: call.Application, Input: call.Input}, call.IdempotencyKey)
+	return CallResult{Output: result.Output, Sent: result.Sent}, err
+}
+
+// Cancel asks the source for cancel attempts. The message may still execute: the destination decides.
+func (c *Client) Cancel(ctx context.Context, id ir.MessageID) error {
+	if _, err := c.resolveMessageID(ctx, id); err != nil {
+		return err
+	}
+	_, err := c.execute(ctx, id.Source, &ir.Cancel{ID: id}, "")
+	return err
+}
+
+// Retry asks the source for one more attempt now, over path if it is not empty.
+func (c *Client) Retry(ctx context.Context, id ir.MessageID, path []string) error {
+	if _, err := c.resolveMessageID(ctx, id); err != nil {
+		return err
+	}
+	via, err := resolve(ctx, c, func(current *registry.Registry) ([]ir.LedgerID, error) { return ResolvePath(current, path) }, id.Source)
+	if err == nil {
+		_, err = c.execute(ctx, id.Source, &ir.Retry{ID: id, Via: via}, "")
+	}
+	return err
+}
+
+// CommitArchive reports that an archive holds the ledger's history up to the record at index.
+func (c *Client) CommitArchive(ctx context.Context, ledgerName string, index uint64) error {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err == nil {
+		_, err = c.execute(ctx, ledger, &ir.Archive{Index: index}, "")
+	}
+	return err
+}
+
+// DetachArchive removes the ledger's archive cursor. The ledger then prunes history that is not archived.
+func (c *Client) DetachArchive(ctx context.Context, ledgerName string) error {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err == nil {
+		_, err = c.execute(ctx, ledger, &ir.DetachArchive{}, "")
+	}
+	return err
+}
+
+// execute runs one operation and waits for its result. With an idempotencyKey it is sequence 1 of
+// the producer that the key names; otherwise it goes through the ledger's shared producer.
+func (c *Client) execute(ctx context.Context, ledger ir.LedgerID, value ir.Operation, idempotencyKey string) (ir.OperationResult, error) {
+	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
+	var producer *Producer
+	if idempotencyKey != "" {
+		hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
+		producer = c.startProducer(ledger, ir.ProducerID(hash[:len(ir.ProducerID{})]), options)
+		defer producer.cancel()
+	} else {
+		c.mutex.Lock()
+		if c.producers[ledger] == nil {
+			c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
+		}
+		producer = c.producers[ledger]
+		c.mutex.Unlock()
+	}
+	var result ir.OperationResult
+	finished := make(chan error, 1)
+	pending := &operation{value: value, size: getSizeBound(value), done: func(final ir.OperationResult, err error) {
+		result = final
+		finished <- err
+	}}
+	if err := producer.enqueue(ctx, pending); err != nil {
+		return ir.OperationResult{}, err
+	}
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		if producer.withdraw(pending) {
+			return ir.OperationResult{}, ctx.Err()
+		}
+		return ir.OperationResult{}, newUnknownFateError(ctx.Err())
+	}
+}
+
+// SubmitTransaction submits an encoded transaction of any kind to the ledger's leader and returns
+// the final response. A refusal of the whole transaction is the error. After a failover the
+// transaction is submitted again, so it must be safe to repeat.
+func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encoded []byte) (ir.Response, error) {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err != nil {
+		return ir.Response{}, err
+	}
+	if len(encoded) > ir.MaxTransactionSize {
+		return ir.Response{}, ir.Errorf(ir.CodeTooLarge, "transaction has %d bytes, the limit is %d", len(encoded), ir.MaxTransactionSize)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout+c.Registry().GetLedger(ledger).FinalityDelay.Std())
+	defer cancel()
+	policy := failover{client: c}
+	replicas := c.getReplicas(ledger)
+	mayBeFinal := false
+	for index := replicas.selectFrom(int(replicas.leader.Load())); ; {
+		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)
+		if failure == nil {
+			replicas.leader.Store(int32(index))
+			return ir.Response{Results: results}, nil
+		}
+		mayBeFinal, err = mayBeFinal || unrefused, failure.cause
+		if failure.isRetryable() {
+			index = policy.selectNext(ctx, replicas, index, failure)
+			if ctx.Err() == nil {
+				continue
+			}
+			err = newUnreachableError(ledgerName, failure)
+		}
+		if mayBeFinal {
+			err = newUnknownFateError(err)
+		}
+		return ir.Response{}, err
+	}
+}
+
+// submitOnce submits encoded over current, which it closes. unrefused is set if the ledger may apply it.
+func submitOnce(current *connection, encoded []byte) (results []ir.OperationResult, failure *replicaError, unrefused bool) {
+	stream := current.replica.service.SubmitStream(current.ctx)
+	defer stream.CloseResponse() //nolint:errcheck // The stream is cancelled by then.
+	defer stream.CloseRequest()  //nolint:errcheck // The stream is cancelled by then.
+	_ = stream.Send(nil)         // This sends the headers. Receive reports the cause of a failure.
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return nil, current.close(err), unrefused
+		}
+		if response.Tag != 0 {
+			_ = current.close(io.EOF)
+			results, failure = decodeResponse(response)
+			return results, failure, failure == nil || failure.mayBecomeFinal()
+		}
+		_ = current.handle(func() error { return nil })
+		if !unrefused {
+			unrefused = true
+			_ = stream.Send(&hopgatev1.SubmitStreamRequest{Tag: 1, Transaction: encoded}) // Receive reports the cause of a failure.
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// actorTimeout bounds the wait for a callback that a storage fault interrupted.
+const actorTimeout = 10 * time.Second
+
+type result[T any] struct {
+	value T
+	err   *ir.Error
+}
+
+// await runs start on the actor, and waits until it or a later event calls finish, at most once.
+func await[T any](ctx context.Context, s *server, start func(finish func(T, *ir.Error))) (value T, err *ir.Error) {
+	finished := make(chan result[T], 1)
+	if !s.Post(func() { start(func(value T, err *ir.Error) { finished <- result[T]{value: value, err: err} }) }) {
+		return value, errStopped
+	}
+	select {
+	case outcome := <-finished:
+		return outcome.value, outcome.err
+	case <-ctx.Done():
+		return value, errTimeout
+	}
+}
+
+// awaitWithTimeout is await with actorTimeout.
+func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish func(T, *ir.Error))) (T, *ir.Error) {
+	ctx, cancel := context.WithTimeout(ctx, actorTimeout)
+	defer cancel()
+	return await(ctx, s, start)
+}
+
+// startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
+func (s *server) startRead(c caller, done func(inspect.Gateway, *ir.Error)) {
+	s.Replica.Read(func(machine statemachine.Machine, err *ir.Error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(c.authorize(machine))
+		}
+	})
+}
+
+// peek calls visit with the possibly stale gateway. It runs on the actor.
+func (s *server) peek(c caller, visit func(inspect.Gateway) *ir.Error) (err *ir.Error) {
+	isComplete := s.Replica.Inspect(func(machine statemachine.Machine) {
+		var gateway inspect.Gateway
+		if gateway, err = c.authorize(machine); err == nil {
+			err = visit(gateway)
+		}
+	})
+	if !isComplete {
+		return errStopped
+	}
+	return err
+}
+
+// read runs visit on the actor after a linearizable read barrier. It also returns the registry.
+func read[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error)) (T, *registry.Registry, *ir.Error) {
+	type snapshot struct {
+		value    T
+		registry *registry.Registry
+	}
+	c := getCaller(ctx)
+	taken, err := awaitWithTimeout(ctx, s, func(finish func(snapshot, *ir.Error)) {
+		s.startRead(c, func(gateway inspect.Gateway, err *ir.Error) {
+			var taken snapshot
+			if err == nil {
+				taken.registry = gateway.GetRegistry()
+				taken.value, err = visit(gateway)
+			}
+			finish(taken, err)
+		})
+	})
+	return taken.value, taken.registry, err
+}
+
+// serveRead answers a unary request: visit runs as in read, and convert outside the actor.
+func serveRead[T, Response any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), convert func(T, *registry.Registry) *Response) (*connect.Response[Response], error) {
+	value, current, err := read(ctx, s, visit)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return connect.NewResponse(convert(value, current)), nil
+}
+
+// getStatus returns the replica's status. A recovering replica has no registry, so it answers
+// every holder of a certificate.
+func (s *server) getStatus(ctx context.Context) (ledger.Status, *ir.Error) {
+	c := getCaller(ctx)
+	return awaitWithTimeout(ctx, s, func(finish func(ledger.Status, *ir.Error)) {
+		if err := s.peek(c, func(inspect.Gateway) *ir.Error { return nil }); err != nil && err != errRecovering {
+			finish(ledger.Status{}, err)
+		} else {
+			finish(s.Replica.GetStatus(), nil)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"cmp"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+var (
+	errRecovering = ir.Errorf(ir.CodeUnavailable, "the replica is recovering; use another one")
+	errStopped    = ir.Errorf(ir.CodeUnavailable, "the replica is stopping or reloading its state; use another one")
+	errTimeout    = ir.Errorf(ir.CodeUnavailable, "the request ended before the replica answered")
+)
+
+// rpcCodes maps to the closest gRPC code. Every other ir.Code is a failed precondition.
+var rpcCodes = map[ir.Code]connect.Code{
+	ir.CodeMalformed:           connect.CodeInvalidArgument,
+	ir.CodeInvalidArgument:     connect.CodeInvalidArgument,
+	ir.CodeTooLarge:            connect.CodeInvalidArgument,
+	ir.CodeUnauthorized:        connect.CodePermissionDenied,
+	ir.CodeUnknownLedger:       connect.CodeNotFound,
+	ir.CodeUnknownLink:         connect.CodeNotFound,
+	ir.CodeUnknownApplication:  connect.CodeNotFound,
+	ir.CodeUnknownMessage:      connect.CodeNotFound,
+	ir.CodePruned:              connect.CodeOutOfRange,
+	ir.CodeIdempotencyConflict: connect.CodeAlreadyExists,
+	ir.CodeRateLimited:         connect.CodeResourceExhausted,
+	ir.CodeOverloaded:          connect.CodeResourceExhausted,
+	ir.CodeBacklogFull:         connect.CodeResourceExhausted,
+	ir.CodeNotLeader:           connect.CodeUnavailable,
+	ir.CodeUnavailable:         connect.CodeUnavailable,
+	ir.CodeInternal:            connect.CodeInternal,
+}
+
+// toValidText makes text fit a protobuf string, which must be UTF-8.
+func toValidText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+// convertError returns nil for nil. leader is kept only with ir.CodeNotLeader.
+func convertError(err *ir.Error, leader string) *hopgatev1.Error {
+	if err == nil {
+		return nil
+	}
+	if err.Code != ir.CodeNotLeader {
+		leader = ""
+	}
+	return &hopgatev1.Error{Code: string(err.Code), Hop: uint32(err.Hop), Detail: toValidText(err.Detail), Leader: leader}
+}
+
+func toRPCError(err *ir.Error) error { return toRedirectingError(err, "") }
+
+// toRedirectingError returns the RPC error for err, with a hopgatev1.Error as its detail.
+func toRedirectingError(err *ir.Error, leader string) error {
+	converted := convertError(err, leader)
+	rpcErr := connect.NewError(cmp.Or(rpcCodes[err.Code], connect.CodeFailedPrecondition), &ir.Error{
+		Code:   err.Code,
+		Hop:    err.Hop,
+		Detail: converted.Detail,
+	})
+	if detail, detailErr := connect.NewErrorDetail(converted); detailErr == nil {
+		rpcErr.AddDetail(detail)
+	}
+	return rpcErr
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const pageTokenVersion = 1
+
+func getNow() ir.Time { return ir.Time(time.Now().UnixMilli()) }
+
+// parseID parses a message ID of which this ledger must be the source, or else the destination.
+func (s *server) parseID(gateway inspect.Gateway, text string, isSource bool) (ir.MessageID, *ir.Error) {
+	current := gateway.GetRegistry()
+	id, err := current.ParseMessageID(text)
+	if err != nil {
+		return id, ir.AsError(err, ir.CodeInvalidArgument)
+	}
+	expected := id.Destination
+	if isSource {
+		expected = id.Source
+	}
+	if expected != s.Ledger {
+		return id, ir.Errorf(ir.CodeInvalidArgument, "this request for %s must go to ledger %s, not %s",
+			text, current.GetLedgerName(expected), current.GetLedgerName(s.Ledger))
+	}
+	return id, nil
+}
+
+func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[hopgatev1.GetSourceStatusRequest]) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.SourceStatus, *ir.Error) {
+		id, err := s.parseID(gateway, request.Msg.Id, true)
+		if err != nil {
+			return inspect.SourceStatus{}, err
+		}
+		return gateway.GetSourceStatus(id)
+	}, func(status inspect.SourceStatus, current *registry.Registry) *hopgatev1.GetSourceStatusResponse {
+		return &hopgatev1.GetSourceStatusResponse{Status: converter{current}.convertSourceStatus(status)}
+	})
+}
+
+func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.DestinationStatus, *ir.Error) {
+		id, err := s.parseID(gateway, request.Msg.Id, false)
+		if err != nil {
+			return inspect.DestinationStatus{}, err
+		}
+		return gateway.GetDestinationStatus(id), nil
+	}, func(status inspect.DestinationStatus, current *registry.Registry) *hopgatev1.GetDestinationStatusResponse {
+		return converter{current}.convertDestinationStatus(status)
+	})
+}
+
+func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopgatev1.FindArrivalRequest]) (*connect.Response[hopgatev1.FindArrivalResponse], error) {
+	link := ir.LinkID(request.Msg.Link)
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Arrival, *ir.Error) {
+		if profile := gateway.GetRegistry().GetProfile(link); profile == nil || profile.To.ID != s.Ledger {
+			return inspect.Arrival{}, ir.Errorf(ir.CodeUnknownLink, "link %d does not lead to this ledger", link)
+		}
+		return gateway.FindArrival(link, request.Msg.SenderHeight), nil
+	}, func(arrival inspect.Arrival, _ *registry.Registry) *hopgatev1.FindArrivalResponse {
+		return &hopgatev1.FindArrivalResponse{
+			Accepted: arrival.Accepted,
+			Height:   arrival.Height,
+			Time:     convertTime(arrival.Time),
+			Blocked:  arrival.Blocked,
+		}
+	})
+}
+
+func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hopgatev1.ListUnsettledRequest]) (*connect.Response[hopgatev1.ListUnsettledResponse], error) {
+	var after inspect.UnsettledCursor
+	if token := request.Msg.PageToken; len(token) > 0 {
+		reader := wire.NewReader(token)
+		reader.Version(pageTokenVersion)
+		after.Height, after.ID = reader.Uint(), ir.ReadMessageID(reader)
+		if reader.Finish() != nil {
+			return nil, toRPCError(ir.Errorf(ir.CodeInvalidArgument, "page_token is not a next_page_token: %v", reader.Err()))
+		}
+	}
+	limit := getPageLength(request.Msg.Limit)
+	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.SourceStatus, *ir.Error) {
+		return gateway.ListUnsettled(after, limit, request.Msg.OverdueOnly, getNow()), nil
+	}, func(statuses []inspect.SourceStatus, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
+		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(statuses, converter{current}.convertSourceStatus)}
+		if len(statuses) == limit {
+			last := statuses[limit-1].Cursor
+			response.NextPageToken = last.ID.Append(wire.AppendUint([]byte{pageTokenVersion}, last.Height))
+		}
+		return response
+	})
+}
+
+func (s *server) ListRefusals(ctx context.Context, request *connect.Request[hopgatev1.ListRefusalsRequest]) (*connect.Response[hopgatev1.ListRefusalsResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.Refusal, *ir.Error) {
+		return gateway.ListRefusals(request.Msg.After, getPageLength(request.Msg.Limit)), nil
+	}, func(refusals []inspect.Refusal, current *registry.Registry) *hopgatev1.ListRefusalsResponse {
+		return &hopgatev1.ListRefusalsResponse{Refusals: convertAll(refusals, converter{current}.convertRefusal)}
+	})
+}
+
+func (s *server) Query(ctx context.Context, request *connect.Request[hopgatev1.QueryRequest]) (*connect.Response[hopgatev1.QueryResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]byte, *ir.Error) {
+		return gateway.QueryApplication(request.Msg.Application, request.Msg.Request)
+	}, func(answer []byte, _ *registry.Registry) *hopgatev1.QueryResponse {
+		return &hopgatev1.QueryResponse{Response: answer}
+	})
+}
+
+func readInbox(gateway inspect.Gateway, after uint64, limit int) (inbox.Page, *ir.Error) {
+	answer, err := gateway.QueryApplication(inbox.Name, inbox.EncodeRead(after, limit))
+	if err != nil {
+		return inbox.Page{}, err
+	}
+	page, decodeErr := inbox.DecodePage(answer)
+	return page, ir.AsError(decodeErr, ir.CodeInternal)
+}
+
+func (s *server) ReadInbox(ctx context.Context, request *connect.Request[hopgatev1.ReadInboxRequest]) (*connect.Response[hopgatev1.ReadInboxResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inbox.Page, *ir.Error) {
+		return readInbox(gateway, request.Msg.After, getPageLength(request.Msg.Limit))
+	}, func(page inbox.Page, _ *registry.Registry) *hopgatev1.ReadInboxResponse {
+		return &hopgatev1.ReadInboxResponse{Entries: convertAll(page.Entries, convertInboxEntry), Last: page.Last}
+	})
+}
+
+func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopgatev1.GetLogBoundsRequest]) (*connect.Response[hopgatev1.GetLogBoundsResponse], error) {
+	log, err := convertLog(request.Msg.Log)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
+		return gateway.ReadLog(log, 0, 0), nil
+	}, func(page inspect.Page, _ *registry.Registry) *hopgatev1.GetLogBoundsResponse {
+		return &hopgatev1.GetLogBoundsResponse{First: page.First, Next: page.Next}
+	})
+}
+
+func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.GetOverviewRequest]) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Overview, *ir.Error) {
+		return gateway.GetOverview(getNow()), nil
+	}, func(overview inspect.Overview, current *registry.Registry) *hopgatev1.GetOverviewResponse {
+		return converter{current}.convertOverview(s.Ledger, overview)
+	})
+}
+
+func (s *server) ListRevisions(ctx context.Context, request *connect.Request[hopgatev1.ListRevisionsRequest]) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) ([][]byte, *ir.Error) {
+		return gateway.GetRegistry().Revisions(), nil
+	}, func(revisions [][]byte, current *registry.Registry) *hopgatev1.ListRevisionsResponse {
+		response := &hopgatev1.ListRevisionsResponse{Revision: current.Revision()}
+		size := 0
+		for index := request.Msg.After; index < current.Revision() && size < maxPageBytes; index++ {
+			response.Revisions = append(response.Revisions, revisions[index])
+			size += len(revisions[index])
+		}
+		return response
+	})
+}
+
+func (s *server) GetReplicaStatus(ctx context.Context, _ *connect.Request[hopgatev1.GetReplicaStatusRequest]) (*connect.Response[hopgatev1.GetReplicaStatusResponse], error) {
+	status, err := s.getStatus(ctx)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return connect.NewResponse(&hopgatev1.GetReplicaStatusResponse{
+		Leader:     status.LeaderName,
+		IsLeader:   status.Leader,
+		Height:     status.AppliedHeight,
+		Recovering: status.Recovering,
+		ApplyLagMs: uint32(status.ApplyLag),
+	}), nil
+}

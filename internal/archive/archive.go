@@ -1,0 +1,87 @@
+// Package archive copies the ledgers' final history to files, and builds proofs from those files
+// alone. docs/archive.md describes the format.
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Archive is a directory that is open for writing. It holds the manifest and the revisions as a
+// network directory does.
+type Archive struct {
+	directory netdir.Directory
+	lock      *os.File
+	// messageCount is the number of messages copied since Open.
+	messageCount atomic.Uint64
+
+	mutex         sync.Mutex
+	savedRevision uint64
+}
+
+// Open creates or continues the archive of manifest's network, and locks it until Close.
+func Open(directory string, manifest *registry.Manifest) (*Archive, error) {
+	if err := atomicfile.CreateDirectory(getLedgersDirectory(directory)); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(directory, "archive.lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{directory: netdir.Directory(directory), lock: lock}
+	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ir.Errorf(ir.CodeUnavailable, "another archiver is writing to %s; stop it first", directory)
+	}
+	if err == nil {
+		err = a.saveManifest(manifest)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return a, nil
+}
+
+// Close releases the lock.
+func (a *Archive) Close() error { return a.lock.Close() }
+
+func (a *Archive) saveManifest(manifest *registry.Manifest) error {
+	if !a.directory.HasNetwork() {
+		return a.directory.SaveManifest(manifest)
+	}
+	saved, err := a.directory.LoadManifest()
+	if err == nil && saved.Network != manifest.Network {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s is the archive of network %s, and this is network %s; choose another directory",
+			a.directory, saved.Network, manifest.Network)
+	}
+	return err
+}
+
+func (a *Archive) saveRevisions(current *registry.Registry) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for ; a.savedRevision < current.Revision(); a.savedRevision++ {
+		if err := a.directory.SaveRevision(current.Revisions()[a.savedRevision]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getLedgersDirectory(directory string) string { return filepath.Join(directory, "ledgers") }
+
+// getLedgerDirectory includes the ID, because names may differ only in letter case.
+func getLedgerDirectory(directory string, ledger *registry.Ledger) string {
+	return filepath.Join(getLedgersDirectory(directory), fmt.Sprintf("%d-%s", ledger.ID, ledger.Name))
+}

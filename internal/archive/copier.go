@@ -1,0 +1,221 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+const (
+	// pipelineDepth bounds one ledger's records that wait for their certificates.
+	pipelineDepth = 16
+	// syncInterval is the time between syncs, and so between moves of the archive cursor.
+	syncInterval  = 2 * time.Second
+	retryInterval = time.Second
+	// stallTimeout ends a run without Follow that gets no record from a ledger.
+	stallTimeout = time.Minute
+)
+
+// errComplete ends the stream of a run without Follow.
+var errComplete = errors.New("every record is fetched")
+
+// copier archives one ledger.
+type copier struct {
+	Options
+	archive    *Archive
+	ledger     *registry.Ledger
+	signatures *signature.Verifier
+	writer     *writer
+	result     Result
+
+	registryMutex sync.Mutex
+	registry      *registry.Registry
+}
+
+// pendingRecord yields a record once its certificate has arrived.
+type pendingRecord func() (*record, error)
+
+func (c *copier) warn(format string, arguments ...any) {
+	c.Logf("warning: ledger %s: "+format, append([]any{c.ledger.Name}, arguments...)...)
+}
+
+// run repeats copyRecords after pruning and, with Follow, during outages.
+func (c *copier) run(ctx context.Context) (err error) {
+	defer func() {
+		if c.writer != nil {
+			c.result.LastIndex = c.writer.nextIndex - 1
+			err = errors.Join(err, c.writer.sync(), c.writer.Close())
+		}
+	}()
+	for {
+		err := c.copyRecords(ctx)
+		switch code := ir.GetCode(err); {
+		case ctx.Err() != nil && c.Follow:
+			return nil
+		case err == nil || ctx.Err() != nil:
+			return err
+		case code == ir.CodePruned:
+			continue // The next round reports the gap.
+		case !c.Follow || code != ir.CodeUnavailable && code != ir.CodeOverloaded && code != ir.CodeRateLimited && !errors.Is(err, client.ErrUnknownFate):
+			return err
+		}
+		c.warn("retrying: %v", err)
+		timeutil.Sleep(ctx, retryInterval)
+	}
+}
+
+// resumeWriter makes the writer's next record one that the ledger retains or will have.
+func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
+	directory := getLedgerDirectory(string(c.archive.directory), c.ledger)
+	if c.writer == nil {
+		if err := atomicfile.CreateDirectory(directory); err != nil {
+			return err
+		}
+		if c.writer, err = openWriter(directory, defaultSegmentSize, bounds.First, c.warn); err != nil {
+			return err
+		}
+	}
+	switch next := c.writer.nextIndex; {
+	case next > bounds.Next:
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has records up to %d, but the ledger's last is %d: the ledger has lost history; keep this archive and start another",
+			directory, next-1, bounds.Next-1)
+	case next < bounds.First:
+		c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs", next, bounds.First-1)
+		c.result.Gaps = append(c.result.Gaps, Gap{First: next, Last: bounds.First - 1})
+		return c.writer.skipTo(bounds.First)
+	}
+	return nil
+}
+
+// copyRecords fetches, writes and commits concurrently, until an error or, without Follow, the
+// record that is the last at its start.
+func (c *copier) copyRecords(ctx context.Context) error {
+	bounds, err := c.Client.GetLogBounds(ctx, c.ledger.Name, client.LogHistory)
+	if err != nil {
+		return err
+	}
+	if err := c.resumeWriter(bounds); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	pending := make(chan pendingRecord, pipelineDepth)
+	synced := make(chan struct{}, 1)
+	firstIndex := c.writer.nextIndex
+	var syncedIndex atomic.Uint64
+	group.Go(func() error {
+		defer close(pending)
+		return c.fetchRecords(ctx, firstIndex, bounds.Next, pending)
+	})
+	group.Go(func() error {
+		defer close(synced)
+		return c.writeRecords(pending, func(index uint64) {
+			syncedIndex.Store(index)
+			select {
+			case synced <- struct{}{}:
+			default:
+			}
+		})
+	})
+	// A commit waits for the ledger's finality, which must not delay the writes.
+	group.Go(func() error {
+		for range synced {
+			if err := c.Client.CommitArchive(ctx, c.ledger.Name, syncedIndex.Load()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (c *copier) fetchRecords(ctx context.Context, nextIndex, endIndex uint64, pending chan<- pendingRecord) error {
+	if !c.Follow && nextIndex == endIndex {
+		return nil
+	}
+	err := c.Client.FollowLog(ctx, c.ledger.Name, client.LogHistory, nextIndex-1, func(index uint64, encoded []byte) error {
+		if index != nextIndex {
+			return ir.Errorf(ir.CodePruned, "history record %d is pruned", nextIndex)
+		}
+		certify := sync.OnceValues(func() (*record, error) { return c.certifyRecord(ctx, index, encoded) })
+		select {
+		case pending <- certify:
+			go func() { _, _ = certify() }() // writeRecords gets the result.
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		nextIndex++
+		if !c.Follow && nextIndex == endIndex {
+			return errComplete
+		}
+		return nil
+	})
+	if errors.Is(err, errComplete) {
+		return nil
+	}
+	return err
+}
+
+// writeRecords appends the pending records in order. It calls onSync with the index of the last
+// durable record: at the start, which stops the ledger's pruning, and whenever that has changed.
+func (c *copier) writeRecords(pending <-chan pendingRecord, onSync func(index uint64)) error {
+	var syncedNext uint64
+	syncRecords := func() error {
+		// Later revisions let a verifier warn of keys that were revoked since.
+		if err := c.archive.saveRevisions(c.Client.Registry()); err != nil || syncedNext == c.writer.nextIndex {
+			return err
+		}
+		if err := c.writer.sync(); err != nil {
+			return err
+		}
+		syncedNext = c.writer.nextIndex
+		onSync(syncedNext - 1)
+		return nil
+	}
+	ticker := time.NewTicker(syncInterval)
+	defer ticker.Stop()
+	err := syncRecords()
+	for writtenAt := time.Now(); err == nil; {
+		select {
+		case certify, isOpen := <-pending:
+			if !isOpen {
+				return syncRecords()
+			}
+			err, writtenAt = c.writeRecord(certify), time.Now()
+		case <-ticker.C:
+			if !c.Follow && time.Since(writtenAt) > stallTimeout {
+				return ir.Errorf(ir.CodeUnavailable, "no record has arrived for %v; `hopgate health` shows why", stallTimeout)
+			}
+			err = syncRecords()
+		}
+	}
+	return err
+}
+
+func (c *copier) writeRecord(certify pendingRecord) error {
+	next, err := certify()
+	if err != nil {
+		return err
+	}
+	if err := c.writer.appendRecord(next); err != nil {
+		return err
+	}
+	var messageCount uint64
+	for _, r := range next.ranges {
+		messageCount += r.lastSequence - r.first.Sequence + 1
+	}
+	c.result.RecordCount++
+	c.result.MessageCount += messageCount
+	c.archive.messageCount.Add(messageCount)
+	return nil
+}

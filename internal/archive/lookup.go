@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// maxListedDefects bounds the gaps and damaged files that one error names.
+const maxListedDefects = 5
+
+// Reader builds proofs from an archive. It needs no lock, so an archiver may run meanwhile.
+type Reader struct {
+	directory string
+	// Registry has the revisions that were archived when the reader was opened.
+	Registry *registry.Registry
+}
+
+// OpenReader returns a reader of the archive in directory.
+func OpenReader(directory string) (*Reader, error) {
+	if !netdir.Directory(directory).HasNetwork() {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "%s is not an archive; name the --output directory of `hopgate archive`", directory)
+	}
+	current, err := netdir.Directory(directory).LoadRegistry()
+	return &Reader{directory: directory, Registry: current}, err
+}
+
+// BuildProof returns the journey proof of id, which it has verified against the archive's manifest.
+func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
+	name := r.Registry.FormatMessageID(id)
+	destination := r.Registry.GetLedger(id.Destination)
+	if destination == nil {
+		return nil, ir.Errorf(ir.CodeUnknownLedger, "the archive's registry lacks the destination of %s", name)
+	}
+	found, defects, err := findRecord(getLedgerDirectory(r.directory, destination), id)
+	switch {
+	case err != nil:
+		return nil, err
+	case found == nil && len(defects) > 0:
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s, and its history of %s is incomplete: %s",
+			name, destination.Name, strings.Join(defects[:min(len(defects), maxListedDefects)], "; "))
+	case found == nil:
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s; if the message has one, run `hopgate archive` for ledger %s",
+			name, destination.Name)
+	case found.revisionCount > r.Registry.Revision():
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof of %s needs revision %d, and the archive has %d; run `hopgate archive` again",
+			name, found.revisionCount, r.Registry.Revision())
+	}
+	history, err := ir.DecodeHistory(r.Registry.Network(), found.history)
+	if err != nil {
+		return nil, fmt.Errorf("record %d of ledger %s: %w", found.index, destination.Name, err)
+	}
+	position := history.Find(id)
+	if position < 0 {
+		return nil, ir.Errorf(ir.CodeMalformed, "record %d of ledger %s lists %s but does not hold it", found.index, destination.Name, name)
+	}
+	proof := &ir.Proof{Revisions: r.Registry.Revisions()[:found.revisionCount], Certificate: found.certificate}
+	if proof.Journey, err = history.BuildJourney(position); err == nil {
+		_, err = verifier.VerifyProof(r.Registry.Genesis(), protocols, proof)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("record %d of ledger %s gives an invalid proof: %w", found.index, destination.Name, err)
+	}
+	return proof, nil
+}
+
+// findRecord returns the record in directory that holds id. If there is none, it describes the
+// gaps and the damage that it met.
+func findRecord(directory string, id ir.MessageID) (found *record, defects []string, err error) {
+	segments, err := listSegments(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	nextIndex := uint64(1)
+	for position, current := range segments {
+		if current.firstIndex > nextIndex {
+			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
+		}
+		var entries []entry
+		// The last segment may have grown since an interrupted archiver wrote its index.
+		nextIndex, entries, err = current.readIndex(id)
+		if err != nil || position == len(segments)-1 {
+			scan, err := current.scanRecords()
+			if err != nil {
+				return nil, nil, err
+			}
+			nextIndex = current.getNextIndex(scan.entries)
+			entries = scan.entries
+			if scan.isDamaged {
+				defects = append(defects, fmt.Sprintf("%s is incomplete or damaged at offset %d", current.getPath(segmentSuffix), scan.intactSize))
+			}
+		}
+		if lostCount := nextIndex - current.firstIndex - uint64(len(entries)); len(entries) > 0 && lostCount > 0 {
+			defects = append(defects, fmt.Sprintf("%s lacks %d damaged records", current.getPath(segmentSuffix), lostCount))
+		}
+		if match := slices.IndexFunc(entries, func(candidate entry) bool { return candidate.hasMessage(id) }); match >= 0 {
+			found, err := current.readRecord(entries[match].offset)
+			return found, nil, err
+		}
+	}
+	return nil, defects, nil
+}

@@ -1,0 +1,28 @@
+package live
+
+import (
+	"context"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/audit/history"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Run audits the histories in directory and the retained events of every ledger.
+func Run(ctx context.Context, networkClient *client.Client, directory netdir.Directory, expectation audit.Expectation, clockTolerance ir.Duration) (*audit.Report, error) {
+	current := networkClient.RefreshRegistry(ctx)
+	follower := NewFollower(networkClient, directory, audit.Config{ClockTolerance: clockTolerance})
+	defer follower.Stop()
+	// The histories are read first, so that the logs cover everything that they report.
+	if err := history.Replay(directory, current.Network(), follower.Auditor); err != nil {
+		return nil, err
+	}
+	for _, ledger := range current.Records().Ledgers {
+		follower.FollowLog(&ledger, 0)
+	}
+	follower.WaitForEnds(ctx)
+	report := follower.Finish(ctx, expectation)
+	return report, ctx.Err()
+}

@@ -1,0 +1,107 @@
+// Package democmd is the demo command.
+package democmd
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/protocol/standard"
+)
+
+const (
+	// The base port is drawn from a range below the ports that the kernel assigns to outgoing connections.
+	firstBasePort, basePortCount = 17000, 2500
+	maxPortAttemptCount          = 50
+	demoTimeout                  = 5 * time.Minute
+)
+
+// NewCommands returns the demo command.
+func NewCommands(c *command.Context) []*cobra.Command {
+	return []*cobra.Command{{
+		Use:   "demo",
+		Short: "Send over 1 to 4 hops on a temporary network, and show a splice being refused",
+		Args:  cobra.NoArgs,
+		RunE:  func(running *cobra.Command, _ []string) error { return runDemo(running.Context(), c) },
+	}}
+}
+
+func runDemo(ctx context.Context, c *command.Context) (err error) {
+	// A closed terminal or pipe must lead to the cleanup too.
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	network, err := buildNetwork(c)
+	if err != nil {
+		return err
+	}
+	path, err := os.MkdirTemp("", "hopgate-demo-")
+	if err != nil {
+		return err
+	}
+	directory, start := netdir.Directory(path), time.Now()
+	defer func() {
+		if ctx.Err() != nil {
+			err = errors.New("the demo was interrupted")
+		}
+		err = errors.Join(err, removeNetwork(context.WithoutCancel(ctx), c, directory, start))
+	}()
+	bounded, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	manifest := network.Manifest
+	c.Logf("Starting %d ledgers and their agents, %d processes, in %s.", len(manifest.Ledgers), len(manifest.Processes), directory)
+	if err := deploy.Save(directory, network); err != nil {
+		return err
+	}
+	if _, err := deploy.Up(bounded, directory, deploy.Options{}); err != nil {
+		return err
+	}
+	return showScenarios(bounded, c, directory)
+}
+
+// buildNetwork returns the demo preset on ports that are free.
+func buildNetwork(c *command.Context) (network *topology.Network, err error) {
+	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader}
+	for _, application := range c.Applications {
+		options.Applications = append(options.Applications, application.Name())
+	}
+	description, err := topology.GetPreset(topology.PresetDemo)
+	if err != nil {
+		return nil, err
+	}
+	for range maxPortAttemptCount {
+		options.BasePort = firstBasePort + mathrand.IntN(basePortCount)
+		if network, err = topology.Build(description, options); err != nil {
+			return nil, err
+		}
+		if err = deploy.CheckPorts(network.Manifest.Processes); err == nil {
+			return network, nil
+		}
+	}
+	return nil, fmt.Errorf("found no free ports from %d to %d: %w", firstBasePort, firstBasePort+basePortCount, err)
+}
+
+func removeNetwork(ctx context.Context, c *command.Context, directory netdir.Directory, start time.Time) (err error) {
+	stoppedCount := 0
+	if directory.HasNetwork() {
+		if stoppedCount, err = deploy.Down(ctx, directory, deploy.Selection{}); err != nil {
+			return fmt.Errorf("%w; stop the rest with `hopgate down --dir %s`", err, directory)
+		}
+	}
+	if err := os.RemoveAll(string(directory)); err != nil {
+		return err
+	}
+	c.Logf("Stopped %d processes and removed their data after %.1f s.", stoppedCount, time.Since(start).Seconds())
+	return nil
+}

@@ -1,0 +1,75 @@
+// Package explorercmd is the explorer command.
+package explorercmd
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/explorer"
+)
+
+const defaultAddress = "127.0.0.1:8480"
+
+// NewCommands returns the explorer command.
+func NewCommands(c *command.Context) []*cobra.Command {
+	target := &cobra.Command{
+		Use:   "explorer",
+		Short: "Serve the web explorer",
+		Long:  "Serve the read-only web explorer until interrupted. It has no login. On a loopback address it serves only your user.",
+		Args:  cobra.NoArgs,
+	}
+	address := target.Flags().String("listen", defaultAddress, "`address` to listen on; port 0 selects a free port")
+	allowedHosts := target.Flags().StringSlice("allow-host", nil, "host `name` to accept in requests, besides localhost and IP addresses")
+	allowsOtherUsers := target.Flags().Bool("allow-other-users", false, "let this machine's other users, such as a reverse proxy's, read payloads")
+	target.RunE = func(running *cobra.Command, _ []string) error {
+		return runExplorer(running.Context(), c, *address, *allowedHosts, *allowsOtherUsers)
+	}
+	return []*cobra.Command{target}
+}
+
+func runExplorer(ctx context.Context, c *command.Context, address string, allowedHosts []string, allowsOtherUsers bool) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return command.UsageErrorf("--listen is %q, expected HOST:PORT such as %s", address, defaultAddress)
+	}
+	network, err := client.Open(string(c.Directory), client.Options{Name: c.Client})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%w; select another address with --listen", err)
+	}
+	defer listener.Close()
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		c.Logf("warning: %s is not a loopback address, and whoever can connect to it can read payloads", listener.Addr())
+	} else if !allowsOtherUsers {
+		listener = restrictToOwnUser(c, listener)
+	}
+	if host != "" {
+		allowedHosts = append(allowedHosts, host)
+	}
+	url := "http://" + listener.Addr().String() + "/"
+	if err := c.Print(map[string]string{"url": url}, "The explorer is at %s (Ctrl-C stops it).", url); err != nil {
+		return err
+	}
+	return explorer.Serve(ctx, listener, explorer.NewHandler(ctx, network, allowedHosts))
+}
+
+func restrictToOwnUser(c *command.Context, listener net.Listener) net.Listener {
+	restricted, err := explorer.RestrictToUser(listener, os.Geteuid(), func() {
+		c.Logf("Refused a connection of another user; --allow-other-users accepts them.")
+	})
+	if err != nil {
+		c.Logf("warning: this machine's other users can read payloads, because their connections cannot be identified: %v", err)
+		return listener
+	}
+	return restricted
+}

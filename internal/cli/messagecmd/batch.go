@@ -1,0 +1,179 @@
+package messagecmd
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/jsontree"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxPendingLines bounds the lines that are read but not yet reported.
+const maxPendingLines = 1 << 19
+
+// pendingLine is the result of one line. id and err are set when finished is closed.
+type pendingLine struct {
+	number   int
+	finished chan struct{}
+	id       ir.MessageID
+	err      error
+}
+
+func (l *pendingLine) finish(id ir.MessageID, err error) {
+	l.id, l.err = id, err
+	close(l.finished)
+}
+
+type lineOutput struct {
+	Line        int     `json:"line"`
+	ID          string  `json:"id,omitempty"`
+	Error       string  `json:"error,omitempty"`
+	Code        ir.Code `json:"code,omitempty"`
+	UnknownFate bool    `json:"unknown_fate,omitempty"`
+}
+
+// batch sends lines on one goroutine and reports them, in order, on another.
+type batch struct {
+	network      *client.Client
+	stallTimeout time.Duration
+	producers    map[string]*client.Producer
+	pending      chan *pendingLine
+}
+
+func sendBatch(ctx context.Context, c *command.Context, network *client.Client, path string, stallTimeout time.Duration) error {
+	file, err := c.OpenInput(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, network.Close) // An interruption ends every pending line.
+	b := &batch{
+		network:      network,
+		stallTimeout: stallTimeout,
+		producers:    map[string]*client.Producer{},
+		pending:      make(chan *pendingLine, maxPendingLines),
+	}
+	readDone := make(chan error, 1)
+	go func() {
+		readDone <- b.sendLines(ctx, bufio.NewReaderSize(file, 64<<10))
+		close(b.pending)
+	}()
+	lineCount, errorCount, err := b.reportLines(ctx, c)
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return fmt.Errorf("stopped after %d messages: %w", lineCount, err)
+	}
+	if err := <-readDone; err != nil {
+		return fmt.Errorf("stopped after %d messages: read %s: %w", lineCount, path, err)
+	}
+	if errorCount > 0 {
+		return fmt.Errorf("%d of %d messages have an error", errorCount, lineCount)
+	}
+	return nil
+}
+
+func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error) {
+	var buffer []byte
+	for number := 1; err == nil; number++ {
+		buffer, err = readLine(reader, buffer[:0])
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		text := jsontree.TrimByteOrderMark(buffer)
+		if len(buffer) <= maxLineSize && len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		line := &pendingLine{number: number, finished: make(chan struct{})}
+		select {
+		case b.pending <- line:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if sendErr := b.sendLine(ctx, text, line); sendErr != nil {
+			line.finish(ir.MessageID{}, sendErr)
+		}
+	}
+	return nil
+}
+
+func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) error {
+	source, message, err := parseLine(text)
+	// A line that was queued after the interruption may never be reported, so it is not sent.
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	producer := b.producers[source]
+	if producer == nil {
+		if producer, err = b.network.NewProducerWithOptions(source, client.ProducerOptions{StallTimeout: b.stallTimeout}); err != nil {
+			return err
+		}
+		b.producers[source] = producer
+	}
+	return producer.Send(ctx, message, line.finish)
+}
+
+// takeLine returns the next line once it has finished, or nil at the end. It flushes output before it waits.
+func (b *batch) takeLine(ctx context.Context, output *bufio.Writer) (line *pendingLine) {
+	select {
+	case line = <-b.pending:
+	default:
+		output.Flush()
+		select {
+		case line = <-b.pending:
+		case <-ctx.Done():
+			if len(b.pending) > 0 {
+				line = <-b.pending
+			}
+		}
+	}
+	if line != nil {
+		select {
+		case <-line.finished:
+		default:
+			output.Flush()
+			<-line.finished
+		}
+	}
+	return line
+}
+
+func (b *batch) reportLines(ctx context.Context, c *command.Context) (lineCount, errorCount int, err error) {
+	defer c.ShowProgress("")
+	output := bufio.NewWriterSize(c.Stdout, 64<<10)
+	encoder := json.NewEncoder(output)
+	for line := b.takeLine(ctx, output); line != nil; line = b.takeLine(ctx, output) {
+		result := lineOutput{Line: line.number}
+		if line.err == nil {
+			result.ID = b.network.FormatMessageID(line.id)
+		} else {
+			errorCount++
+			result.Error, result.Code, result.UnknownFate = fmt.Sprintf("line %d: %v", line.number, line.err), ir.GetCode(line.err), errors.Is(line.err, client.ErrUnknownFate)
+		}
+		switch {
+		case c.JSON:
+			err = encoder.Encode(result)
+		case line.err == nil:
+			_, err = fmt.Fprintln(output, result.ID)
+		default:
+			_, err = fmt.Fprintln(output, "error:", command.EscapeText(result.Error))
+		}
+		if err != nil {
+			return lineCount, errorCount, err
+		}
+		lineCount++
+		if lineCount%10_000 == 0 {
+			c.ShowProgress("%d messages, %d errors", lineCount, errorCount)
+		}
+	}
+	return lineCount, errorCount, output.Flush()
+}

@@ -1,0 +1,106 @@
+package messagecmd
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/jsontree"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxLineSize holds the largest payload with every byte escaped.
+const maxLineSize = 8 << 20
+
+// batchLine is one line of a batch file.
+type batchLine struct {
+	Source        string      `json:"source"`
+	Destination   string      `json:"destination"`
+	Payload       *string     `json:"payload"`
+	PayloadBase64 []byte      `json:"payload_base64"`
+	Application   string      `json:"app"`
+	Channel       string      `json:"channel"`
+	Ordered       bool        `json:"ordered"`
+	Path          ledgerList  `json:"path"`
+	Timeout       ir.Duration `json:"timeout_ms"`
+	Policy        struct {
+		Protocols       []string `json:"protocols"`
+		MinThreshold    uint8    `json:"min_threshold"`
+		MaxHops         uint8    `json:"max_hops"`
+		ExcludedLedgers []string `json:"excluded_ledgers"`
+	} `json:"policy"`
+}
+
+// ledgerList is an array of names, or one string as in --path.
+type ledgerList []string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *ledgerList) UnmarshalJSON(encoded []byte) error {
+	var text string
+	if json.Unmarshal(encoded, &text) != nil {
+		return json.Unmarshal(encoded, (*[]string)(l))
+	}
+	*l = splitList(text)
+	return nil
+}
+
+// readLine appends the next line to buffer. Of a line over maxLineSize it keeps only enough to
+// exceed that size.
+func readLine(reader *bufio.Reader, buffer []byte) ([]byte, error) {
+	for {
+		part, err := reader.ReadSlice('\n')
+		if len(buffer) <= maxLineSize {
+			buffer = append(buffer, part...)
+		}
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return buffer, err
+		}
+	}
+}
+
+// parseLine returns the source ledger and the message that a line describes.
+func parseLine(text []byte) (string, client.Message, error) {
+	var line batchLine
+	if err := line.decode(text); err != nil {
+		return "", client.Message{}, ir.AsError(err, ir.CodeInvalidArgument)
+	}
+	message := client.Message{
+		Destination: line.Destination, Application: line.Application, Channel: line.Channel, Ordered: line.Ordered,
+		Timeout: line.Timeout.Std(), Path: line.Path, Policy: client.Policy(line.Policy), Payload: line.PayloadBase64,
+	}
+	if line.Payload != nil {
+		message.Payload = []byte(*line.Payload)
+	}
+	return line.Source, message, nil
+}
+
+func (l *batchLine) decode(text []byte) error {
+	if len(text) > maxLineSize {
+		return ir.Errorf(ir.CodeTooLarge, "the line has more than %d bytes", maxLineSize)
+	}
+	if !utf8.Valid(text) {
+		return errors.New("the line is not UTF-8; save the file as UTF-8, and use payload_base64 for binary data")
+	}
+	err := jsontree.DecodeKnownFields(text, l)
+	if described := jsontree.DescribeTypeError(err); described != nil {
+		return described
+	}
+	switch {
+	case errors.Is(err, jsontree.ErrTrailingData):
+		return errors.New("there is more after the JSON object; put each message on its own line, ended by LF or CRLF")
+	case err != nil:
+		return fmt.Errorf("%s; expected one JSON object with source, destination, payload and optionally app, channel, ordered, path, timeout_ms, policy",
+			strings.TrimPrefix(err.Error(), "json: "))
+	case l.Source == "" || l.Destination == "":
+		return errors.New(`the keys "source" and "destination" are required`)
+	case (l.Payload == nil) == (l.PayloadBase64 == nil):
+		return errors.New(`exactly one of the keys "payload" and "payload_base64" is required`)
+	case l.Timeout < 0 || l.Timeout > ir.MaxTimeout:
+		return fmt.Errorf("timeout_ms is %d, expected 1 to %d", l.Timeout, ir.MaxTimeout)
+	}
+	return nil
+}

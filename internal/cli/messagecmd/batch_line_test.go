@@ -1,0 +1,51 @@
+package messagecmd
+
+import (
+	"bufio"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+)
+
+func TestParseLine(t *testing.T) {
+	source, message, err := parseLine([]byte(`{"source":"A","destination":"B","payload_base64":"/w==","app":"x","channel":"c","ordered":true,` +
+		`"path":"A, B","timeout_ms":1500,"policy":{"max_hops":2}}` + "\r\n"))
+	expected := client.Message{
+		Destination: "B", Application: "x", Channel: "c", Ordered: true, Path: []string{"A", "B"},
+		Timeout: 1500 * time.Millisecond, Policy: client.Policy{MaxHops: 2}, Payload: []byte{0xff},
+	}
+	if err != nil || source != "A" || !reflect.DeepEqual(message, expected) {
+		t.Errorf("got %q, %+v, %v", source, message, err)
+	}
+	const prefix = `{"source":"A","destination":"B"`
+	for line, cause := range map[string]string{
+		prefix + `}`:                               "payload",
+		prefix + `,"payload":7}`:                   `key "payload" has a JSON number`,
+		prefix + `,"payload":"","path":7}`:         "path",
+		prefix + `,"payload":"","policy":{"x":1}}`: `unknown field "x"`,
+		prefix + `,"payload":"","timeout_ms":-1}`:  "timeout_ms",
+		prefix + `,"payload":""} {}`:               "own line",
+		prefix + ",\"payload\":\"\xe9\"}":          "UTF-8",
+		prefix:                                     "one JSON object",
+		`[]`:                                       "one JSON object",
+		`{"payload":""}`:                           "source",
+	} {
+		if _, _, err := parseLine([]byte(line)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("line %q has the error %v, expected one with %q", line, err, cause)
+		}
+	}
+}
+
+func TestOversizedLineIsSkippedInBoundedMemory(t *testing.T) {
+	reader := bufio.NewReader(strings.NewReader(strings.Repeat("x", 3*maxLineSize) + "\nnext\n"))
+	line, _ := readLine(reader, nil)
+	if _, _, err := parseLine(line); len(line) > maxLineSize+reader.Size() || err == nil || !strings.Contains(err.Error(), "too_large") {
+		t.Errorf("the line has %d bytes and the error %v", len(line), err)
+	}
+	if line, err := readLine(reader, nil); string(line) != "next\n" || err != nil {
+		t.Errorf("the next line is %.20q with the error %v", line, err)
+	}
+}

@@ -1,0 +1,118 @@
+// Package messagecmd is the commands that send messages and read the ledgers' state.
+package messagecmd
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// NewCommands returns the package's commands.
+func NewCommands(c *command.Context) []*cobra.Command {
+	return []*cobra.Command{
+		newRouteCommand(c), newSendCommand(c), newStatusCommand(c), newMessagesCommand(c), newCancelCommand(c), newRetryCommand(c),
+		newCallCommand(c), newQueryCommand(c), newProofCommand(c), newInboxCommand(c), newRefusalsCommand(c), newHealthCommand(c),
+	}
+}
+
+// runWithClient makes run the handler of target, with a client for the network, and returns target.
+func runWithClient(c *command.Context, target *cobra.Command, run func(ctx context.Context, network *client.Client, arguments []string) error) *cobra.Command {
+	timeout := target.Flags().Duration("request-timeout", 20*time.Second, "how long to try a ledger that does not answer, besides its finality delay")
+	target.RunE = func(running *cobra.Command, arguments []string) error {
+		if *timeout <= 0 {
+			return command.UsageErrorf("--request-timeout is %v, expected a positive duration", *timeout)
+		}
+		network, err := client.Open(string(c.Directory), client.Options{Name: c.Client, RequestTimeout: *timeout})
+		if err != nil {
+			return err
+		}
+		defer network.Close()
+		return run(running.Context(), network, arguments)
+	}
+	return target
+}
+
+// runWithMessage is runWithClient for a command whose one argument is a message ID.
+func runWithMessage(c *command.Context, target *cobra.Command, run func(ctx context.Context, network *client.Client, id ir.MessageID) error) *cobra.Command {
+	target.Args = cobra.ExactArgs(1)
+	return runWithClient(c, target, func(ctx context.Context, network *client.Client, arguments []string) error {
+		id, err := network.ParseMessageID(ctx, strings.TrimSpace(arguments[0]))
+		if err != nil {
+			return err
+		}
+		return run(ctx, network, id)
+	})
+}
+
+// addRequiredFlag adds a string flag without which target is a usage error.
+func addRequiredFlag(target *cobra.Command, name, usage string) *string {
+	value := target.Flags().String(name, "", usage)
+	_ = target.MarkFlagRequired(name) // The flag exists.
+	return value
+}
+
+// splitList returns the elements of a comma-separated list.
+func splitList(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' })
+}
+
+func addPathFlag(flags *pflag.FlagSet) *string {
+	return flags.String("path", "", "the path's ledgers with both ends, such as A,X,B")
+}
+
+// addPolicyFlags returns the function that reads the flags once they are parsed.
+func addPolicyFlags(flags *pflag.FlagSet) func() client.Policy {
+	protocols := flags.String("protocols", "", "accept only these protocols, such as committee,light_client")
+	excluded := flags.String("exclude", "", "ledgers that may not be intermediate ledgers, such as X,Y")
+	minThreshold := flags.Uint8("min-threshold", 0, "the fewest signatures that a hop may require")
+	maxHops := flags.Uint8("max-hops", 0, "the longest accepted path")
+	return func() client.Policy {
+		return client.Policy{
+			Protocols:       splitList(*protocols),
+			MinThreshold:    *minThreshold,
+			MaxHops:         *maxHops,
+			ExcludedLedgers: splitList(*excluded),
+		}
+	}
+}
+
+// readInput returns text, or the contents of the file at path if path is not empty.
+func readInput(c *command.Context, text, path string) ([]byte, error) {
+	if path == "" {
+		return []byte(text), nil
+	}
+	file, err := c.OpenInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, ir.MaxPayloadSize+1))
+	if len(contents) > ir.MaxPayloadSize {
+		return nil, ir.Errorf(ir.CodeTooLarge, "%s has more than %d bytes, which no ledger accepts", path, ir.MaxPayloadSize)
+	}
+	return contents, err
+}
+
+// formatTime returns the local time of day, with the date unless it is within 12 hours, or "-" for zero.
+func formatTime(at time.Time) string {
+	switch {
+	case at.IsZero():
+		return "-"
+	case time.Since(at).Abs() < 12*time.Hour:
+		return at.Local().Format("15:04:05.000")
+	}
+	return at.Local().Format(time.DateTime)
+}
+
+func formatLink(from, to, protocol string) string {
+	return fmt.Sprintf("%s->%s (%s)", from, to, protocol)
+}

@@ -1,0 +1,96 @@
+package messagecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+type idOutput struct {
+	ID string `json:"id"`
+}
+
+func newSendCommand(c *command.Context) *cobra.Command {
+	send := &cobra.Command{
+		Use:   "send (--from A --to B --payload TEXT | --batch FILE)",
+		Short: "Save a message on its source ledger and print its ID",
+		Args:  cobra.NoArgs,
+		Example: `  hopgate send --from A --to B --payload hello --wait
+  echo '{"source":"A","destination":"B","payload":"hello"}' | hopgate send --batch -`,
+	}
+	var message client.Message
+	flags := send.Flags()
+	from := flags.String("from", "", "source ledger")
+	flags.StringVar(&message.Destination, "to", "", "destination ledger")
+	payload := flags.String("payload", "", "the payload as text")
+	payloadPath := flags.String("payload-file", "", "read the payload from this file; - is standard input")
+	flags.StringVar(&message.Application, "app", client.DefaultApplication, "application")
+	flags.StringVar(&message.Channel, "channel", "", "channel name")
+	flags.BoolVar(&message.Ordered, "ordered", false, "execute in the order of the channel's sends")
+	flags.DurationVar(&message.Timeout, "timeout", 0, "time until the message's deadline (default 24h)")
+	flags.StringVar(&message.IdempotencyKey, "idempotency-key", "", "save the message only once, however often the command is repeated within 24 hours")
+	path, getPolicy := addPathFlag(flags), addPolicyFlags(flags)
+	wait := flags.Bool("wait", false, "follow the message to its outcome and print its status; exit 1 if it failed")
+	batchPath := flags.String("batch", "", "send the messages in this JSON Lines file; - is standard input")
+	send.PreRunE = func(*cobra.Command, []string) error { return checkSendFlags(send) }
+	return runWithClient(c, send, func(ctx context.Context, network *client.Client, _ []string) (err error) {
+		if flags.Changed("batch") {
+			stallTimeout, _ := flags.GetDuration("request-timeout") // runWithClient adds the flag.
+			return sendBatch(ctx, c, network, *batchPath, stallTimeout)
+		}
+		message.Path, message.Policy = splitList(*path), getPolicy()
+		if message.Payload, err = readInput(c, *payload, *payloadPath); err != nil {
+			return err
+		}
+		id, err := network.Send(ctx, *from, message)
+		if errors.Is(err, client.ErrUnknownFate) {
+			return fmt.Errorf("%w. Repeating it is safe only if it had an --idempotency-key", err)
+		}
+		if err != nil {
+			return err
+		}
+		if text := network.FormatMessageID(id); !*wait {
+			return c.Print(idOutput{text}, "%s", text)
+		}
+		return waitForSent(ctx, c, network, id)
+	})
+}
+
+func checkSendFlags(send *cobra.Command) (err error) {
+	flags := send.Flags()
+	if flags.Changed("batch") {
+		send.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed && !slices.Contains([]string{"batch", "request-timeout"}, flag.Name) {
+				err = command.UsageErrorf("--%s cannot be combined with --batch, whose lines describe the messages", flag.Name)
+			}
+		})
+		return err
+	}
+	if !flags.Changed("from") || !flags.Changed("to") || flags.Changed("payload") == flags.Changed("payload-file") {
+		return command.UsageErrorf("send needs --from, --to and either --payload or --payload-file; or else --batch")
+	}
+	if timeout, _ := flags.GetDuration("timeout"); flags.Changed("timeout") && timeout <= 0 {
+		return command.UsageErrorf("--timeout is %v, expected a positive duration", timeout)
+	}
+	return nil
+}
+
+func waitForSent(ctx context.Context, c *command.Context, network *client.Client, id ir.MessageID) error {
+	c.Logf("saved %s", network.FormatMessageID(id))
+	status, err := waitForOutcome(ctx, c, network, id)
+	if err != nil {
+		return err
+	}
+	if err := printStatus(c, status); err != nil || status.State != client.StateFailed {
+		return err
+	}
+	return command.ErrReported
+}

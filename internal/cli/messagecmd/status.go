@@ -1,0 +1,129 @@
+package messagecmd
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func newStatusCommand(c *command.Context) *cobra.Command {
+	target := &cobra.Command{Use: "status ID", Short: "Show a message's outcome, or where it is and what it waits for"}
+	wait := target.Flags().Bool("wait", false, "wait for the outcome")
+	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) (err error) {
+		var status *client.Status
+		if *wait {
+			status, err = waitForOutcome(ctx, c, network, id)
+		} else {
+			status, err = network.GetStatus(ctx, id)
+		}
+		if err != nil {
+			return err
+		}
+		return printStatus(c, status)
+	})
+}
+
+// waitForOutcome shows the message's progress meanwhile.
+func waitForOutcome(ctx context.Context, c *command.Context, network *client.Client, id ir.MessageID) (*client.Status, error) {
+	defer c.ShowProgress("")
+	status, err := network.WaitForOutcome(ctx, id, func(pending *client.Status) {
+		c.ShowProgress("at %s, blocked by %s, expected by %s", pending.At, pending.BlockedBy, formatTime(pending.ExpectedBy))
+	})
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("stopped waiting; `hopgate status %s` shows the message: %w", network.FormatMessageID(id), err)
+	}
+	return status, err
+}
+
+func printStatus(c *command.Context, status *client.Status) error {
+	if c.JSON {
+		return c.PrintJSON(status)
+	}
+	table := tabwriter.NewWriter(c.Stdout, 0, 0, 2, ' ', 0)
+	addRow := func(name, value string) {
+		if value != "" && value != "-" {
+			fmt.Fprintf(table, "%s:\t%s\n", name, command.EscapeText(value))
+		}
+	}
+	addRow("id", status.ID)
+	addRow("status", string(status.State))
+	if status.OutcomeUnknown {
+		addRow("outcome", "unknown")
+	}
+	addRow("reason", status.Reason)
+	addRow("result", string(status.Result))
+	addRow("decided at", formatTime(status.DecidedAt))
+	addRow("at", status.At)
+	addRow("blocked by", string(status.BlockedBy))
+	addRow("expected by", formatTime(status.ExpectedBy))
+	addRow("channel", status.Channel)
+	addRow("unreachable", strings.Join(status.Unreachable, ", "))
+	if status.State == client.StatePending {
+		addRow("deadline", formatTime(status.Deadline))
+	}
+	for _, attempt := range status.Attempts {
+		addRow(fmt.Sprint("attempt ", attempt.Number), attempt.Kind+" over "+strings.Join(attempt.Path, ","))
+	}
+	for index, hop := range status.Hops {
+		progress := "not passed"
+		if hop.Passed {
+			progress = "received " + formatTime(hop.Time)
+		}
+		if hop.Receipt != "" {
+			progress += fmt.Sprintf(", receipt %.16s", hop.Receipt)
+		}
+		fmt.Fprintf(table, "hop %d:\t%s\t%s\n", index+1, formatLink(hop.From, hop.To, hop.Protocol), progress)
+	}
+	return table.Flush()
+}
+
+func newMessagesCommand(c *command.Context) *cobra.Command {
+	target := &cobra.Command{Use: "messages --ledger A", Short: "List a source's unsettled messages, oldest first", Args: cobra.NoArgs}
+	ledger := addRequiredFlag(target, "ledger", "source ledger")
+	overdue := target.Flags().Bool("overdue", false, "list only the messages whose outcome is overdue")
+	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
+		list := newListPrinter(c, []string{"ID", "SENT", "ATTEMPTS", "EXPECTED BY", "DEADLINE", "REASON"}, func(status *client.Status) []any {
+			first := status.Attempts[0]
+			last := status.Attempts[len(status.Attempts)-1]
+			return []any{status.ID, formatTime(first.Time), last.Number, formatTime(status.ExpectedBy), formatTime(status.Deadline), status.Reason}
+		})
+		return list.finish(network.ListUnsettled(ctx, *ledger, *overdue, list.add))
+	})
+}
+
+type requestOutput struct {
+	ID        string `json:"id"`
+	Requested string `json:"requested"`
+}
+
+func printRequested(c *command.Context, id, request string) error {
+	return c.Print(requestOutput{ID: id, Requested: request}, "%s requested; `hopgate status %s --wait` shows the outcome", request, id)
+}
+
+func newCancelCommand(c *command.Context) *cobra.Command {
+	target := &cobra.Command{Use: "cancel ID", Short: "Ask the source for a cancel attempt; a message that has executed stays executed"}
+	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) error {
+		if err := network.Cancel(ctx, id); err != nil {
+			return err
+		}
+		return printRequested(c, network.FormatMessageID(id), "cancel")
+	})
+}
+
+func newRetryCommand(c *command.Context) *cobra.Command {
+	target := &cobra.Command{Use: "retry ID", Short: "Ask the source for a new delivery attempt now"}
+	path := addPathFlag(target.Flags())
+	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) error {
+		if err := network.Retry(ctx, id, splitList(*path)); err != nil {
+			return err
+		}
+		return printRequested(c, network.FormatMessageID(id), "retry")
+	})
+}

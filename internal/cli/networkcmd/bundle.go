@@ -1,0 +1,60 @@
+package networkcmd
+
+import (
+	"cmp"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
+)
+
+func newBundleCommand(c *command.Context) *cobra.Command {
+	bundle := &cobra.Command{
+		Use:   "bundle (--host NAME | --all-hosts | --client NAME)",
+		Short: "Write a network directory with only one host's or one client's keys",
+		Args:  cobra.NoArgs,
+	}
+	var options deploy.BundleOptions
+	flags := bundle.Flags()
+	host := flags.String("host", "", "write this host's keys, configuration and systemd units")
+	isForAllHosts := flags.Bool("all-hosts", false, "write one bundle per host, as subdirectories of the output")
+	client := flags.String("client", "", "write this client's keys")
+	output := flags.StringP("output", "o", "", "new `directory` (default DIR/bundles/NAME)")
+	flags.BoolVar(&options.IsReplacement, "replacement", false, "the host has run before: its replicas recover from their ledgers")
+	flags.StringVar(&options.InstallDirectory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
+	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
+	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
+	bundle.MarkFlagsMutuallyExclusive("host", "all-hosts", "client")
+	bundle.RunE = func(*cobra.Command, []string) error {
+		bundler, err := deploy.NewBundler(c.Directory)
+		if err != nil {
+			return err
+		}
+		names := []string{cmp.Or(*host, *client)}
+		parent := filepath.Join(string(c.Directory), "bundles")
+		if *isForAllHosts {
+			names, parent, *output = bundler.ListHosts(), cmp.Or(*output, parent), ""
+		} else if names[0] == "" {
+			return command.UsageErrorf("the name is empty")
+		}
+		for _, name := range names {
+			directory := netdir.Directory(cmp.Or(*output, filepath.Join(parent, name)))
+			if *client != "" {
+				err = bundler.WriteClient(name, directory)
+			} else {
+				err = bundler.WriteHost(name, directory, options)
+			}
+			if err == nil {
+				err = c.Print(map[string]any{"name": name, "directory": directory}, "%s", directory)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return bundle
+}

@@ -1,0 +1,149 @@
+package networkcmd
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
+)
+
+func addLaunchFlags(c *command.Context, target *cobra.Command, verb string) *deploy.Options {
+	options := &deploy.Options{OnProgress: func(doneCount, totalCount int) {
+		c.ShowProgress("%d of %d processes %s", doneCount, totalCount, verb)
+	}}
+	target.Flags().StringVar(&options.Host, "host", "", "only the processes of this host")
+	target.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "longest wait for readiness")
+	target.ValidArgsFunction = c.CompleteProcessNames
+	return options
+}
+
+// ensureNetwork creates the network if the directory has none.
+func ensureNetwork(c *command.Context, flags *initFlags, selection deploy.Selection) error {
+	if c.Directory.HasNetwork() {
+		if *flags != defaultInitFlags {
+			c.Logf("%s already has a network; the flags for a new one have no effect.", c.Directory)
+		}
+		return nil
+	}
+	isWhole := selection.Host == "" && len(selection.Names) == 0
+	if !isWhole && *flags == defaultInitFlags {
+		_, err := c.Directory.LoadManifest()
+		return err
+	}
+	network, err := flags.buildNetwork(c)
+	if err == nil && flags.hostsPath == "" {
+		// The ports cannot be changed once the network exists.
+		err = deploy.CheckPorts(network.Manifest.Processes)
+	}
+	if err == nil {
+		err = deploy.Save(c.Directory, network)
+	}
+	if err == nil {
+		c.Logf("%s", describeNetwork(c, network.Manifest))
+	}
+	return err
+}
+
+func newUpCommand(c *command.Context) *cobra.Command {
+	up := &cobra.Command{
+		Use:   "up [PROCESS|LEDGER...]",
+		Short: "Start the processes that are not running; create the network first if there is none",
+	}
+	flags := addInitFlags(up)
+	options := addLaunchFlags(c, up, "ready")
+	up.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
+		"let the started replicas recover from a majority of their ledger; can lose final blocks if one of those has an old disk")
+	up.RunE = func(running *cobra.Command, names []string) error {
+		options.Names = names
+		if err := ensureNetwork(c, flags, options.Selection); err != nil {
+			return err
+		}
+		c.ShowProgress("starting processes")
+		result, err := deploy.Up(running.Context(), c.Directory, *options)
+		if err != nil && result.Started > 0 {
+			return fmt.Errorf("%w\nOther processes keep running; `hopgate down` stops them", err)
+		}
+		if err != nil {
+			return err
+		}
+		c.ShowProgress("")
+		if result.Waiting > 0 {
+			c.Logf("%d replicas are waiting for other replicas of their ledgers.", result.Waiting)
+		}
+		return c.Print(result, "Started %d processes; %d were already running.", result.Started, result.AlreadyRunning)
+	}
+	return up
+}
+
+func newDownCommand(c *command.Context) *cobra.Command {
+	var host string
+	down := &cobra.Command{
+		Use:               "down [PROCESS|LEDGER...]",
+		Short:             "Stop the processes and keep the data",
+		ValidArgsFunction: c.CompleteProcessNames,
+		RunE: func(running *cobra.Command, names []string) error {
+			stoppedCount, err := deploy.Down(running.Context(), c.Directory, deploy.Selection{Names: names, Host: host})
+			if err != nil {
+				return err
+			}
+			return c.Print(map[string]int{"stopped": stoppedCount}, "Stopped %d processes.", stoppedCount)
+		},
+	}
+	down.Flags().StringVar(&host, "host", "", "only the processes of this host")
+	return down
+}
+
+func newRestartCommand(c *command.Context) *cobra.Command {
+	restart := &cobra.Command{
+		Use:   "restart --rolling [PROCESS|LEDGER...]",
+		Short: "Restart the running processes with this binary, without losing a quorum",
+	}
+	options := addLaunchFlags(c, restart, "restarted")
+	isRolling := restart.Flags().Bool("rolling", false, "stop at most one member of each group at a time (required)")
+	restart.RunE = func(running *cobra.Command, names []string) error {
+		if !*isRolling {
+			return command.UsageErrorf("restart needs --rolling; to stop everything at once, use `hopgate down` and `hopgate up`")
+		}
+		options.Names = names
+		restartedCount, err := deploy.RestartRolling(running.Context(), c.Directory, *options)
+		if err != nil {
+			return err
+		}
+		c.ShowProgress("")
+		return c.Print(map[string]int{"restarted": restartedCount}, "Restarted %d processes.", restartedCount)
+	}
+	return restart
+}
+
+func newListCommand(c *command.Context) *cobra.Command {
+	return &cobra.Command{
+		Use:   "ps",
+		Short: "List the processes",
+		Args:  cobra.NoArgs,
+		RunE: func(running *cobra.Command, _ []string) error {
+			processes, err := deploy.List(running.Context(), c.Directory)
+			if err != nil {
+				return err
+			}
+			return command.PrintList(c, processes, []string{"NAME", "ROLE", "LEDGER", "HOST", "PID", "STATE"}, getProcessCells)
+		},
+	}
+}
+
+func getProcessCells(process *deploy.Process) []any {
+	ledger, pid, state := "-", "-", "running"
+	if process.Replica != nil {
+		ledger, state = process.Ledger, cmp.Or(process.State, "not responding")
+	}
+	if process.PID != 0 {
+		pid = fmt.Sprint(process.PID)
+	}
+	if !process.Running {
+		state = "stopped"
+	}
+	return []any{process.Name, process.Role, ledger, process.Host, pid, state}
+}

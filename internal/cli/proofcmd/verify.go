@@ -1,0 +1,140 @@
+// Package proofcmd is the verify command.
+package proofcmd
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proofjson"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// NewCommands returns the verify command.
+func NewCommands(c *command.Context) []*cobra.Command {
+	var manifestPath string
+	verify := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a proof offline",
+		Long: "Check a proof from `hopgate proof`, in the JSON or the binary form. FILE may be - for standard input.\n" +
+			"The root of trust is --manifest, or else the network directory's manifest and revisions.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return runVerify(c, arguments[0], manifestPath) },
+	}
+	verify.Flags().StringVar(&manifestPath, "manifest", "", "the network's manifest.json")
+	return []*cobra.Command{verify}
+}
+
+type validResult struct {
+	Valid    bool                 `json:"valid"`
+	Kind     verifier.ProofKind   `json:"kind"`
+	ID       string               `json:"id"`
+	Status   string               `json:"status"`
+	Verdict  string               `json:"verdict"`
+	Time     ir.Time              `json:"time,omitempty"`
+	Hops     []verifier.HopReport `json:"hops"`
+	Warnings []string             `json:"warnings,omitempty"`
+}
+
+type invalidResult struct {
+	Valid bool      `json:"valid"`
+	Error *ir.Error `json:"error"`
+}
+
+func runVerify(c *command.Context, proofPath, manifestPath string) error {
+	trusted, err := loadRegistry(c, manifestPath)
+	if err != nil {
+		return err
+	}
+	encoded, err := readProof(c, proofPath)
+	if err != nil {
+		return err
+	}
+	proof, err := proofjson.Parse(trusted, encoded)
+	var report *verifier.Report
+	if err == nil {
+		report, err = verifier.VerifyProof(trusted, standard.NewSet(), proof)
+	}
+	if err == nil {
+		return printReport(c, report)
+	}
+	if c.JSON {
+		if err := c.PrintJSON(invalidResult{Error: ir.AsError(err, ir.CodeMalformed)}); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("invalid proof: %s", command.EscapeText(err.Error()))
+}
+
+func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, error) {
+	if manifestPath == "" {
+		if !c.Directory.HasNetwork() {
+			return nil, ir.Errorf(ir.CodeInvalidArgument, "%s has no manifest; pass the network's manifest.json with --manifest, or its directory with --dir", c.Directory)
+		}
+		return c.Directory.LoadRegistry()
+	}
+	encoded, err := os.ReadFile(manifestPath)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := registry.DecodeManifest(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestPath, err)
+	}
+	return registry.New(manifest)
+}
+
+// readProof reads at most one byte more than proofjson.Parse accepts.
+func readProof(c *command.Context, path string) ([]byte, error) {
+	input := c.Stdin
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	return io.ReadAll(io.LimitReader(input, proofjson.MaxSize+1))
+}
+
+func formatTime(value ir.Time) string { return value.Std().UTC().Format(time.RFC3339Nano) }
+
+func printReport(c *command.Context, report *verifier.Report) error {
+	verdict := report.Outcome.Verdict
+	result := validResult{
+		Valid:    true,
+		Kind:     report.Kind,
+		ID:       report.Registry.FormatMessageID(report.ID),
+		Status:   verdict.GetStatus(),
+		Verdict:  verdict.String(),
+		Time:     report.Checkpoint.Time,
+		Hops:     append([]verifier.HopReport{}, report.Hops...),
+		Warnings: report.Warnings,
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "valid %s proof: %s %s", result.Kind, command.EscapeText(result.ID), result.Status)
+	if verdict != ir.VerdictExecuted {
+		fmt.Fprintf(&text, " (%s)", verdict)
+	}
+	if report.Kind == verifier.KindStatus {
+		text.WriteString("\n  the destination's validators certify the verdict; this kind of proof has no hops and no payload")
+	} else {
+		fmt.Fprintf(&text, " at %s", formatTime(result.Time))
+	}
+	for index, hop := range report.Hops {
+		fmt.Fprintf(&text, "\n  hop %d: %s -> %s, %s, threshold %d, received %s", index+1, hop.From, hop.To, hop.Protocol, hop.Threshold, formatTime(hop.ReceivedAt))
+	}
+	for _, warning := range report.Warnings {
+		c.Logf("warning: %s", warning)
+	}
+	return c.Print(result, "%s", text.String())
+}

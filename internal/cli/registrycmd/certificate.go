@@ -1,0 +1,34 @@
+package registrycmd
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/rollout"
+)
+
+func newCertificateCommand(c *command.Context) *cobra.Command {
+	renew := &cobra.Command{
+		Use:               "renew [PROCESS|CLIENT...]",
+		Short:             "Issue new TLS certificates, by default for every process and client; no restart is needed",
+		ValidArgsFunction: c.CompleteProcessNames,
+	}
+	validity := renew.Flags().Duration("validity", keys.DefaultValidity, "time until the new certificates expire")
+	renew.RunE = func(_ *cobra.Command, names []string) error {
+		renewedCount, err := deploy.RenewCertificates(c.Directory, names, *validity)
+		if err != nil {
+			return err
+		}
+		return c.Print(map[string]int{"renewed": renewedCount}, "Renewed %d certificates.", renewedCount)
+	}
+	revoke := newChangeCommand(c, "revoke PROCESS...", "Revoke the TLS certificates of processes and issue new ones; no restart is needed", cobra.MinimumNArgs(1),
+		func(ctx context.Context, operator *rollout.Operator, names []string) error {
+			return operator.RevokeCertificates(ctx, names)
+		})
+	revoke.ValidArgsFunction = c.CompleteProcessNames
+	return newGroup("certificate", "Renew and revoke TLS certificates", renew, revoke)
+}

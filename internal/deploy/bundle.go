@@ -1,0 +1,160 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// unitPathPattern matches the paths that need no quoting in a systemd unit.
+var unitPathPattern = regexp.MustCompile(`^/[A-Za-z0-9._/+-]+$`)
+
+const serviceUnit = `[Unit]
+Description=Hopgate process %%i
+PartOf=hopgate.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart=%[1]s run %%i --dir %[2]s --supervised
+User=hopgate
+Restart=always
+RestartSec=200ms
+TimeoutStopSec=15
+LimitNOFILE=65536
+TimerSlackNSec=1ms
+NoNewPrivileges=true
+ProtectSystem=strict
+ReadWritePaths=%[2]s
+`
+
+const targetUnit = `[Unit]
+Description=Hopgate processes of host %s
+Wants=network-online.target
+%s
+[Install]
+WantedBy=multi-user.target
+`
+
+// BundleOptions configure Bundler.WriteHost.
+type BundleOptions struct {
+	// InstallDirectory and InstallExecutable are the paths on the host, for the systemd units.
+	InstallDirectory, InstallExecutable string
+	// IsReplacement omits the replicas' initial data directories, so that they recover from their
+	// ledgers. It is for every bundle but a host's first.
+	IsReplacement bool
+}
+
+// Bundler writes network directories that hold only what one host or client needs.
+type Bundler struct {
+	source  netdir.Directory
+	current *registry.Registry
+}
+
+// NewBundler reads the network in source.
+func NewBundler(source netdir.Directory) (*Bundler, error) {
+	current, err := source.LoadRegistry()
+	return &Bundler{source: source, current: current}, err
+}
+
+// ListHosts returns the names of the hosts that have processes.
+func (b *Bundler) ListHosts() (hosts []string) {
+	isListed := map[string]bool{}
+	for _, process := range b.current.Records().Processes {
+		if !isListed[process.Host] {
+			hosts = append(hosts, process.Host)
+			isListed[process.Host] = true
+		}
+	}
+	return hosts
+}
+
+// WriteClient writes a bundle with the keys of the client called name into output, which must not exist.
+func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
+	if _, err := b.source.LoadClient(name); err != nil {
+		return err
+	}
+	return b.writeBundle(output, func(staging netdir.Directory) error {
+		return copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name))
+	})
+}
+
+// WriteHost writes a bundle with the keys and systemd units of host's processes into output, which
+// must not exist.
+func (b *Bundler) WriteHost(host string, output netdir.Directory, options BundleOptions) error {
+	for _, path := range []string{options.InstallDirectory, options.InstallExecutable} {
+		if !unitPathPattern.MatchString(path) {
+			return ir.Errorf(ir.CodeInvalidArgument, "install path %q must be absolute, with only letters, digits and . _ / + -", path)
+		}
+	}
+	processes, err := Selection{Host: host}.resolve(b.source, b.current)
+	if err != nil {
+		return err
+	}
+	return b.writeBundle(output, func(staging netdir.Directory) error {
+		var dependencies strings.Builder
+		for _, process := range processes {
+			fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
+		}
+		units := filepath.Join(string(staging), "systemd")
+		return errors.Join(
+			atomicfile.Write(filepath.Join(units, "hopgate@.service"), fmt.Appendf(nil, serviceUnit, options.InstallExecutable, options.InstallDirectory), 0o644),
+			atomicfile.Write(filepath.Join(units, "hopgate.target"), fmt.Appendf(nil, targetUnit, host, &dependencies), 0o644),
+			forEach(processes, func(process registry.Process) error {
+				err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
+				if err == nil && process.Role == registry.RoleReplica && !options.IsReplacement {
+					err = storage.Format(staging.GetDataDirectory(process.Name))
+				}
+				return err
+			}))
+	})
+}
+
+// writeBundle atomically creates output with the public files and those that writeSecrets adds.
+func (b *Bundler) writeBundle(output netdir.Directory, writeSecrets func(staging netdir.Directory) error) error {
+	if _, err := os.Lstat(string(output)); !errors.Is(err, fs.ErrNotExist) {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s already exists; name a new directory with --output", output)
+	}
+	parent := filepath.Dir(filepath.Clean(string(output)))
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	path, err := os.MkdirTemp(parent, ".bundle-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(path)
+	staging := netdir.Directory(path)
+	if err := errors.Join(copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644), staging.SaveRevisions(b.current), writeSecrets(staging)); err != nil {
+		return err
+	}
+	return os.Rename(path, string(output))
+}
+
+func copyFile(source, destination string, mode fs.FileMode) error {
+	contents, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(destination, contents, mode)
+}
+
+// copyDirectory copies the files below source, readable only by the owner.
+func copyDirectory(source, destination string) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return copyFile(filepath.Join(source, path), filepath.Join(destination, path), 0o600)
+	})
+}

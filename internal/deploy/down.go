@@ -1,0 +1,106 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+)
+
+// stopTimeout is how long a process may take to exit after each of SIGTERM and SIGKILL.
+const stopTimeout = 15 * time.Second
+
+// Down stops the selected processes that run from directory and returns their number. It keeps the
+// data. Stopping all processes also ends the injected faults.
+func Down(ctx context.Context, directory netdir.Directory, selection Selection) (int, error) {
+	names, err := listNamesToStop(directory, selection)
+	if err != nil {
+		return 0, err
+	}
+	var stoppedCount atomic.Int32
+	var group errgroup.Group
+	for _, name := range names {
+		group.Go(func() error {
+			state, err := stopProcess(ctx, directory, name)
+			if state.PID != 0 {
+				stoppedCount.Add(1)
+			}
+			if err == nil && len(selection.Names) == 0 {
+				err = removeFiles(directory.GetBlockedPath(name), directory.GetClockPath(name), directory.GetHaltedPath(name))
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return int(stoppedCount.Load()), err
+}
+
+// listNamesToStop finds all processes by their locks, so that a damaged manifest cannot keep them running.
+func listNamesToStop(directory netdir.Directory, selection Selection) (names []string, err error) {
+	if len(selection.Names) == 0 && selection.Host == "" {
+		lockPath := directory.GetLockPath("")
+		entries, err := os.ReadDir(filepath.Dir(lockPath))
+		for _, entry := range entries {
+			if name, isLock := strings.CutSuffix(entry.Name(), filepath.Base(lockPath)); isLock {
+				names = append(names, name)
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			_, err = directory.LoadManifest()
+		}
+		return names, err
+	}
+	current, err := directory.LoadRegistry()
+	if err != nil {
+		return nil, err
+	}
+	processes, err := selection.resolve(directory, current)
+	for _, process := range processes {
+		names = append(names, process.Name)
+	}
+	return names, err
+}
+
+func removeFiles(paths ...string) error {
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopProcess ends the holder of name's lock, if there is one, and returns its state before.
+func stopProcess(ctx context.Context, directory netdir.Directory, name string) (netdir.ProcessState, error) {
+	initial, err := directory.GetProcessState(name)
+	if err != nil || initial.PID == 0 {
+		return initial, err
+	}
+	for _, signals := range [][]syscall.Signal{{syscall.SIGTERM, syscall.SIGCONT}, {syscall.SIGKILL}} {
+		for _, signal := range signals {
+			if err := syscall.Kill(initial.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+				return initial, fmt.Errorf("signal %s (pid %d): %w", name, initial.PID, err)
+			}
+		}
+		for start := time.Now(); time.Since(start) < stopTimeout; {
+			if !timeutil.Sleep(ctx, pollInterval) {
+				return initial, ctx.Err()
+			}
+			if state, err := directory.GetProcessState(name); err != nil || state.PID != initial.PID {
+				return initial, err
+			}
+		}
+	}
+	return initial, fmt.Errorf("%s (pid %d) is still running %s after SIGKILL", name, initial.PID, stopTimeout)
+}

@@ -1,0 +1,156 @@
+package deploy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	defaultTimeout = 2 * time.Minute
+	// maxStderrSize is the size above which a start discards a process's earlier standard error.
+	maxStderrSize = 1 << 20
+	// maxCauseSize bounds the part of it that an error quotes.
+	maxCauseSize = 2000
+)
+
+// Options configure Up and Restart.
+type Options struct {
+	Selection
+	// Executable is the hopgate binary; the default is the running one.
+	Executable string
+	// Timeout bounds each wait for readiness; the default is 2 minutes.
+	Timeout time.Duration
+	// ForceRecovery is ledger.Config.ForceRecovery for the replicas that start.
+	ForceRecovery bool
+	// OnProgress, unless nil, is called from any goroutine when another process is done.
+	OnProgress func(doneCount, totalCount int)
+}
+
+// launcher starts the selected processes of one directory.
+type launcher struct {
+	Options
+	directory netdir.Directory
+	current   *registry.Registry
+	processes []registry.Process
+	probe     *prober
+}
+
+func newLauncher(directory netdir.Directory, options Options) (*launcher, error) {
+	absolute, err := filepath.Abs(string(directory))
+	if err != nil {
+		return nil, err
+	}
+	l := &launcher{Options: options, directory: netdir.Directory(absolute)}
+	l.Timeout = cmp.Or(l.Timeout, defaultTimeout)
+	if l.OnProgress == nil {
+		l.OnProgress = func(int, int) {}
+	}
+	if l.Executable == "" {
+		if l.Executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if l.current, err = directory.LoadRegistry(); err != nil {
+		return nil, err
+	}
+	if l.processes, err = l.resolve(directory, l.current); err != nil {
+		return nil, err
+	}
+	if l.probe, err = newProber(directory); err != nil {
+		return nil, err
+	}
+	return l, os.MkdirAll(directory.GetLogDirectory(), 0o700)
+}
+
+// CheckPorts fails if a port of processes cannot be opened on this machine.
+func CheckPorts(processes []registry.Process) error {
+	for _, process := range processes {
+		for _, address := range []string{process.Address, process.APIAddress} {
+			if address == "" {
+				continue
+			}
+			listener, err := net.Listen("tcp", netdir.GetListenAddress(address))
+			if errors.Is(err, syscall.EADDRINUSE) {
+				return ir.Errorf(ir.CodeUnavailable, "address %s of %s is already in use; stop the program that uses it, or create the network with another --base-port",
+					address, process.Name)
+			}
+			if err != nil {
+				return fmt.Errorf("open the port of %s: %w", process.Name, err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
+
+// startProcess starts name in its own session and returns once it listens. The returned function
+// fails, with the cause, once the process has exited.
+func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning func() error, err error) {
+	path := l.directory.GetStderrPath(name)
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND | os.O_TRUNC
+	offset := int64(0)
+	if info, err := os.Stat(path); err == nil && info.Size() <= maxStderrSize {
+		flags, offset = flags&^os.O_TRUNC, info.Size()
+	}
+	stderr, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer stderr.Close()
+	child := exec.Command(l.Executable, "run", name, "--dir", string(l.directory))
+	if l.ForceRecovery {
+		child.Args = append(child.Args, "--force-recovery")
+	}
+	child.Stdout = stderr
+	child.Stderr = stderr
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := startChild(child); err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
+	exited, markExited := context.WithCancel(context.Background())
+	go func() {
+		_ = child.Wait() // checkRunning reports child.ProcessState.
+		markExited()
+	}()
+	checkRunning = func() error {
+		if exited.Err() == nil {
+			return nil
+		}
+		// A concurrent Up may have started the process first.
+		if state, err := l.directory.GetProcessState(name); err != nil || state.PID != 0 {
+			return err
+		}
+		output, _ := os.ReadFile(path)
+		cause := ir.TruncateText(string(output[min(offset, int64(len(output))):]), maxCauseSize)
+		return fmt.Errorf("%s stopped (%v; see %s): %s", name, child.ProcessState, l.directory.GetLogPath(name), strings.TrimSpace(cause))
+	}
+	return checkRunning, l.waitUntilListening(ctx, name, checkRunning)
+}
+
+func (l *launcher) waitUntilListening(ctx context.Context, name string, checkRunning func() error) error {
+	for {
+		if state, err := l.directory.GetProcessState(name); err != nil || state.Listening {
+			return err
+		}
+		if err := checkRunning(); err != nil {
+			return err
+		}
+		if !timeutil.Sleep(ctx, pollInterval/2) {
+			return ir.Errorf(ir.CodeUnavailable, "%s is not listening (%v); see %s", name, ctx.Err(), l.directory.GetLogPath(name))
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package deploy
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Process is the state of a process.
+type Process struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// PID is 0 unless the process runs on this machine.
+	PID     int    `json:"pid"`
+	Running bool   `json:"running"`
+	Host    string `json:"host"`
+	Address string `json:"address"`
+	// Replica is nil for an agent.
+	*Replica
+}
+
+// Replica is the part of Process that only replicas have.
+type Replica struct {
+	Ledger        string `json:"ledger"`
+	Leader        bool   `json:"leader"`
+	DataDirectory string `json:"data_directory"`
+	APIAddress    string `json:"api_address"`
+	// State, Height and RulesVersion are those of netdir.ReplicaStatus, or zero without an answer.
+	State        string `json:"state,omitempty"`
+	Height       uint64 `json:"height,omitempty"`
+	RulesVersion uint32 `json:"rules_version,omitempty"`
+}
+
+// List returns every process of the network, in the registry's order. A process that does not run
+// from directory counts as running if it belongs to another machine and answers there.
+func List(ctx context.Context, directory netdir.Directory) ([]*Process, error) {
+	absolute, err := filepath.Abs(string(directory))
+	if err != nil {
+		return nil, err
+	}
+	current, err := directory.LoadRegistry()
+	if err != nil {
+		return nil, err
+	}
+	probe, err := newProber(directory)
+	if err != nil {
+		return nil, err
+	}
+	var processes []*Process
+	ledgers := netdir.MapReplicasToLedgers(current)
+	for _, record := range current.Records().Processes {
+		process := &Process{Name: record.Name, Role: record.Role, Host: record.Host, Address: record.Address}
+		if ledger := ledgers[record.Name]; ledger != nil {
+			process.Replica = &Replica{
+				Ledger:        ledger.Name,
+				DataDirectory: netdir.Directory(absolute).GetDataDirectory(record.Name),
+				APIAddress:    record.APIAddress,
+			}
+		}
+		processes = append(processes, process)
+	}
+	return processes, forEach(processes, func(process *Process) error {
+		state, err := directory.GetProcessState(process.Name)
+		process.PID, process.Running = state.PID, state.PID != 0
+		isLocal := process.Running || netdir.IsLoopback(process.Address) && hasKeys(directory, process.Name)
+		if !isLocal || state.Listening && process.Replica != nil {
+			probe.updateProcess(ctx, current.GetProcess(process.Name), process)
+		}
+		return err
+	})
+}
+
+// updateProcess adds to process what it reports over the network.
+func (p *prober) updateProcess(ctx context.Context, record *registry.Process, process *Process) {
+	if process.Replica == nil {
+		process.Running = p.checkHealth(ctx, record) == nil
+	} else if status, err := p.getStatus(ctx, record); err == nil {
+		process.Running, process.Leader = true, status.Leader
+		process.State = status.State
+		process.Height = status.Height
+		process.RulesVersion = status.RulesVersion
+	}
+}

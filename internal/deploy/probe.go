@@ -1,0 +1,130 @@
+package deploy
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	probeTimeout    = 2 * time.Second
+	pollInterval    = 50 * time.Millisecond
+	maxResponseSize = 4096
+)
+
+// prober asks replicas for their state.
+type prober struct{ credentials *keys.Credentials }
+
+// newProber uses the first credentials in directory, since a bundle has only those of one host or
+// one client.
+func newProber(directory netdir.Directory) (*prober, error) {
+	if entries, _ := os.ReadDir(directory.GetProcessDirectory("")); len(entries) > 0 {
+		credentials, err := directory.LoadProcessCredentials(entries[0].Name())
+		return &prober{credentials}, err
+	}
+	entries, _ := os.ReadDir(directory.GetClientDirectory(""))
+	if len(entries) == 0 {
+		return nil, ir.Errorf(ir.CodeUnauthorized, "%s has no credentials; get some with `hopgate bundle`", directory)
+	}
+	client, err := directory.LoadClient(entries[0].Name())
+	if err != nil {
+		return nil, err
+	}
+	return &prober{client.Credentials}, nil
+}
+
+func (p *prober) get(ctx context.Context, replica *registry.Process, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+replica.APIAddress+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		TLSClientConfig:     p.credentials.ClientConfig(replica.Name),
+		TLSHandshakeTimeout: probeTimeout,
+		DisableKeepAlives:   true,
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// checkHealth fails unless a replica can serve a linearizable read, or an agent accepts connections.
+func (p *prober) checkHealth(ctx context.Context, process *registry.Process) error {
+	if process.Role == registry.RoleReplica {
+		_, err := p.get(ctx, process, "/healthz")
+		return err
+	}
+	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", process.Address)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+// waitUntilHealthy returns the last error of checkHealth if ctx ends first. It also ends with the
+// first error of checkRunning.
+func (p *prober) waitUntilHealthy(ctx context.Context, process *registry.Process, checkRunning func() error) error {
+	lastErr := ctx.Err()
+	for delay := pollInterval; ; delay = min(2*delay, 8*pollInterval) {
+		err := p.checkHealth(ctx, process)
+		if err == nil {
+			return nil
+		}
+		if err := checkRunning(); err != nil {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if !timeutil.Sleep(ctx, delay) {
+			return ir.Errorf(ir.CodeUnavailable, "%s is not ready: %v", process.Name, lastErr)
+		}
+	}
+}
+
+func (p *prober) getStatus(ctx context.Context, replica *registry.Process) (status netdir.ReplicaStatus, err error) {
+	body, err := p.get(ctx, replica, netdir.StatusPath)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status, err
+}
+
+// ListReplicaStatuses returns the statuses of those replicas of ledger that answer in time.
+func ListReplicaStatuses(ctx context.Context, credentials *keys.Credentials, current *registry.Registry, ledger ir.LedgerID) (statuses []netdir.ReplicaStatus) {
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, member := range current.GetValidators(ledger).Members {
+		group.Go(func() {
+			if status, err := (&prober{credentials}).getStatus(ctx, current.GetProcess(member)); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses = append(statuses, status)
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}

@@ -1,0 +1,136 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// maxBatchSize bounds the processes that restart at once, since a start costs CPU time.
+	maxBatchSize = 16
+	// reconnectDelay lets the peers of a restarted agent reconnect before the next member stops.
+	reconnectDelay = time.Second
+	// quorumTimeout lets a stopped member start again before a restart is refused.
+	quorumTimeout = 3 * time.Second
+)
+
+// RestartRolling restarts the selected processes that run from directory with options.Executable,
+// and returns their number. At most one member of each ledger, signer group and relayer pair is
+// down at a time. It ends with an error instead of stopping a process that its group needs.
+func RestartRolling(ctx context.Context, directory netdir.Directory, options Options) (int, error) {
+	l, err := newLauncher(directory, options)
+	if err != nil {
+		return 0, err
+	}
+	stopped, err := l.listStopped()
+	if err != nil {
+		return 0, err
+	}
+	pending := slices.DeleteFunc(l.processes, func(process registry.Process) bool { return slices.Contains(stopped, process) })
+	groups := map[string][]topology.QuorumGroup{}
+	for _, group := range topology.ListQuorumGroups(l.current.Records()) {
+		for _, member := range group.Members {
+			groups[member] = append(groups[member], group)
+		}
+	}
+	doneCount, totalCount := 0, len(pending)
+	for len(pending) > 0 {
+		var batch []registry.Process
+		batch, pending = splitBatch(pending, groups)
+		if err := forEach(batch, func(process registry.Process) error {
+			return l.restartProcess(ctx, &process, groups[process.Name])
+		}); err != nil {
+			return doneCount, err
+		}
+		doneCount += len(batch)
+		l.OnProgress(doneCount, totalCount)
+	}
+	return doneCount, nil
+}
+
+// splitBatch returns processes of which no two share a group, and the others.
+func splitBatch(processes []registry.Process, groups map[string][]topology.QuorumGroup) (batch, remaining []registry.Process) {
+	isAffected := map[string]bool{}
+	for _, process := range processes {
+		if len(batch) == maxBatchSize || slices.ContainsFunc(groups[process.Name], func(group topology.QuorumGroup) bool {
+			return isAffected[group.Name]
+		}) {
+			remaining = append(remaining, process)
+			continue
+		}
+		batch = append(batch, process)
+		for _, group := range groups[process.Name] {
+			isAffected[group.Name] = true
+		}
+	}
+	return batch, remaining
+}
+
+// checkQuorumWithout fails unless enough other members of group are healthy. A group that tolerates
+// no failure needs all of them, and pauses during the restart. It waits for members that are slow or
+// recovering until ctx ends, and for members that refuse connections only for quorumTimeout.
+func (l *launcher) checkQuorumWithout(ctx context.Context, name string, group topology.QuorumGroup) error {
+	limit := max(1, group.Tolerance)
+	for start := time.Now(); ; {
+		var unhealthy []string
+		stoppedCount := 0
+		for _, member := range group.Members {
+			if member == name {
+				continue
+			}
+			err := l.probe.checkHealth(ctx, l.current.GetProcess(member))
+			if err != nil {
+				unhealthy = append(unhealthy, fmt.Sprintf("%s (%v)", member, err))
+			}
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				stoppedCount++
+			}
+		}
+		if len(unhealthy) < limit {
+			return nil
+		}
+		if stoppedCount >= limit && time.Since(start) > quorumTimeout || !timeutil.Sleep(ctx, 4*pollInterval) {
+			return ir.Errorf(ir.CodeUnavailable, "restarting %s would stop %s, because these members are not ready: %s; start them first with `hopgate up`",
+				name, group.Name, strings.Join(unhealthy, ", "))
+		}
+	}
+}
+
+func (l *launcher) restartProcess(ctx context.Context, process *registry.Process, groups []topology.QuorumGroup) error {
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	for _, group := range groups {
+		if err := l.checkQuorumWithout(ctx, process.Name, group); err != nil {
+			return err
+		}
+	}
+	state, err := stopProcess(ctx, l.directory, process.Name)
+	if err != nil {
+		return err
+	}
+	checkRunning := func() error { return nil }
+	if state.Supervised {
+		err = l.waitUntilListening(ctx, process.Name, checkRunning)
+	} else {
+		checkRunning, err = l.startProcess(ctx, process.Name)
+	}
+	if err != nil {
+		return fmt.Errorf("the rolling restart ended early: %w", err)
+	}
+	if process.Role != registry.RoleReplica {
+		timeutil.Sleep(ctx, reconnectDelay)
+		return ctx.Err()
+	}
+	return l.probe.waitUntilHealthy(ctx, process, checkRunning)
+}

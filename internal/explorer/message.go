@@ -1,0 +1,149 @@
+package explorer
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proofjson"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// maxPreviewBytes bounds the part of a payload that a page shows.
+const maxPreviewBytes = 4096
+
+type messageView struct {
+	*client.Status
+	Hops []hopView `json:"hops"`
+	// Now is the server's clock, against which the page counts down.
+	Now time.Time `json:"now"`
+}
+
+type hopView struct {
+	client.Hop
+	WindowMs ir.Duration `json:"window_ms,omitempty"`
+	// WindowEnd is the estimated end of the challenge window of the hop that the message waits for.
+	WindowEnd time.Time `json:"window_end,omitzero"`
+}
+
+func (s *server) parseID(r *http.Request) (ir.MessageID, error) {
+	return s.network.ParseMessageID(r.Context(), r.URL.Query().Get("id"))
+}
+
+func (s *server) getMessage(r *http.Request) (any, error) {
+	id, err := s.parseID(r)
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.network.GetStatus(r.Context(), id)
+	if err != nil {
+		return nil, err
+	}
+	return messageView{Status: status, Hops: describeHops(s.network.Registry(), status), Now: time.Now()}, nil
+}
+
+func describeHops(current *registry.Registry, status *client.Status) []hopView {
+	views, sentAt := []hopView{}, time.Time{}
+	if len(status.Attempts) > 0 {
+		sentAt = status.Attempts[len(status.Attempts)-1].Time
+	}
+	for _, hop := range status.Hops {
+		view := hopView{Hop: hop}
+		if profile := findProfile(current, hop.Link); profile != nil && profile.Link.ChallengeWindow > 0 {
+			view.WindowMs = profile.Link.ChallengeWindow
+			if !hop.Passed && !sentAt.IsZero() {
+				view.WindowEnd = sentAt.Add((profile.From.FinalityDelay + view.WindowMs).Std())
+			}
+		}
+		views, sentAt = append(views, view), hop.Time
+	}
+	return views
+}
+
+// findProfile returns the newest registered link with the ends and the protocol of link, or nil.
+func findProfile(current *registry.Registry, link client.Link) (found *registry.Profile) {
+	if sender := current.GetLedgerByName(link.From); sender != nil {
+		for _, profile := range current.GetOutbound(sender.ID) {
+			if profile.To.Name == link.To && profile.Link.Protocol == link.Protocol {
+				found = profile
+			}
+		}
+	}
+	return found
+}
+
+func (s *server) fetchProof(r *http.Request) (*ir.Proof, error) {
+	id, err := s.parseID(r)
+	if err != nil {
+		return nil, err
+	}
+	return s.network.GetProof(r.Context(), id)
+}
+
+func (s *server) getProof(r *http.Request) (any, error) {
+	proof, err := s.fetchProof(r)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := proofjson.Encode(s.network.Registry(), proof)
+	return json.RawMessage(encoded), err
+}
+
+// verification is the result of checking a proof. Only Error is set for an invalid one.
+type verification struct {
+	Error        *ir.Error            `json:"error,omitempty"`
+	Kind         verifier.ProofKind   `json:"kind,omitempty"`
+	ID           string               `json:"id,omitempty"`
+	Verdict      string               `json:"verdict,omitempty"`
+	SentAt       ir.Time              `json:"sent_at,omitempty"`
+	Time         ir.Time              `json:"time,omitempty"`
+	Hops         []verifier.HopReport `json:"hops,omitempty"`
+	Warnings     []string             `json:"warnings,omitempty"`
+	Payload      []byte               `json:"payload,omitempty"`
+	PayloadBytes int                  `json:"payload_bytes"`
+}
+
+func (s *server) getEvidence(r *http.Request) (any, error) {
+	proof, err := s.fetchProof(r)
+	if err != nil {
+		return nil, err
+	}
+	return verifyProof(s.network.Registry(), proof), nil
+}
+
+func (s *server) verifyUpload(r *http.Request) (any, error) {
+	encoded, err := io.ReadAll(io.LimitReader(r.Body, proofjson.MaxSize+1))
+	if err != nil {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "reading the request body: %v", err)
+	}
+	// A later revision may have revoked the proof's keys.
+	trusted := s.network.RefreshRegistry(r.Context())
+	proof, failure := proofjson.Parse(trusted, encoded)
+	if failure == nil {
+		return verifyProof(trusted, proof), nil
+	}
+	return verification{Error: ir.AsError(failure, ir.CodeMalformed)}, nil
+}
+
+func verifyProof(trusted *registry.Registry, proof *ir.Proof) verification {
+	report, err := verifier.VerifyProof(trusted, standard.NewSet(), proof)
+	if err != nil {
+		return verification{Error: ir.AsError(err, ir.CodeMalformed)}
+	}
+	checked := verification{
+		Kind: report.Kind, ID: report.Registry.FormatMessageID(report.ID), Verdict: report.Outcome.Verdict.String(),
+		Time: report.Checkpoint.Time, Hops: report.Hops, Warnings: report.Warnings,
+	}
+	if report.Packet != nil {
+		checked.SentAt = report.Packet.Hops()[0].Checkpoint.Time
+		payload := report.Packet.Payload
+		checked.Payload = payload[:min(len(payload), maxPreviewBytes)]
+		checked.PayloadBytes = len(payload)
+	}
+	return checked
+}

@@ -1,0 +1,106 @@
+import type { Resource } from "./api";
+import { type Child, createElement } from "./dom";
+import { decodeBytes, escapeControls, formatBytes, formatIdentifier } from "./format";
+import type { Direction } from "./types";
+
+export type Tone = "good" | "warning" | "bad" | "active" | "neutral";
+
+/** What a page gets from the router. `signal` aborts when the user leaves the page. */
+export interface Page {
+  root: HTMLElement;
+  parameters: URLSearchParams;
+  signal: AbortSignal;
+  /** Replaces the page with the one at `url`, without a new history entry. */
+  redirect: (url: string) => void;
+}
+
+export function getLedgerUrl(name: string): string {
+  return `/ledger/${encodeURIComponent(name)}`;
+}
+
+export function getMessageUrl(id: string): string {
+  return `/message/${id.split("/").map(encodeURIComponent).join("/")}`;
+}
+
+export function renderLedgerLink(name: string): Child {
+  return createElement("a", { href: getLedgerUrl(name), class: "nowrap" }, name);
+}
+
+export function renderMessageLink(id: string): Child {
+  return createElement("a", { href: getMessageUrl(id), class: "code" }, escapeControls(id));
+}
+
+export function renderDirection({ from, to }: Pick<Direction, "from" | "to">): Child {
+  return createElement("span", "nowrap", renderLedgerLink(from), createElement("span", "muted", " → "), renderLedgerLink(to));
+}
+
+/** Renders text that a client chose, isolated from the surrounding text's direction. */
+export function renderUserText(text: string): Child {
+  return createElement("bdi", "user-text", escapeControls(text));
+}
+
+export function renderBadge(tone: Tone, text: string): Child {
+  return createElement("span", `badge ${tone}`, text);
+}
+
+export function renderVerdict(verdict: string): Child {
+  const tones: Record<string, Tone> = { executed: "good", application_error: "warning" };
+  return renderBadge(tones[verdict] ?? "bad", formatIdentifier(verdict));
+}
+
+export function renderProtocol({ protocol, settlement }: Pick<Direction, "protocol" | "settlement">): Child {
+  return createElement("span", { class: "protocol", "data-protocol": protocol }, settlement ? "settlement" : formatIdentifier(protocol));
+}
+
+export function renderHeading(title: Child, subtitle: Child, ...badges: Child[]): Child {
+  return createElement("div", "heading", createElement("h1", "", title), badges, createElement("p", "muted", subtitle));
+}
+
+export function renderCard(title: string, note: Child, ...content: Child[]): Child {
+  return createElement("section", { class: "card", "aria-label": title }, createElement("div", "card-title", createElement("h2", "", title), createElement("span", "muted", note)), content);
+}
+
+export function renderNotice(tone: Tone, title: string, ...content: Child[]): Child {
+  return createElement("div", { class: `notice ${tone}`, role: tone === "bad" && "alert" }, createElement("strong", "", title), createElement("span", "", content));
+}
+
+export function renderEmpty(text: string): Child {
+  return createElement("p", "empty", text);
+}
+
+export function renderLoading(): Child {
+  return createElement("p", { class: "empty", role: "status" }, "Loading…");
+}
+
+export function renderStatistics(...statistics: [label: string, value: string, tone?: Tone][]): Child {
+  return createElement("dl", "statistics", statistics.map(([label, value, tone]) => createElement("div", tone, createElement("dt", "", label), createElement("dd", "", value))));
+}
+
+/** Renders the fields that have a value. */
+export function renderFields(...fields: [label: string, value: Child][]): Child {
+  return createElement("dl", "fields", fields.map(([label, value]) => value && [createElement("dt", "", label), createElement("dd", "", value)]));
+}
+
+export type Column<T> = [title: string, renderCell: (row: T) => Child, className?: "number" | "nowrap"];
+
+export function renderTable<T>(rows: T[], emptyText: string, ...columns: Column<T>[]): Child {
+  if (rows.length === 0) return renderEmpty(emptyText);
+  const head = createElement("tr", "", columns.map(([title, , className]) => createElement("th", { scope: "col", class: className }, title)));
+  const body = rows.map((row) => createElement("tr", "", columns.map(([, renderCell, className]) => createElement("td", className, renderCell(row)))));
+  return createElement("div", "scroll", createElement("table", "", createElement("thead", "", head), createElement("tbody", "", body)));
+}
+
+/** Renders base64 bytes, which are a prefix if `size` is larger than their length. */
+export function renderBytes(title: string, base64: string, size = atob(base64).length): Child {
+  const shownSize = atob(base64).length;
+  const { text, encoding } = decodeBytes(base64, shownSize < size);
+  const note = `${shownSize < size ? `first ${formatBytes(shownSize)} of ` : ""}${formatBytes(size)}, ${encoding}`;
+  return renderCard(title, note, size > 0 ? createElement("pre", { tabindex: 0 }, text) : renderEmpty("Empty."));
+}
+
+/** Renders a resource's loading and error states. After an error the last value stays, under a notice. */
+export function renderResource<T>({ value, error }: Resource<T>, renderValue: (value: T) => Child): Child {
+  const titles: Record<number, string> = { 400: "Invalid request", 404: "Not found" };
+  const notice = error && renderNotice("bad", value ? "This page is out of date" : (titles[error.status] ?? "Unavailable"), renderUserText(error.message));
+  return [createElement("div", "notices", notice), value ? renderValue(value) : !error && renderLoading()];
+}

@@ -1,0 +1,127 @@
+import { buildUrl, convertError, fetchJson, pollResource, type Resource, sendRequest } from "../api";
+import {
+  type Page, renderBadge, renderBytes, renderCard, renderDirection, renderEmpty, renderFields, renderHeading, renderLoading, renderNotice,
+  renderResource, renderTable, renderUserText, renderVerdict,
+} from "../components";
+import { type Child, createElement, patchContent } from "../dom";
+import { formatDuration, formatQuantity, formatTime } from "../format";
+import { renderTimeline } from "../timeline";
+import type { Status, Verification } from "../types";
+import { renderPayload, renderValidity } from "./verify";
+
+const COUNTDOWN_INTERVAL_MS = 100;
+
+/** Titles by blocker. Those in EXPECTED_BLOCKERS are part of a healthy journey. */
+const BLOCKER_TITLES: Record<string, string> = {
+  finality: "Waiting for finality",
+  challenge_window: "Waiting for a challenge window",
+  relay: "The relay is late",
+  link: "The next link is closed",
+  ledger_unreachable: "A ledger does not answer",
+  channel_predecessor: "Waiting for an earlier message of its channel",
+  retry: "Waiting for a retry",
+  no_path: "There is no path",
+  deadline: "The deadline has passed",
+};
+const EXPECTED_BLOCKERS = new Set(["finality", "challenge_window"]);
+
+export function showMessage({ root, signal }: Page, id: string): void {
+  let clockOffsetMs = 0;
+  let evidence: Resource<Verification> | undefined;
+  let downloadError: string | undefined;
+  const render = () => {
+    if (status.value?.verdict) {
+      evidence ??= pollResource(() => fetchJson<Verification>(buildUrl("/api/evidence", { id }), signal), signal, render, () => true);
+    }
+    patchContent(root, renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)));
+  };
+  const loadStatus = async () => {
+    const value = await fetchJson<Status & { now: string }>(buildUrl("/api/message", { id }), signal);
+    clockOffsetMs = Date.parse(value.now) - Date.now();
+    return value;
+  };
+  const status: Resource<Status> = pollResource<Status>(loadStatus, signal, render, (value) => value.status !== "pending" && !value.unreachable);
+  const countdown = setInterval(() => {
+    if (status.value?.status === "pending") render();
+  }, COUNTDOWN_INTERVAL_MS);
+  signal.addEventListener("abort", () => { clearInterval(countdown); });
+  root.addEventListener("click", ({ target }) => {
+    if (!(target instanceof HTMLButtonElement && target.name === "download")) return;
+    downloadError = undefined;
+    void downloadProof(id, signal).catch((error: unknown) => (downloadError = convertError(error).message)).then(render);
+  });
+  render();
+}
+
+async function downloadProof(id: string, signal: AbortSignal): Promise<void> {
+  const url = URL.createObjectURL(await (await sendRequest(buildUrl("/api/proof", { id }), signal)).blob());
+  createElement("a", { href: url, download: `${id.replaceAll("/", "_")}.proof.json` }).click();
+  URL.revokeObjectURL(url);
+}
+
+function formatRelativeTime(time: string, now: number): string {
+  const remainingMs = Date.parse(time) - now;
+  return `${formatTime(time)} (${remainingMs >= 0 ? `in ${formatDuration(remainingMs)}` : `${formatDuration(-remainingMs)} ago`})`;
+}
+
+function renderWaitReason({ blocked_by: blocker = "", reason, expected_by: expectedBy }: Status, now: number): Child {
+  const expectation = expectedBy && createElement("div", "", `${Date.parse(expectedBy) >= now ? "Expected" : "Was expected"} by ${formatRelativeTime(expectedBy, now)}`);
+  return renderNotice(EXPECTED_BLOCKERS.has(blocker) ? "active" : "warning", BLOCKER_TITLES[blocker] ?? "Waiting", renderUserText(reason), expectation);
+}
+
+function renderEvidence(evidence: Resource<Verification> | undefined, downloadError: string | undefined): Child {
+  if (!evidence) return renderEmpty("A proof is available once the destination has decided.");
+  if (!evidence.value) return evidence.error ? renderEmpty(`Unavailable: ${evidence.error.message}`) : renderLoading();
+  return createElement(
+    "div",
+    "stack card-body",
+    renderValidity(evidence.value),
+    createElement("button", { class: "primary", name: "download", type: "button" }, "Download proof"),
+    downloadError && renderNotice("bad", "The download failed", downloadError),
+  );
+}
+
+function renderMessage(status: Status, evidence: Resource<Verification> | undefined, downloadError: string | undefined, now: number): Child {
+  const { id, verdict, hops, attempts = [], unreachable } = status;
+  const [from = "", to = "", application = ""] = id.split("/");
+  const verification = evidence?.value;
+  const proof = verification && "id" in verification ? verification : undefined;
+  const latency = proof?.sent_at && proof.time ? ` · decided ${formatDuration(proof.time - proof.sent_at)} after the attempt was sent` : undefined;
+  return [
+    renderHeading(
+      createElement("span", "code", id),
+      [renderDirection({ from, to }), hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency],
+      verdict ? renderVerdict(verdict) : renderBadge("active", status.cancelling ? "cancelling" : "pending"),
+    ),
+    createElement(
+      "div",
+      "notices",
+      !verdict && renderWaitReason(status, now),
+      unreachable && renderNotice("warning", "Details may be missing", `No answer from ${unreachable.join(", ")}.`),
+    ),
+    createElement(
+      "div",
+      "columns",
+      createElement("div", "stack", renderCard("Journey", "block times", renderTimeline(status, proof, now)), proof && renderPayload(proof), status.result && renderBytes("Result", status.result)),
+      createElement(
+        "div",
+        "stack",
+        renderCard("Message", "", renderFields(
+          ["Application", application],
+          ["Sender", status.sender && renderUserText(status.sender)],
+          ["Channel", status.channel && renderUserText(status.channel)],
+          ["Delivery", status.deadline && (status.ordered ? "ordered" : "unordered")],
+          ["Deadline", status.deadline && formatTime(status.deadline)],
+        )),
+        renderCard("Attempts", verdict ? "the deciding one" : "the first and the latest", renderTable(
+          attempts,
+          "Not available.",
+          ["No.", ({ number }) => String(number), "nowrap"],
+          ["Kind", ({ kind }) => kind, "nowrap"],
+          ["Path", ({ path }) => path.join(" → ")],
+        )),
+        renderCard("Proof", "", renderEvidence(evidence, downloadError)),
+      ),
+    ),
+  ];
+}

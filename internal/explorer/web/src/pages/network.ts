@@ -1,0 +1,145 @@
+import { buildUrl, fetchJson, pollResource } from "../api";
+import {
+  getLedgerUrl, type Page, renderBadge, renderCard, renderDirection, renderEmpty, renderFields, renderLedgerLink, renderProtocol,
+  renderResource, renderStatistics, renderTable,
+} from "../components";
+import { type Child, createElement, patchContent } from "../dom";
+import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate, sumBy, UNKNOWN } from "../format";
+import { renderGraph } from "../graph";
+import { getCondition, listProblems } from "../problems";
+import type { Ledger, Link, Network } from "../types";
+
+const RANKING_LENGTH = 7;
+
+function findLedgerName(target: EventTarget | null): string | undefined {
+  return (target instanceof Element ? target.closest("[data-ledger]")?.getAttribute("data-ledger") : undefined) ?? undefined;
+}
+
+export function showNetwork({ root, parameters, signal }: Page): void {
+  let selection = parameters.get("ledger") ?? undefined;
+  let hovered: string | undefined;
+  const render = () => {
+    patchContent(root, renderResource(network, (value) => renderNetwork(value, hovered ?? selection, selection)));
+  };
+  const network = pollResource(() => fetchJson<Network>("/api/network", signal), signal, render);
+  const setHovered = (name: string | undefined) => {
+    if (name === hovered) return;
+    hovered = name;
+    render();
+  };
+  const toggleSelection = (name: string | undefined) => {
+    selection = name === selection ? undefined : name;
+    hovered = undefined;
+    history.replaceState(null, "", selection ? buildUrl("/", { ledger: selection }) : "/");
+    render();
+  };
+  for (const type of ["pointerover", "focusin"]) {
+    root.addEventListener(type, ({ target }) => { setHovered(findLedgerName(target)); });
+  }
+  root.addEventListener("click", ({ target }) => {
+    if (target instanceof SVGElement) toggleSelection(findLedgerName(target));
+  });
+  root.addEventListener("keydown", (event) => {
+    const name = findLedgerName(event.target);
+    if (event.key === "Escape") toggleSelection(undefined);
+    if (name && (event.key === "Enter" || event.key === " ")) {
+      event.preventDefault();
+      toggleSelection(name);
+    }
+  });
+  render();
+}
+
+function renderNetwork(network: Network, focusName: string | undefined, selection: string | undefined): Child {
+  const { ledgers, links } = network;
+  const focus = ledgers.find(({ name }) => name === focusName);
+  const liveCount = ledgers.filter(({ error, loading }) => !error && !loading).length;
+  const formatTotalRate = (getRate: (ledger: Ledger) => number | null) => formatRate(ledgers.some((ledger) => getRate(ledger) !== null) ? sumBy(ledgers, getRate) : null);
+  const legend = [...new Set(links.map(({ protocol }) => protocol))].sort().map((protocol) => renderProtocol({ protocol }));
+  return [
+    createElement("h1", "visually-hidden", "Network"),
+    renderStatistics(
+      ["Ledgers live", `${liveCount} of ${ledgers.length}`, ledgers.some(({ error }) => error) ? "bad" : undefined],
+      ["Links", formatCount(links.length / 2)],
+      ["Sent", formatTotalRate((ledger) => ledger.saved_rate)],
+      ["Executed", formatTotalRate((ledger) => ledger.executed_rate)],
+      ["Unsettled", formatCount(sumBy(ledgers, (ledger) => ledger.unsettled))],
+      ["Backlog", formatBytes(sumBy(ledgers, (ledger) => ledger.backlog_bytes))],
+    ),
+    createElement(
+      "div",
+      "columns",
+      renderCard(
+        "Topology",
+        legend,
+        renderGraph(network, focus?.name, selection),
+        createElement("p", "footnote", "Size and width show the rate. Numbers beside ledgers are the largest counts of unsettled messages. Select a ledger to isolate its links."),
+      ),
+      createElement("aside", "stack side-panel", focus ? renderFocus(focus, links) : renderSummary(network)),
+    ),
+    renderCard("Ledgers", `registry revision ${network.revision}`, renderLedgerTable(ledgers)),
+  ];
+}
+
+function rankLinks(links: Link[], getValue: (link: Link) => number): Link[] {
+  return links.filter((link) => getValue(link) > 0).sort((a, b) => getValue(b) - getValue(a)).slice(0, RANKING_LENGTH);
+}
+
+function renderSummary(network: Network): Child {
+  const problems = listProblems(network);
+  const items = problems.map(({ tone, subject, ledger, label }) => createElement("li", tone, createElement("a", { href: getLedgerUrl(ledger) }, subject), createElement("span", "", label)));
+  const busiest = rankLinks(network.links, ({ rate }) => rate ?? 0);
+  const fullest = rankLinks(network.links, ({ bytes }) => bytes);
+  return [
+    renderCard("Problems", problems.length > 0 && formatCount(problems.length), items.length > 0 ? createElement("ul", "problems", items) : renderEmpty("No problems found.")),
+    renderCard("Busiest links", "", renderTable(busiest, "No traffic.", ["Link", renderDirection], ["Packets", ({ rate }) => formatRate(rate), "number"])),
+    renderCard("Largest outboxes", "", renderTable(fullest, "All outboxes are empty.", ["Link", renderDirection], ["Size", ({ bytes }) => formatBytes(bytes), "number"])),
+  ];
+}
+
+function renderCondition(ledger: Ledger): Child {
+  const { tone, label } = getCondition(ledger);
+  return renderBadge(tone, label);
+}
+
+/** Returns `text`, unless the ledger has not reported its state. */
+export function formatReported(ledger: Ledger, text: string): string {
+  return ledger.error || ledger.loading ? UNKNOWN : text;
+}
+
+function renderFocus(ledger: Ledger, links: Link[]): Child {
+  return renderCard(
+    ledger.name,
+    createElement("a", { href: getLedgerUrl(ledger.name) }, "Open ledger →"),
+    renderFields(
+      ["State", renderCondition(ledger)],
+      ["Sent", formatRate(ledger.saved_rate)],
+      ["Forwarded", formatRate(ledger.forwarded_rate)],
+      ["Executed", formatRate(ledger.executed_rate)],
+      ["Unsettled", formatReported(ledger, `${formatQuantity(ledger.unsettled, "message")}, ${formatBytes(ledger.backlog_bytes)}`)],
+    ),
+    renderTable(
+      links.filter(({ from }) => from === ledger.name),
+      "No links.",
+      ["Link to", ({ to }) => renderLedgerLink(to)],
+      ["Protocol", renderProtocol],
+      ["Out", ({ rate, problem }) => (problem ? renderBadge("bad", problem) : formatRate(rate)), "number"],
+    ),
+  );
+}
+
+export function renderLedgerTable(ledgers: Ledger[]): Child {
+  return renderTable(
+    ledgers,
+    "No ledger matches.",
+    ["Ledger", ({ name }) => renderLedgerLink(name)],
+    ["State", renderCondition],
+    ["Finality", (ledger) => formatDuration(ledger.finality_ms), "number"],
+    ["Height", (ledger) => formatReported(ledger, formatCount(ledger.height)), "number"],
+    ["Sent", (ledger) => formatRate(ledger.saved_rate), "number"],
+    ["Forwarded", (ledger) => formatRate(ledger.forwarded_rate), "number"],
+    ["Executed", (ledger) => formatRate(ledger.executed_rate), "number"],
+    ["Unsettled", (ledger) => formatReported(ledger, formatCount(ledger.unsettled)), "number"],
+    ["Backlog", (ledger) => formatReported(ledger, formatBytes(ledger.backlog_bytes)), "number"],
+  );
+}

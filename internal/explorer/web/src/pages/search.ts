@@ -1,0 +1,29 @@
+import { fetchJson, pollResource } from "../api";
+import { getLedgerUrl, getMessageUrl, type Page, renderCard, renderHeading, renderResource, renderUserText } from "../components";
+import { patchContent } from "../dom";
+import type { Network } from "../types";
+import { renderLedgerTable } from "./network";
+
+/** Opens the message or the ledger that the query names, or lists the ledgers whose names contain it. */
+export function showSearch({ root, parameters, signal, redirect }: Page): void {
+  const query = (parameters.get("q") ?? "").trim();
+  if (query.includes("/")) {
+    redirect(getMessageUrl(query));
+    return;
+  }
+  const render = () => {
+    const matches = network.value?.ledgers.filter(({ name }) => name.toLowerCase().includes(query.toLowerCase())) ?? [];
+    const match = matches.length === 1 ? matches[0] : matches.find(({ name }) => name === query);
+    if (match) {
+      redirect(getLedgerUrl(match.name));
+      return;
+    }
+    patchContent(
+      root,
+      renderHeading(["Search: ", renderUserText(query)], "Enter a ledger's name, or a message ID in the form source/destination/application/sequence."),
+      renderResource(network, () => renderCard("Ledgers", "", renderLedgerTable(matches))),
+    );
+  };
+  const network = pollResource(() => fetchJson<Network>("/api/network", signal), signal, render);
+  render();
+}

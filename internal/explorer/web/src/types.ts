@@ -1,0 +1,131 @@
+// The responses of the explorer's API. Times are RFC 3339 and bytes are base64.
+
+export interface Ledger {
+  name: string;
+  finality_ms: number;
+  paused?: boolean;
+  loading?: boolean;
+  error?: string;
+  height: number;
+  saved_rate: number | null;
+  forwarded_rate: number | null;
+  executed_rate: number | null;
+  executed: number;
+  failed: number;
+  unsettled: number;
+  backlog_bytes: number;
+  replicas_down: number;
+  overdue_streams: number;
+  stalled_channels: number;
+}
+
+export interface Direction {
+  from: string;
+  to: string;
+  protocol: string;
+  settlement?: boolean;
+  window_ms?: number;
+}
+
+export interface Link extends Direction {
+  rate: number | null;
+  batches: number;
+  bytes: number;
+  oldest_time?: string;
+  problem?: string;
+}
+
+export interface Network {
+  revision: number;
+  ledgers: Ledger[];
+  links: Link[];
+}
+
+export interface Hop extends Direction {
+  passed: boolean;
+  receipt?: string;
+  time?: string;
+  window_end?: string;
+}
+
+export interface Status {
+  id: string;
+  status: "pending" | "executed" | "failed";
+  reason: string;
+  verdict?: string;
+  result?: string;
+  decided_at?: string;
+  hops: Hop[];
+  attempts?: { number: number; kind: string; path: string[]; time?: string }[];
+  at?: string;
+  blocked_by?: string;
+  expected_by?: string;
+  cancelling?: boolean;
+  sender?: string;
+  channel?: string;
+  ordered?: boolean;
+  deadline?: string;
+  unreachable?: string[];
+}
+
+export interface Result<T> {
+  value: T | null;
+  error?: string;
+  loading?: boolean;
+}
+
+export interface LedgerDetails {
+  replicas: Result<{ name: string; host: string; role: string; height: number; apply_lag_ms: number }[]>;
+  streams: Result<{ destination: string; application: string; unsettled: number; oldest_time: string; overdue?: boolean; no_path?: string }[]>;
+  unsettled: Result<Status[]>;
+  executions: Result<{ entries: { id: string; verdict: string; time: string; hop_count: number; channel: string; payload_bytes: number }[] | null }>;
+}
+
+export interface List<T> {
+  rows: T[];
+  truncated: boolean;
+  missing: string[];
+}
+
+export interface Refusal {
+  ledger: string;
+  time: string;
+  code: string;
+  detail: string;
+  link: Direction | null;
+  id: string;
+  hop: number;
+  count: number;
+}
+
+export interface Channel {
+  source: string;
+  destination: string;
+  application: string;
+  sender: string;
+  channel: string;
+  waits_for: number;
+  waiting: number;
+  since: string;
+}
+
+export interface Failure {
+  code: string;
+  detail: string;
+  hop?: number;
+}
+
+export interface ValidProof {
+  error?: undefined;
+  kind: string;
+  id: string;
+  verdict: string;
+  sent_at?: number;
+  time?: number;
+  hops?: (Direction & { threshold: number; received_at: number })[];
+  warnings?: string[];
+  payload?: string;
+  payload_bytes: number;
+}
+
+export type Verification = ValidProof | { error: Failure };

@@ -1,0 +1,76 @@
+// Package metrics exports a replica's Prometheus metrics. All but the overhead histogram are
+// computed during a scrape. docs/monitoring.md lists them.
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/transport"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	snapshotTimeout      = 5 * time.Second
+	maxConcurrentScrapes = 4
+)
+
+// Config names the sources of a replica's metrics.
+type Config struct {
+	Ledger   ir.LedgerID
+	Replica  *ledger.Replica
+	Overhead *Overhead
+	// RunEvent runs callback on the replica's actor and waits for it. After an error it may still run.
+	RunEvent             func(ctx context.Context, callback func()) error
+	GetStatistics        func() transport.Statistics
+	GetCertificateExpiry func() time.Time
+}
+
+// NewHandler returns the handler of scrapes. It does not authorize them.
+func NewHandler(config Config) http.Handler {
+	gatherer := prometheus.NewRegistry()
+	gatherer.MustRegister(collector{config}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// A gzip compressor allocates more memory than the response has bytes.
+	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
+}
+
+// snapshot is what one scrape copies from the actor.
+type snapshot struct {
+	status ledger.Status
+	// registry is nil while the replica recovers.
+	registry *registry.Registry
+	// state is nil unless the replica leads.
+	state *ledgerState
+}
+
+// collector is an unchecked prometheus.Collector: the set of its series changes with the role.
+type collector struct{ Config }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(series chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
+	defer cancel()
+	var taken snapshot
+	if err := c.RunEvent(ctx, func() { taken = c.takeSnapshot() }); err != nil {
+		series <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	output := emitter{series: series}
+	output.emitReplica(taken.status)
+	output.emitTransport(c.GetStatistics())
+	output.emitCertificateExpiry(c.GetCertificateExpiry())
+	if taken.registry != nil {
+		output.emitGauge("registry_revision", "Registry revision in force.", float64(taken.registry.Revision()))
+	}
+	if taken.state != nil {
+		taken.state.emit(output)
+	}
+}

@@ -1,0 +1,180 @@
+package metrics
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// alertedRefusals are exported from zero on, because increase() misses a series' first value.
+var alertedRefusals = []ir.Code{ir.CodeInvalidSignature, ir.CodeBelowThreshold, ir.CodeWrongEndpoint}
+
+// ledgerState is the replicated state's metrics. Only the leader exports them, so that a stale
+// follower raises no alert and a sum counts each ledger once.
+type ledgerState struct {
+	inspect.Overview
+	registry *registry.Registry
+	limits   registry.Limits
+	now      ir.Time
+	// unarchivedTime is the block time of the oldest history record that the archive lacks, or 0.
+	unarchivedTime ir.Time
+	overhead       overheadHistograms
+}
+
+// takeSnapshot runs on the actor.
+func (c collector) takeSnapshot() snapshot {
+	taken := snapshot{status: c.Replica.GetStatus()}
+	c.Replica.Inspect(func(machine statemachine.Machine) {
+		gateway, isOpen := machine.(inspect.Gateway)
+		if !isOpen {
+			return
+		}
+		taken.registry = gateway.GetRegistry()
+		if !taken.status.Leader {
+			return
+		}
+		now := cmp.Or(taken.status.QuorumTime, ir.Time(time.Now().UnixMilli()))
+		overview := gateway.GetOverview(now)
+		taken.state = &ledgerState{
+			Overview: overview, registry: taken.registry, limits: taken.registry.GetLedger(c.Ledger).Limits.WithDefaults(), now: now,
+			unarchivedTime: findUnarchivedTime(gateway, overview.History.ArchiveCursor), overhead: c.Overhead.histograms,
+		}
+	})
+	return taken
+}
+
+func findUnarchivedTime(gateway inspect.Gateway, archiveCursor uint64) ir.Time {
+	if archiveCursor == 0 {
+		return 0
+	}
+	page := gateway.ReadLog(inspect.LogHistory, archiveCursor-1, 0)
+	if len(page.Records) == 0 {
+		return 0
+	}
+	checkpoint, _ := ir.DecodeHistoryCheckpoint(page.Records[0]) // The gateway encoded it.
+	return checkpoint.Time
+}
+
+// getAge returns the seconds since a block time, or 0 for 0.
+func (s *ledgerState) getAge(since ir.Time) float64 {
+	if since == 0 {
+		return 0
+	}
+	return max(s.now.Sub(since), 0).Std().Seconds()
+}
+
+func (s *ledgerState) emit(output emitter) {
+	s.emitTotals(output)
+	s.emitBacklog(output)
+	s.emitLinks(output)
+	s.emitChannels(output)
+	s.emitHistory(output)
+	s.overhead.emit(output)
+}
+
+func (s *ledgerState) emitTotals(output emitter) {
+	output.emitCounter("messages_saved_total", "Messages saved at this source.", s.Totals.Saved)
+	output.emitCounter("messages_retried_total", "Further attempts made at this source.", s.Totals.Retried)
+	output.emitCounter("messages_settled_total", "Messages whose outcome this source has learned.", s.Totals.Settled)
+	output.emitCounter("messages_executed_total", "Messages executed at this destination.", s.Totals.Executed)
+	output.emitCounter("messages_failed_total", "Messages failed at this destination.", s.Totals.Failed)
+	output.emitCounter("packets_forwarded_total", "Packets forwarded as an intermediate ledger.", s.Totals.Forwarded)
+	output.emitCounter("duplicate_attempts_total", "Verified attempts of messages that had an outcome already.", s.Totals.RepeatedAttempts)
+	output.emitCounter("callback_errors_total", "Outcome callbacks that failed.", s.Totals.CallbackErrors)
+	refusals := map[ir.Code]uint64{}
+	for _, code := range alertedRefusals {
+		refusals[code] = 0
+	}
+	for code, count := range s.Refusals {
+		refusals[code] = count
+	}
+	for code, count := range refusals {
+		output.withLabels(prometheus.Labels{"reason": string(code)}).emitCounter("refusals_total", "Refusals of evidence.", count)
+	}
+}
+
+// emitBacklog merges the streams of each destination, so that applications add no series.
+func (s *ledgerState) emitBacklog(output emitter) {
+	output.emitGauge("backlog_bytes", "Size of the unsettled messages.", float64(s.BacklogBytes))
+	output.emitGauge("backlog_limit_bytes", "Size of the unsettled messages at which sends are refused.", float64(s.limits.BacklogBytes))
+	type backlog struct {
+		messageCount          uint64
+		oldestAge, overdueAge float64
+		hasNoPath             bool
+	}
+	backlogs := map[ir.LedgerID]backlog{}
+	for _, stream := range s.Streams {
+		merged := backlogs[stream.Stream.Destination]
+		backlogs[stream.Stream.Destination] = backlog{
+			messageCount: merged.messageCount + stream.Unsettled, oldestAge: max(merged.oldestAge, s.getAge(stream.OldestTime)),
+			overdueAge: max(merged.overdueAge, s.getAge(stream.OverdueSince)), hasNoPath: merged.hasNoPath || stream.NoPath != "",
+		}
+	}
+	for id, merged := range backlogs {
+		destination := output.withLabels(prometheus.Labels{"destination": s.registry.GetLedgerName(id)})
+		destination.emitGauge("backlog_messages", "Unsettled messages.", float64(merged.messageCount))
+		destination.emitGauge("backlog_oldest_age_seconds", "Age of the oldest unsettled message.", merged.oldestAge)
+		destination.emitGauge("backlog_overdue_seconds", "How long messages have been overdue, or 0.", merged.overdueAge)
+		destination.emitFlag("backlog_no_path", "1 if messages have no allowed path for another attempt.", merged.hasNoPath)
+	}
+}
+
+func (s *ledgerState) labelLink(output emitter, id ir.LinkID) emitter {
+	profile := s.registry.GetProfile(id)
+	protocol := profile.Link.Protocol
+	if id.IsSettlement() {
+		protocol = "settlement"
+	}
+	return output.withLabels(prometheus.Labels{"link": strconv.FormatUint(uint64(id), 10), "from": profile.From.Name, "to": profile.To.Name, "protocol": protocol})
+}
+
+func (s *ledgerState) emitLinks(output emitter) {
+	output.emitGauge("link_backlog_limit_bytes", "Size of one outbox at which sends over its link are refused.", float64(s.limits.OutboxBytes))
+	for _, outbound := range s.Outbound {
+		link := s.labelLink(output, outbound.Link)
+		link.emitGauge("link_backlog_batches", "Batches in the outbox that the receiver's cursor has not released.", float64(outbound.Next-outbound.First))
+		link.emitGauge("link_backlog_bytes", "Size of the outbox.", float64(outbound.Bytes))
+		link.emitGauge("link_oldest_age_seconds", "Age of the oldest batch in the outbox, or 0.", s.getAge(outbound.OldestTime))
+		link.emitFlag("link_stalled", "1 if the oldest batch is older than the link's delays explain.", outbound.Stalled)
+		link.emitCounter("link_sent_packets_total", "Packets put on the link.", outbound.Packets)
+	}
+	for _, inbound := range s.Inbound {
+		link := s.labelLink(output, inbound.Link)
+		link.emitCounter("link_received_packets_total", "Packets accepted from the link.", inbound.Packets)
+		link.emitCounter("link_received_batches_total", "Batches accepted from the link.", inbound.Cursor)
+		link.emitFlag("link_frozen", "1 if the link's protocol accepts nothing until an operator acts.", inbound.Status.Blocked != "")
+		link.emitFlag("link_paused", "1 if an operator has paused the link.", s.registry.GetProfile(inbound.Link).Link.Paused)
+		for event, count := range inbound.Status.Counters {
+			link.withLabels(prometheus.Labels{"event": event}).emitCounter("link_events_total", "Events of the link's protocol, such as claims and challenges.", count)
+		}
+	}
+}
+
+func (s *ledgerState) emitChannels(output emitter) {
+	var waitingCount, oldestAge float64
+	for _, channel := range s.StalledChannels {
+		waitingCount, oldestAge = waitingCount+float64(channel.Waiting), max(oldestAge, s.getAge(channel.Since))
+	}
+	output.emitGauge("stalled_channels", "Ordered channels that wait for a predecessor, up to 1000.", float64(len(s.StalledChannels)))
+	output.emitGauge("stalled_channel_messages", "Messages that wait on those channels.", waitingCount)
+	output.emitGauge("stalled_channel_oldest_age_seconds", "Longest wait among those channels, or 0.", oldestAge)
+}
+
+func (s *ledgerState) emitHistory(output emitter) {
+	history := s.History
+	output.emitGauge("history_bytes", "Size of the retained history.", float64(history.Bytes))
+	output.emitGauge("history_quota_bytes", "Size to which archived history is pruned.", float64(s.limits.HistoryBytes))
+	if cursor := history.ArchiveCursor; cursor > 0 {
+		output.emitGauge("archive_lag_records", "History records that the archive lacks.", float64(history.Next-cursor))
+		output.emitGauge("archive_lag_seconds", "Age of the oldest retained record that the archive lacks, or 0.", s.getAge(s.unarchivedTime))
+		output.emitGauge("archive_override_bytes", "Size of the history above which pruning ignores the archive cursor.", float64(history.OverrideBytes))
+		output.emitGauge("archive_lost_records", "Records after the archive cursor that are pruned.", float64(max(history.First, cursor)-cursor))
+	}
+}

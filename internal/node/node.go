@@ -1,0 +1,217 @@
+// Package node runs one process of a network: a replica or an agent.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/agents"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/metrics"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/transport"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// Config names a process and what its binary provides.
+type Config struct {
+	Directory    netdir.Directory
+	Name         string
+	Protocols    protocol.Set
+	Applications []app.Application
+	// ForceRecovery is ledger.Config.ForceRecovery.
+	ForceRecovery bool
+	// Supervised says that a service manager restarts the process when it exits.
+	Supervised bool
+}
+
+// node is what all roles share.
+type node struct {
+	Config
+	process     *registry.Process
+	logger      *slog.Logger
+	lock        *netdir.Lock
+	credentials *keys.Credentials
+	signatures  *signature.Verifier
+	runtime     *transport.Runtime
+	signals     chan os.Signal
+	background  sync.WaitGroup
+	overhead    metrics.Overhead
+	// newest is the registry with the highest revision that the process has seen.
+	newest atomic.Pointer[registry.Registry]
+	// clockOffset is a time.Duration.
+	clockOffset atomic.Int64
+	haltedLinks atomic.Pointer[[]ir.LinkID]
+}
+
+// Run runs the process until ctx ends, which is a graceful stop, or until the process fails. It
+// changes settings of the Go runtime and handles signals, so a program calls it once.
+func Run(ctx context.Context, config Config) error {
+	n := &node{Config: config, signals: make(chan os.Signal, 8)}
+	signal.Notify(n.signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	defer signal.Stop(n.signals)
+	manifest, err := n.loadRegistry()
+	if err != nil {
+		return err
+	}
+	if n.credentials, err = keys.LoadCredentials(n.Directory.GetProcessDirectory(n.Name), []byte(manifest.Authority)); err != nil {
+		return err
+	}
+	if n.lock, err = n.Directory.LockProcess(n.Name); err != nil {
+		return err
+	}
+	defer n.lock.Close()
+	logFile, err := openLogFile(n.Directory.GetLogPath(n.Name), maxLogSize)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	if n.logger, err = newLogger(logFile, n.Name); err != nil {
+		return err
+	}
+	if err := n.runRole(ctx); err != nil {
+		n.logger.Error("process failed", "error", err)
+		return err
+	}
+	n.logger.Info("process stopped")
+	return nil
+}
+
+func (n *node) loadRegistry() (*registry.Manifest, error) {
+	manifest, err := n.Directory.LoadManifest()
+	if err != nil {
+		return nil, err
+	}
+	current, err := registry.New(manifest)
+	if err == nil {
+		current, err = n.Directory.ApplyRevisions(current)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Protocols.CheckRegistry(current); err != nil {
+		return nil, err
+	}
+	n.newest.Store(current)
+	n.process, err = netdir.ResolveProcess(current, n.Name)
+	return manifest, err
+}
+
+func (n *node) runRole(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer n.background.Wait()
+	defer cancel()
+	limits := chooseResources(n.newest.Load(), n.process)
+	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
+	n.background.Go(func() { limits.apply(ctx) })
+	if n.process.Role == registry.RoleReplica {
+		return n.runReplica(ctx, limits)
+	}
+	if err := n.startTransport(n.newAgent); err != nil {
+		return err
+	}
+	return errors.Join(n.serve(ctx), n.runtime.Close())
+}
+
+func (n *node) newAgent(env actor.Environment) actor.Actor {
+	agent, err := agents.New(env, agents.Config{
+		Registry: n.newest.Load(), Protocols: n.Protocols, Keyring: n.Directory.GetProcessKeyring(n.Name),
+		Signatures: n.signatures, OnRegistry: n.observeRegistry,
+	})
+	if err != nil {
+		env.Fail(fmt.Errorf("create the agent: %w", err))
+	}
+	return agent
+}
+
+func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err error) {
+	blocked := n.loadFaults()
+	n.runtime, err = transport.Start(transport.Config{
+		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
+		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,
+	}, func(env actor.Environment) actor.Actor {
+		return linkFilter{Actor: create(offsetEnvironment{Environment: env, offset: &n.clockOffset}), env: env, haltedLinks: &n.haltedLinks}
+	})
+	if err == nil {
+		n.runtime.SetBlockedPeers(blocked.Inbound, blocked.Outbound)
+	}
+	return err
+}
+
+func (n *node) resolvePeer(name string) (address string, ok bool) {
+	if process := n.newest.Load().GetProcess(name); process != nil {
+		return process.Address, true
+	}
+	return "", name == netdir.OperatorTool
+}
+
+func (n *node) getGeneration(name string) uint32 { return n.newest.Load().GetGeneration(name) }
+
+// observeRegistry runs on the actor's thread. It saves newer revisions, so that a restart can
+// resolve the peers that they add or move.
+func (n *node) observeRegistry(current *registry.Registry) {
+	if current.Revision() <= n.newest.Load().Revision() {
+		return
+	}
+	n.newest.Store(current)
+	n.background.Go(func() {
+		if err := n.Directory.SaveRevisions(current); err != nil {
+			n.logger.Warn("cannot save the registry's revisions", "revision", current.Revision(), "error", err)
+		}
+	})
+}
+
+// serve announces the process and handles signals until ctx or the runtime ends.
+func (n *node) serve(ctx context.Context) error {
+	if err := n.lock.MarkListening(n.Supervised); err != nil {
+		return err
+	}
+	n.logger.Info("process started", "role", n.process.Role, "pid", os.Getpid(), "address", n.process.Address,
+		"revision", n.newest.Load().Revision(), "certificate_expiry", n.credentials.GetExpiry())
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.runtime.Done():
+			return nil
+		case received := <-n.signals:
+			if received == syscall.SIGUSR1 {
+				n.background.Go(func() { n.writeProfiles(ctx) })
+				continue
+			}
+			blocked := n.loadFaults()
+			n.runtime.SetBlockedPeers(blocked.Inbound, blocked.Outbound)
+		}
+	}
+}
+
+// runEvent runs callback on the actor's thread and waits for it. After an error the callback may
+// still run.
+func (n *node) runEvent(ctx context.Context, callback func()) error {
+	done := make(chan struct{})
+	n.runtime.Post(func() {
+		defer close(done)
+		callback()
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.runtime.Done():
+		return cmp.Or(n.runtime.Err(), errors.New("the process is stopping"))
+	}
+}

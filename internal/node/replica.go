@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/api"
+	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/metrics"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 5 * time.Minute
+	pingInterval  = time.Minute
+	// maxStreamCount bounds the concurrent requests of one HTTP/2 connection.
+	maxStreamCount = 1000
+	// shutdownTimeout is the time that the responses in progress get at a graceful stop.
+	shutdownTimeout = 200 * time.Millisecond
+)
+
+func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
+	record := netdir.MapReplicasToLedgers(n.newest.Load())[n.Name]
+	if record == nil {
+		return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", n.Name)
+	}
+	disk, err := n.openDisk(storage.Options{CacheBytes: limits.diskCacheBytes})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	listener, err := net.Listen("tcp", netdir.GetListenAddress(n.process.APIAddress))
+	if err != nil {
+		return fmt.Errorf("open the API port: %w", err)
+	}
+	defer listener.Close()
+	var replica *ledger.Replica
+	if err := n.startTransport(func(env actor.Environment) actor.Actor {
+		replica = n.newReplica(env, record, disk)
+		return replica
+	}); err != nil {
+		return err
+	}
+	server := n.newAPIServer(record.ID, replica)
+	serving, stopServing := context.WithCancel(ctx)
+	serverErr := make(chan error, 1)
+	go func() {
+		serverErr <- server.ServeTLS(listener, "", "")
+		stopServing()
+	}()
+	err = n.serve(serving)
+	_ = n.runEvent(context.Background(), replica.Close) // Runtime.Close returns the runtime's failure.
+	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdown) != nil {
+		server.Close()
+	}
+	if failure := <-serverErr; !errors.Is(failure, http.ErrServerClosed) {
+		err = errors.Join(err, fmt.Errorf("serve the API: %w", failure))
+	}
+	return errors.Join(err, n.runtime.Close())
+}
+
+// openDisk erases a corrupt data directory. The replica then recovers from its peers.
+func (n *node) openDisk(options storage.Options) (storage.Disk, error) {
+	path := n.Directory.GetDataDirectory(n.Name)
+	disk, err := storage.Open(path, options)
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return disk, err
+	}
+	n.logger.Error("erasing the corrupt data directory to recover from the other replicas", "directory", path, "error", err)
+	if err := storage.Erase(path); err != nil {
+		return nil, err
+	}
+	return storage.Open(path, options)
+}
+
+func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) *ledger.Replica {
+	current := n.newest.Load()
+	return ledger.NewReplica(env, ledger.Config{
+		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
+		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
+		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
+		Open: func(store statemachine.Store) (statemachine.Machine, error) {
+			machine, err := gateway.Open(gateway.Config{
+				Ledger: record.ID, Genesis: current, Protocols: n.Protocols, Applications: n.Applications, Signatures: n.signatures,
+				ObserveHistory: n.overhead.ObserveHistory,
+			}, store)
+			if err != nil {
+				return nil, err
+			}
+			n.observeRegistry(machine.GetRegistry())
+			return machine, nil
+		},
+		OnBlock: func(machine statemachine.Machine) { n.observeRegistry(machine.(inspect.Gateway).GetRegistry()) },
+	})
+}
+
+func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Server {
+	var applicationNames []string
+	for _, application := range n.Applications {
+		applicationNames = append(applicationNames, application.Name())
+	}
+	scrapes := metrics.NewHandler(metrics.Config{
+		Ledger: id, Replica: replica, Overhead: &n.overhead, RunEvent: n.runEvent,
+		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry,
+	})
+	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var status ledger.Status
+		if err := n.runEvent(request.Context(), func() { status = replica.GetStatus() }); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(netdir.ReplicaStatus{ // It fails only if the client has left.
+			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
+			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
+		})
+	})
+	handler := api.NewHandler(api.Config{
+		Ledger: id, Replica: replica, Post: n.runtime.Post, GetGeneration: n.getGeneration, Logger: n.logger,
+		StatusHandlers: map[string]http.Handler{"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus},
+		DebugHandlers: map[string]http.Handler{
+			"/debug/pprof/": http.HandlerFunc(pprof.Index), "/debug/pprof/profile": http.HandlerFunc(pprof.Profile), "/debug/pprof/trace": http.HandlerFunc(pprof.Trace),
+		},
+	})
+	return &http.Server{
+		Handler: handler, TLSConfig: n.credentials.ServerConfig(), ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, SendPingTimeout: pingInterval},
+	}
+}

@@ -1,0 +1,139 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// graceMargin is the part of the default grace period that covers outages and slow relaying.
+const graceMargin = time.Hour
+
+// Activation configures the second revision of a change.
+type Activation struct {
+	// Deferred leaves the activation to Resume. New keys for other hosts always do.
+	Deferred bool
+	// GracePeriod is how long a replaced epoch stays valid. 0 is twice the longest floor plus an hour.
+	GracePeriod time.Duration
+}
+
+// getMaxFloor returns an upper bound of the floor of every path.
+func getMaxFloor(current *registry.Registry) time.Duration {
+	var finalityDelay, window ir.Duration
+	for _, ledger := range current.Records().Ledgers {
+		finalityDelay = max(finalityDelay, ledger.FinalityDelay)
+	}
+	for _, link := range current.Records().Links {
+		if !link.Removed {
+			window = max(window, link.ChallengeWindow)
+		}
+	}
+	return (finalityDelay + ir.MaxHops*(finalityDelay+window)).Std()
+}
+
+func (a Activation) resolveGracePeriod(current *registry.Registry) (time.Duration, error) {
+	switch floor := getMaxFloor(current); {
+	case a.GracePeriod == 0:
+		return 2*floor + graceMargin, nil
+	case a.GracePeriod <= floor:
+		return 0, ir.Errorf(ir.CodeInvalidArgument, "the grace period %s must exceed %s, the longest possible floor of a path; `hopgate profile revoke` ends an epoch at once",
+			a.GracePeriod, floor)
+	default:
+		return a.GracePeriod, nil
+	}
+}
+
+// activate makes the revision that opens links for routing and switches keySets to their newest epoch.
+func (o *Operator) activate(ctx context.Context, links []registry.Link, keySets []registry.KeySet, activation Activation) error {
+	gracePeriod, err := activation.resolveGracePeriod(o.current)
+	if err != nil || len(links)+len(keySets) == 0 {
+		return err
+	}
+	var changes registry.Records
+	var names []string
+	for _, link := range links {
+		link.Pending = false
+		changes.Links, names = append(changes.Links, link), append(names, fmt.Sprint("link ", link.ID))
+	}
+	for _, keySet := range keySets {
+		keySet.Epochs = slices.Clone(keySet.Epochs)
+		activateNewestEpoch(&keySet, gracePeriod)
+		changes.KeySets, names = append(changes.KeySets, keySet), append(names, fmt.Sprintf("%s epoch %d", keySet.Name, keySet.Active))
+	}
+	return o.Revise(ctx, "activate "+strings.Join(names, ", "), changes)
+}
+
+// activateNewestEpoch ends all earlier epochs that have no end after gracePeriod. The active epoch never has one.
+func activateNewestEpoch(keySet *registry.KeySet, gracePeriod time.Duration) {
+	keySet.Active = uint32(len(keySet.Epochs))
+	for index := range len(keySet.Epochs) - 1 {
+		if epoch := &keySet.Epochs[index]; epoch.ValidUntil == 0 && !epoch.Revoked {
+			epoch.ValidUntil = ir.Time(time.Now().Add(gracePeriod).UnixMilli())
+		}
+	}
+}
+
+// reportNewKeys tells the operator to bring the new keys of processes to their hosts, and reports
+// whether any host needs that.
+func (o *Operator) reportNewKeys(processes []registry.Process) bool {
+	hosts := listRemoteHosts(processes)
+	if len(hosts) > 0 {
+		o.Logf("New private keys must reach these hosts: %s. Write each host's bundle with `hopgate bundle --host NAME --output DIRECTORY`, and install it as docs/operations.md describes.", strings.Join(hosts, ", "))
+	}
+	return len(hosts) > 0
+}
+
+// Resume finishes every interrupted change: it installs the saved revisions, starts added local
+// processes, and activates what is pending. On a network with several hosts, activation needs
+// areKeysInstalled, the operator's word that each host has its new keys and processes.
+func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysInstalled bool) error {
+	if err := o.install(ctx); err != nil {
+		return err
+	}
+	if err := o.startAddedProcesses(ctx); err != nil {
+		return err
+	}
+	if len(listRemoteHosts(o.current.Records().Processes)) > 0 && !areKeysInstalled {
+		return nil
+	}
+	return o.activate(ctx, listPendingLinks(o.current), listStagedKeySets(o.current), activation)
+}
+
+// startAddedProcesses starts the local processes that a revision added and that have never run, and
+// brings their ledgers up to date.
+func (o *Operator) startAddedProcesses(ctx context.Context) error {
+	var names []string
+	for _, process := range o.current.Records().Processes[len(o.current.Genesis().Records().Processes):] {
+		if _, err := os.Stat(o.Directory.GetLockPath(process.Name)); errors.Is(err, fs.ErrNotExist) && process.Host == topology.LocalHost {
+			names = append(names, process.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if err := o.startProcesses(ctx, names...); err != nil {
+		return err
+	}
+	if err := o.catchUp(ctx); err != nil {
+		return err
+	}
+	return o.install(ctx)
+}
+
+func (o *Operator) startProcesses(ctx context.Context, names ...string) error {
+	o.Logf("Starting %s.", strings.Join(names, ", "))
+	if _, err := deploy.Up(ctx, o.Directory, deploy.Options{Selection: deploy.Selection{Names: names}}); err != nil {
+		return fmt.Errorf("%w\nRevision %d is saved; run `hopgate up` and then `hopgate registry resume`", err, o.current.Revision())
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package rollout
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Extend installs new ledgers and pending links, starts the processes that they add, and then
+// activates the links.
+func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links []topology.Link, activation Activation) error {
+	extension, err := topology.Extend(o.current, ledgers, links, topology.Options{Protocols: o.Protocols, Random: rand.Reader})
+	if err != nil {
+		return err
+	}
+	added := &extension.Records
+	if err := o.checkExtension(added); err != nil {
+		return err
+	}
+	var names []string
+	for index := range added.Ledgers {
+		added.Ledgers[index].RulesVersion = o.current.Records().Ledgers[0].RulesVersion
+		names = append(names, "ledger "+added.Ledgers[index].Name)
+	}
+	for index, link := range added.Links {
+		names = append(names, fmt.Sprintf("link %d (%s, %s)", link.ID, strings.Join(links[index].Between, "-"), link.Protocol))
+	}
+	if err := o.saveRevision("add "+strings.Join(names, ", "), *added, func() error {
+		// An interrupted command may have left the data directory of a process that no revision names.
+		for _, process := range added.Processes {
+			if err := os.RemoveAll(o.Directory.GetDataDirectory(process.Name)); err != nil {
+				return err
+			}
+		}
+		return deploy.SaveExtension(o.Directory, extension)
+	}); err != nil {
+		return err
+	}
+	if err := o.install(ctx); err != nil || o.reportNewKeys(added.Processes) {
+		return err
+	}
+	if err := o.startAddedProcesses(ctx); err != nil || activation.Deferred {
+		return err
+	}
+	return o.activate(ctx, added.Links, nil, activation)
+}
+
+func (o *Operator) checkExtension(added *registry.Records) error {
+	for _, link := range added.Links {
+		for _, existing := range o.current.Records().Links {
+			if !existing.Removed && isSameLink(existing, link) {
+				return ir.Errorf(ir.CodeInvalidArgument, "%s exists as link %d; `hopgate link list` shows its state",
+					o.current.FormatLink(existing.ID), existing.ID)
+			}
+		}
+	}
+	for _, process := range added.Processes {
+		if o.current.GetProcess(process.Name) != nil {
+			return ir.Errorf(ir.CodeInvalidArgument, "the new process %s has the name of an existing one; choose another ledger name", process.Name)
+		}
+	}
+	if len(listRemoteHosts(added.Processes)) > 0 {
+		return nil
+	}
+	return deploy.CheckPorts(added.Processes)
+}
+
+func isSameLink(left, right registry.Link) bool {
+	if left.Between[0] != right.Between[0] {
+		slices.Reverse(left.Between[:])
+		slices.Reverse(left.KeySets[:])
+	}
+	return left.Between == right.Between && left.Protocol == right.Protocol && left.ChallengeWindow == right.ChallengeWindow &&
+		maps.Equal(left.KeySets[0], right.KeySets[0]) && maps.Equal(left.KeySets[1], right.KeySets[1])
+}
+
+// checkBinaries fails unless every replica answers and its binary has feature. A ledger whose
+// binary cannot apply a revision would refuse it, and with it every later one.
+func (o *Operator) checkBinaries(ctx context.Context, feature string, hasFeature func(netdir.ReplicaStatus) bool) error {
+	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
+		id := o.current.GetLedgerByName(state.Ledger).ID
+		statuses := deploy.ListReplicaStatuses(ctx, o.credentials, o.current, id)
+		replicaCount := len(o.current.GetValidators(id).Members)
+		if len(statuses) < replicaCount {
+			return ir.Errorf(ir.CodeUnavailable, "%d of %d replicas answer, and all must confirm %s; start them with `hopgate up`",
+				len(statuses), replicaCount, feature)
+		}
+		if lacking := slices.DeleteFunc(statuses, hasFeature); len(lacking) > 0 {
+			return ir.Errorf(ir.CodeInvalidArgument, "%d replicas run a binary without %s; upgrade them with `hopgate restart --rolling`",
+				len(lacking), feature)
+		}
+		return nil
+	})
+}
+
+// SetApplication replaces an application's policy, or registers an application that every replica has.
+func (o *Operator) SetApplication(ctx context.Context, application registry.Application) error {
+	description := "set the policy of application " + application.Name
+	if o.current.GetApplication(application.Name) == nil {
+		description = "register application " + application.Name
+		if err := o.checkBinaries(ctx, "application "+application.Name, func(status netdir.ReplicaStatus) bool {
+			return slices.Contains(status.Applications, application.Name)
+		}); err != nil {
+			return err
+		}
+	}
+	return o.Revise(ctx, description, registry.Records{Applications: []registry.Application{application}})
+}
+
+// ActivateRules switches every ledger to the rules version, once every replica implements it.
+func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
+	var changes registry.Records
+	for _, ledger := range o.current.Records().Ledgers {
+		if active := max(ledger.RulesVersion, 1); active > version {
+			return ir.Errorf(ir.CodeInvalidArgument, "ledger %s has rules version %d, which cannot go back to %d",
+				ledger.Name, active, version)
+		} else if active < version {
+			ledger.RulesVersion = version
+			changes.Ledgers = append(changes.Ledgers, ledger)
+		}
+	}
+	if len(changes.Ledgers) == 0 {
+		o.Logf("Rules version %d is active already.", version)
+		return nil
+	}
+	feature := fmt.Sprint("rules version ", version)
+	if err := o.checkBinaries(ctx, feature, func(status netdir.ReplicaStatus) bool { return status.RulesVersion >= version }); err != nil {
+		return err
+	}
+	return o.Revise(ctx, "activate "+feature, changes)
+}

@@ -1,0 +1,162 @@
+package rollout
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// keyChange collects changed key sets and the new private keys of their members.
+type keyChange struct {
+	keySets []registry.KeySet
+	// owners[i] is the process that holds keys[i].
+	owners []registry.Process
+	keys   []signature.PrivateKey
+}
+
+func generateKey() signature.PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:]) // It never returns an error.
+	return signature.NewPrivateKey(seed)
+}
+
+// addKeySet adds a modifiable copy of keySet. The result is valid until the next call.
+func (c *keyChange) addKeySet(keySet *registry.KeySet) *registry.KeySet {
+	c.keySets = append(c.keySets, *keySet)
+	added := &c.keySets[len(c.keySets)-1]
+	added.Epochs = slices.Clone(added.Epochs)
+	return added
+}
+
+// appendEpoch appends a copy of the active epoch in which members have new keys. A threshold of 0
+// keeps the active epoch's.
+func (c *keyChange) appendEpoch(current *registry.Registry, keySet *registry.KeySet, members []string, threshold int) {
+	active := keySet.GetEpoch(keySet.Active)
+	epoch := registry.Epoch{Keys: slices.Clone(active.Keys), Threshold: cmp.Or(threshold, active.Threshold)}
+	for _, member := range members {
+		key := generateKey()
+		epoch.Keys[slices.Index(keySet.Members, member)] = key.Public()
+		c.owners = append(c.owners, *current.GetProcess(member))
+		c.keys = append(c.keys, key)
+	}
+	keySet.Epochs = append(keySet.Epochs, epoch)
+}
+
+func (o *Operator) saveKeys(change *keyChange) error {
+	for index, owner := range change.owners {
+		if err := o.Directory.GetProcessKeyring(owner.Name).Save(change.keys[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Operator) reviseKeys(ctx context.Context, description string, change *keyChange) error {
+	if err := o.saveRevision(description, registry.Records{KeySets: change.keySets}, func() error { return o.saveKeys(change) }); err != nil {
+		return err
+	}
+	return o.install(ctx)
+}
+
+// Rotate installs a new epoch of each of keySets and then activates it. A threshold of 0 keeps the
+// active epoch's.
+func (o *Operator) Rotate(ctx context.Context, keySets []*registry.KeySet, threshold int, activation Activation) error {
+	if _, err := activation.resolveGracePeriod(o.current); err != nil {
+		return err
+	}
+	var change keyChange
+	var names []string
+	for _, keySet := range keySets {
+		keySet = change.addKeySet(keySet)
+		change.appendEpoch(o.current, keySet, keySet.Members, threshold)
+		names = append(names, fmt.Sprintf("%s epoch %d", keySet.Name, len(keySet.Epochs)))
+	}
+	if err := o.reviseKeys(ctx, "install "+strings.Join(names, ", "), &change); err != nil {
+		return err
+	}
+	if o.reportNewKeys(change.owners) || activation.Deferred {
+		return nil
+	}
+	return o.activate(ctx, nil, change.keySets, activation)
+}
+
+// Revoke revokes the epoch with epochNumber in each of keySets, or with 0 every epoch that has not
+// ended. The same revision replaces a revoked active epoch, so that no ledger ever has a revoked
+// active epoch; threshold is as in Rotate.
+func (o *Operator) Revoke(ctx context.Context, keySets []*registry.KeySet, epochNumber uint32, threshold int) error {
+	gracePeriod, err := Activation{}.resolveGracePeriod(o.current)
+	if err != nil {
+		return err
+	}
+	var change keyChange
+	var names []string
+	for _, keySet := range keySets {
+		keySet = change.addKeySet(keySet)
+		numbers := revokeEpochs(keySet, epochNumber)
+		if len(numbers) == 0 {
+			return ir.Errorf(ir.CodeInvalidArgument, "epoch %d of key set %s does not exist or is revoked already; `hopgate profile list` shows the epochs",
+				epochNumber, keySet.Name)
+		}
+		names = append(names, fmt.Sprintf("%s epochs %v", keySet.Name, numbers))
+		if keySet.GetEpoch(keySet.Active).Revoked {
+			change.appendEpoch(o.current, keySet, keySet.Members, threshold)
+			activateNewestEpoch(keySet, gracePeriod)
+		} else if threshold != 0 {
+			return ir.Errorf(ir.CodeInvalidArgument, "epoch %d of key set %s is not active, so no new epoch takes the threshold; use `hopgate profile rotate`",
+				epochNumber, keySet.Name)
+		}
+	}
+	err = o.reviseKeys(ctx, "revoke "+strings.Join(names, ", "), &change)
+	if err == nil && o.reportNewKeys(change.owners) {
+		o.Logf("The key sets sign nothing until then. Messages wait, and none is lost.")
+	}
+	return err
+}
+
+// revokeEpochs revokes the epochs that Revoke describes, and returns their numbers.
+func revokeEpochs(keySet *registry.KeySet, epochNumber uint32) (numbers []uint32) {
+	now := time.Now()
+	for index := range keySet.Epochs {
+		epoch, number := &keySet.Epochs[index], uint32(index+1)
+		hasEnded := epoch.ValidUntil != 0 && now.After(epoch.ValidUntil.Std())
+		if !epoch.Revoked && (number == epochNumber || epochNumber == 0 && (!hasEnded || number == keySet.Active)) {
+			epoch.Revoked, numbers = true, append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// AddClient creates the keys of a new client and registers it.
+func (o *Operator) AddClient(ctx context.Context, name string, isAdministrator bool) error {
+	if err := registry.CheckName(name); err != nil {
+		return ir.Errorf(ir.CodeInvalidArgument, "client %v", err)
+	}
+	if slices.ContainsFunc(o.current.Records().Clients, func(client registry.Client) bool { return strings.EqualFold(client.Name, name) }) {
+		return ir.Errorf(ir.CodeInvalidArgument, "client %q exists or was revoked, and names are never reused; choose another name", name)
+	}
+	key := generateKey()
+	changes := registry.Records{Clients: []registry.Client{{Name: name, Key: key.Public(), Administrator: isAdministrator}}}
+	if err := o.saveRevision("add client "+name, changes, func() error {
+		authority, err := o.Directory.LoadAuthority()
+		if err != nil {
+			return err
+		}
+		// An interrupted command may have left a key that no revision names.
+		if err := os.RemoveAll(o.Directory.GetClientDirectory(name)); err != nil {
+			return err
+		}
+		return o.Directory.SaveClient(authority, name, key)
+	}); err != nil {
+		return err
+	}
+	return o.install(ctx)
+}

@@ -1,0 +1,176 @@
+package rollout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Ledgers reads and installs the revisions of the ledgers in current. An error with
+// ir.CodeInvalidRevision or ir.CodeUnauthorized is a refusal; any other means that the ledger is unreachable.
+type Ledgers interface {
+	// ListRevisions is client.Client.ListRevisions.
+	ListRevisions(ctx context.Context, current *registry.Registry, ledgerName string, after uint64) (uint64, [][]byte, error)
+	// SubmitRevision returns once signed is final on the ledger, also if it was installed before.
+	SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error
+}
+
+type apiLedgers struct {
+	credentials *keys.Credentials
+	timeout     time.Duration
+}
+
+// NewAPILedgers returns the Ledgers that call the replicas' API with credentials.
+func NewAPILedgers(credentials *keys.Credentials, timeout time.Duration) Ledgers {
+	return apiLedgers{credentials: credentials, timeout: timeout}
+}
+
+func (l apiLedgers) newClient(current *registry.Registry) *client.Client {
+	return client.New(client.Config{
+		Options:      client.Options{RequestTimeout: l.timeout},
+		Registry:     current,
+		NewTLSConfig: l.credentials.ClientConfig,
+	})
+}
+
+func (l apiLedgers) ListRevisions(ctx context.Context, current *registry.Registry, ledgerName string, after uint64) (uint64, [][]byte, error) {
+	connection := l.newClient(current)
+	defer connection.Close()
+	return connection.ListRevisions(ctx, ledgerName, after)
+}
+
+func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error {
+	connection := l.newClient(current)
+	defer connection.Close()
+	for {
+		_, err := connection.SubmitTransaction(ctx, ledgerName, (&ir.RevisionTransaction{Revision: signed}).Encode())
+		if ir.GetCode(err) != ir.CodeDuplicateBatch {
+			return err
+		}
+		// The leader has admitted another copy, which may not be final yet.
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return err
+		}
+		if installed, _, err := connection.ListRevisions(ctx, ledgerName, revision.Number); err != nil || installed >= revision.Number {
+			return err
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// LedgerState is a ledger's part in a rollout.
+type LedgerState struct {
+	Ledger string `json:"ledger"`
+	// Revision is the last revision that the ledger is known to have.
+	Revision uint64 `json:"revision"`
+	// Error says why the ledger is unreachable, or is empty.
+	Error string `json:"error,omitempty"`
+}
+
+func (s *LedgerState) isReachable() bool { return s.Error == "" }
+
+// recordFailure returns err if it is a refusal, and otherwise marks the ledger as unreachable.
+func (s *LedgerState) recordFailure(err error) error {
+	if code := ir.GetCode(err); code == ir.CodeInvalidRevision || code == ir.CodeUnauthorized {
+		return err
+	}
+	s.Error = err.Error()
+	return nil
+}
+
+// forEachLedger calls visit for all states concurrently, and joins the errors.
+func forEachLedger(states []*LedgerState, visit func(*LedgerState) error) error {
+	errs := make([]error, len(states))
+	var group sync.WaitGroup
+	for index, state := range states {
+		group.Go(func() {
+			if err := visit(state); err != nil {
+				errs[index] = fmt.Errorf("ledger %s: %w", state.Ledger, err)
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// Survey asks every ledger for its revision. It returns the newest registry, and the ledgers' states
+// in the order of its records. It fails if two revisions with one number differ.
+func Survey(ctx context.Context, ledgers Ledgers, current *registry.Registry) (*registry.Registry, []*LedgerState, error) {
+	var states []*LedgerState
+	for len(states) < len(current.Records().Ledgers) {
+		known, firstIndex := current, len(states)
+		for _, ledger := range known.Records().Ledgers[firstIndex:] {
+			states = append(states, &LedgerState{Ledger: ledger.Name})
+		}
+		var mutex sync.Mutex
+		if err := forEachLedger(states[firstIndex:], func(state *LedgerState) error {
+			revisions, err := fetchRevisions(ctx, ledgers, known, state)
+			if err != nil {
+				return state.recordFailure(err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged, err := mergeRevisions(current, revisions)
+			if err == nil {
+				current = merged
+			}
+			return err
+		}); err != nil {
+			return nil, nil, err
+		}
+	}
+	return current, states, ctx.Err()
+}
+
+// fetchRevisions sets state.Revision and returns the ledger's revisions from number 1 on. It reads only
+// the last one that known has too, and later ones: each revision binds its predecessors by hash.
+func fetchRevisions(ctx context.Context, ledgers Ledgers, known *registry.Registry, state *LedgerState) ([][]byte, error) {
+	revisions := slices.Clip(known.Revisions()[:max(known.Revision(), 1)-1])
+	for {
+		installed, page, err := ledgers.ListRevisions(ctx, known, state.Ledger, uint64(len(revisions)))
+		if err != nil {
+			return nil, err
+		}
+		if len(page) == 0 && installed > 0 && installed <= uint64(len(revisions)) {
+			revisions = slices.Clip(revisions[:installed-1])
+			continue
+		}
+		state.Revision = installed
+		revisions = append(revisions, page...)
+		if uint64(len(revisions)) >= installed || len(page) == 0 {
+			return revisions, nil
+		}
+	}
+}
+
+// mergeRevisions returns current after those of revisions, from number 1 on, that it lacks.
+func mergeRevisions(current *registry.Registry, revisions [][]byte) (*registry.Registry, error) {
+	sharedCount := min(len(revisions), len(current.Revisions()))
+	for index := range sharedCount {
+		if !bytes.Equal(revisions[index], current.Revisions()[index]) {
+			return nil, ir.Errorf(ir.CodeInvalidRevision, "its revision %d differs from this directory's or another ledger's: two copies of the operator's directory were used", index+1)
+		}
+	}
+	return current.ApplyAll(revisions[sharedCount:])
+}
+
+// installRevisions sends a ledger the revisions of current that follow state.Revision.
+func installRevisions(ctx context.Context, ledgers Ledgers, current *registry.Registry, state *LedgerState) error {
+	for state.Revision < current.Revision() {
+		if err := ledgers.SubmitRevision(ctx, current, state.Ledger, current.Revisions()[state.Revision]); err != nil {
+			return state.recordFailure(err)
+		}
+		state.Revision++
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+// Package rollout changes a running network's registry. It signs each revision under a lock, saves
+// it in the network directory, and only then installs it on the ledgers. All that an unfinished
+// change still needs can be read from the registry, so Operator.Resume keeps no other state.
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// Config configures an Operator.
+type Config struct {
+	Directory netdir.Directory
+	Protocols protocol.Set
+	// Ledgers reaches the network. Nil is the replicas' API.
+	Ledgers Ledgers
+	// Timeout is the time after which a ledger that does not answer counts as unreachable.
+	Timeout time.Duration
+	// Logf reports progress.
+	Logf func(format string, arguments ...any)
+}
+
+// Operator holds the exclusive right to change the registry from one directory.
+type Operator struct {
+	Config
+	lock        *os.File
+	credentials *keys.Credentials
+	current     *registry.Registry
+	// states has the ledgers that were asked. One that has failed is not asked again.
+	states map[ir.LedgerID]*LedgerState
+	signed []Summary
+}
+
+// Open locks the directory's revisions and catches up with the ledgers. It fails without the
+// operator keys, and if no ledger answers.
+func Open(ctx context.Context, config Config) (*Operator, error) {
+	if err := CheckOperatorKeys(config.Directory); err != nil {
+		return nil, err
+	}
+	o := &Operator{Config: config, states: map[ir.LedgerID]*LedgerState{}}
+	var err error
+	if o.credentials, err = config.Directory.LoadProcessCredentials(netdir.OperatorTool); err != nil {
+		return nil, err
+	}
+	if o.Ledgers == nil {
+		o.Ledgers = NewAPILedgers(o.credentials, config.Timeout)
+	}
+	if o.lock, err = os.Open(config.Directory.GetOperatorDirectory()); err != nil {
+		return nil, err
+	}
+	if err = o.acquireLock(ctx); err == nil {
+		err = o.catchUp(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
+	return o, nil
+}
+
+// CheckOperatorKeys fails unless directory has enough operator keys to sign a revision.
+func CheckOperatorKeys(directory netdir.Directory) error {
+	current, err := directory.LoadRegistry()
+	if err != nil {
+		return err
+	}
+	operators, keyCount := current.Records().Operators, 0
+	for _, key := range operators.Keys {
+		if _, err := directory.GetOperatorKeyring().Load(key); err == nil {
+			keyCount++
+		}
+	}
+	if keyCount < operators.Threshold {
+		return ir.Errorf(ir.CodeUnauthorized, "a registry change needs %d operator keys, and %s has %d; run the command in the directory that `hopgate init` created",
+			operators.Threshold, directory.GetOperatorDirectory(), keyCount)
+	}
+	return nil
+}
+
+func (o *Operator) acquireLock(ctx context.Context) error {
+	for attemptCount := 0; ; attemptCount++ {
+		if err := unix.Flock(int(o.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		if attemptCount == 0 {
+			o.Logf("Waiting for another registry command to finish.")
+		}
+		if !timeutil.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// catchUp saves the revisions that only the ledgers have.
+func (o *Operator) catchUp(ctx context.Context) error {
+	saved, err := o.Directory.LoadRegistry()
+	if err != nil {
+		return err
+	}
+	current, states, err := Survey(ctx, o.Ledgers, saved)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(states, (*LedgerState).isReachable) {
+		return ir.Errorf(ir.CodeUnavailable, "no ledger answers, so the newest revision is unknown; start the network with `hopgate up` (%s)", states[0].Error)
+	}
+	o.current = current
+	for index, ledger := range current.Records().Ledgers {
+		o.states[ledger.ID] = states[index]
+	}
+	return o.Directory.SaveRevisions(current)
+}
+
+// Close releases the lock.
+func (o *Operator) Close() error { return o.lock.Close() }
+
+// Registry returns the registry after the last saved revision.
+func (o *Operator) Registry() *registry.Registry { return o.current }
+
+// Revise signs and saves one revision with changes, and installs it on every reachable ledger.
+func (o *Operator) Revise(ctx context.Context, description string, changes registry.Records) error {
+	if err := o.saveRevision(description, changes, nil); err != nil {
+		return err
+	}
+	return o.install(ctx)
+}
+
+// saveRevision signs and saves the next revision. Unless it is nil, saveSecrets runs once the
+// revision is known to be valid and before it is saved, so no saved revision names a lost key.
+func (o *Operator) saveRevision(description string, changes registry.Records, saveSecrets func() error) error {
+	signed, err := o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring())
+	if err != nil {
+		return err
+	}
+	next, err := o.current.Apply(signed)
+	if err != nil {
+		return err
+	}
+	if err := o.Protocols.CheckRegistry(next); err != nil {
+		return err
+	}
+	if saveSecrets != nil {
+		if err := saveSecrets(); err != nil {
+			return err
+		}
+	}
+	if err := o.Directory.SaveRevision(signed); err != nil {
+		return err
+	}
+	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
+	o.Logf("Saved revision %d: %s.", next.Revision(), description)
+	return nil
+}
+
+// install sends each reachable ledger the revisions that it lacks. It skips ledgers that were added
+// after the last catchUp.
+func (o *Operator) install(ctx context.Context) error {
+	var states []*LedgerState
+	for _, ledger := range o.current.Records().Ledgers {
+		if state := o.states[ledger.ID]; state != nil && state.isReachable() && state.Revision < o.current.Revision() {
+			states = append(states, state)
+		}
+	}
+	err := forEachLedger(states, func(state *LedgerState) error { return installRevisions(ctx, o.Ledgers, o.current, state) })
+	if err == nil && !slices.ContainsFunc(o.GetStatus().Ledgers, (*LedgerState).isReachable) {
+		err = ir.Errorf(ir.CodeUnavailable, "no ledger answers")
+	}
+	if err = errors.Join(ctx.Err(), err); err != nil {
+		return fmt.Errorf("%w\nRevision %d is saved; finish its rollout with `hopgate registry resume`", err, o.current.Revision())
+	}
+	return nil
+}
+
+// GetStatus returns the state of the rollout as far as the operator knows it.
+func (o *Operator) GetStatus() *Status {
+	var states []*LedgerState
+	for _, ledger := range o.current.Records().Ledgers {
+		state := o.states[ledger.ID]
+		if state == nil {
+			state = &LedgerState{Ledger: ledger.Name, Error: "not started"}
+		}
+		states = append(states, state)
+	}
+	status := NewStatus(o.current, states)
+	status.Signed = o.signed
+	return status
+}

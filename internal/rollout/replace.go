@@ -1,0 +1,167 @@
+package rollout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	maxPort         = 65535
+	stateRecovering = string(ledger.RoleRecovering)
+)
+
+// Target is where a replica moves. Zero fields have defaults.
+type Target struct {
+	// Host names the machine; the default is the replica's.
+	Host string
+	// Address is the host's DNS name or IP address. The default is that of a known host, or else its name.
+	Address string
+	// Port is the port for other processes, and Port + 1 is the API's. The default follows the
+	// highest port in use at Address, or is the replica's own on a new host.
+	Port int
+}
+
+// ReplaceReplica moves the replica called name to target, with a new validator key, a new TLS
+// certificate and an empty disk, and revokes its earlier certificates. The other members keep their
+// keys, so the new epoch is activated without waiting for the new host.
+func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Target, activation Activation) error {
+	ledger := netdir.MapReplicasToLedgers(o.current)[name]
+	if ledger == nil {
+		return ir.Errorf(ir.CodeInvalidArgument, "no replica is called %q; `hopgate ps` shows the names", name)
+	}
+	validators := o.current.GetValidators(ledger.ID)
+	if int(validators.Active) < len(validators.Epochs) && !validators.Epochs[len(validators.Epochs)-1].Revoked {
+		return ir.Errorf(ir.CodeInvalidArgument, "key set %s has an epoch that waits for activation; run `hopgate registry resume` first", validators.Name)
+	}
+	if _, err := activation.resolveGracePeriod(o.current); err != nil {
+		return err
+	}
+	moved, err := moveReplica(o.current, *o.current.GetProcess(name), target)
+	if err != nil {
+		return err
+	}
+	if err := o.checkReplaceable(ctx, ledger, moved); err != nil {
+		return err
+	}
+	moved.Generation++
+	var change keyChange
+	change.appendEpoch(o.current, change.addKeySet(validators), []string{name}, 0)
+	changes := registry.Records{KeySets: change.keySets, Processes: []registry.Process{moved}}
+	if err := o.saveRevision(fmt.Sprintf("replace %s at %s", name, moved.Address), changes, func() error {
+		authority, err := o.Directory.LoadAuthority()
+		if err != nil {
+			return err
+		}
+		if _, err := deploy.Down(ctx, o.Directory, deploy.Selection{Names: []string{name}}); err != nil {
+			return err
+		}
+		return errors.Join(os.RemoveAll(o.Directory.GetDataDirectory(name)), o.saveKeys(&change), o.Directory.SaveProcess(authority, &moved, nil))
+	}); err != nil {
+		return err
+	}
+	if err := o.install(ctx); err != nil {
+		return err
+	}
+	if err := o.activate(ctx, nil, change.keySets, activation); err != nil {
+		return err
+	}
+	if moved.Host == topology.LocalHost {
+		return o.startProcesses(ctx, name)
+	}
+	o.Logf("Write the bundle with `hopgate bundle --host %s --replacement --output DIRECTORY`, install it on that host, and start %s there.", moved.Host, name)
+	return nil
+}
+
+// checkReplaceable fails unless the other members can serve the ledger, and the old process is
+// stopped or can be stopped from here: two processes in one slot could vote twice.
+func (o *Operator) checkReplaceable(ctx context.Context, ledger *registry.Ledger, moved registry.Process) error {
+	local, err := o.Directory.GetProcessState(moved.Name)
+	if err != nil {
+		return err
+	}
+	currentCount := 0
+	validators := o.current.GetValidators(ledger.ID)
+	for _, status := range deploy.ListReplicaStatuses(ctx, o.credentials, o.current, ledger.ID) {
+		if status.Name == moved.Name && status.PID != local.PID {
+			return ir.Errorf(ir.CodeInvalidArgument, "%s still runs on host %s; stop it there for good first",
+				moved.Name, o.current.GetProcess(moved.Name).Host)
+		}
+		if status.Name != moved.Name && status.State != stateRecovering {
+			currentCount++
+		}
+	}
+	if majority := len(validators.Members)/2 + 1; currentCount < majority {
+		return ir.Errorf(ir.CodeUnavailable, "%d other replicas of %s are running and current, and a replacement needs %d; start them with `hopgate up %s`",
+			currentCount, ledger.Name, majority, ledger.Name)
+	}
+	if moved.Host == topology.LocalHost && moved.Address != o.current.GetProcess(moved.Name).Address {
+		return deploy.CheckPorts([]registry.Process{moved})
+	}
+	return nil
+}
+
+// moveReplica returns the record of replica at target.
+func moveReplica(current *registry.Registry, replica registry.Process, target Target) (registry.Process, error) {
+	target.Host = cmp.Or(target.Host, replica.Host)
+	if err := registry.CheckName(target.Host); err != nil {
+		return replica, ir.Errorf(ir.CodeInvalidArgument, "host %v", err)
+	}
+	if (target.Host == topology.LocalHost) != (replica.Host == topology.LocalHost) {
+		return replica, ir.Errorf(ir.CodeInvalidArgument, "a replica cannot move from host %s to %s: host %s is for networks without a hosts file, which listen on loopback only",
+			replica.Host, target.Host, topology.LocalHost)
+	}
+	for _, process := range current.Records().Processes {
+		if process.Host == target.Host {
+			target.Address = cmp.Or(target.Address, netdir.GetHost(process.Address))
+		}
+	}
+	target.Address = cmp.Or(target.Address, target.Host)
+	if err := topology.CheckHostAddress(target.Address); err != nil {
+		return replica, ir.Errorf(ir.CodeInvalidArgument, "%v", err)
+	}
+	if netdir.IsLoopback(net.JoinHostPort(target.Address, "1")) != netdir.IsLoopback(replica.Address) {
+		return replica, ir.Errorf(ir.CodeInvalidArgument, "a replica cannot move between %s and %s: only one is a loopback address",
+			replica.Address, target.Address)
+	}
+	owners, nextPort := map[int]string{}, 0
+	for _, process := range current.Records().Processes {
+		for _, address := range []string{process.Address, process.APIAddress} {
+			if hostAddress, port := splitAddress(address); hostAddress == target.Address {
+				owners[port], nextPort = process.Name, max(nextPort, port+1)
+			}
+		}
+	}
+	_, ownPort := splitAddress(replica.Address)
+	port := cmp.Or(target.Port, nextPort, ownPort)
+	if port < 1 || port >= maxPort {
+		return replica, ir.Errorf(ir.CodeInvalidArgument, "port is %d, expected 1 to %d", port, maxPort-1)
+	}
+	for _, used := range []int{port, port + 1} {
+		if owner := owners[used]; owner != "" && owner != replica.Name {
+			return replica, ir.Errorf(ir.CodeInvalidArgument, "port %d of %s belongs to %s; choose another with --port",
+				used, target.Address, owner)
+		}
+	}
+	replica.Host = target.Host
+	replica.Address, replica.APIAddress = net.JoinHostPort(target.Address, strconv.Itoa(port)), net.JoinHostPort(target.Address, strconv.Itoa(port+1))
+	return replica, nil
+}
+
+// splitAddress returns zero values for an address that is not host:port.
+func splitAddress(address string) (host string, port int) {
+	host, portText, _ := net.SplitHostPort(address)
+	port, _ = strconv.Atoi(portText)
+	return host, port
+}

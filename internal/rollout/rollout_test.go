@@ -1,0 +1,281 @@
+package rollout
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// fakeNetwork is a network directory whose ledgers are registries in memory.
+type fakeNetwork struct {
+	t         *testing.T
+	directory netdir.Directory
+
+	mutex      sync.Mutex
+	registries map[string]*registry.Registry
+	// A ledger that is down answers nothing, and a read-only one takes no revision.
+	isDown, isReadOnly map[string]bool
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t *testing.T, err error, expected ir.Code) {
+	t.Helper()
+	if ir.GetCode(err) != expected {
+		t.Fatalf("the error is %v, expected %s", err, expected)
+	}
+}
+
+// newFakeNetwork returns ledgers a and b with one link, on hostCount hosts or else on the local one.
+func newFakeNetwork(t *testing.T, hostCount int) *fakeNetwork {
+	options := topology.Options{Protocols: standard.NewSet()}
+	for index := range hostCount {
+		options.Hosts = append(options.Hosts, topology.Host{Name: fmt.Sprint("node", index), Address: fmt.Sprint("127.0.0.", index+1), Cores: 1})
+	}
+	n := &fakeNetwork{t: t, directory: netdir.Directory(t.TempDir()), isDown: map[string]bool{}, isReadOnly: map[string]bool{}}
+	built, err := deploy.Init(n.directory, &topology.Topology{
+		Ledgers: []topology.Ledger{{Name: "a", Replicas: 4, FinalityDelay: 100}, {Name: "b", Replicas: 4, FinalityDelay: 100}},
+		Links:   []topology.Link{{Between: []string{"a", "b"}, Protocol: "light_client"}},
+	}, options)
+	requireNoError(t, err)
+	n.registries = map[string]*registry.Registry{"a": built.Registry, "b": built.Registry}
+	return n
+}
+
+// ListRevisions returns pages of one revision.
+func (n *fakeNetwork) ListRevisions(_ context.Context, _ *registry.Registry, name string, after uint64) (uint64, [][]byte, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	current := n.registries[name]
+	if current == nil || n.isDown[name] {
+		return 0, nil, ir.Errorf(ir.CodeUnavailable, "%s is down", name)
+	}
+	return current.Revision(), current.Revisions()[min(after, current.Revision()):min(after+1, current.Revision())], nil
+}
+
+func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, name string, signed []byte) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isDown[name] || n.isReadOnly[name] {
+		return ir.Errorf(ir.CodeUnavailable, "%s is down", name)
+	}
+	next, err := n.registries[name].Apply(signed)
+	if err != nil {
+		return err
+	}
+	if saved, err := n.directory.LoadRegistry(); err != nil || saved.Revision() < next.Revision() {
+		n.t.Errorf("revision %d was sent before it was saved (error %v)", next.Revision(), err)
+	}
+	n.registries[name] = next
+	return nil
+}
+
+// runChange runs change like one command, and returns the status after it.
+func (n *fakeNetwork) runChange(change func(*Operator) error) (*Status, error) {
+	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
+	if err != nil {
+		return nil, err
+	}
+	defer operator.Close()
+	err = change(operator)
+	return operator.GetStatus(), err
+}
+
+func (n *fakeNetwork) addClient(name string) error {
+	_, err := n.runChange(func(o *Operator) error { return o.AddClient(n.t.Context(), name, false) })
+	return err
+}
+
+func selectValidators(o *Operator) []*registry.KeySet {
+	return []*registry.KeySet{o.Registry().GetKeySet("a-validators")}
+}
+
+func (n *fakeNetwork) rotate(activation Activation) (*Status, error) {
+	return n.runChange(func(o *Operator) error { return o.Rotate(n.t.Context(), selectValidators(o), 0, activation) })
+}
+
+func (n *fakeNetwork) resume(areKeysInstalled bool) *Status {
+	status, err := n.runChange(func(o *Operator) error { return o.Resume(n.t.Context(), Activation{}, areKeysInstalled) })
+	requireNoError(n.t, err)
+	return status
+}
+
+// requireEpochs checks the states of a's validator epochs on ledger b, and that the members hold the active keys.
+func (n *fakeNetwork) requireEpochs(expected string) {
+	n.t.Helper()
+	keySet := n.registries["b"].GetKeySet("a-validators")
+	var states []string
+	for index, epoch := range keySet.Epochs {
+		switch {
+		case epoch.Revoked:
+			states = append(states, "revoked")
+		case epoch.ValidUntil.Std().After(time.Now().Add(getMaxFloor(n.registries["b"]))):
+			states = append(states, "grace")
+		case epoch.ValidUntil == 0 && index+1 == int(keySet.Active):
+			states = append(states, "active")
+		case epoch.ValidUntil == 0 && index+1 > int(keySet.Active):
+			states = append(states, "staged")
+		}
+	}
+	if actual := strings.Join(states, " "); actual != expected {
+		n.t.Fatalf("the epochs are %q, expected %q", actual, expected)
+	}
+	for index, key := range keySet.GetEpoch(keySet.Active).Keys {
+		_, err := n.directory.GetProcessKeyring(keySet.Members[index]).Load(key)
+		requireNoError(n.t, err)
+	}
+}
+
+func TestConcurrentCommandsSignEachNumberOnce(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	var commands sync.WaitGroup
+	for index := range 5 {
+		commands.Go(func() {
+			if err := n.addClient(fmt.Sprint("client-", index)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	commands.Wait()
+	if current := n.registries["b"]; current.Revision() != 5 || len(current.Records().Clients) != 6 {
+		t.Errorf("revision %d has %d clients, expected 5 and 6", current.Revision(), len(current.Records().Clients))
+	}
+}
+
+func TestOldDirectoryCatchesUpAndDetectsFork(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	requireNoError(t, n.addClient("first"))
+	n.isDown["a"] = true
+	requireNoError(t, n.addClient("second"))
+	requireNoError(t, os.RemoveAll(n.directory.GetRevisionsDirectory()))
+	n.isDown["a"] = false
+	requireNoError(t, n.addClient("third"))
+	if revision := n.registries["a"].Revision(); revision != 3 {
+		t.Fatalf("ledger a has revision %d, expected 3", revision)
+	}
+
+	// Another copy of the directory signs revision 4, which reaches only b while b is cut off.
+	signed, err := n.registries["b"].SignRevision("fork", registry.Records{}, n.directory.GetOperatorKeyring())
+	requireNoError(t, err)
+	n.registries["b"], err = n.registries["b"].Apply(signed)
+	requireNoError(t, err)
+	n.isDown["b"] = true
+	requireNoError(t, n.addClient("fourth"))
+	requireNoError(t, n.addClient("fifth"))
+	n.isDown["b"] = false
+	requireCode(t, n.addClient("sixth"), ir.CodeInvalidRevision)
+}
+
+func TestChangesNeedOperatorKeysAndLedger(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown = map[string]bool{"a": true, "b": true}
+	requireCode(t, n.addClient("first"), ir.CodeUnavailable)
+	requireNoError(t, os.RemoveAll(n.directory.GetOperatorDirectory()))
+	requireCode(t, n.addClient("first"), ir.CodeUnauthorized)
+	if entries, err := os.ReadDir(n.directory.GetRevisionsDirectory()); err != nil || len(entries) > 0 {
+		t.Errorf("the saved revisions are %v (error %v), expected none", entries, err)
+	}
+}
+
+func TestInterruptedRotationResumes(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isReadOnly = map[string]bool{"a": true, "b": true}
+	status, err := n.rotate(Activation{})
+	if ir.GetCode(err) != ir.CodeUnavailable || status.Revision != 1 || !slices.Equal(status.StagedKeySets, []string{"a-validators"}) {
+		t.Fatalf("the status is %+v and the error %v, expected a staged epoch in revision 1", status, err)
+	}
+	n.isReadOnly["b"] = false
+	if status = n.resume(false); status.Complete || !slices.Equal(status.ListLaggingLedgers(), []string{"a"}) {
+		t.Fatalf("the status is %+v, expected that only a lags", status)
+	}
+	n.requireEpochs("grace active")
+	n.isReadOnly["a"] = false
+	if status = n.resume(false); !status.Complete || status.Revision != 2 {
+		t.Errorf("the status is %+v, expected a complete revision 2", status)
+	}
+}
+
+func TestActivationWaitsForOtherHosts(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	_, err := n.rotate(Activation{})
+	requireNoError(t, err)
+	_, err = n.runChange(func(o *Operator) error {
+		return o.Extend(t.Context(), nil, []topology.Link{{Between: []string{"a", "b"}, Protocol: "committee"}}, Activation{})
+	})
+	requireNoError(t, err)
+	if status := n.resume(false); status.Complete || len(status.PendingLinks) != 1 {
+		t.Fatalf("the status is %+v, expected a pending link", status)
+	}
+	n.requireEpochs("active staged")
+	if status := n.resume(true); !status.Complete {
+		t.Fatalf("the status is %+v, expected a complete one", status)
+	}
+	n.requireEpochs("grace active")
+}
+
+func TestRevocationLeavesValidActiveEpoch(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	revoke := func(epochNumber uint32) error {
+		_, err := n.runChange(func(o *Operator) error { return o.Revoke(t.Context(), selectValidators(o), epochNumber, 0) })
+		return err
+	}
+	for _, activation := range []Activation{{}, {}, {Deferred: true}} {
+		_, err := n.rotate(activation)
+		requireNoError(t, err)
+	}
+	n.requireEpochs("grace grace active staged")
+	requireNoError(t, revoke(1))
+	requireCode(t, revoke(1), ir.CodeInvalidArgument)
+	requireNoError(t, revoke(4))
+	n.resume(false)
+	n.requireEpochs("revoked grace active revoked")
+	requireNoError(t, revoke(3))
+	n.requireEpochs("revoked grace revoked revoked active")
+	requireNoError(t, revoke(0))
+	n.requireEpochs("revoked revoked revoked revoked revoked active")
+}
+
+func TestMoveReplica(t *testing.T) {
+	current := newFakeNetwork(t, 4).registries["a"]
+	replica, other := *current.GetProcess("a-r1"), current.GetProcess("a-r2")
+	otherHost, otherPort := splitAddress(other.Address)
+	for _, test := range []struct {
+		target Target
+		// expected is a part of the new address or of the error.
+		expected string
+	}{
+		{Target{Host: "spare", Address: "127.0.0.9", Port: 9000}, "127.0.0.9:9000"},
+		{Target{Host: other.Host}, otherHost + ":"},
+		{Target{Host: other.Host, Port: otherPort}, "belongs to a-r2"},
+		{Target{Host: topology.LocalHost}, "cannot move from host"},
+		{Target{Host: "spare"}, "only one is a loopback address"},
+		{Target{Address: "127.0.0.9:80"}, "without a port"},
+		{Target{Port: 65535}, "expected 1 to 65534"},
+	} {
+		moved, err := moveReplica(current, replica, test.target)
+		actual := moved.Address
+		if err != nil {
+			actual = err.Error()
+		}
+		if !strings.Contains(actual, test.expected) {
+			t.Errorf("target %+v gave %q, expected %q", test.target, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Summary describes a revision.
+type Summary struct {
+	Number      uint64 `json:"number"`
+	Description string `json:"description"`
+}
+
+// Status is the state of a rollout.
+type Status struct {
+	// Revision is the number of the newest revision.
+	Revision uint64 `json:"revision"`
+	// Complete says that every ledger has Revision and that nothing waits for activation.
+	Complete bool `json:"complete"`
+	// Signed lists the revisions that the command made.
+	Signed  []Summary      `json:"signed,omitempty"`
+	Ledgers []*LedgerState `json:"ledgers"`
+	// PendingLinks and StagedKeySets wait for activation.
+	PendingLinks  []string `json:"pending_links,omitempty"`
+	StagedKeySets []string `json:"staged_key_sets,omitempty"`
+}
+
+// NewStatus returns the status of current's rollout to ledgers with states.
+func NewStatus(current *registry.Registry, states []*LedgerState) *Status {
+	status := &Status{Revision: current.Revision(), Ledgers: states}
+	for _, link := range listPendingLinks(current) {
+		status.PendingLinks = append(status.PendingLinks, current.FormatLink(link.ID))
+	}
+	for _, keySet := range listStagedKeySets(current) {
+		status.StagedKeySets = append(status.StagedKeySets, keySet.Name)
+	}
+	status.Complete = !status.NeedsActivation() && len(status.ListLaggingLedgers()) == 0
+	return status
+}
+
+// NeedsActivation reports whether a link or an epoch waits for activation.
+func (s *Status) NeedsActivation() bool { return len(s.PendingLinks)+len(s.StagedKeySets) > 0 }
+
+// ListLaggingLedgers returns the names of the ledgers that are not known to have Revision.
+func (s *Status) ListLaggingLedgers() (names []string) {
+	for _, state := range s.Ledgers {
+		if !state.isReachable() || state.Revision < s.Revision {
+			names = append(names, state.Ledger)
+		}
+	}
+	return names
+}
+
+func listPendingLinks(current *registry.Registry) []registry.Link {
+	return slices.DeleteFunc(slices.Clone(current.Records().Links), func(link registry.Link) bool { return !link.Pending || link.Removed })
+}
+
+// listStagedKeySets returns the key sets whose newest epoch is neither active nor revoked.
+func listStagedKeySets(current *registry.Registry) []registry.KeySet {
+	return slices.DeleteFunc(slices.Clone(current.Records().KeySets), func(keySet registry.KeySet) bool {
+		return int(keySet.Active) == len(keySet.Epochs) || keySet.Epochs[len(keySet.Epochs)-1].Revoked
+	})
+}
+
+// listRemoteHosts returns the sorted hosts of processes that do not run from the operator's directory.
+func listRemoteHosts(processes []registry.Process) (hosts []string) {
+	for _, process := range processes {
+		if process.Host != topology.LocalHost {
+			hosts = append(hosts, process.Host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
