@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+)
+
+// failDiskWrite stops a replica at one of its next writes, which may or may not reach the disk.
+func (s *simulation) failDiskWrite() bool {
+	s.Disks[s.drawReplica(s.drawLedger())].FailWrite(1 + s.random.IntN(8))
+	return true
+}
+
+// cancelDiskFaults cancels the write failures and corruptions that have not taken effect.
+func (s *simulation) cancelDiskFaults() {
+	for _, l := range s.ledgers {
+		for _, name := range l.replicas {
+			s.Disks[name].FailWrite(0)
+			l.machines[name].isCorrupt = false
+		}
+	}
+}
+
+// reserveDataLoss reports whether name may lose data within the trust model: only a minority of a
+// ledger's replicas have lost data and not recovered since.
+func (s *simulation) reserveDataLoss(l *ledgerState, name string) bool {
+	lossCount := 0
+	for _, other := range l.replicas {
+		if _, isServing := s.getServingStatus(other); isServing && !l.machines[other].isCorrupt {
+			l.hasLostData[other] = false
+		}
+		if l.hasLostData[other] || other == name {
+			lossCount++
+		}
+	}
+	if 2*lossCount >= len(l.replicas) {
+		return false
+	}
+	l.hasLostData[name] = true
+	return true
+}
+
+// replaceDisk restarts a replica on disk after delay, if the trust model allows that.
+func (s *simulation) replaceDisk(l *ledgerState, name string, disk *storage.MemoryDisk, delay time.Duration) bool {
+	if !s.reserveDataLoss(l, name) {
+		return false
+	}
+	s.logger.Info("disk is replaced", "process", name, "last_index", disk.Log().GetLastIndex(), "previous_last_index", s.Disks[name].Log().GetLastIndex())
+	s.World.PowerOff(name)
+	s.Disks[name] = disk
+	s.scheduleRestart(name, delay)
+	return true
+}
+
+func (s *simulation) wipeDisk() bool {
+	l := s.drawLedger()
+	return s.replaceDisk(l, s.drawReplica(l), storage.NewMemoryDisk(false), s.drawDuration(time.Second))
+}
+
+// rollBackDisk copies a replica's disk now, and shortly afterwards restores that copy or an older one.
+func (s *simulation) rollBackDisk() bool {
+	l := s.drawLedger()
+	name := s.drawReplica(l)
+	if l.backups[name] == nil || s.drawChance(50) {
+		l.backups[name] = s.Disks[name].Clone()
+	}
+	s.World.After(s.drawDuration(3*time.Second), func() {
+		if s.replaceDisk(l, name, l.backups[name].Clone(), s.drawDuration(time.Second)) {
+			s.count("run/rollbacks")
+		}
+	})
+	return true
+}
+
+func (s *simulation) corruptDisk() bool {
+	l := s.drawLedger()
+	name := s.drawReplica(l)
+	if _, isServing := s.getServingStatus(name); !isServing || !s.reserveDataLoss(l, name) {
+		return false
+	}
+	s.logger.Info("disk is corrupt", "process", name)
+	l.machines[name].isCorrupt = true
+	return true
+}
+
+// buildStaleMajority lets a bare majority commit blocks, rolls one of its members back to before
+// them, and connects that member only to the replicas that never had them.
+func (s *simulation) buildStaleMajority() bool {
+	const commitDuration, electionDuration = 2 * time.Second, 3 * time.Second
+	l := s.drawLedger()
+	leader := s.GetLeader(l.id)
+	if leader == "" {
+		return false
+	}
+	followers := slices.DeleteFunc(drawPermutation(s, l.replicas), func(name string) bool { return name == leader })
+	staleCount := (len(l.replicas) - 1) / 2
+	stale := followers[:staleCount]
+	restored := followers[staleCount]
+	current := append([]string{leader}, followers[staleCount+1:]...)
+	separate := func(left, right []string, duration time.Duration) {
+		s.blockFrames(left, right, duration)
+		s.blockFrames(right, left, duration)
+	}
+	backup := s.Disks[restored].Clone()
+	separate(stale, current, commitDuration+electionDuration)
+	separate(stale, []string{restored}, commitDuration)
+	s.World.After(commitDuration, func() {
+		separate([]string{restored}, current, electionDuration)
+		if s.replaceDisk(l, restored, backup, 0) {
+			s.count("run/rollbacks")
+		}
+	})
+	return true
+}

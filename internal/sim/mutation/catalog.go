@@ -1,0 +1,83 @@
+package mutation
+
+import (
+	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/sim"
+)
+
+// disableCondition returns the edit that makes the condition of an if or a case false.
+func disableCondition(path, keyword, condition string) Edit {
+	return Edit{Path: path, Old: keyword + " " + condition, New: keyword + " false && (" + condition + ")"}
+}
+
+func newMutation(name string, check sim.Check, edits ...Edit) Mutation {
+	return Mutation{Name: name, Check: check, Edits: edits}
+}
+
+func getCheck(rule audit.Rule) sim.Check { return sim.Check(rule.Name) }
+
+// List returns the planted bugs.
+func List() []Mutation {
+	const (
+		link    = "internal/gateway/link.go"
+		receive = "internal/gateway/receive.go"
+		chain   = "verifier/chain.go"
+	)
+	return []Mutation{
+		newMutation("no_replay_check", getCheck(audit.RuleDecidedTwice),
+			Edit{
+				Path: receive,
+				Old:  "stream.Decided.get(header.ID.Sequence); verdict != 0 {",
+				New:  "stream.Decided.get(header.ID.Sequence); false {",
+			}),
+		newMutation("unchecked_previous_receipt", getCheck(audit.RuleMessageAltered),
+			Edit{
+				Path: chain,
+				Old:  "if result.Err != nil {",
+				New:  "if result.Err != nil && (index == len(hops)-1 || result.Profile == nil) {",
+			}),
+		// The verified packets wait in memory for the next block. The destination's check that a hub
+		// forwards in the block that verifies is removed too, so that only a restart shows the bug.
+		newMutation("forward_in_separate_block", sim.CheckDigest,
+			Edit{Path: "internal/gateway/gateway.go", Old: "type Gateway struct {", New: "type Gateway struct {\nverified []*ir.Packet"},
+			Edit{Path: link, Old: "g.enqueuePacket(packet)", New: "g.verified = append(g.verified, packet)"},
+			Edit{
+				Path: "internal/gateway/apply.go",
+				Old:  "responses := make(",
+				New:  "for _, packet := range g.verified {\ng.enqueuePacket(packet)\n}\ng.verified = nil\nresponses := make(",
+			},
+			Edit{
+				Path: "internal/gateway/apply.go",
+				Old:  "if len(g.state.Draining) > 0 {",
+				New:  "if len(g.state.Draining)+len(g.verified) > 0 {",
+			},
+			disableCondition(chain, "case", "index > 0 && hops[index-1].ReceivedAt != hop.Checkpoint.Time")),
+		newMutation("saved_before_final", getCheck(audit.RuleReportedBeforeFinal),
+			Edit{Path: "internal/ledger/pipeline.go", Old: "pending.block.Time.Add(r.config.FinalityDelay)", New: "pending.block.Time"}),
+		newMutation("skipped_gap", getCheck(audit.RuleExecutedOutOfOrder),
+			Edit{Path: "internal/gateway/channel.go", Old: "return g.storeEarly(stream, c, packet, header)", New: "c.next = position + 1"}),
+		newMutation("vote_on_old_disk", sim.CheckDigest,
+			Edit{
+				Path: "internal/ledger/recovery.go",
+				Old:  "if r.config.Disk.IsGenesis() {",
+				New:  "if r.hardState.Term > 0 {\nr.startRaft(r.hardState.Term, r.hardState.Vote)\nreturn\n}\nif r.config.Disk.IsGenesis() {",
+			}),
+		newMutation("unchecked_link_sequence", getCheck(audit.RuleDuplicateForward),
+			disableCondition(link, "case", "delivery.Sequence <= cursor"), disableCondition(link, "case", "delivery.Sequence > cursor+1")),
+		newMutation("ignored_challenge_window", getCheck(audit.RuleWindowShortened),
+			disableCondition("protocol/optimistic/optimistic.go", "case", "link.Now < status.MaturesAt")),
+		newMutation("ignored_deadline", getCheck(audit.RuleExecutedAfterDeadline),
+			Edit{Path: receive, Old: "case g.state.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
+		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
+			disableCondition("internal/gateway/client.go", "if", "transaction.Sequence <= p.last")),
+		newMutation("no_retry", sim.CheckSettlement,
+			Edit{Path: "internal/gateway/lane.go", Old: "g.checkLane(stream, l)", New: "l.CheckAt = ir.Never"}),
+		newMutation("unconfirmed_read", sim.CheckStaleRead,
+			Edit{Path: "internal/ledger/read.go", Old: "batch.isConfirmed && r.hasReached(batch.target) {", New: "true {"}),
+		newMutation("leader_clock_trusted", sim.CheckEarlyApply,
+			Edit{Path: "internal/ledger/clock.go", Old: "slices.Sort(lows)", New: "lows, highs = lows[:1], highs[:1]\nslices.Sort(lows)"}),
+		newMutation("refund_of_granted_loan", sim.CheckLending,
+			Edit{Path: "internal/gateway/settle.go", Old: "outcome.Result = bytes.Clone(outcome.Result)",
+				New: "if outcome.Result = bytes.Clone(outcome.Result); g.state.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}"}),
+	}
+}

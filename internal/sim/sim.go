@@ -1,0 +1,206 @@
+// Package sim is the seeded simulator. It runs the production gateways, replicas and agents in
+// virtual time under a random workload and random faults, and checks Hopgate's promises. A run
+// depends only on its seed.
+//
+// docs/simulator.md describes the faults and the checks.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/governance"
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/apps/lending"
+	"github.com/fallowmere/hopgate/internal/actor/actortest"
+	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/virtualnet"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// phaseDuration is the length of one period of workload and faults.
+	phaseDuration = 14 * time.Second
+	// Every message must settle within settlementBound plus settlementWindowCount challenge windows
+	// after the last fault.
+	settlementBound       = 5 * time.Minute
+	settlementWindowCount = 12
+	// clockTolerance covers the 2 ms by which one wrong clock may make a block final early, and rounding.
+	clockTolerance ir.Duration = 3
+)
+
+// simulation is the state of one run.
+type simulation struct {
+	*virtualnet.Network
+	plan    plan
+	random  *rand.Rand
+	logger  *slog.Logger
+	result  *Result
+	auditor *audit.Auditor
+	// ledgers has the ledger with ID i + 1 at index i.
+	ledgers []*ledgerState
+	// isFaulty is set during a phase.
+	isFaulty bool
+
+	workload  workload
+	operator  operator
+	adversary adversary
+}
+
+// Run simulates seed. If log is not nil, it receives the faults, the events and the processes' logs.
+func Run(seed uint64, log io.Writer) (result *Result) {
+	result = &Result{Seed: seed, Coverage: Coverage{}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), result: result}
+	s.logger = s.newLogger(log)
+	defer func() {
+		if value := recover(); value != nil {
+			s.fail(CheckPanic, "%v\n%s", value, debug.Stack())
+		}
+		if s.Network != nil {
+			result.TraceHash = s.World.GetTraceHash()
+			result.Coverage["run/events"] = s.World.GetEventCount()
+			result.Coverage["run/virtual_seconds"] = uint64(s.World.Elapsed().Seconds())
+		}
+	}()
+	if err := s.startNetwork(); err != nil {
+		s.fail(CheckProcessFailure, "start the network: %v", err)
+		return result
+	}
+	s.runPhases()
+	if s.waitForSettlement() && s.waitForConvergence() {
+		s.checkFinalState()
+	}
+	s.finishAudit()
+	return result
+}
+
+func (s *simulation) startNetwork() (err error) {
+	s.plan = s.generatePlan()
+	for index, description := range s.plan.topology.Ledgers {
+		s.ledgers = append(s.ledgers, newLedgerState(ir.LedgerID(index+1), description.Name))
+	}
+	s.Network, err = virtualnet.New(s.plan.topology, virtualnet.Options{
+		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica,
+		Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
+	})
+	if err != nil {
+		return err
+	}
+	s.auditor = audit.New(audit.Config{
+		Registry: s.Registry, ReloadRegistry: func() *registry.Registry { return s.operator.registry }, ClockTolerance: clockTolerance,
+	})
+	s.World.OnFail = s.handleProcessFailure
+	s.World.Filter = s.filterFrame
+	for _, l := range s.ledgers {
+		l.replicas = s.Registry.GetValidators(l.id).Members
+	}
+	s.startOperator()
+	s.startWorkload()
+	return nil
+}
+
+// runPhases runs one phase, or with the real challenge window three: the later ones cover the
+// maturity of the first phase's claims and of their acknowledgements' claims.
+func (s *simulation) runPhases() {
+	s.runPhase()
+	if s.plan.window == realWindow {
+		for range 2 {
+			s.World.RunFor(realWindow.Std() - phaseDuration)
+			s.runPhase()
+		}
+	}
+}
+
+func (s *simulation) runPhase() {
+	s.isFaulty = true
+	s.scheduleDuringPhase(s.plan.requestInterval, s.makeRequest)
+	s.scheduleDuringPhase(s.plan.requestInterval, s.readStatus)
+	s.scheduleDuringPhase(s.plan.faultInterval, s.injectFault)
+	s.World.RunFor(phaseDuration)
+	s.isFaulty = false
+}
+
+// scheduleDuringPhase runs action at exponentially distributed intervals for phaseDuration.
+func (s *simulation) scheduleDuringPhase(meanInterval time.Duration, action func()) {
+	for delay := s.drawExponential(meanInterval); delay < phaseDuration; delay += s.drawExponential(meanInterval) {
+		s.World.After(delay, action)
+	}
+}
+
+// waitForSettlement ends the faults and reports whether every request and message ended in time.
+func (s *simulation) waitForSettlement() bool {
+	s.World.RunFor(maxFaultDuration)
+	s.cancelDiskFaults()
+	s.liftFreezes()
+	defer s.startLastingFaults()()
+	start := s.World.Elapsed()
+	bound := settlementBound + settlementWindowCount*s.plan.window.Std()
+	if !s.waitUntil(bound, func() bool { return s.workload.pendingCount == 0 && s.countUnsettled() == 0 }) {
+		s.fail(CheckSettlement, "%s after the last fault, %d transactions have no result and %d messages are unsettled: %s",
+			bound, s.workload.pendingCount, s.countUnsettled(), s.describeUnsettled())
+		return false
+	}
+	s.result.SettlementTime, s.result.Window = s.World.Elapsed()-start, s.plan.window.Std()
+	return true
+}
+
+// waitUntil runs the world until condition holds, and reports whether it did within timeout.
+func (s *simulation) waitUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := s.World.Elapsed() + timeout; !condition(); s.World.RunFor(250 * time.Millisecond) {
+		if s.World.Elapsed() >= deadline {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *simulation) finishAudit() {
+	report := s.auditor.Finish(audit.ExpectSettled)
+	for _, violation := range report.Examples {
+		s.fail(Check(violation.Name), "%s %s: %s", violation.Promise, violation.ID, violation.Detail)
+	}
+	if report.GetVerdict() == audit.VerdictIncomplete {
+		s.fail(CheckAuditIncomplete, "%s", report.FormatText())
+	}
+}
+
+// fail records the first failure of each check.
+func (s *simulation) fail(check Check, format string, arguments ...any) {
+	if !slices.ContainsFunc(s.result.Failures, func(failure Failure) bool { return failure.Check == check }) {
+		failure := Failure{Check: check, Elapsed: s.getElapsed(), Detail: fmt.Sprintf(format, arguments...)}
+		s.result.Failures = append(s.result.Failures, failure)
+		s.logger.Error("check failed", "check", check, "detail", failure.Detail)
+	}
+}
+
+func (s *simulation) count(name string) { s.result.Coverage[name]++ }
+
+func (s *simulation) getElapsed() time.Duration {
+	if s.Network == nil {
+		return 0
+	}
+	return s.World.Elapsed()
+}
+
+func (s *simulation) getTime() ir.Time { return ir.Time(s.World.Now().UnixMilli()) }
+
+// newLogger returns a logger that stamps records with the virtual time.
+func (s *simulation) newLogger(output io.Writer) *slog.Logger {
+	if output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, s.getElapsed().Round(time.Millisecond))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}))
+}

@@ -1,0 +1,25 @@
+#!/bin/sh
+# Checks outcome.pml with Spin, and requires a counterexample from its unsafe variant.
+set -eu
+model=$(cd "$(dirname "$0")" && pwd)/outcome.pml
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# check_property VARIANT PROPERTY EXPECTED_ERROR_COUNT
+check_property() {
+	spin "-D$1" -a "$model" >/dev/null
+	cc -O1 -w -DNFAIR=3 -DNOREDUCE -o pan pan.c
+	./pan -a -f -m100000 -N "$2" >output
+	if grep -q 'search depth too small' output || ! grep -q "errors: $3\$" output; then
+		cat output
+		echo "$1 $2: expected $3 errors in a complete search" >&2
+		exit 1
+	fi
+	echo "$1 $2: $3 errors, as expected;$(grep -o ' [0-9]* states, stored' output)"
+}
+
+check_property DESTINATION_DECIDES safety 0
+check_property DESTINATION_DECIDES authority 0
+check_property DESTINATION_DECIDES liveness 0
+check_property SOURCE_FAILS safety 1

@@ -1,0 +1,208 @@
+/*
+ * Raft with replicas that restart on old disks, under the recovery rule of
+ * internal/ledger/recovery.go. Run it with models/check-recovery.sh.
+ *
+ * Entries are numbered in the order of their creation, and a log is a bit set of entries. There are
+ * no message queues: an entry or a vote request can reach any member at any later time, or never.
+ * Acknowledgements and votes stay counted when their sender restarts. Member 0 leads term 1.
+ *
+ * Checked: a term has at most one leader, and the leader of a term has every entry that is
+ * committed in an earlier term.
+ */
+
+#define FULL_RULE 0   /* a fence, or two rounds of answers from all members */
+#define NO_RULE 1     /* trust the disk */
+#define QUORUM_POLL 2 /* answers from a majority of the members, not counting the asker */
+#define ONE_ROUND 3   /* one round of answers from all members */
+#define ANY_FENCE 4   /* a fence may be an entry that was created before the restart */
+
+#ifndef RULE
+#define RULE FULL_RULE
+#endif
+#ifndef MEMBERS
+#define MEMBERS 3 /* 3 to 5 */
+#endif
+#ifndef TERMS
+#define TERMS 2 /* 2 or 3 */
+#endif
+#ifndef ENTRIES
+#define ENTRIES 2 /* 1 to 3 */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#ifndef CAMPAIGNS
+#define CAMPAIGNS 2
+#endif
+#ifndef RESTARTING
+#define RESTARTING MEMBERS /* only members below this index restart */
+#endif
+
+#define MAJORITY (MEMBERS / 2 + 1)
+#define MAX_DAMAGED ((MEMBERS - 1) / 2)
+#define EVERYONE ((1 << MEMBERS) - 1)
+#define BIT(index) (1 << (index))
+#define HAS(set, index) (((set) >> (index)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+/* Raft's order of logs: by the last entry's term, then by its index. */
+#define RANK(set) (HAS(set, 2) -> 4 * entry_term[2] + 3 : (HAS(set, 1) -> 4 * entry_term[1] + 2 : (HAS(set, 0) -> 4 * entry_term[0] + 1 : 0)))
+
+/* On disk. */
+byte term[MEMBERS] = 1;
+byte log[MEMBERS];
+byte has_voted;
+
+/* In memory. */
+byte leaders = 1, recovering;
+byte votes[MEMBERS];  /* not empty on a candidate */
+byte floor[MEMBERS];  /* a rank */
+byte fences[MEMBERS]; /* the entries that were created during this recovery */
+byte answered[MEMBERS], polled_term[MEMBERS], polled_rank[MEMBERS];
+
+/* History. */
+byte entry_count, entry_term[3], entry_log[3], entry_leader[3], acknowledgements[3];
+byte commit_points; /* entries that a majority acknowledged to their leader */
+byte elected_terms = 2, elected_log[TERMS + 1];
+byte damaged, restart_count, campaign_count;
+
+hidden byte k, t;
+
+inline check_leader_completeness() {
+  for (k : 0 .. ENTRIES - 1) {
+    for (t : 2 .. TERMS) {
+      assert(!(HAS(commit_points, k) && HAS(elected_terms, t) && t > entry_term[k]) || (elected_log[t] & entry_log[k]) == entry_log[k])
+    }
+  }
+  skip
+}
+
+inline step_down() {
+  for (k : 0 .. ENTRIES - 1) {
+    acknowledgements[k] = (entry_leader[k] == self -> 0 : acknowledgements[k])
+  }
+  leaders = leaders & ~BIT(self);
+  votes[self] = 0
+}
+
+inline enter_term(new_term) {
+  if
+  :: new_term > term[self] -> step_down(); term[self] = new_term; has_voted = has_voted & ~BIT(self)
+  :: else
+  fi
+}
+
+/* A member counts as damaged until its log has reached its floor. */
+inline update_damage() {
+  damaged = (RANK(log[self]) >= floor[self] -> damaged & ~BIT(self) : damaged)
+}
+
+inline reset_poll() {
+  answered[self] = 0; polled_term[self] = 0; polled_rank[self] = 0
+}
+
+inline join(new_term, new_floor) {
+  enter_term(new_term);
+  floor[self] = new_floor;
+  has_voted = has_voted | BIT(self);
+  recovering = recovering & ~BIT(self);
+  fences[self] = 0;
+  reset_poll();
+  update_damage()
+}
+
+inline restart() {
+  restart_count++;
+  step_down();
+  floor[self] = 0; fences[self] = 0;
+  reset_poll();
+  /* The first round only records incarnations, so it is folded into the first answer of the second.
+     A member that restarts between its two answers makes the poll start again. */
+  for (k : 0 .. MEMBERS - 1) {
+    if
+    :: RULE == FULL_RULE && !HAS(answered[k], self) -> answered[k] = 0; polled_term[k] = 0; polled_rank[k] = 0
+    :: else
+    fi
+  }
+  recovering = (RULE == NO_RULE -> 0 : recovering | BIT(self))
+}
+
+#define IS_ACTIVE (!HAS(recovering, self))
+#define CAN_RESTART (restart_count < RESTARTS && self < RESTARTING)
+#define CAN_LOSE_DATA (CAN_RESTART && COUNT(damaged | BIT(self)) <= MAX_DAMAGED)
+
+#define ACCEPT_ENTRY(e) d_step { \
+  e < entry_count && IS_ACTIVE && term[self] <= entry_term[e] && entry_leader[e] != self -> \
+  enter_term(entry_term[e]); \
+  votes[self] = 0; \
+  log[self] = (HAS(log[self], e) -> log[self] : entry_log[e]); \
+  update_damage(); \
+  acknowledgements[e] = (acknowledgements[e] != 0 -> acknowledgements[e] | BIT(self) : 0); \
+  if \
+  :: COUNT(acknowledgements[e]) >= MAJORITY -> commit_points = commit_points | BIT(e); acknowledgements[e] = 0; check_leader_completeness() \
+  :: else \
+  fi }
+
+#define GRANT_VOTE(c) d_step { \
+  c < MEMBERS && c != self && IS_ACTIVE && votes[c % MEMBERS] != 0 && \
+  (term[c % MEMBERS] > term[self] || term[c % MEMBERS] == term[self] && !HAS(has_voted, self)) && \
+  RANK(log[c % MEMBERS]) >= MAX(RANK(log[self]), floor[self]) -> \
+  enter_term(term[c % MEMBERS]); \
+  has_voted = has_voted | BIT(self); \
+  votes[c % MEMBERS] = votes[c % MEMBERS] | BIT(self) }
+
+#define RECEIVE_ANSWER(m) d_step { \
+  m < MEMBERS && m != self && !IS_ACTIVE && !HAS(answered[self], m) -> \
+  answered[self] = answered[self] | BIT(m); \
+  polled_term[self] = MAX(polled_term[self], term[m % MEMBERS]); \
+  polled_rank[self] = MAX(polled_rank[self], RANK(log[m % MEMBERS])); \
+  if \
+  :: RULE == QUORUM_POLL && COUNT(answered[self]) >= MAJORITY || (answered[self] | BIT(self)) == EVERYONE -> \
+    polled_rank[self] = MAX(polled_rank[self], RANK(log[self])); \
+    join(polled_term[self], polled_rank[self]) \
+  :: else \
+  fi }
+
+#define RECEIVE_FENCE(e) d_step { \
+  HAS(commit_points, e) && (RULE == FULL_RULE && HAS(fences[self], e) || RULE == ANY_FENCE && !IS_ACTIVE) -> \
+  join(entry_term[e], RANK(BIT(e))) }
+
+active [MEMBERS] proctype member() {
+  byte self = _pid;
+end:
+  do
+  :: d_step { /* create an entry */
+       HAS(leaders, self) && entry_count < ENTRIES ->
+       log[self] = log[self] | BIT(entry_count);
+       entry_term[entry_count] = term[self]; entry_log[entry_count] = log[self];
+       entry_leader[entry_count] = self; acknowledgements[entry_count] = BIT(self);
+       for (k : 0 .. MEMBERS - 1) { fences[k] = (HAS(recovering, k) -> fences[k] | BIT(entry_count) : 0) }
+       entry_count++
+     }
+  :: d_step { /* campaign */
+       IS_ACTIVE && campaign_count < CAMPAIGNS && term[self] < TERMS && RANK(log[self]) >= floor[self] ->
+       campaign_count++; step_down(); term[self]++; has_voted = has_voted | BIT(self); votes[self] = BIT(self)
+     }
+  :: d_step { /* win */
+       COUNT(votes[self]) >= MAJORITY ->
+       assert(!HAS(elected_terms, term[self]));
+       elected_terms = elected_terms | BIT(term[self]); elected_log[term[self]] = log[self];
+       votes[self] = 0; leaders = leaders | BIT(self);
+       check_leader_completeness()
+     }
+  :: d_step { /* restart on the same disk */
+       CAN_RESTART -> restart()
+     }
+  :: d_step { /* restart on the disk of the initial state */
+       CAN_LOSE_DATA -> restart(); damaged = damaged | BIT(self);
+       term[self] = 1; log[self] = 0; has_voted = has_voted & ~BIT(self)
+     }
+  :: d_step { /* restart on a disk that lacks the entries after the first */
+       CAN_LOSE_DATA && log[self] > 1 -> restart(); damaged = damaged | BIT(self); log[self] = log[self] & 1
+     }
+  :: ACCEPT_ENTRY(0) :: ACCEPT_ENTRY(1) :: ACCEPT_ENTRY(2)
+  :: RECEIVE_FENCE(0) :: RECEIVE_FENCE(1) :: RECEIVE_FENCE(2)
+  :: GRANT_VOTE(0) :: GRANT_VOTE(1) :: GRANT_VOTE(2) :: GRANT_VOTE(3) :: GRANT_VOTE(4)
+  :: RECEIVE_ANSWER(0) :: RECEIVE_ANSWER(1) :: RECEIVE_ANSWER(2) :: RECEIVE_ANSWER(3) :: RECEIVE_ANSWER(4)
+  od
+}

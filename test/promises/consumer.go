@@ -1,0 +1,105 @@
+package promises
+
+import (
+	"context"
+	"encoding/binary"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+)
+
+const (
+	// commitInterval is the time between commits, each of the entries read before the previous one.
+	commitInterval = 5 * time.Second
+	// maxRereadCount bounds the entries of one inbox that are read a second time.
+	maxRereadCount = 50_000
+)
+
+// consumer reads one destination's inbox, and commits it up to the first entry of another sender.
+type consumer struct {
+	*recorder
+	ledger string
+	inbox  *Inbox
+	// cursor is that of the last entry read, and releasable that of the last before any foreign one.
+	cursor          uint64
+	releasable      atomic.Uint64
+	hasForeignEntry bool
+	// committed is the highest cursor whose commit was requested.
+	committed uint64
+}
+
+func (c *consumer) convertEntry(read client.InboxEntry) Entry {
+	if len(read.Payload) < payloadHeaderSize || string(read.Payload[:runIDSize]) != c.runID {
+		return Entry{Cursor: read.Cursor, IsForeign: true}
+	}
+	entry := Entry{
+		Cursor: read.Cursor, Checksum: computeChecksum(read.Sender, read.Channel, read.Ordered, read.Payload), HasForeignID: true,
+		Reference: Reference{
+			FlowIndex: binary.BigEndian.Uint32(read.Payload[runIDSize:]),
+			SendIndex: binary.BigEndian.Uint32(read.Payload[runIDSize+4:]),
+		},
+	}
+	if int(entry.FlowIndex) < len(c.flows) {
+		text, hasPrefix := strings.CutPrefix(read.ID, c.flows[entry.FlowIndex].idPrefix)
+		sequence, err := strconv.ParseUint(text, 10, 64)
+		entry.Sequence = sequence
+		entry.HasForeignID = !hasPrefix || err != nil
+	}
+	return entry
+}
+
+func (c *consumer) addEntry(read client.InboxEntry) error {
+	entry := c.convertEntry(read)
+	entry.SeenAt = c.getElapsed()
+	c.inbox.Entries = append(c.inbox.Entries, entry)
+	c.cursor = entry.Cursor
+	c.hasForeignEntry = c.hasForeignEntry || entry.IsForeign
+	if !c.hasForeignEntry {
+		c.releasable.Store(entry.Cursor)
+	}
+	return nil
+}
+
+func (c *consumer) followInbox(ctx context.Context) {
+	if err := c.client.FollowInbox(ctx, c.ledger, 0, c.addEntry); ctx.Err() == nil {
+		c.addError("follow the inbox of %s: %v", c.ledger, err)
+	}
+}
+
+// commitPeriodically ends with the load, which leaves entries for the second read.
+func (c *consumer) commitPeriodically(ctx context.Context) {
+	for cursor := uint64(0); sleepFor(ctx, commitInterval) && c.getElapsed() < c.options.Duration; cursor = c.releasable.Load() {
+		c.commitCursor(ctx, cursor)
+	}
+}
+
+func (c *consumer) commitCursor(ctx context.Context, cursor uint64) {
+	if cursor > c.committed {
+		c.committed = cursor
+		_ = c.client.CommitInbox(ctx, c.ledger, cursor) // After a failure, or for a client that is no administrator, the entries only stay longer.
+	}
+}
+
+// rereadInbox reads the rest of the inbox, reads its uncommitted end a second time, and commits it.
+func (c *consumer) rereadInbox(ctx context.Context) {
+	err := retryRead(ctx, func() error { return c.client.ReadInbox(ctx, c.ledger, c.cursor, c.addEntry) })
+	c.inbox.RereadAfter = max(c.committed, max(c.cursor, maxRereadCount)-maxRereadCount)
+	if err == nil {
+		err = retryRead(ctx, func() error {
+			c.inbox.Rereads = nil
+			return c.client.ReadInbox(ctx, c.ledger, c.inbox.RereadAfter, func(read client.InboxEntry) error {
+				c.inbox.Rereads = append(c.inbox.Rereads, c.convertEntry(read))
+				return nil
+			})
+		})
+	}
+	if err != nil {
+		c.inbox.RereadAfter = c.cursor
+		c.addError("read the inbox of %s: %v", c.ledger, err)
+		return
+	}
+	c.commitCursor(ctx, c.releasable.Load())
+}

@@ -1,0 +1,193 @@
+package promises
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// A payload starts with the run's ID, the flow's index and the send's index.
+	runIDSize         = 8
+	payloadHeaderSize = runIDSize + 8
+	loadInterval      = 5 * time.Millisecond
+	// sharedChannelCount channels of an ordered flow carry its plain messages.
+	sharedChannelCount = 4
+	// A probe that may fail gets its own channel, with one predecessor and successorCount successors.
+	successorCount = 3
+	// timeoutSpread bounds the time that a short timeout leaves beyond the floor.
+	timeoutSpread = 400 * time.Millisecond
+)
+
+type flowState struct {
+	*Flow
+	index    uint32
+	stream   ir.Stream
+	idPrefix string
+	// probeChannelCount belongs to the source's generator.
+	probeChannelCount uint32
+	// mutex guards Sends.
+	mutex sync.Mutex
+}
+
+// generator sends the messages of one source.
+type generator struct {
+	*recorder
+	producer *client.Producer
+	random   *rand.Rand
+}
+
+func computeChecksum(sender, channel string, isOrdered bool, payload []byte) uint32 {
+	var buffer [160]byte
+	header := strconv.AppendBool(append(append(append(append(buffer[:0], sender...), 0), channel...), 0), isOrdered)
+	return crc32.Update(crc32.ChecksumIEEE(header), crc32.IEEETable, payload)
+}
+
+// generateLoad sends Poisson arrivals on flows, which share their source, and waits for the answers.
+func (r *recorder) generateLoad(ctx context.Context, flows []*flowState, ratePerWeight float64) {
+	producer, err := r.client.NewProducerWithOptions(flows[0].Source, client.ProducerOptions{RefuseWhenFull: true})
+	if err != nil {
+		r.addError("open a producer for %s: %v", flows[0].Source, err)
+		return
+	}
+	g := &generator{recorder: r, producer: producer, random: rand.New(rand.NewPCG(r.options.Seed, uint64(flows[0].index)))}
+	cumulativeWeights := make([]float64, len(flows))
+	weight := 0.0
+	for index, flow := range flows {
+		weight += flow.Weight
+		cumulativeWeights[index] = weight
+	}
+	for dueSeconds := 0.0; ; {
+		dueSeconds += g.random.ExpFloat64() / (weight * ratePerWeight)
+		if dueSeconds >= r.options.Duration.Seconds() {
+			break
+		}
+		if wait := time.Duration(dueSeconds*float64(time.Second)) - r.getElapsed(); ctx.Err() != nil || wait > 0 && !sleepFor(ctx, max(wait, loadInterval)) {
+			break
+		}
+		index, _ := slices.BinarySearch(cumulativeWeights, g.random.Float64()*weight)
+		g.sendArrival(ctx, flows[index])
+	}
+	_ = producer.Close(ctx) // The callbacks record every failure.
+}
+
+func (g *generator) sendArrival(ctx context.Context, flow *flowState) {
+	send := Send{Timeout: ir.DefaultTimeout.Std()}
+	if flow.Ordered {
+		send.Channel = 1 + g.random.Uint32N(sharedChannelCount)
+	}
+	if g.random.Float64()*g.options.Rate >= g.options.ProbeRate {
+		g.sendMessage(ctx, flow, send, false)
+		return
+	}
+	probe := send
+	switch draw := g.random.IntN(20); {
+	case draw < 4:
+		probe.Kind = KindCancelled
+	case draw < 10:
+		probe.Kind, probe.Timeout = KindShortTimeout, flow.Floor+time.Duration(1+g.random.Int64N(timeoutSpread.Milliseconds()))*time.Millisecond
+	case draw < 11 && flow.SourceFinality > time.Millisecond:
+		probe.Kind = KindImpossibleTimeout
+		probe.Timeout = time.Millisecond
+	case draw < 14:
+		probe.Kind, probe.Channel = KindIdempotent, 0
+	}
+	if probe.Channel == 0 || probe.Kind == KindPlain {
+		g.sendMessage(ctx, flow, probe, true)
+		return
+	}
+	flow.probeChannelCount++
+	send.Channel = sharedChannelCount + flow.probeChannelCount
+	probe.Channel = send.Channel
+	g.sendMessage(ctx, flow, send, false)
+	g.sendMessage(ctx, flow, probe, true)
+	for index := range successorCount {
+		g.sendMessage(ctx, flow, send, index == 0)
+	}
+}
+
+// newPayload returns random bytes in the mix of sizes that `hopgate bench` sends.
+func (g *generator) newPayload(reference Reference) []byte {
+	size := 128
+	switch draw := g.random.IntN(1000); {
+	case draw == 0:
+		size = 16 << 10
+	case draw < 50:
+		size = 1 << 10
+	case draw < 300:
+		size = 256
+	}
+	payload := append(make([]byte, 0, size), g.runID...)
+	payload = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(payload, reference.FlowIndex), reference.SendIndex)
+	for len(payload) < size {
+		payload = binary.BigEndian.AppendUint64(payload, g.random.Uint64())
+	}
+	return payload
+}
+
+func (g *generator) sendMessage(ctx context.Context, flow *flowState, send Send, isFollowed bool) {
+	reference := Reference{FlowIndex: flow.index, SendIndex: uint32(len(flow.Sends))}
+	message := client.Message{Destination: flow.Destination, Ordered: send.Channel != 0, Payload: g.newPayload(reference)}
+	if send.Timeout != ir.DefaultTimeout.Std() {
+		message.Timeout = send.Timeout
+	}
+	if message.Ordered {
+		message.Channel = g.runID + "-" + strconv.Itoa(int(send.Channel))
+	}
+	send.Checksum, send.SentAt = computeChecksum(g.client.Name(), message.Channel, message.Ordered, message.Payload), g.getElapsed()
+	flow.mutex.Lock()
+	flow.Sends = append(flow.Sends, send)
+	flow.mutex.Unlock()
+	if send.Kind == KindIdempotent {
+		firstTimeout := time.Duration(g.random.Int64N(int64(2*flow.SourceFinality + timeoutSpread)))
+		g.probes.Go(func() { g.sendRepeatedly(ctx, reference, message, firstTimeout) })
+		return
+	}
+	kind := send.Kind
+	handleAnswer := func(id ir.MessageID, err error) {
+		g.recordAnswer(reference, id, err)
+		if err == nil && isFollowed {
+			g.probes.Go(func() { g.followMessage(ctx, reference, id, kind) })
+		}
+	}
+	if err := g.producer.Send(ctx, message, handleAnswer); err != nil {
+		handleAnswer(ir.MessageID{}, err)
+	}
+}
+
+func classifyResult(err error) Result {
+	switch {
+	case err == nil:
+		return ResultSaved
+	case errors.Is(err, client.ErrUnknownFate):
+		return ResultUnknownFate
+	}
+	return ResultRefused
+}
+
+func (r *recorder) recordAnswer(reference Reference, id ir.MessageID, err error) {
+	flow := r.flows[reference.FlowIndex]
+	result := classifyResult(err)
+	flow.mutex.Lock()
+	send := &flow.Sends[reference.SendIndex]
+	send.AnswerCount++
+	send.AnsweredAt = r.getElapsed()
+	send.Result = result
+	send.Sequence = id.Sequence
+	send.HasForeignID = id.Stream != flow.stream
+	flow.mutex.Unlock()
+	if result == ResultRefused {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.record.RefusalCounts[ir.GetCode(err)]++
+	}
+}

@@ -1,0 +1,163 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proofjson"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+const (
+	// The interval between the statuses of a message starts at minPollInterval and grows by half.
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = 30 * time.Second
+	retryInterval   = time.Second
+	// unsavedOffset, added to a sequence, gives one that no stream reaches.
+	unsavedOffset = 1 << 40
+)
+
+// isTransient reports whether err says only that a ledger did not answer.
+func isTransient(err error) bool {
+	code := ir.GetCode(err)
+	return code == ir.CodeUnavailable || code == ir.CodeOverloaded || code == ir.CodeRateLimited
+}
+
+// retryRead repeats read while its error is transient and ctx lasts.
+func retryRead(ctx context.Context, read func() error) error {
+	for {
+		if err := read(); !isTransient(err) || !sleepFor(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// sendRepeatedly sends message under one idempotency key: with firstTimeout, which provokes unknown
+// fates, then from the second client, and after the outcome both unchanged and with another payload.
+func (r *recorder) sendRepeatedly(ctx context.Context, reference Reference, message client.Message, firstTimeout time.Duration) {
+	message.IdempotencyKey = fmt.Sprintf("%s-%d-%d", r.runID, reference.FlowIndex, reference.SendIndex)
+	send := func(ctx context.Context, sender *client.Client, isConflicting bool) (ir.MessageID, error) {
+		id, err := sender.Send(ctx, r.flows[reference.FlowIndex].Source, message)
+		appendLocked(r, &r.record.Repeats, Repeat{
+			Reference:     reference,
+			Result:        classifyResult(err),
+			Sequence:      id.Sequence,
+			IsConflicting: isConflicting,
+		})
+		return id, err
+	}
+	firstContext, cancel := context.WithTimeout(ctx, firstTimeout)
+	id, err := send(firstContext, r.client, false)
+	cancel()
+	if err != nil {
+		// A refusal of the repeat says nothing about an earlier call whose fate is unknown.
+		if repeatID, repeatErr := send(ctx, r.repeatClient, false); classifyResult(repeatErr) != ResultRefused {
+			id, err = repeatID, repeatErr
+		}
+	}
+	r.recordAnswer(reference, id, err)
+	if err != nil {
+		return
+	}
+	r.followMessage(ctx, reference, id, KindIdempotent)
+	_, _ = send(ctx, r.repeatClient, false) // send records the result.
+	message.Payload = append(slices.Clone(message.Payload), 0)
+	_, _ = send(ctx, r.repeatClient, true) // send records the result.
+}
+
+// followMessage records a saved message's statuses until one after its outcome, and its proof.
+func (r *recorder) followMessage(ctx context.Context, reference Reference, id ir.MessageID, kind Kind) {
+	if kind == KindCancelled {
+		_ = r.client.Cancel(ctx, id) // Whether or not the request is saved, either outcome is valid.
+	}
+	if kind == KindPlain {
+		unsaved := ir.MessageID{Stream: id.Stream, Sequence: id.Sequence + unsavedOffset}
+		if _, err := r.client.GetStatus(ctx, unsaved); err == nil {
+			appendLocked(r, &r.record.UnsavedAnswers, r.client.FormatMessageID(unsaved))
+		}
+	}
+	for interval := minPollInterval; ; interval = min(interval*3/2, maxPollInterval) {
+		if isTerminal, _ := r.recordStatus(ctx, reference, id); isTerminal { // The final read reports a lasting error.
+			break
+		}
+		if !sleepFor(ctx, interval) {
+			return
+		}
+	}
+	r.recordProof(ctx, reference, id)
+	if sleepFor(ctx, retryInterval) {
+		_, _ = r.recordStatus(ctx, reference, id) // The final read reports a lasting error.
+	}
+}
+
+func (r *recorder) recordStatus(ctx context.Context, reference Reference, id ir.MessageID) (isTerminal bool, err error) {
+	answer := StatusAnswer{Reference: reference, AskedAt: r.getElapsed()}
+	status, err := r.client.GetStatus(ctx, id)
+	answer.AnsweredAt, answer.IsUnknown = r.getElapsed(), ir.GetCode(err) == ir.CodeUnknownMessage
+	if err != nil && !answer.IsUnknown {
+		return false, err
+	}
+	if err == nil {
+		answer.State = string(status.State)
+		answer.Verdict = status.Verdict
+		answer.IsExplained = status.At != "" && status.BlockedBy != "" && status.Reason != ""
+		answer.IsDestinationUnreachable = status.OutcomeUnknown && slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Destination)
+	}
+	appendLocked(r, &r.record.Statuses, answer)
+	return answer.Verdict != "", nil
+}
+
+func (r *recorder) recordProof(ctx context.Context, reference Reference, id ir.MessageID) {
+	var proof *ir.Proof
+	err := retryRead(ctx, func() (err error) {
+		proof, err = r.client.GetProof(ctx, id)
+		return err
+	})
+	if err != nil && ctx.Err() != nil {
+		r.addError("get the proof of %s: %v", r.client.FormatMessageID(id), err)
+		return
+	}
+	var answer ProofAnswer
+	if err == nil {
+		answer, err = r.verifyProof(proof, id)
+	}
+	answer.Reference = reference
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	appendLocked(r, &r.record.Proofs, answer)
+}
+
+func (r *recorder) verifyProof(proof *ir.Proof, id ir.MessageID) (ProofAnswer, error) {
+	encoded, err := proofjson.Encode(r.genesis, proof)
+	if err != nil {
+		return ProofAnswer{}, err
+	}
+	if proof, err = proofjson.Parse(r.genesis, encoded); err != nil {
+		return ProofAnswer{}, err
+	}
+	report, err := verifier.VerifyProof(r.genesis, standard.NewSet(), proof)
+	if err != nil {
+		return ProofAnswer{}, err
+	}
+	answer := ProofAnswer{HasForeignID: report.ID != id, Verdict: report.Outcome.Verdict.String()}
+	if report.Packet == nil {
+		return answer, nil
+	}
+	header := report.Header
+	answer.Checksum = computeChecksum(header.Sender, header.Channel, header.ChannelSequence != 0, report.Packet.Payload)
+	answer.Deadline, answer.DecidedAt = header.Deadline.Std(), report.Checkpoint.Time.Std()
+	for _, hop := range report.Packet.Hops() {
+		profile := report.Registry.GetProfile(hop.Link)
+		answer.Hops = append(answer.Hops, ProofHop{
+			From: profile.From.Name, To: profile.To.Name, SentAt: hop.Checkpoint.Time.Std(), ReceivedAt: hop.ReceivedAt.Std(),
+			Delay: (profile.From.FinalityDelay + profile.Link.ChallengeWindow).Std(),
+		})
+	}
+	return answer, nil
+}

@@ -1,0 +1,150 @@
+// Package promises records what a client sends to a running network and gets back, and checks that
+// record against the promises in docs/promises.md. It uses only Hopgate's public packages.
+package promises
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Record is everything that one run observed. Its times are durations since Start on the
+// recorder's monotonic clock. Sends and entries hold no pointers, so millions cost little.
+type Record struct {
+	Start time.Time
+	Flows []*Flow
+	// Inboxes maps destination names to what their consumer read.
+	Inboxes  map[string]*Inbox
+	Statuses []StatusAnswer
+	Proofs   []ProofAnswer
+	Repeats  []Repeat
+	// Unsettled lists sends that their source still listed as unsettled after the drain.
+	Unsettled []Reference
+	// UnsavedAnswers lists the IDs that were never saved, but for which a status was returned.
+	UnsavedAnswers []string
+	// RefusalCounts counts the refused sends by error code.
+	RefusalCounts map[ir.Code]int
+	// Errors lists the reads that failed, each of which leaves the record incomplete.
+	Errors []string
+}
+
+// Flow is the traffic of one pair of ledgers.
+type Flow struct {
+	Source, Destination string
+	Weight              float64
+	Ordered             bool
+	// SourceFinality is the source's finality delay, and Floor the least sum of the finality delays
+	// and challenge windows over all paths.
+	SourceFinality, Floor time.Duration
+	Sends                 []Send
+}
+
+// Reference names Flows[FlowIndex].Sends[SendIndex]. Every payload contains its own.
+type Reference struct{ FlowIndex, SendIndex uint32 }
+
+// Kind is how a message is sent and treated afterwards.
+type Kind uint8
+
+// Kinds of sends.
+const (
+	KindPlain Kind = iota
+	// KindCancelled is cancelled as soon as it is saved.
+	KindCancelled
+	// KindShortTimeout has a deadline close to its floor.
+	KindShortTimeout
+	// KindImpossibleTimeout has a deadline before the source's own finality.
+	KindImpossibleTimeout
+	// KindIdempotent is sent several times under one idempotency key, outside the producer.
+	KindIdempotent
+)
+
+// Result is the answer to a send.
+type Result uint8
+
+// Results.
+const (
+	ResultUnanswered Result = iota
+	ResultSaved
+	ResultRefused
+	ResultUnknownFate
+)
+
+// Send is one message and its source's answer.
+type Send struct {
+	SentAt, AnsweredAt, Timeout time.Duration
+	// Sequence is the sequence of the returned ID.
+	Sequence uint64
+	// Checksum covers the sender, the channel name, the ordered flag and the payload.
+	Checksum uint32
+	// Channel numbers the flow's ordered channels from 1 on; 0 is unordered.
+	Channel     uint32
+	Kind        Kind
+	Result      Result
+	AnswerCount uint8
+	// HasForeignID is set if the returned ID is of another stream.
+	HasForeignID bool
+}
+
+// Inbox is what the consumer of one destination read.
+type Inbox struct {
+	Entries []Entry
+	// Rereads is a second read, after the drain, of the entries with a cursor above RereadAfter.
+	Rereads     []Entry
+	RereadAfter uint64
+}
+
+// Entry is one inbox entry.
+type Entry struct {
+	Cursor, Sequence uint64
+	SeenAt           time.Duration
+	Reference
+	Checksum uint32
+	// IsForeign is set if the payload is not of this run. Only Cursor is set then.
+	IsForeign bool
+	// HasForeignID is set if the entry's ID is not of the stream that its payload names.
+	HasForeignID bool
+}
+
+// StatusAnswer is one answer of GetStatus about a saved message. Those of one message are in order.
+type StatusAnswer struct {
+	Reference
+	AskedAt, AnsweredAt time.Duration
+	// Verdict is empty for a pending message.
+	State, Verdict string
+	// IsUnknown is set for the error unknown_message.
+	IsUnknown bool
+	// IsExplained is set if a pending status has a location, a blocker and a reason.
+	IsExplained bool
+	// IsDestinationUnreachable is set if the status has outcome_unknown and lists the destination as unreachable.
+	IsDestinationUnreachable bool
+}
+
+// ProofAnswer is a proof, after a round trip through JSON, as verified from the first manifest.
+type ProofAnswer struct {
+	Reference
+	// Error says why the proof is missing or invalid.
+	Error        string
+	HasForeignID bool
+	Verdict      string
+	// Hops is empty for a status proof, which also has none of the following fields.
+	Hops                []ProofHop
+	Checksum            uint32
+	Deadline, DecidedAt time.Time
+}
+
+// ProofHop is one hop of a proof.
+type ProofHop struct {
+	From, To           string
+	SentAt, ReceivedAt time.Time
+	// Delay is the sender's finality delay plus the link's challenge window.
+	Delay time.Duration
+}
+
+// Repeat is one call of Send with an idempotency key.
+type Repeat struct {
+	Reference
+	Result   Result
+	Sequence uint64
+	// IsConflicting is set if the call had another payload than the saved message.
+	IsConflicting bool
+}

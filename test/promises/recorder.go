@@ -1,0 +1,183 @@
+package promises
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// maxRate and maxSendCount bound the load and the record, which takes about 100 bytes per send.
+	maxRate      = 1_000_000
+	maxSendCount = 200_000_000
+	// finalReadTimeout bounds the reads after the drain.
+	finalReadTimeout = 3 * time.Minute
+)
+
+// Options configure Run.
+type Options struct {
+	// Directory is a network directory or a client bundle, and Client the name of a client in it.
+	Directory, Client string
+	// FlowsPath names a CSV file as for `hopgate bench --flows`. If empty, all pairs have equal weights.
+	FlowsPath string
+	// Rate is the messages per second. ProbeRate of them are cancelled, repeated, given a short
+	// timeout or only sampled, and followed by status and proof.
+	Rate, ProbeRate float64
+	Duration        time.Duration
+	// DrainTimeout bounds the wait for settlement after the load; 0 is twice the largest floor plus 2 minutes.
+	DrainTimeout time.Duration
+	Seed         uint64
+}
+
+type recorder struct {
+	options Options
+	// repeatClient shares no connection or producer with client.
+	client, repeatClient *client.Client
+	genesis              *registry.Registry
+	// runID starts every payload.
+	runID string
+	flows []*flowState
+	// probes are the goroutines that follow single messages.
+	probes sync.WaitGroup
+
+	// mutex guards the lists of record, except the flows' sends and the inboxes.
+	mutex  sync.Mutex
+	record *Record
+}
+
+// Run puts load on a running network, waits until its messages are settled, and returns what it observed.
+func Run(ctx context.Context, options Options) (*Record, error) {
+	if !(options.Rate > 0 && options.Rate <= maxRate && options.ProbeRate >= 0) || options.Duration <= 0 || options.Rate*options.Duration.Seconds() > maxSendCount {
+		return nil, fmt.Errorf("rate %v, probe rate %v, duration %v: expected positive values, and at most %d messages/s and %d messages",
+			options.Rate, options.ProbeRate, options.Duration, maxRate, maxSendCount)
+	}
+	r := &recorder{options: options, runID: rand.Text()[:runIDSize]}
+	var err error
+	if r.genesis, err = loadGenesis(options.Directory); err != nil {
+		return nil, err
+	}
+	for _, opened := range []**client.Client{&r.client, &r.repeatClient} {
+		if *opened, err = client.Open(options.Directory, client.Options{Name: options.Client}); err != nil {
+			return nil, err
+		}
+		defer (*opened).Close()
+	}
+	if err := r.prepareFlows(r.client.RefreshRegistry(ctx)); err != nil {
+		return nil, err
+	}
+	return r.record, r.recordRun(ctx)
+}
+
+func loadGenesis(directory string) (*registry.Registry, error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := registry.DecodeManifest(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return registry.New(manifest)
+}
+
+func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
+	flows := listFlows(current)
+	if r.options.FlowsPath != "" {
+		if flows, err = selectFlows(flows, r.options.FlowsPath); err != nil {
+			return err
+		}
+	}
+	if len(flows) == 0 {
+		return errors.New("no two ledgers of the network have a path")
+	}
+	r.record = &Record{Start: time.Now(), Flows: flows, Inboxes: map[string]*Inbox{}, RefusalCounts: map[ir.Code]int{}}
+	var maxFloor time.Duration
+	for index, flow := range flows {
+		source := current.GetLedgerByName(flow.Source)
+		destination := current.GetLedgerByName(flow.Destination)
+		r.flows = append(r.flows, &flowState{
+			Flow:     flow,
+			index:    uint32(index),
+			stream:   ir.Stream{Source: source.ID, Destination: destination.ID, Application: client.DefaultApplication},
+			idPrefix: flow.Source + "/" + flow.Destination + "/" + client.DefaultApplication + "/",
+		})
+		r.record.Inboxes[flow.Destination] = &Inbox{}
+		maxFloor = max(maxFloor, flow.Floor)
+	}
+	if r.options.DrainTimeout == 0 {
+		r.options.DrainTimeout = 2*maxFloor + 2*time.Minute
+	}
+	return nil
+}
+
+func (r *recorder) recordRun(ctx context.Context) error {
+	followContext, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	var followers, sources sync.WaitGroup
+	var consumers []*consumer
+	for name, inbox := range r.record.Inboxes {
+		added := &consumer{recorder: r, ledger: name, inbox: inbox}
+		consumers = append(consumers, added)
+		followers.Go(func() { added.followInbox(followContext) })
+		followers.Go(func() { added.commitPeriodically(followContext) })
+	}
+	runContext, stopRun := context.WithTimeout(ctx, r.options.Duration+r.options.DrainTimeout)
+	defer stopRun()
+	bySource, totalWeight := map[string][]*flowState{}, 0.0
+	for _, flow := range r.flows {
+		bySource[flow.Source] = append(bySource[flow.Source], flow)
+		totalWeight += flow.Weight
+	}
+	for _, flows := range bySource {
+		sources.Go(func() { r.generateLoad(runContext, flows, r.options.Rate/totalWeight) })
+	}
+	sources.Wait()
+	r.probes.Wait()
+	for _, flows := range bySource {
+		sources.Go(func() { r.waitForSettlement(runContext, flows) })
+	}
+	sources.Wait()
+	stopFollowing()
+	followers.Wait()
+
+	finalContext, stopFinal := context.WithTimeout(ctx, finalReadTimeout)
+	defer stopFinal()
+	for _, finished := range consumers {
+		followers.Go(func() { finished.rereadInbox(finalContext) })
+	}
+	followers.Wait()
+	r.readFinalStatuses(finalContext)
+	return ctx.Err()
+}
+
+func (r *recorder) getElapsed() time.Duration { return time.Since(r.record.Start) }
+
+// appendLocked appends value to one of the lists that the recorder's mutex guards.
+func appendLocked[T any](r *recorder, list *[]T, value T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*list = append(*list, value)
+}
+
+func (r *recorder) addError(format string, arguments ...any) {
+	appendLocked(r, &r.record.Errors, fmt.Sprintf(format, arguments...))
+}
+
+// sleepFor returns false if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
