@@ -1,0 +1,232 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { createSecureContext, type SecureContext } from "node:tls";
+import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
+import type { Ledger } from "../verifier/records.js";
+import type { Registry } from "../verifier/registry.js";
+import { type Report, verifyProof } from "../verifier/verify.js";
+import { MAX_UINT, Writer } from "../verifier/wire.js";
+import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
+import { Endpoint } from "./endpoint.js";
+import { isRetryable, ReplicaSet, type Timeouts } from "./failover.js";
+import {
+  type CallResult,
+  convertInboxEntry,
+  convertOperationResult,
+  convertOutcome,
+  decodeBytes,
+  type InboxEntry,
+  type Outcome,
+  type Pending,
+  type Responses,
+} from "./responses.js";
+import { createProducer, encodeCall, encodeSend, type Message, type Producer, signTransaction } from "./transaction.js";
+
+const MIN_POLL_INTERVAL_MS = 25;
+const MAX_POLL_INTERVAL_MS = 500;
+
+export interface ClientOptions extends Partial<Timeouts> {
+  /** The client whose keys are used. The default is `admin`. */
+  name?: string;
+}
+
+export interface WriteOptions {
+  /** Makes a repeat of the same write return the first result, from any process of this client, for at least 24 hours. */
+  idempotencyKey?: string;
+}
+
+/** A connection to a network. Refusals are HopgateErrors. */
+export class Client {
+  #registry: Registry;
+  readonly #secureContext: SecureContext;
+  readonly #closer = new AbortController();
+  readonly #endpoints: Endpoint[] = [];
+  readonly #replicaSets = new Map<string, ReplicaSet>();
+  /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
+  readonly #idleProducers = new Map<number, Producer[]>();
+
+  private constructor(
+    registry: Registry,
+    private readonly credentials: Credentials,
+    private readonly timeouts: Timeouts,
+  ) {
+    this.#registry = registry;
+    this.#secureContext = createSecureContext({ ca: registry.authority, cert: credentials.tlsPem, key: credentials.tlsPem, minVersion: "TLSv1.3" });
+  }
+
+  /** Reads a network directory. Connections are made when they are first needed. */
+  static async open(directory: string, { name = "admin", failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 }: ClientOptions = {}): Promise<Client> {
+    return new Client(await loadRegistry(directory), await loadCredentials(directory, name), { failoverTimeoutMs, requestTimeoutMs });
+  }
+
+  /** The latest registry that the client knows. */
+  get registry(): Registry {
+    return this.#registry;
+  }
+
+  /** Closes every connection. Requests in flight reject. */
+  close(): void {
+    this.#closer.abort();
+    for (const endpoint of this.#endpoints) endpoint.close();
+  }
+
+  #getReplicas(ledger: Ledger): ReplicaSet {
+    const members = (this.#registry.getValidators(ledger.id)?.members ?? []).map((name) => ({
+      name,
+      address: this.#registry.records.processes.get(name)?.api_address ?? "",
+    }));
+    const key = JSON.stringify(members);
+    let replicas = this.#replicaSets.get(key);
+    if (!replicas) {
+      const endpoints = members.map(({ name, address }) => new Endpoint(name, address, this.#secureContext));
+      this.#endpoints.push(...endpoints);
+      this.#replicaSets.set(key, (replicas = new ReplicaSet(ledger.name, endpoints, this.timeouts, this.#closer.signal)));
+    }
+    return replicas;
+  }
+
+  async #read<Method extends keyof Responses>(ledgerName: string, method: Method, request: object): Promise<Responses[Method]> {
+    const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
+    return (await this.#getReplicas(ledger).read(method, request)) as Responses[Method];
+  }
+
+  /** Fetches and verifies the revisions that a ledger has and the client lacks. */
+  async refreshRegistry(ledgerName: string): Promise<void> {
+    for (;;) {
+      const before = this.#registry;
+      const { revisions = [] } = await this.#read(ledgerName, "ListRevisions", { after: String(before.revision) });
+      if (revisions.length === 0) return;
+      const after = revisions.reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
+      if (after.revision > this.#registry.revision) this.#registry = after;
+    }
+  }
+
+  /** Runs `lookUp`. If it meets an unknown ledger, it runs again after a refresh from `ledgerName`, or else from the first ledger. */
+  async #resolve<T>(ledgerName: string, lookUp: (registry: Registry) => T): Promise<T> {
+    try {
+      return lookUp(this.#registry);
+    } catch (error) {
+      const names = [...this.#registry.records.ledgers.values()].map(({ name }) => name);
+      const provider = names.includes(ledgerName) ? ledgerName : names[0];
+      if (!(error instanceof HopgateError) || error.code !== "unknown_ledger" || provider === undefined) throw error;
+      await this.refreshRegistry(provider);
+      return lookUp(this.#registry);
+    }
+  }
+
+  async #execute(
+    ledgerName: string,
+    encode: (registry: Registry) => Uint8Array[],
+    { idempotencyKey }: WriteOptions,
+  ): Promise<(CallResult | HopgateError)[]> {
+    const { ledger, operations } = await this.#resolve(ledgerName, (registry) => ({
+      ledger: registry.resolveLedger(ledgerName),
+      operations: encode(registry),
+    }));
+    const idle = this.#idleProducers.get(ledger.id) ?? [];
+    this.#idleProducers.set(ledger.id, idle);
+    const producer = (idempotencyKey === undefined ? idle.pop() : undefined) ?? createProducer(this.credentials.name, idempotencyKey);
+    const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
+    const { results = [] } = (await this.#getReplicas(ledger).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+    // After an error the producer's next sequence is uncertain, so only a success returns it.
+    if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
+    return results.map(convertOperationResult);
+  }
+
+  /** Saves a message on the ledger `source`, and returns its ID once that is final. Concurrent sends are saved in any order. */
+  async send(source: string, message: Message, options: WriteOptions = {}): Promise<string> {
+    return getOnlyResult(await this.sendBatch(source, [message], options));
+  }
+
+  /** Saves up to 4,096 messages or 2 MiB in order, in one transaction. It returns each message's ID or refusal. */
+  async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
+    if (messages.length === 0) return [];
+    const results = await this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options);
+    return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
+  }
+
+  /** Runs an application's call handler, and returns once that is final. */
+  async call(ledger: string, application: string, input: Uint8Array | string, options: WriteOptions = {}): Promise<CallResult> {
+    return getOnlyResult(await this.#execute(ledger, () => [encodeCall(application, input)], options));
+  }
+
+  /** Runs an application's query handler. */
+  async query(ledger: string, application: string, request: Uint8Array | string): Promise<Uint8Array> {
+    return decodeBytes((await this.#read(ledger, "Query", { application, request: Buffer.from(request).toString("base64") })).response);
+  }
+
+  /** Returns the outcome that the destination or the source reports. It rejects with `unknown_message` for an ID that was not saved. */
+  async getStatus(id: string): Promise<Outcome | Pending> {
+    const { source, destination } = parseEnds(id);
+    const arrival = await this.#read(destination, "GetDestinationStatus", { id }).catch((error: unknown) => {
+      if (isRetryable(error)) return undefined;
+      throw error;
+    });
+    if (arrival?.verdict) return convertOutcome(arrival.verdict, arrival.result);
+    const { verdict, expectedBy, noPath } = (await this.#read(source, "GetSourceStatus", { id })).status;
+    if (verdict) return convertOutcome(verdict);
+    return {
+      state: "pending",
+      outcomeUnknown: arrival === undefined,
+      reason: arrival ? undefined : `the outcome is unknown because the destination ${destination} does not answer, and may already be decided`,
+      expectedBy: expectedBy ? new Date(expectedBy) : undefined,
+      waitsFor: arrival?.waitsFor ? BigInt(arrival.waitsFor) : undefined,
+      noPath,
+    };
+  }
+
+  /** Polls until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers. */
+  async waitForOutcome(id: string, { signal, onPending }: { signal?: AbortSignal; onPending?: (status: Pending) => void } = {}): Promise<Outcome> {
+    for (let intervalMs = MIN_POLL_INTERVAL_MS; ; intervalMs = Math.min(intervalMs * 1.25, MAX_POLL_INTERVAL_MS)) {
+      try {
+        const status = await this.getStatus(id);
+        if (status.state !== "pending") return status;
+        onPending?.(status);
+      } catch (error) {
+        if (!isRetryable(error)) throw error;
+      }
+      await sleep(intervalMs, undefined, { signal });
+    }
+  }
+
+  /** Fetches a decided message's proof, verifies that it is valid and about `id`, and returns its binary form with what it shows. */
+  async getProof(id: string): Promise<{ proof: Uint8Array; report: Report }> {
+    const proof = decodeBytes((await this.#read(parseEnds(id).destination, "GetProof", { id })).proof);
+    const report = verifyProof(this.#registry, proof);
+    checkRule(report.id === id, "wrong_endpoint", `the proof is of message ${report.id}, expected ${id}`);
+    return { proof, report };
+  }
+
+  /** Yields each inbox entry with a cursor above `after` once and in order, across failovers and outages, until `signal` aborts. */
+  async *followInbox(ledgerName: string, { after = 0n, signal }: { after?: bigint; signal?: AbortSignal } = {}): AsyncGenerator<InboxEntry, void> {
+    const replicas = this.#getReplicas(await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName)));
+    let cursor = checkCursor(after);
+    for await (const response of replicas.follow("FollowInbox", () => ({ after: String(cursor) }), signal)) {
+      for (const entry of ((response as Responses["FollowInbox"]).entries ?? []).map(convertInboxEntry)) {
+        cursor = entry.cursor;
+        yield entry;
+      }
+    }
+  }
+
+  /** Releases the inbox entries up to and including `cursor`, for every consumer. It needs an administrator and is safe to repeat. */
+  async commitInbox(ledger: string, cursor: bigint): Promise<void> {
+    await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(checkCursor(cursor)).finish());
+  }
+}
+
+function checkCursor(cursor: bigint): bigint {
+  checkRule(cursor >= 0n && cursor <= MAX_UINT, "invalid_argument", `cursor is ${cursor}, expected 0 to 2^64 - 1`);
+  return cursor;
+}
+
+function getOnlyResult<T>([result]: (T | HopgateError)[]): T {
+  if (result instanceof HopgateError) throw result;
+  checkRule(result !== undefined, "internal", "the ledger's response has no result");
+  return result;
+}
+
+function parseEnds(id: string): { source: string; destination: string } {
+  const [, source, destination] = /^([^/]+)\/([^/]+)\/[^/]+\/[1-9]\d*$/.exec(id) ?? [];
+  checkRule(source && destination, "invalid_argument", `message ID ${quoteText(id)} must have the form source/destination/application/sequence`);
+  return { source, destination };
+}

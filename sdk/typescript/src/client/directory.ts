@@ -1,0 +1,45 @@
+// A client's files in a network directory.
+import { createPrivateKey, type KeyObject } from "node:crypto";
+import { existsSync } from "node:fs";
+import { readdir, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { checkRule, quoteText } from "../verifier/errors.js";
+import { isValidName } from "../verifier/records.js";
+import { Registry } from "../verifier/registry.js";
+
+/** The PKCS #8 encoding of an Ed25519 key up to its seed (RFC 8410). */
+const PKCS8_PREFIX = "302e020100300506032b657004220420";
+
+/** A client's secrets. `tlsPem` has its certificate and that certificate's key. */
+export interface Credentials {
+  name: string;
+  signingKey: KeyObject;
+  tlsPem: Buffer;
+}
+
+/** Reads a network directory's manifest and applies its saved revisions. */
+export async function loadRegistry(directory: string): Promise<Registry> {
+  const manifestPath = join(directory, "manifest.json");
+  checkRule(existsSync(manifestPath), "invalid_argument", `${directory} has no manifest.json; create a network with \`hopgate init\``);
+  for (let registry = Registry.parseManifest(await readFile(manifestPath)); ;) {
+    const path = join(directory, "revisions", `${String(registry.revision + 1).padStart(6, "0")}.revision`);
+    if (!existsSync(path)) return registry;
+    registry = registry.applyRevision(await readFile(path));
+  }
+}
+
+export async function loadCredentials(directory: string, name: string): Promise<Credentials> {
+  checkRule(isValidName(name), "invalid_argument", `client name ${quoteText(name)} is invalid`);
+  const clientDirectory = join(directory, "clients", name);
+  checkRule(
+    existsSync(clientDirectory),
+    "unauthorized",
+    `${directory} has no keys of client ${name}; get them with \`hopgate bundle --client ${name}\``,
+  );
+  const [keyFile, ...otherKeyFiles] = (await readdir(clientDirectory)).filter((file) => /^[0-9a-f]{64}\.key$/.test(file));
+  checkRule(keyFile && otherKeyFiles.length === 0, "malformed", `${clientDirectory} must have exactly one signing key`);
+  const seed = /^\s*hopgate-ed25519-seed-v1\s*([0-9a-fA-F]{64})\s*$/.exec(await readFile(join(clientDirectory, keyFile), "utf8"))?.[1];
+  checkRule(seed, "malformed", `key file ${keyFile} must hold the line hopgate-ed25519-seed-v1 and 64 hexadecimal digits`);
+  const signingKey = createPrivateKey({ key: Buffer.from(PKCS8_PREFIX + seed, "hex"), format: "der", type: "pkcs8" });
+  return { name, signingKey, tlsPem: await readFile(join(clientDirectory, "tls.pem")) };
+}

@@ -1,0 +1,153 @@
+// The Connect protocol with JSON over HTTP/2 and mutual TLS, to one replica.
+import { once } from "node:events";
+import { type ClientHttp2Session, connect, type IncomingHttpHeaders } from "node:http2";
+import type { SecureContext } from "node:tls";
+import { HopgateError } from "../verifier/errors.js";
+import { decodeText, Reader } from "../verifier/wire.js";
+
+const MAX_RESPONSE_SIZE = 256 * 2 ** 20;
+const ENVELOPE_HEADER_SIZE = 5;
+const END_STREAM_FLAG = 2;
+
+/** A failed exchange with one replica. */
+export class ReplicaError extends HopgateError {
+  /** `mayHaveEffect` is set if the replica may have accepted the request. `leader` is its hint with `not_leader`. */
+  constructor(
+    code: string,
+    detail: string,
+    readonly mayHaveEffect: boolean,
+    readonly leader = "",
+  ) {
+    super(code, detail);
+  }
+}
+
+interface RpcError {
+  code?: string;
+  message?: string;
+  details?: { type: string; value: string }[];
+}
+
+/** Converts a Connect error. Its detail is a hopgate.v1.Error in the protobuf encoding. */
+function convertRpcError({ code, message = "", details }: RpcError): ReplicaError {
+  const reader = new Reader(Buffer.from(details?.find(({ type }) => type === "hopgate.v1.Error")?.value ?? "", "base64"));
+  const texts: (string | undefined)[] = [];
+  while (reader.remaining > 0) {
+    const tag = reader.readByte();
+    if ((tag & 7) === 0) reader.readUint();
+    else texts[tag >> 3] = decodeText(reader.readBytes());
+  }
+  const [, hopgateCode = code === "resource_exhausted" ? "too_large" : "unavailable", , detail = message, leader] = texts;
+  return new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
+}
+
+function encodeEnvelope(message: Buffer): Buffer {
+  const header = Buffer.alloc(ENVELOPE_HEADER_SIZE);
+  header.writeUInt32BE(message.length, 1);
+  return Buffer.concat([header, message]);
+}
+
+/** The API of one replica. */
+export class Endpoint {
+  #connection: { session: ClientHttp2Session; ready: Promise<unknown> } | undefined;
+
+  constructor(
+    readonly name: string,
+    private readonly address: string,
+    private readonly secureContext: SecureContext,
+  ) {}
+
+  #connect() {
+    if (!this.#connection || this.#connection.session.closed || this.#connection.session.destroyed) {
+      const session = connect(`https://${this.address}`, {
+        secureContext: this.secureContext,
+        // Node.js verifies the chain. A process is identified by its name, at any address.
+        checkServerIdentity: (_, { subject }) => (subject.CN === this.name ? undefined : new Error(`the certificate is not that of ${this.name}`)),
+      });
+      // The session's requests report its errors.
+      session.on("error", () => undefined);
+      const ready = Promise.race([once(session, "connect"), once(session, "close")]);
+      this.#connection = { session, ready };
+    }
+    return this.#connection;
+  }
+
+  /** Yields the chunks of a response's body. It drops the connection after `timeoutMs` of waiting for one. */
+  async *#exchange(method: string, contentType: string, body: Buffer, timeoutMs: number): AsyncGenerator<Buffer, void> {
+    const { session, ready } = this.#connect();
+    const startWatchdog = () =>
+      setTimeout(() => {
+        session.destroy(new Error(`no answer within ${timeoutMs} ms`));
+      }, timeoutMs);
+    let watchdog = startWatchdog();
+    let isSent = false;
+    try {
+      await ready;
+      const stream = session.request({ ":method": "POST", ":path": `/hopgate.v1.LedgerService/${method}`, "content-type": contentType });
+      isSent = true;
+      let status: unknown;
+      const errorChunks: Buffer[] = [];
+      stream.once("response", (headers: IncomingHttpHeaders) => (status = headers[":status"])).end(body);
+      for await (const chunk of stream as AsyncIterable<Buffer>) {
+        clearTimeout(watchdog);
+        if (status === 200) yield chunk;
+        else errorChunks.push(chunk);
+        watchdog = startWatchdog();
+      }
+      if (status === undefined) throw new Error("the connection ended before the response");
+      if (status !== 200) throw convertRpcError(JSON.parse(Buffer.concat(errorChunks).toString()) as RpcError);
+    } catch (error) {
+      throw error instanceof ReplicaError ? error : new ReplicaError("unavailable", `replica ${this.name}: ${String(error)}`, isSent);
+    } finally {
+      clearTimeout(watchdog);
+    }
+  }
+
+  #parseMessage(encoded: Buffer): unknown {
+    try {
+      return JSON.parse(encoded.toString());
+    } catch {
+      throw new ReplicaError("unavailable", `the response of replica ${this.name} is truncated`, true);
+    }
+  }
+
+  #checkSize(size: number): void {
+    if (size > MAX_RESPONSE_SIZE) throw new ReplicaError("internal", `the response of replica ${this.name} exceeds ${MAX_RESPONSE_SIZE} bytes`, true);
+  }
+
+  /** Calls a unary method. Every failure is a ReplicaError. */
+  async call(method: string, request: object, timeoutMs: number): Promise<unknown> {
+    const chunks: Buffer[] = [];
+    let size = 0;
+    for await (const chunk of this.#exchange(method, "application/json", Buffer.from(JSON.stringify(request)), timeoutMs)) {
+      this.#checkSize((size += chunk.length));
+      chunks.push(chunk);
+    }
+    return this.#parseMessage(Buffer.concat(chunks));
+  }
+
+  /** Yields the messages of a server stream, which ends only with a ReplicaError. */
+  async *follow(method: string, request: object, timeoutMs: number): AsyncGenerator<unknown, never> {
+    let chunks: Buffer[] = [];
+    let [size, neededSize] = [0, ENVELOPE_HEADER_SIZE];
+    for await (const chunk of this.#exchange(method, "application/connect+json", encodeEnvelope(Buffer.from(JSON.stringify(request))), timeoutMs)) {
+      chunks.push(chunk);
+      size += chunk.length;
+      while (size >= neededSize) {
+        const buffered = Buffer.concat(chunks);
+        neededSize = ENVELOPE_HEADER_SIZE + buffered.readUInt32BE(1);
+        this.#checkSize(neededSize);
+        if (size < neededSize) break;
+        const message = this.#parseMessage(buffered.subarray(ENVELOPE_HEADER_SIZE, neededSize));
+        if (buffered[0] === END_STREAM_FLAG) throw convertRpcError((message as { error?: RpcError }).error ?? {});
+        yield message;
+        [chunks, size, neededSize] = [[buffered.subarray(neededSize)], size - neededSize, ENVELOPE_HEADER_SIZE];
+      }
+    }
+    throw new ReplicaError("unavailable", `replica ${this.name} ended the stream`, true);
+  }
+
+  close(): void {
+    this.#connection?.session.destroy();
+  }
+}

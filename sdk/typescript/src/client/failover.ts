@@ -1,0 +1,121 @@
+// The choice among a ledger's replicas.
+import { setTimeout as sleep } from "node:timers/promises";
+import { checkRule, HopgateError } from "../verifier/errors.js";
+import { type Endpoint, ReplicaError } from "./endpoint.js";
+
+const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
+const BACKOFF_STEP_MS = 10;
+const MAX_BACKOFF_MS = 200;
+const MAX_TIMEOUT_FACTOR = 8;
+
+/** A write reached a ledger but got no final answer, so it may have been saved. Repeat it only with an idempotency key. */
+export class UnknownFateError extends HopgateError {
+  override name = "UnknownFateError";
+
+  constructor(cause: HopgateError) {
+    super("unknown_fate", `the write may have been saved (${cause.message})`);
+  }
+}
+
+/** Reports whether another replica or a later try may succeed. */
+export function isRetryable(error: unknown): error is HopgateError {
+  return error instanceof HopgateError && RETRYABLE_CODES.includes(error.code);
+}
+
+export interface Timeouts {
+  /** How long a replica may be silent before the next one is tried. The default is 1,000. */
+  failoverTimeoutMs: number;
+  /** After this time, plus the finality delay for a write, a request is not tried again. The default is 20,000. */
+  requestTimeoutMs: number;
+}
+
+/** The replicas of one ledger. */
+export class ReplicaSet {
+  /** The index of the replica that is tried first. */
+  #preferredIndex = 0;
+
+  constructor(
+    private readonly ledgerName: string,
+    private readonly endpoints: Endpoint[],
+    private readonly timeouts: Timeouts,
+    private readonly closed: AbortSignal,
+  ) {}
+
+  #selectEndpoint(): Endpoint {
+    const endpoint = this.endpoints[this.#preferredIndex];
+    checkRule(endpoint && !this.closed.aborted, "closed", "the client is closed");
+    return endpoint;
+  }
+
+  /** The timeout grows with every round of failures, so that a slow network still makes progress. */
+  #getTimeout(failureCount: number): number {
+    return this.timeouts.failoverTimeoutMs * Math.min(2 ** Math.floor(failureCount / this.endpoints.length), MAX_TIMEOUT_FACTOR);
+  }
+
+  /** Prefers the hinted leader or the next replica, unless a concurrent request has moved on already, and backs off. */
+  async #recordFailure(failed: Endpoint, error: HopgateError, failureCount: number): Promise<void> {
+    if (this.endpoints[this.#preferredIndex] === failed) {
+      const leaderIndex = this.endpoints.findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
+      this.#preferredIndex = leaderIndex >= 0 ? leaderIndex : (this.#preferredIndex + 1) % this.endpoints.length;
+    }
+    await sleep(Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS));
+  }
+
+  async #call(method: string, request: object, delayMs: number, onFailure?: (error: ReplicaError) => void): Promise<unknown> {
+    const deadline = performance.now() + this.timeouts.requestTimeoutMs + delayMs;
+    for (let failureCount = 0; ; failureCount++) {
+      const endpoint = this.#selectEndpoint();
+      try {
+        return await endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs);
+      } catch (error) {
+        if (error instanceof ReplicaError) onFailure?.(error);
+        if (!isRetryable(error)) throw error;
+        if (performance.now() > deadline) {
+          throw new HopgateError(
+            error.code === "not_leader" ? "unavailable" : error.code,
+            `ledger ${this.ledgerName} does not answer (${error.detail}); \`hopgate health\` shows why`,
+          );
+        }
+        await this.#recordFailure(endpoint, error, failureCount);
+      }
+    }
+  }
+
+  /** Calls a method without effects on any replica. */
+  read(method: string, request: object): Promise<unknown> {
+    return this.#call(method, request, 0);
+  }
+
+  /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
+  async submit(transaction: Uint8Array, finalityDelayMs: number): Promise<unknown> {
+    const fate = { isUnknown: false };
+    try {
+      return await this.#call(
+        "Submit",
+        { transaction: Buffer.from(transaction).toString("base64") },
+        finalityDelayMs,
+        (error) => (fate.isUnknown ||= error.mayHaveEffect),
+      );
+    } catch (error) {
+      throw fate.isUnknown && error instanceof HopgateError ? new UnknownFateError(error) : error;
+    }
+  }
+
+  /** Yields a stream's messages across failovers and outages. `buildRequest` runs for each connection. */
+  async *follow(method: string, buildRequest: () => object, signal?: AbortSignal): AsyncGenerator<unknown, never> {
+    for (let failureCount = 0; ; failureCount++) {
+      signal?.throwIfAborted();
+      const endpoint = this.#selectEndpoint();
+      try {
+        for await (const message of endpoint.follow(method, buildRequest(), this.#getTimeout(failureCount))) {
+          failureCount = 0;
+          signal?.throwIfAborted();
+          yield message;
+        }
+      } catch (error) {
+        if (!isRetryable(error)) throw error;
+        await this.#recordFailure(endpoint, error, failureCount);
+      }
+    }
+  }
+}

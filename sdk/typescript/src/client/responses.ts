@@ -1,0 +1,82 @@
+// The API's responses in protobuf's JSON mapping, which omits zero values, and the results made of them.
+import { HopgateError } from "../verifier/errors.js";
+import { getVerdictStatus, type Verdict } from "../verifier/values.js";
+
+interface RawOperationResult {
+  error?: { code: string; detail?: string; hop?: number };
+  sent?: string[];
+  output?: string;
+}
+interface RawInboxEntry {
+  cursor: string;
+  id: string;
+  sender?: string;
+  channel?: string;
+  ordered?: boolean;
+  payload?: string;
+}
+
+/** The responses by method. */
+export interface Responses {
+  Submit: { results?: RawOperationResult[] };
+  GetSourceStatus: { status: { verdict?: Verdict; expectedBy?: string; noPath?: string } };
+  GetDestinationStatus: { verdict?: Verdict; result?: string; waitsFor?: string };
+  GetProof: { proof?: string };
+  Query: { response?: string };
+  FollowInbox: { entries?: RawInboxEntry[] };
+  ListRevisions: { revisions?: string[] };
+}
+
+/** What a successful call did. `sent` has the IDs of the messages that it saved. */
+export interface CallResult {
+  output: Uint8Array;
+  sent: string[];
+}
+
+/** A message that the inbox application executed. Cursors follow the order of execution. */
+export interface InboxEntry {
+  cursor: bigint;
+  id: string;
+  sender: string;
+  channel: string;
+  ordered: boolean;
+  payload: Uint8Array;
+}
+
+/** A decided message. `result` is empty if only the source answered. */
+export interface Outcome {
+  state: "executed" | "failed";
+  verdict: Verdict;
+  result: Uint8Array;
+}
+
+/** A message without a known outcome. */
+export interface Pending {
+  state: "pending";
+  /** Set if the destination does not answer: the source has learned no outcome, but the destination may have decided one. */
+  outcomeUnknown: boolean;
+  /** Explains `outcomeUnknown`. */
+  reason?: string;
+  /** When the latest attempt's outcome is final if nothing fails. */
+  expectedBy?: Date;
+  /** The channel sequence that an early ordered message waits for at its destination. */
+  waitsFor?: bigint;
+  /** Why the source has no allowed path for another attempt. */
+  noPath?: string;
+}
+
+export function decodeBytes(base64 = ""): Uint8Array {
+  return Buffer.from(base64, "base64");
+}
+
+export function convertOperationResult({ error, sent = [], output }: RawOperationResult): CallResult | HopgateError {
+  return error ? new HopgateError(error.code, error.detail ?? "", error.hop) : { output: decodeBytes(output), sent };
+}
+
+export function convertInboxEntry({ cursor, id, sender = "", channel = "", ordered = false, payload }: RawInboxEntry): InboxEntry {
+  return { cursor: BigInt(cursor), id, sender, channel, ordered, payload: decodeBytes(payload) };
+}
+
+export function convertOutcome(verdict: Verdict, result?: string): Outcome {
+  return { state: getVerdictStatus(verdict), verdict, result: decodeBytes(result) };
+}

@@ -1,0 +1,140 @@
+// The encoding of client transactions: the specification's section 12.
+import { createHash, randomBytes, sign } from "node:crypto";
+import { checkRule, quoteText } from "../verifier/errors.js";
+import { isWellFormed } from "../verifier/json.js";
+import type { Registry } from "../verifier/registry.js";
+import { encodePolicy, MAX_HOPS, MAX_POLICY_LIST_LENGTH } from "../verifier/values.js";
+import { MAX_NAME_SIZE, Writer } from "../verifier/wire.js";
+import type { Credentials } from "./directory.js";
+
+const MAX_OPERATIONS = 4096;
+const MAX_OPERATIONS_SIZE = 2 ** 21;
+const MAX_TIMEOUT_MS = 30 * 24 * 3_600_000;
+const VALIDITY_MS = 3_600_000;
+const PRODUCER_ID_SIZE = 16;
+const OPERATION_KINDS = ["send", "call"];
+
+/** Restricts the paths of one message. */
+export interface Policy {
+  protocols?: string[];
+  minThreshold?: number;
+  maxHops?: number;
+  excludedLedgers?: string[];
+}
+
+/** A message to send. */
+export interface Message {
+  destination: string;
+  /** Text is sent as UTF-8. */
+  payload: Uint8Array | string;
+  /** The default is `inbox`. */
+  application?: string;
+  channel?: string;
+  /** Ordered messages of one channel execute in the order in which the source saved them. */
+  ordered?: boolean;
+  /** The time until the deadline. The default is 24 hours. */
+  timeoutMs?: number;
+  /** Pins the path to these ledgers, both ends included. */
+  path?: string[];
+  policy?: Policy;
+}
+
+/** A series of transactions, and the sequence of the next one. */
+export interface Producer {
+  id: Uint8Array;
+  sequence: bigint;
+}
+
+function hashParts(...parts: (Uint8Array | string)[]): Buffer {
+  return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
+}
+
+/** Returns the producer that `idempotencyKey` names, or a random one. */
+export function createProducer(clientName: string, idempotencyKey?: string): Producer {
+  checkRule(
+    idempotencyKey === undefined || (idempotencyKey !== "" && isWellFormed(idempotencyKey)),
+    "invalid_argument",
+    "idempotencyKey must be non-empty, well-formed text",
+  );
+  const id = idempotencyKey === undefined ? randomBytes(PRODUCER_ID_SIZE) : hashParts(`hopgate idempotency key\0${clientName}\0${idempotencyKey}`);
+  return { id: id.subarray(0, PRODUCER_ID_SIZE), sequence: 1n };
+}
+
+function checkName(field: string, text: string): string {
+  checkRule(
+    isWellFormed(text) && Buffer.byteLength(text) <= MAX_NAME_SIZE,
+    "invalid_argument",
+    `${field} ${quoteText(text)} must be UTF-8 of at most ${MAX_NAME_SIZE} bytes`,
+  );
+  return text;
+}
+
+function checkInteger(field: string, value: number, maximum: number): number {
+  checkRule(
+    Number.isInteger(value) && value >= 0 && value <= maximum,
+    "invalid_argument",
+    `${field} is ${value}, expected an integer from 0 to ${maximum}`,
+  );
+  return value;
+}
+
+function convertToBytes(field: string, data: Uint8Array | string): Uint8Array {
+  checkRule(typeof data === "string" || data instanceof Uint8Array, "invalid_argument", `${field} must be a string or a Uint8Array`);
+  return typeof data === "string" ? Buffer.from(data) : data;
+}
+
+export function encodeSend(registry: Registry, message: Message): Uint8Array {
+  const { application = "inbox", channel = "", timeoutMs = 0, path = [] } = message;
+  const { protocols = [], minThreshold = 0, maxHops = 0, excludedLedgers = [] } = message.policy ?? {};
+  const resolveIds = (names: string[]) => names.map((name) => registry.resolveLedger(name).id);
+  checkInteger("the length of path", path.length, MAX_HOPS + 1);
+  checkInteger("the length of a policy's list", Math.max(protocols.length, excludedLedgers.length), MAX_POLICY_LIST_LENGTH);
+  const policy = encodePolicy({
+    protocols: protocols.map((protocol) => checkName("protocol", protocol.toLowerCase())),
+    minThreshold: checkInteger("minThreshold", minThreshold, 255),
+    maxHops: checkInteger("maxHops", maxHops, 255),
+    excludedLedgers: resolveIds(excludedLedgers),
+  });
+  const writer = new Writer().writeEnum(OPERATION_KINDS, "send").writeUint(registry.resolveLedger(message.destination).id);
+  writer
+    .writeText(checkName("application", application))
+    .writeText(checkName("channel", channel))
+    .writeByte(message.ordered ? 1 : 0);
+  writer
+    .writeUint(checkInteger("timeoutMs", timeoutMs, MAX_TIMEOUT_MS))
+    .writeRaw(policy)
+    .writeUints(resolveIds(path));
+  return writer.writeBytes(convertToBytes("payload", message.payload)).finish();
+}
+
+export function encodeCall(application: string, input: Uint8Array | string): Uint8Array {
+  return new Writer()
+    .writeEnum(OPERATION_KINDS, "call")
+    .writeText(checkName("application", application))
+    .writeBytes(convertToBytes("input", input))
+    .finish();
+}
+
+/** Returns the producer's next transaction, which acknowledges all of its earlier ones. */
+export function signTransaction(
+  network: Uint8Array,
+  credentials: Credentials,
+  ledger: number,
+  producer: Producer,
+  operations: Uint8Array[],
+): Uint8Array {
+  const body = Buffer.concat([new Writer().writeUint(operations.length).finish(), ...operations]);
+  checkRule(
+    operations.length <= MAX_OPERATIONS && body.length <= MAX_OPERATIONS_SIZE,
+    "too_large",
+    `transaction has ${operations.length} operations in ${body.length} bytes, the limits are ${MAX_OPERATIONS} and ${MAX_OPERATIONS_SIZE}; split the batch`,
+  );
+  const writer = new Writer().writeUint(ledger).writeText(credentials.name).writeRaw(producer.id);
+  const prefix = writer
+    .writeUint(producer.sequence)
+    .writeUint(producer.sequence - 1n)
+    .writeUint(Date.now() + VALIDITY_MS)
+    .finish();
+  const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
+  return Buffer.concat([Uint8Array.of(0x01, 0x01), prefix, body, sign(null, digest, credentials.signingKey)]);
+}

@@ -1,0 +1,7 @@
+// The client for Node.js, with the verifier.
+export { Client, type ClientOptions, type WriteOptions } from "./client/client.js";
+export { loadRegistry } from "./client/directory.js";
+export { UnknownFateError } from "./client/failover.js";
+export type { CallResult, InboxEntry, Outcome, Pending } from "./client/responses.js";
+export type { Message, Policy } from "./client/transaction.js";
+export * from "./verifier/index.js";

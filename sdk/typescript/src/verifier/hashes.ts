@@ -1,0 +1,81 @@
+// The hashes and Merkle proofs of the specification's sections 3 and 4.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { checkRule } from "./errors.js";
+import {
+  type Attempt,
+  encodeAttempt,
+  encodeMessageId,
+  encodeOutcome,
+  encodePosition,
+  type MessageId,
+  type Outcome,
+  type Position,
+  type Verdict,
+  VERDICTS,
+} from "./values.js";
+import { decodeExactly, encodeText, type Reader, Writer } from "./wire.js";
+
+const MAX_TREE_DEPTH = 40;
+const NODE_KINDS = ["leaf", "pruned", "inner"] as const;
+
+function hashTagged(tag: number, ...parts: Uint8Array[]): Uint8Array {
+  return parts.reduce((state, part) => state.update(part), sha256.create().update(Uint8Array.of(tag))).digest();
+}
+
+const encodeUint = (value: number | bigint): Uint8Array => new Writer().writeUint(value).finish();
+
+export function hashMessage(network: Uint8Array, payloadHash: Uint8Array, header: Uint8Array): Uint8Array {
+  return hashTagged(0x02, network, payloadHash, header);
+}
+
+export function hashAttempt(messageDigest: Uint8Array, attempt: Attempt): Uint8Array {
+  return hashTagged(0x03, messageDigest, encodeAttempt(attempt));
+}
+
+export function hashPacketLeaf(previous: Uint8Array, hopIndex: number, link: number, batchSequence: bigint): Uint8Array {
+  return hashTagged(0x04, previous, Uint8Array.of(hopIndex), encodeUint(link), encodeUint(batchSequence));
+}
+
+export function hashReceipt(packetLeaf: Uint8Array, checkpointDigest: Uint8Array, evidence: Uint8Array, receivedAt: number): Uint8Array {
+  return hashTagged(0x06, packetLeaf, hashTagged(0x05, checkpointDigest, evidence), encodeUint(receivedAt));
+}
+
+export function hashOutcomeLeaf(messageDigest: Uint8Array, lastReceipt: Uint8Array, revision: bigint, outcome: Outcome): Uint8Array {
+  return hashTagged(0x08, messageDigest, lastReceipt, encodeUint(revision), encodeOutcome(outcome));
+}
+
+export function hashCheckpoint(network: Uint8Array, position: Position, root: Uint8Array): Uint8Array {
+  return hashTagged(0x09, network, Uint8Array.of(0x01), encodePosition(position), root);
+}
+
+export function hashStatus(network: Uint8Array, id: MessageId, verdict: Verdict): Uint8Array {
+  return hashTagged(0x09, network, new Writer().writeByte(0x03).writeRaw(encodeMessageId(id)).writeEnum(VERDICTS, verdict).finish());
+}
+
+export function hashRole(subject: Uint8Array, role: string): Uint8Array {
+  return hashTagged(0x0b, subject, encodeText(role));
+}
+
+/** Returns the root of a Merkle proof that takes `leaf` as its only leaf. */
+export function computeRoot(proof: Uint8Array, leaf: Uint8Array): Uint8Array {
+  let leafCount = 0;
+  const readNode = (reader: Reader, depth: number): Uint8Array => {
+    checkRule(depth <= MAX_TREE_DEPTH, "malformed", `Merkle proof is deeper than ${MAX_TREE_DEPTH}`);
+    switch (reader.readEnum(NODE_KINDS)) {
+      case "leaf":
+        checkRule(++leafCount === 1, "malformed", "Merkle proof has more than one leaf");
+        return leaf;
+      case "pruned":
+        return reader.readRaw(32);
+      case "inner": {
+        const previousCount = leafCount;
+        const hash = hashTagged(0x01, readNode(reader, depth + 1), readNode(reader, depth + 1));
+        checkRule(leafCount > previousCount, "malformed", "Merkle proof has an inner node without a leaf");
+        return hash;
+      }
+    }
+  };
+  const root = decodeExactly(proof, (reader) => readNode(reader, 0));
+  checkRule(leafCount === 1, "malformed", "Merkle proof has no leaf");
+  return root;
+}

@@ -1,0 +1,200 @@
+// Tests the client on the demo network that internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+import { Client, HopgateError, type InboxEntry, loadRegistry, UnknownFateError, verifyProof } from "../src/index.js";
+
+interface Process {
+  name: string;
+  pid: number;
+  running: boolean;
+  ledger?: string;
+  leader?: boolean;
+}
+
+const [directory = "", executable = ""] = process.argv.slice(2);
+const TIMEOUT_MS = 180_000;
+const OPTIONS = { timeout: TIMEOUT_MS };
+const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+after(() => {
+  client.close();
+});
+
+async function runCommand(...commandArguments: string[]): Promise<string> {
+  return (await promisify(execFile)(executable, commandArguments, { env: { ...process.env, HOPGATE_DIR: directory, HOPGATE_CLIENT: "" } })).stdout;
+}
+
+async function listReplicas(ledger: string): Promise<Process[]> {
+  const lines = (await runCommand("--json", "ps")).trim().split("\n");
+  return lines
+    .flatMap((line) => JSON.parse(line) as Process | Process[])
+    .filter((entry) => entry.ledger === ledger && entry.running && entry.pid > 0);
+}
+
+async function findReplica(ledger: string, isMatch: (replica: Process) => unknown): Promise<Process> {
+  for (;;) {
+    const replica = (await listReplicas(ledger)).find(isMatch);
+    if (replica) return replica;
+  }
+}
+
+async function readEntries(ledger: string, afterCursor: bigint, count: number): Promise<InboxEntry[]> {
+  const entries: InboxEntry[] = [];
+  for await (const entry of client.followInbox(ledger, { after: afterCursor })) if (entries.push(entry) === count) break;
+  return entries;
+}
+
+const decodePayload = ({ payload }: { payload: Uint8Array }) => Buffer.from(payload).toString();
+
+test("sends over four hops, follows the status and verifies both proof formats", OPTIONS, async () => {
+  const id = await client.send("alpha", {
+    destination: "rollup",
+    payload: "héllo",
+    channel: "greetings",
+    timeoutMs: 600_000,
+    policy: { maxHops: 4, excludedLedgers: ["bypass"] },
+  });
+  assert.equal((await client.waitForOutcome(id)).verdict, "executed");
+  const { report } = await client.getProof(id);
+  assert.equal(report.kind, "journey");
+  assert.deepEqual([report.id, decodePayload(report), report.channel], [id, "héllo", "greetings"]);
+  assert.deepEqual(
+    report.hops.map((hop) => `${hop.to} ${hop.protocol}`),
+    ["hub committee", "beta light_client", "gamma committee", "rollup optimistic"],
+  );
+  const fromJson = verifyProof(await loadRegistry(directory), await runCommand("proof", id));
+  assert.equal(fromJson.kind, "journey");
+  assert.deepEqual(fromJson.hops, report.hops);
+});
+
+test("an idempotency key is shared with the command line", OPTIONS, async () => {
+  const [message, options] = [{ destination: "hub", payload: "once" }, { idempotencyKey: "order-17" }];
+  const id = await client.send("alpha", message, options);
+  assert.equal(await client.send("alpha", message, options), id);
+  assert.equal((await runCommand("send", "--from", "alpha", "--to", "hub", "--payload", "once", "--idempotency-key", "order-17")).trim(), id);
+  await assert.rejects(client.send("alpha", { ...message, payload: "other" }, options), { code: "idempotency_conflict" });
+});
+
+test("refusals have their codes", OPTIONS, async () => {
+  const message = { destination: "hub", payload: "" };
+  const results = await client.sendBatch("alpha", [message, { destination: "rollup", payload: "", policy: { maxHops: 1 } }, message]);
+  assert.deepEqual(
+    results.map((result) => (result instanceof HopgateError ? result.code : "saved")),
+    ["saved", "no_path", "saved"],
+  );
+  await assert.rejects(client.send("alpha", { ...message, destination: "nowhere" }), { code: "unknown_ledger" });
+  await assert.rejects(client.send("alpha", { ...message, timeoutMs: -1 }), { code: "invalid_argument" });
+  await assert.rejects(
+    client.sendBatch(
+      "alpha",
+      Array.from({ length: 4097 }, () => message),
+    ),
+    { code: "too_large" },
+  );
+  await assert.rejects(client.getStatus("alpha/hub/inbox/999999"), { code: "unknown_message" });
+  await assert.rejects(client.getStatus("alpha/hub"), { code: "invalid_argument" });
+  await assert.rejects(client.query("alpha", "inbox", "not a read"), /not an inbox read/);
+  await assert.rejects(Client.open(directory, { name: "nobody" }), { code: "unauthorized" });
+});
+
+test("the inbox resumes at a cursor, with large payloads, and commits", OPTIONS, async () => {
+  const payloads = ["a", "b", "c"].map((letter) => letter.repeat(200_000));
+  await client.sendBatch(
+    "alpha",
+    payloads.map((payload) => ({ destination: "bypass", payload, channel: "large", ordered: true })),
+  );
+  assert.deepEqual((await readEntries("bypass", 0n, 3)).map(decodePayload), payloads);
+  assert.deepEqual((await readEntries("bypass", 1n, 2)).map(decodePayload), payloads.slice(1));
+  await client.commitInbox("bypass", 2n);
+  assert.equal((await readEntries("bypass", 0n, 1))[0]?.cursor, 3n);
+  await assert.rejects(client.followInbox("bypass", { after: 3n, signal: AbortSignal.timeout(200) }).next(), { name: "TimeoutError" });
+});
+
+test("a revision is fetched from a ledger and from the directory", OPTIONS, async () => {
+  await runCommand("client", "add", "billing");
+  assert.equal(client.registry.revision, 0);
+  await client.refreshRegistry("alpha");
+  const billing = await Client.open(directory, { name: "billing" });
+  try {
+    assert.ok(billing.registry.revision > 0);
+    assert.deepEqual(client.registry.revisionHashes, billing.registry.revisionHashes);
+    const id = await billing.send("alpha", { destination: "hub", payload: "" });
+    await billing.waitForOutcome(id);
+    const { report } = await billing.getProof(id);
+    assert.equal(report.kind === "journey" && report.sender, "billing");
+  } finally {
+    billing.close();
+  }
+});
+
+test("the example of docs/typescript.md runs", OPTIONS, async () => {
+  const manual = await readFile(new URL("../../../../docs/typescript.md", import.meta.url), "utf8");
+  const script = [...manual.matchAll(/```js\n(.*?)```/gs)]
+    .map((match) => match[1])
+    .join("")
+    .replaceAll(".hopgate", directory);
+  const { stdout } = await promisify(execFile)("node", ["--input-type=module", "--eval", script], { cwd: new URL("../../", import.meta.url) });
+  assert.match(stdout, /executed 4\n.*\nhub\/beta\/inbox\/1 first\njourney executed/s);
+});
+
+test("killing the source's leader and the followed replica mid-stream loses and repeats nothing", OPTIONS, async () => {
+  const [channelCount, batchCount, batchSize] = [8, 12, 20];
+  // A new client follows the first replica.
+  const follower = await Client.open(directory);
+  const killedReplicas = [await findReplica("beta", ({ leader }) => leader), await findReplica("gamma", ({ name }) => name === "gamma-r1")];
+  const sending = Promise.all(
+    Array.from({ length: channelCount }, async (_, channel) => {
+      const ids = [];
+      for (let batch = 0; batch < batchCount; batch++) {
+        const payloads = Array.from({ length: batchSize }, (_, index) => String(batch * batchSize + index));
+        ids.push(
+          ...(await client.sendBatch(
+            "beta",
+            payloads.map((payload) => ({ destination: "gamma", payload, channel: String(channel), ordered: true })),
+          )),
+        );
+      }
+      return ids;
+    }),
+  );
+  const entries: InboxEntry[] = [];
+  try {
+    for await (const entry of follower.followInbox("gamma", { signal: AbortSignal.timeout(TIMEOUT_MS) })) {
+      if (entries.push(entry) === 1) for (const { pid } of killedReplicas) process.kill(pid, "SIGKILL");
+      if (entries.length === channelCount * batchCount * batchSize) break;
+    }
+  } finally {
+    follower.close();
+  }
+  assert.deepEqual(
+    entries.map(({ cursor }) => cursor),
+    entries.map((_, index) => BigInt(index + 1)),
+  );
+  for (const [channel, ids] of (await sending).entries()) {
+    const received = entries.filter((entry) => entry.channel === String(channel));
+    assert.deepEqual(
+      received.map((entry) => [entry.id, decodePayload(entry)]),
+      ids.map((id, index) => [id, String(index)]),
+    );
+  }
+  assert.equal(await client.send("beta", { destination: "gamma", payload: "" }), `beta/gamma/inbox/${entries.length + 1}`);
+});
+
+test("a write without an answer has an unknown fate, and its repeat saves it once", OPTIONS, async () => {
+  const [message, options] = [{ destination: "alpha", payload: "uncertain" }, { idempotencyKey: "uncertain" }];
+  const shortTimeoutClient = await Client.open(directory, { requestTimeoutMs: 0, failoverTimeoutMs: 5000 });
+  const replicas = await listReplicas("hub");
+  try {
+    // The query opens the connection on which the write is sent.
+    await shortTimeoutClient.query("hub", "inbox", Uint8Array.of(1, 0, 1));
+    for (const { pid } of replicas) process.kill(pid, "SIGSTOP");
+    await assert.rejects(shortTimeoutClient.send("hub", message, options), UnknownFateError);
+  } finally {
+    for (const { pid } of replicas) process.kill(pid, "SIGCONT");
+    shortTimeoutClient.close();
+  }
+  assert.equal(await client.send("hub", message, options), "hub/alpha/inbox/1");
+  await assert.rejects(shortTimeoutClient.send("hub", message), { code: "closed" });
+});

@@ -1,0 +1,70 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { Registry, verifyProof } from "../src/verifier/index.js";
+import { decodeProof, openJourney } from "../src/verifier/proof.js";
+import { getVectorProof, readVectorFile, VECTORS } from "./fixtures.js";
+
+const genesis = Registry.parseManifest(readVectorFile("manifest.json"));
+
+function applyVectorRevisions(name: string): Registry {
+  return decodeProof(getVectorProof(name)).revisions.reduce((registry, signed) => registry.applyRevision(signed), genesis);
+}
+
+for (const vector of VECTORS) {
+  test(`vector ${vector.name}`, () => {
+    const binary = Buffer.from(vector.binary, "base64");
+    if (!vector.valid) {
+      assert.throws(() => verifyProof(genesis, binary), { code: vector.code, hop: vector.hop ?? 0 });
+      return;
+    }
+    const text = readVectorFile(`json/${vector.name}.json`).toString();
+    const document = JSON.parse(text) as { kind: string; message: { id: string }; outcome: { status: string; verdict: string } };
+    const report = verifyProof(genesis, new Uint8Array(binary));
+    assert.deepEqual(
+      [report.kind, report.id, report.status, report.verdict],
+      [document.kind, document.message.id, document.outcome.status, document.outcome.verdict],
+    );
+    assert.deepEqual(verifyProof(genesis, text), report);
+    assert.deepEqual(verifyProof(genesis, `\uFEFF\r\n${text.replaceAll("\n", "\r\n")}`), report);
+  });
+}
+
+test("intermediate hashes equal hashes.json", () => {
+  const expected = JSON.parse(readVectorFile("hashes.json").toString()) as Record<string, unknown> & { hops: Record<string, unknown>[] };
+  const proof = decodeProof(getVectorProof("executed_4_hops"));
+  assert.equal(proof.kind, "journey");
+  const { payloadHash, messageDigest, attemptHash, checkpoint, hops } = openJourney(genesis.network, proof);
+  assert.deepEqual([payloadHash, messageDigest, attemptHash, checkpoint.digest].map(bytesToHex), [
+    expected.payload_hash,
+    expected.message_digest,
+    expected.attempt_hash,
+    expected.checkpoint_digest,
+  ]);
+  assert.deepEqual(
+    hops.map((hop) => [hop.checkpoint.root, hop.checkpoint.digest, hop.receipt].map(bytesToHex)),
+    expected.hops.map((hop) => [hop.root, hop.checkpoint_digest, hop.receipt]),
+  );
+});
+
+test("known revisions add warnings and refuse a conflicting history", () => {
+  const known = applyVectorRevisions("revoked_epoch");
+  assert.deepEqual(verifyProof(genesis, getVectorProof("executed_4_hops")).warnings, []);
+  assert.match(verifyProof(known, getVectorProof("executed_4_hops")).warnings.join(), /revoked/);
+  assert.throws(() => verifyProof(known, getVectorProof("certified_at_later_revision")), { code: "invalid_revision" });
+});
+
+test("oversized and deeply nested proofs are refused", () => {
+  assert.throws(() => verifyProof(genesis, new Uint8Array(64 * 2 ** 20 + 1)), { code: "too_large" });
+  assert.throws(() => verifyProof(genesis, `{"hops":${"[".repeat(100_000)}`), { code: "malformed" });
+  assert.throws(() => verifyProof(genesis, `{"hops":[${"0,".repeat(2 ** 18)}0]}`), /too many values/);
+});
+
+test("a manifest with a repeated or differently cased key is refused", () => {
+  const manifest = readVectorFile("manifest.json").toString();
+  assert.throws(
+    () => Registry.parseManifest(manifest.replace('"threshold"', '"threshold": 1, "threshold"')),
+    /line \d+: key "threshold" is repeated/,
+  );
+  assert.throws(() => Registry.parseManifest(manifest.replace('"threshold"', '"Threshold"')), /unknown key "Threshold"/);
+});
