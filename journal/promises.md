@@ -1,0 +1,33 @@
+# The independent check of the promises
+
+**Problem.** `hopgate audit` trusts the ledgers' event logs. A client never reads those, so a wrong status or a lost inbox entry passes it.
+
+**Options.** A second reader of the event logs would repeat the audit. A status per message costs several RPCs each. We chose the inbox
+for every message, a status for every message that is not in an inbox, and statuses over time and proofs for a fixed number per second.
+Times are differences on the recorder's monotonic clock, so an offset of its clock matters only to `wrong_deadline`.
+
+**Runs.** One busy 32-core machine, `chaos random` with kill, pause, partition, wipe and rollback. "Generated" is `topology generate
+--ledgers 8 --hubs 1 --seed 7` with finality delays capped at 2 s and a 2 s window.
+
+| Network | Seed | Messages/s | Sent | Result |
+|---|---|---|---|---|
+| demo | 1 | 2,000 | 61,653 | 5 `status_of_unsaved` |
+| generated | 2 | 3,000 | 90,960 | clean; no message expired, because every short timeout was below the source's floor. The timeouts were raised |
+| demo, also corrupt, clock and halt | 3 | 3,000 | 91,122 | 1 `status_of_unsaved` with the old SDK; clean with the fixed one |
+| generated, from a client bundle | 4, 5 | 3,000 | 90,248; 75,814 | clean |
+| demo, from a client bundle | 6 | 3,000 | 90,593 | clean |
+
+**Faults found or confirmed.**
+
+| Fault | Fix | Cost |
+|---|---|---|
+| `pending` for an unsaved ID while its source is down | `unavailable` | A saved, undecided message gets that error too |
+| Revoked clients could read `/debug/pprof` and `/process` | Both are behind the API's check | A client cannot profile a recovering replica |
+| A forged delivery at a huge height blocked an optimistic link forever | An unfreeze forgets the height. Passed claims stay void, since no watcher could challenge them | Four counters in the link's record |
+| A copy from before the first start voted without a proof | See recovery-rule.md | A first start of 5 or 7 replicas needs 4 or 5 |
+| A primary relayer that passed one batch per 300 ms was never replaced: 124 of 750 messages had executed after 40 s | A standby takes over after 5 s of lag | Repeated submissions every 5 s during a real backlog |
+| `bench` released other clients' inbox entries | It reads each entry before it commits it | One more read per message; not measured |
+| `TestFailover` failed: a new leader took the lag of inherited blocks for a lack of CPU | Only its own blocks count | None |
+
+**Not fixed.** A status goes from an outcome back to `pending` while the destination is unreachable and the source has not learned the
+outcome: 10 to 110 of 11,000 to 18,000 answers per run. An error instead would hide where the messages to a dead ledger wait.

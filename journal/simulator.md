@@ -1,0 +1,59 @@
+# A seeded simulator on the production code
+
+## Problem
+
+Fault tests on real processes are slow, cannot wait for a 10-minute window, and do not replay. The
+promises need tens of thousands of fault combinations, at about 0.6 s of CPU per seed.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Reading the event logs | A wrapper of the machine sees every `Apply`. The first application of a height feeds the audit, and every later one must have the same digest | Reading the logs at the end: a block that was applied and then lost would be gone, and that is the bug of voting on an old disk |
+| The 10-minute window | 4% of the seeds have it, with three fault phases around the claims' maturity. 40% have a window of 1 to 4 s | The window in every optimistic seed: idle heartbeats for 20 to 70 virtual minutes cost seconds per seed. Skipping idle time would need a hook in the replica |
+| Liveness | Most messages have a 24 h timeout and a permanent path, so only a retry settles them | Short timeouts everywhere: expiry would settle a message that the retry logic has lost |
+| Fault mix | Each seed draws a subset of the kinds | All kinds in every seed: pairs of rare faults would seldom meet |
+| Lying relayers and hubs | A frame filter submits a forgery just before the genuine delivery, so an authentic forgery takes its sequence | Separate attacker actors: they would have to track each link's cursor |
+| Planted bugs | Text edits through `go test -overlay`; each names the check that must fail | Switches in product code. Accepting any failure: a panic or a compile error would count as a catch |
+
+The 4% and the other shares were set before measuring and not tuned.
+
+## Bugs found
+
+The first version passed 3,100 seeds, in which every fault ended.
+Both bugs appeared after adding *lasting* faults, under which messages must settle while alternate links stay halted.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 542 | A lane's failure counts only grew. A path that had failed while it had no alternative was not tried again until every dead path had failed as often, at 37 s each. The seed was unsettled after 5 minutes with a healthy path | No path is more than one failure ahead of the next one chosen. `TestRecoveredPathIsTriedSoonAfterLongOutage` |
+| 21783 | After a refusal a relayer's window is 1, and it polls after every submission. If submissions then vanish while polls pass, it resubmitted every round trip: 31,729 times in 10 s in the direct test. No check failed; the seed was still running long after 2,999 others had ended | The second loss in a row backs off like a refusal. `TestRelayerBacksOffWhenSubmissionsVanish` |
+
+Both direct tests fail without their fix. No nondeterminism was found: replays matched from the first run.
+
+## Slow, and not fixed
+
+- With an early-message quota of about one message, an ordered channel that spans lanes advances by a few messages per round
+  trip. Seed 1486 of the first version passed after 2 h 2 min with a bound of 2 h 5 min. No fixed bound covers that, so small
+  quotas are no longer drawn together with the real window or with bursts.
+- A source cannot tell which link of a path failed. With 8 paths of which one worked, it tried all 8, in 2 min 25 s.
+- `registry.Apply` took 28% of the CPU in the first profile, mostly because each revision decompresses every key of every
+  epoch again. The simulator was within its budget, so this was left.
+
+## Limits
+
+One wrong clock per ledger, as docs/ledger.md promises. Two of five are a minority, but can be the median of the three replicas
+that a partitioned leader hears. No check bounds the traffic, so a busy loop shows only as a slow seed.
+
+## Planted bugs
+
+All 14 were caught within the first 18 seeds; the test took 26 s of wall time and 158 s of CPU. docs/simulator.md has the checks.
+The slowest was the unchecked earlier hop, at seed 18. Forwarding in a separate block also breaks the destination's check that a
+hub's receipt and checkpoint have one time, so that mutation removes the check too, and only a restart reveals it.
+
+## Runs
+
+| Code | Seeds | Result |
+|---|---|---|
+| First version | 1 to 3,100 | Passed. The first 100 took 0.35 s of CPU each and saved 9,742 messages |
+| With bursts and lasting faults | 1 to 1,200 | Passed, at 0.52 s of CPU each |
+| With both fixes (ca9b813) | 1 to 10,000 | No failure in the first 5,400 s of CPU, on an overloaded machine. It had not ended when this was written |
