@@ -39,26 +39,45 @@ func (f *fixture) forgeSkip(signer ir.LedgerID, link ir.LinkID, sequence uint64)
 }
 
 func TestRepeatedCursorSkipsOnceAndTheReceiverFollows(t *testing.T) {
-	const sequence = 1 << 50 // one record per skipped sequence would exhaust the memory
 	f := newFixture(t)
 	link := f.GetLink("alpha", "hub")
+	// One record per skipped sequence would exhaust the memory. The second skip adds to the offset of the first.
+	for round, sequence := range []uint64{1 << 49, 1 << 50} {
+		link.IsCut = true
+		dropped := f.alpha.Send(1, newPinnedSend(0))[0]
+		cursor := f.forgeCursor(hub, link.ID, sequence)
+		expectCode(t, f.alpha.Submit(cursor, func(response ir.Response) { expectCode(t, response.Err, "") }), "")
+		for range 19 {
+			expectCode(t, f.alpha.Submit(cursor, func(response ir.Response) { expectCode(t, response.Err, ir.CodeDuplicateBatch) }), "")
+		}
+		later := append(f.alpha.Send(1, newPinnedSend(0)), f.alpha.Send(1, newPinnedSend(0))...)
+		expectCode(t, f.alpha.Submit(cursor, nil), ir.CodeDuplicateBatch)
+		expectEqual(t, "the outbox's first sequence", f.alpha.ListOutboxes()[0].First, sequence+1)
+		for _, claimed := range []uint64{1, sequence + 1, sequence + 2} {
+			_, isEndorsed := f.alpha.Endorse(ir.OutboxStart{Link: link.ID, Sequence: claimed}.Encode())
+			expectEqual(t, "the endorsement", isEndorsed, claimed <= sequence+1)
+		}
+		link.IsCut = false
+		f.Settle(ir.Minute)
+		f.expectVerdict(ir.VerdictExecuted, dropped, later[0], later[1])
+		f.Verify(f.Prove(dropped))
+		for _, id := range later {
+			expectEqual(t, "the executed attempt of a message sent after the skip", f.Verify(f.Prove(id)).Packet.Attempt.Number, 1)
+		}
+		expectEqual(t, "the sender's log entries", f.countRefusals(alpha, ir.CodeSequenceGap), uint64(round+1))
+		expectEqual(t, "the receiver's log entries", f.countRefusals(hub, ir.CodeSequenceGap), uint64(round+1))
+	}
+
 	link.IsCut = true
-	ids := f.alpha.Send(1, newPinnedSend(0))
-	for range 20 {
-		expectCode(t, f.alpha.Submit(f.forgeCursor(hub, link.ID, sequence), nil), "")
-	}
-	ids = append(ids, f.alpha.Send(1, newPinnedSend(0))...)
-	expectEqual(t, "the outbox's first sequence", f.alpha.ListOutboxes()[0].First, sequence+1)
-	for _, claimed := range []uint64{1, sequence + 1, sequence + 2} {
-		_, isEndorsed := f.alpha.Endorse(ir.OutboxStart{Link: link.ID, Sequence: claimed}.Encode())
-		expectEqual(t, "the endorsement", isEndorsed, claimed <= sequence+1)
-	}
+	first := f.hub.GetInbound(link.ID).Admitted + 1
+	f.alpha.Send(1, newPinnedSend(0))
+	f.alpha.Send(1, newPinnedSend(0))
+	expectCode(t, f.hub.Submit(f.ReadDelivery(link.ID, first).Encode(), nil), "")
+	expectCode(t, f.alpha.Submit(f.forgeCursor(hub, link.ID, first), nil), "")
+	f.Run(ir.Second)
+	expectEqual(t, "the outbox's first sequence after the release of one of two batches", f.alpha.ListOutboxes()[0].First, first+1)
 	link.IsCut = false
 	f.Finish(ir.Minute)
-	f.expectVerdict(ir.VerdictExecuted, ids...)
-	f.Verify(f.Prove(ids[0]))
-	expectEqual(t, "the sender's log entries", f.countRefusals(alpha, ir.CodeSequenceGap), 1)
-	expectEqual(t, "the receiver's log entries", f.countRefusals(hub, ir.CodeSequenceGap), 1)
 }
 
 func TestSkipNeedsTheSendersCertificateAndABoundedTarget(t *testing.T) {
@@ -79,6 +98,7 @@ func TestSkipNeedsTheSendersCertificateAndABoundedTarget(t *testing.T) {
 		{hub, f.forgeSkip(hub, link.ID, 9), ir.CodeInvalidSignature},
 		{hub, (&ir.SkipTransaction{Start: ir.OutboxStart{Link: link.ID, Sequence: 9}, Certificate: cursorCertificate}).Encode(), ir.CodeInvalidSignature},
 		{beta, f.forgeSkip(alpha, link.ID, 9), ir.CodeWrongEndpoint},
+		{alpha, f.forgeCursor(alpha, link.ID, 1), ir.CodeInvalidSignature},
 		{alpha, f.forgeCursor(hub, link.ID, 1<<60), ir.CodeSequenceGap},
 		{alpha, f.forgeCursor(hub, link.ID, 1<<64-1), ir.CodeSequenceGap},
 	} {

@@ -35,12 +35,32 @@ func TestBlockIsAppliedAtFinality(t *testing.T) {
 				t.Fatalf("the block's time is %s after the transaction's arrival", delay)
 			}
 			finalAt := block.time.Add(testFinalityDelay).Std()
-			if block.appliedAt.Before(finalAt) {
-				t.Fatalf("a block that is final at %s was applied at %s", finalAt, block.appliedAt)
+			if delay := g.world.Now().Sub(finalAt); delay < 0 || delay > time.Millisecond {
+				t.Fatalf("the leader answered %s after finality, expected 0 to 1ms", delay)
 			}
 			g.waitUntil("block on every replica", finalAt.Sub(g.world.Now())+applyDelay+time.Millisecond, func() bool {
 				return !slices.ContainsFunc(g.replicas, func(r *testReplica) bool { return r.applied.height < uint64(len(g.blocks)) })
 			})
+		}
+
+		// Several blocks are pending at once, and reads wait on every replica.
+		stopLoad := g.startLoad(37 * time.Millisecond)
+		stopReads := g.repeat(11*time.Millisecond, func() {
+			for _, replica := range g.replicas {
+				g.read(replica)
+			}
+		})
+		g.waitUntil("50 confirmed transactions", 5*time.Second, func() bool { return len(g.confirmed) >= 50 })
+		stopReads()
+		// A restart replays committed blocks that are not final yet.
+		g.start(leader)
+		g.world.RunFor(2 * time.Second)
+		stopLoad()
+		g.checkConvergence()
+		for index, block := range g.blocks {
+			if finalAt := block.time.Add(testFinalityDelay).Std(); block.appliedAt.Before(finalAt) {
+				t.Fatalf("block %d is final at %s and was applied at %s", index+1, finalAt, block.appliedAt)
+			}
 		}
 	})
 }
