@@ -2,7 +2,7 @@
 //
 //	manifest.json     the public manifest
 //	revisions/        the signed registry revisions
-//	operator/         the certificate authority and the operator's signing key
+//	operator/         the certificate authority, the operator's signing key and an uncommitted revision
 //	clients/NAME/     a client's signing key and TLS credentials
 //	processes/NAME/   a process's signing keys and TLS credentials
 //	data/NAME/        a replica's state, without keys or configuration
@@ -46,6 +46,9 @@ func (d Directory) GetRevisionsDirectory() string { return d.join("revisions") }
 
 // GetOperatorDirectory returns the directory of the authority and the operator's keys.
 func (d Directory) GetOperatorDirectory() string { return d.join("operator") }
+
+// GetProposalPath returns the path of a signed revision that no ledger is known to have committed.
+func (d Directory) GetProposalPath() string { return d.join("operator", "proposed.revision") }
 
 // GetClientDirectory returns the directory of a client's key and credentials.
 func (d Directory) GetClientDirectory(name string) string { return d.join("clients", name) }

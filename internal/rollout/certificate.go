@@ -35,7 +35,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, names []string) error
 		return nil
 	}
 	description := "revoke the certificates of " + strings.Join(names, ", ")
-	if err := o.saveRevision(description, registry.Records{Processes: processes}, issueCertificates); err != nil {
+	if err := o.saveRevision(ctx, description, registry.Records{Processes: processes}, issueCertificates); err != nil {
 		return err
 	}
 	o.reportNewKeys(processes)

@@ -35,7 +35,7 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	for index, link := range added.Links {
 		names = append(names, fmt.Sprintf("link %d (%s, %s)", link.ID, strings.Join(links[index].Between, "-"), link.Protocol))
 	}
-	if err := o.saveRevision("add "+strings.Join(names, ", "), *added, func() error {
+	if err := o.saveRevision(ctx, "add "+strings.Join(names, ", "), *added, func() error {
 		// An interrupted command may have left the data directory of a process that no revision names.
 		for _, process := range added.Processes {
 			if err := os.RemoveAll(o.Directory.GetDataDirectory(process.Name)); err != nil {

@@ -61,7 +61,7 @@ func (o *Operator) saveKeys(change *keyChange) error {
 }
 
 func (o *Operator) reviseKeys(ctx context.Context, description string, change *keyChange) error {
-	if err := o.saveRevision(description, registry.Records{KeySets: change.keySets}, func() error { return o.saveKeys(change) }); err != nil {
+	if err := o.saveRevision(ctx, description, registry.Records{KeySets: change.keySets}, func() error { return o.saveKeys(change) }); err != nil {
 		return err
 	}
 	return o.install(ctx)
@@ -145,7 +145,7 @@ func (o *Operator) AddClient(ctx context.Context, name string, isAdministrator b
 	}
 	key := generateKey()
 	changes := registry.Records{Clients: []registry.Client{{Name: name, Key: key.Public(), Administrator: isAdministrator}}}
-	if err := o.saveRevision("add client "+name, changes, func() error {
+	if err := o.saveRevision(ctx, "add client "+name, changes, func() error {
 		authority, err := o.Directory.LoadAuthority()
 		if err != nil {
 			return err

@@ -61,7 +61,7 @@ func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Regist
 		if err != nil {
 			return err
 		}
-		if installed, _, err := connection.ListRevisions(ctx, ledgerName, revision.Number); err != nil || installed >= revision.Number {
+		if _, page, err := connection.ListRevisions(ctx, ledgerName, revision.Number-1); err != nil || len(page) > 0 && bytes.Equal(page[0], signed) {
 			return err
 		}
 		time.Sleep(pollInterval)

@@ -1,6 +1,7 @@
-// Package rollout changes a running network's registry. It signs each revision under a lock, saves
-// it in the network directory, and only then installs it on the ledgers. All that an unfinished
-// change still needs can be read from the registry, so Operator.Resume keeps no other state.
+// Package rollout changes a running network's registry. It signs each revision under a lock and
+// proposes it to one ledger, the sequencer, whose log admits one revision per number. Only then does
+// it save the revision in the network directory and install it on the other ledgers. All else that
+// an unfinished change needs can be read from the registry.
 package rollout
 
 import (
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -29,6 +31,9 @@ type Config struct {
 	Protocols protocol.Set
 	// Ledgers reaches the network. Nil is the replicas' API.
 	Ledgers Ledgers
+	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
+	// Copies of the directory that use different sequencers can fork the registry.
+	Sequencer string
 	// Timeout is the time after which a ledger that does not answer counts as unreachable.
 	Timeout time.Duration
 	// Logf reports progress.
@@ -46,8 +51,8 @@ type Operator struct {
 	signed []Summary
 }
 
-// Open locks the directory's revisions and catches up with the ledgers. It fails without the
-// operator keys, and if no ledger answers.
+// Open locks the directory's revisions, catches up with the ledgers and finishes an interrupted
+// proposal. It fails without the operator keys, and if no ledger answers.
 func Open(ctx context.Context, config Config) (*Operator, error) {
 	if err := CheckOperatorKeys(config.Directory); err != nil {
 		return nil, err
@@ -65,6 +70,9 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 	}
 	if err = o.acquireLock(ctx); err == nil {
 		err = o.catchUp(ctx)
+	}
+	if err == nil {
+		err = o.resumeProposal(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.Close())
@@ -133,15 +141,18 @@ func (o *Operator) Registry() *registry.Registry { return o.current }
 
 // Revise signs and saves one revision with changes, and installs it on every reachable ledger.
 func (o *Operator) Revise(ctx context.Context, description string, changes registry.Records) error {
-	if err := o.saveRevision(description, changes, nil); err != nil {
+	if err := o.saveRevision(ctx, description, changes, nil); err != nil {
 		return err
 	}
 	return o.install(ctx)
 }
 
-// saveRevision signs and saves the next revision. Unless it is nil, saveSecrets runs once the
-// revision is known to be valid and before it is saved, so no saved revision names a lost key.
-func (o *Operator) saveRevision(description string, changes registry.Records, saveSecrets func() error) error {
+// saveRevision signs, commits and saves the next revision. Unless it is nil, saveSecrets runs once the
+// revision is known to be valid and before it is proposed, so no revision names a lost key.
+func (o *Operator) saveRevision(ctx context.Context, description string, changes registry.Records, saveSecrets func() error) error {
+	if _, err := o.getSequencer(); err != nil {
+		return err
+	}
 	signed, err := o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring())
 	if err != nil {
 		return err
@@ -158,12 +169,10 @@ func (o *Operator) saveRevision(description string, changes registry.Records, sa
 			return err
 		}
 	}
-	if err := o.Directory.SaveRevision(signed); err != nil {
+	if err := atomicfile.Write(o.Directory.GetProposalPath(), signed, 0o600); err != nil {
 		return err
 	}
-	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
-	o.Logf("Saved revision %d: %s.", next.Revision(), description)
-	return nil
+	return o.commitProposal(ctx, next, description)
 }
 
 // install sends each reachable ledger the revisions that it lacks. It skips ledgers that were added

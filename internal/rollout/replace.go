@@ -59,7 +59,7 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	var change keyChange
 	change.appendEpoch(o.current, change.addKeySet(validators), []string{name}, 0)
 	changes := registry.Records{KeySets: change.keySets, Processes: []registry.Process{moved}}
-	if err := o.saveRevision(fmt.Sprintf("replace %s at %s", name, moved.Address), changes, func() error {
+	if err := o.saveRevision(ctx, fmt.Sprintf("replace %s at %s", name, moved.Address), changes, func() error {
 		authority, err := o.Directory.LoadAuthority()
 		if err != nil {
 			return err

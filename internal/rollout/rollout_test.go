@@ -1,9 +1,12 @@
 package rollout
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +25,9 @@ import (
 type fakeNetwork struct {
 	t         *testing.T
 	directory netdir.Directory
+	copies    []netdir.Directory
+	// sequencer is Config.Sequencer in directory.
+	sequencer string
 
 	mutex      sync.Mutex
 	registries map[string]*registry.Registry
@@ -80,8 +86,14 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, na
 	if err != nil {
 		return err
 	}
-	if saved, err := n.directory.LoadRegistry(); err != nil || saved.Revision() < next.Revision() {
-		n.t.Errorf("revision %d was sent before it was saved (error %v)", next.Revision(), err)
+	if !slices.ContainsFunc(append([]netdir.Directory{n.directory}, n.copies...), func(directory netdir.Directory) bool {
+		if proposal, _ := os.ReadFile(directory.GetProposalPath()); bytes.Equal(proposal, signed) {
+			return name == cmp.Or(n.sequencer, "a")
+		}
+		saved, err := directory.LoadRegistry()
+		return err == nil && saved.Revision() >= next.Revision()
+	}) {
+		n.t.Errorf("revision %d was sent to %s before it was saved", next.Revision(), name)
 	}
 	n.registries[name] = next
 	return nil
@@ -89,7 +101,7 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, na
 
 // runChange runs change like one command, and returns the status after it.
 func (n *fakeNetwork) runChange(change func(*Operator) error) (*Status, error) {
-	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
+	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Sequencer: n.sequencer, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
 	if err != nil {
 		return nil, err
 	}
@@ -162,16 +174,16 @@ func TestConcurrentCommandsSignEachNumberOnce(t *testing.T) {
 func TestOldDirectoryCatchesUpAndDetectsFork(t *testing.T) {
 	n := newFakeNetwork(t, 0)
 	requireNoError(t, n.addClient("first"))
-	n.isDown["a"] = true
+	n.isDown["a"], n.sequencer = true, "b"
 	requireNoError(t, n.addClient("second"))
 	requireNoError(t, os.RemoveAll(n.directory.GetRevisionsDirectory()))
-	n.isDown["a"] = false
+	n.isDown["a"], n.sequencer = false, ""
 	requireNoError(t, n.addClient("third"))
 	if revision := n.registries["a"].Revision(); revision != 3 {
 		t.Fatalf("ledger a has revision %d, expected 3", revision)
 	}
 
-	// Another copy of the directory signs revision 4, which reaches only b while b is cut off.
+	// Another copy of the directory commits revision 4 with the sequencer b while b is cut off.
 	signed, err := n.registries["b"].SignRevision("fork", registry.Records{}, n.directory.GetOperatorKeyring())
 	requireNoError(t, err)
 	n.registries["b"], err = n.registries["b"].Apply(signed)
@@ -181,6 +193,67 @@ func TestOldDirectoryCatchesUpAndDetectsFork(t *testing.T) {
 	requireNoError(t, n.addClient("fifth"))
 	n.isDown["b"] = false
 	requireCode(t, n.addClient("sixth"), ir.CodeInvalidRevision)
+}
+
+// openCopy returns an operator in a copy of the network's directory.
+func (n *fakeNetwork) openCopy() *Operator {
+	directory := n.t.TempDir()
+	requireNoError(n.t, exec.CommandContext(n.t.Context(), "cp", "-a", string(n.directory)+"/.", directory).Run())
+	operator, err := Open(n.t.Context(), Config{Directory: netdir.Directory(directory), Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
+	requireNoError(n.t, err)
+	n.copies = append(n.copies, operator.Directory)
+	n.t.Cleanup(func() { operator.Close() })
+	return operator
+}
+
+// requireAgreement checks that both ledgers and the directory have the same revisionCount revisions.
+func (n *fakeNetwork) requireAgreement(revisionCount uint64) {
+	n.t.Helper()
+	saved, err := n.directory.LoadRegistry()
+	requireNoError(n.t, err)
+	for name, current := range n.registries {
+		if current.Revision() != revisionCount || !slices.EqualFunc(current.Revisions(), saved.Revisions(), bytes.Equal) {
+			n.t.Fatalf("ledger %s has %d revisions and the directory %d, expected the same %d", name, current.Revision(), saved.Revision(), revisionCount)
+		}
+	}
+}
+
+func TestTwoDirectoriesCannotForkTheRegistry(t *testing.T) {
+	t.Run("each reaches one ledger", func(t *testing.T) {
+		n := newFakeNetwork(t, 0)
+		n.isDown = map[string]bool{"b": true}
+		requireNoError(t, n.openCopy().AddClient(t.Context(), "first", false))
+		n.isDown = map[string]bool{"a": true}
+		err := n.addClient("second")
+		n.isDown = nil
+		n.resume(false)
+		requireCode(t, err, ir.CodeUnavailable)
+		n.requireAgreement(1)
+	})
+	t.Run("both sign one number", func(t *testing.T) {
+		n := newFakeNetwork(t, 0)
+		n.isReadOnly["b"] = true
+		other := n.openCopy()
+		_, err := n.runChange(func(o *Operator) error {
+			requireNoError(t, other.AddClient(t.Context(), "first", false))
+			n.isReadOnly = nil
+			return o.AddClient(t.Context(), "second", false)
+		})
+		requireCode(t, err, ir.CodeInvalidRevision)
+		requireNoError(t, n.addClient("second"))
+		n.requireAgreement(2)
+	})
+	t.Run("one is interrupted", func(t *testing.T) {
+		n := newFakeNetwork(t, 0)
+		other := n.openCopy()
+		n.isReadOnly = map[string]bool{"a": true, "b": true}
+		requireCode(t, n.addClient("second"), ir.CodeUnavailable)
+		n.isReadOnly = nil
+		requireNoError(t, other.AddClient(t.Context(), "first", false))
+		requireCode(t, n.addClient("second"), ir.CodeInvalidRevision) // reports that the interrupted change is discarded
+		requireNoError(t, n.addClient("second"))
+		n.requireAgreement(2)
+	})
 }
 
 func TestChangesNeedOperatorKeysAndLedger(t *testing.T) {
@@ -198,10 +271,14 @@ func TestInterruptedRotationResumes(t *testing.T) {
 	n := newFakeNetwork(t, 0)
 	n.isReadOnly = map[string]bool{"a": true, "b": true}
 	status, err := n.rotate(Activation{})
-	if ir.GetCode(err) != ir.CodeUnavailable || status.Revision != 1 || !slices.Equal(status.StagedKeySets, []string{"a-validators"}) {
+	if ir.GetCode(err) != ir.CodeUnavailable || status.Revision != 0 {
+		t.Fatalf("the status is %+v and the error %v, expected an uncommitted revision", status, err)
+	}
+	n.isReadOnly["b"], n.sequencer = false, "b"
+	status, err = n.runChange(func(*Operator) error { return nil })
+	if err != nil || status.Revision != 1 || !slices.Equal(status.StagedKeySets, []string{"a-validators"}) {
 		t.Fatalf("the status is %+v and the error %v, expected a staged epoch in revision 1", status, err)
 	}
-	n.isReadOnly["b"] = false
 	if status = n.resume(false); status.Complete || !slices.Equal(status.ListLaggingLedgers(), []string{"a"}) {
 		t.Fatalf("the status is %+v, expected that only a lags", status)
 	}
@@ -210,6 +287,19 @@ func TestInterruptedRotationResumes(t *testing.T) {
 	if status = n.resume(false); !status.Complete || status.Revision != 2 {
 		t.Errorf("the status is %+v, expected a complete revision 2", status)
 	}
+}
+
+func TestProposalWithALostResponseIsCommittedOnce(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isReadOnly["a"] = true
+	requireCode(t, n.addClient("first"), ir.CodeUnavailable)
+	n.requireAgreement(0)
+	proposal, err := os.ReadFile(n.directory.GetProposalPath())
+	requireNoError(t, err)
+	n.isReadOnly["a"] = false
+	requireNoError(t, n.SubmitRevision(t.Context(), nil, "a", proposal))
+	requireNoError(t, n.addClient("second"))
+	n.requireAgreement(2)
 }
 
 func TestActivationWaitsForOtherHosts(t *testing.T) {

@@ -51,6 +51,7 @@ type changeFunc func(ctx context.Context, operator *rollout.Operator, arguments 
 func newChangeCommand(c *command.Context, use, summary string, checkArguments cobra.PositionalArgs, change changeFunc) *cobra.Command {
 	changeCommand := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
 	timeout := addTimeoutFlag(changeCommand)
+	sequencer := changeCommand.Flags().String("sequencer", "", "ledger that orders revisions (default the first); another is safe only with one copy of the operator's directory")
 	changeCommand.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := checkTimeout(*timeout); err != nil {
 			return err
@@ -58,6 +59,7 @@ func newChangeCommand(c *command.Context, use, summary string, checkArguments co
 		operator, err := rollout.Open(running.Context(), rollout.Config{
 			Directory: c.Directory,
 			Protocols: standard.NewSet(),
+			Sequencer: *sequencer,
 			Timeout:   *timeout,
 			Logf:      c.Logf,
 		})

@@ -1,0 +1,83 @@
+package rollout
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// getSequencer returns the state of the ledger that orders revisions, and fails if it is unreachable.
+func (o *Operator) getSequencer() (*LedgerState, error) {
+	name := cmp.Or(o.Sequencer, o.current.Genesis().Records().Ledgers[0].Name)
+	id, err := o.current.ResolveLedger(name)
+	if err != nil {
+		return nil, err
+	}
+	state := cmp.Or(o.states[id], &LedgerState{Error: "not started"})
+	if !state.isReachable() {
+		return nil, ir.Errorf(ir.CodeUnavailable, "the sequencer %s, which orders revisions, is unreachable (%s); start it, or pass --sequencer with another ledger if no other copy of the operator's directory has made or will make a change",
+			name, state.Error)
+	}
+	return state, nil
+}
+
+// commitProposal has the sequencer commit the last revision of next, which is in the proposal file,
+// and then saves it. Until then no process can read it, so a refused one can be discarded.
+func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
+	sequencer, err := o.getSequencer()
+	if err == nil {
+		err = installRevisions(ctx, o.Ledgers, next, sequencer)
+	}
+	if err == nil {
+		_, err = o.getSequencer() // installRevisions records a timeout in the state.
+	}
+	if ir.GetCode(err) == ir.CodeInvalidRevision {
+		return o.discardProposal(description, err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`", err, next.Revision())
+	}
+	if err := o.Directory.SaveRevision(next.Revisions()[next.Revision()-1]); err != nil {
+		return err
+	}
+	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
+	o.Logf("Saved revision %d: %s.", next.Revision(), description)
+	return os.Remove(o.Directory.GetProposalPath())
+}
+
+func (o *Operator) discardProposal(description string, cause error) error {
+	return errors.Join(fmt.Errorf("%w\nThe change %q is discarded; check `hopgate registry show` and repeat it", cause, description),
+		os.Remove(o.Directory.GetProposalPath()))
+}
+
+// resumeProposal commits or discards the proposal of an interrupted command, if there is one.
+func (o *Operator) resumeProposal(ctx context.Context) error {
+	path := o.Directory.GetProposalPath()
+	signed, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(o.current.Revisions(), func(known []byte) bool { return bytes.Equal(known, signed) }) {
+		return os.Remove(path)
+	}
+	revision, err := registry.DecodeRevision(signed)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	next, err := o.current.Apply(signed)
+	if err != nil {
+		return o.discardProposal(revision.Description, err)
+	}
+	return o.commitProposal(ctx, next, revision.Description)
+}
