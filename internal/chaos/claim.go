@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// fabricatedSequence is a message sequence that no source reaches.
-	fabricatedSequence = 1 << 40
+	// fabricatedSequence is the highest message sequence that a new stream accepts, so the
+	// fabricated message would execute if its batch were accepted.
+	fabricatedSequence = 1 << 32
 	// maxAwaitedWindow is the longest challenge window that FalseClaim waits out.
 	maxAwaitedWindow = 10 * ir.Second
 	rolloutTimeout   = 10 * time.Second
@@ -63,7 +64,24 @@ func (i *Injector) FalseClaim(ctx context.Context, from, to string) (*ClaimResul
 	if index < 0 {
 		return nil, ir.Errorf(ir.CodeUnknownLink, "no active optimistic link matches from %q and to %q; `hopgate link list` shows the links", from, to)
 	}
-	profile := profiles[index]
+	// A leader change can move the link's cursor. The receiver then refuses the batch for its
+	// sequence without a look at the claim, which proves nothing, so the attack is repeated.
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := i.runFalseClaim(ctx, profiles[index])
+		if err != nil || !isSequenceRefusal(result.Delivery.Code) {
+			return result, err
+		}
+		if attemptCount == maxSubmissionCount {
+			return nil, fmt.Errorf("none of %d claimed batches reached the check of its claim: %w", attemptCount, result.Delivery)
+		}
+	}
+}
+
+func isSequenceRefusal(code ir.Code) bool {
+	return code == ir.CodeSequenceGap || code == ir.CodeDuplicateBatch
+}
+
+func (i *Injector) runFalseClaim(ctx context.Context, profile *registry.Profile) (*ClaimResult, error) {
 	halt, err := i.HaltLink(ctx, profile.From.Name, profile.To.Name, true)
 	if err != nil {
 		return nil, err
@@ -157,7 +175,7 @@ func (i *Injector) submitFalseClaim(ctx context.Context, profile *registry.Profi
 	switch result.Delivery = ir.AsError(err, ir.CodeInternal); ir.GetCode(err) {
 	case "":
 		return nil, fmt.Errorf("%w: %s accepted the batch of a challenged claim", ErrViolation, result.To)
-	case ir.CodeClaimChallenged, ir.CodeClaimMissing:
+	case ir.CodeClaimChallenged, ir.CodeClaimMissing, ir.CodeSequenceGap, ir.CodeDuplicateBatch:
 		return result, nil
 	}
 	return nil, fmt.Errorf("submit the claimed batch: %w", err)
@@ -178,6 +196,19 @@ func (i *Injector) reinstateProposers(ctx context.Context, profile *registry.Pro
 	if proposers, err := i.listProposers(ctx, profile); err != nil || hasNoRemoval(proposers) {
 		return err
 	}
+	if err := waitUntil(ctx, "the sequencer commits a revision", func() (bool, error) {
+		err := i.increaseUnfreezeCount(ctx, profile)
+		if ir.GetCode(err) == ir.CodeUnavailable { // Another fault may have stopped the sequencer.
+			return false, nil
+		}
+		return true, err
+	}); err != nil {
+		return fmt.Errorf("reinstate the proposer: %w", err)
+	}
+	return i.waitForProposers(ctx, profile, "the proposer is reinstated", hasNoRemoval)
+}
+
+func (i *Injector) increaseUnfreezeCount(ctx context.Context, profile *registry.Profile) error {
 	operator, err := rollout.Open(ctx, rollout.Config{
 		Directory: i.directory,
 		Protocols: standard.NewSet(),
@@ -185,13 +216,10 @@ func (i *Injector) reinstateProposers(ctx context.Context, profile *registry.Pro
 		Logf:      func(string, ...any) {},
 	})
 	if err != nil {
-		return fmt.Errorf("reinstate the proposer: %w", err)
+		return err
 	}
 	defer operator.Close()
 	link := *operator.Registry().GetProfile(profile.ID).Link
 	link.UnfreezeCount++
-	if err := operator.Revise(ctx, "reinstate the proposer of an injected false claim", registry.Records{Links: []registry.Link{link}}); err != nil {
-		return fmt.Errorf("reinstate the proposer: %w", err)
-	}
-	return i.waitForProposers(ctx, profile, "the proposer is reinstated", hasNoRemoval)
+	return operator.Revise(ctx, "reinstate the proposer of an injected false claim", registry.Records{Links: []registry.Link{link}})
 }

@@ -199,7 +199,7 @@ func (r *attackRun) buildAttack(ctx context.Context, attack forge.Attack) (_ *ir
 func (r *attackRun) runAttack(ctx context.Context, attack forge.Attack) (err error) {
 	for range maxSubmissionCount {
 		err = r.submitAttack(ctx, attack)
-		if code := ir.GetCode(err); code != ir.CodeDuplicateBatch && code != ir.CodeSequenceGap && !errors.Is(err, context.DeadlineExceeded) {
+		if !isSequenceRefusal(ir.GetCode(err)) && !errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}

@@ -180,12 +180,6 @@ func (r *scheduleRun) injectStep(ctx context.Context, planned step, processes []
 			profile := drawElement(random, r.listOptimisticProfiles())
 			result.Detail = r.registry.FormatLink(profile.ID)
 			_, err = r.FalseClaim(ctx, profile.From.Name, profile.To.Name)
-			// Another step has made the receiver lose admitted batches. The claim was challenged, and
-			// its batch refused, but for its sequence.
-			if ir.GetCode(err) == ir.CodeSequenceGap {
-				result.Detail += ", refused as a sequence gap"
-				err = nil
-			}
 		}
 	}
 	return nil, err
