@@ -119,11 +119,11 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.ledger }} is more than 2 minutes behind."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/archive.md#pruning
-      - alert: HopgateArchiveNearOverride
-        expr: max by (ledger) (hopgate_history_bytes / hopgate_archive_override_bytes and hopgate_archive_lag_records > 0) > 0.125
+      - alert: HopgateArchiveNearLimit
+        expr: max by (ledger) (hopgate_history_bytes / hopgate_archive_limit_bytes and hopgate_archive_lag_records > 0) > 0.125
         labels: {severity: critical}
         annotations:
-          summary: "The history of {{ $labels.ledger }} is above an eighth of the size at which unarchived records are pruned."
+          summary: "The history of {{ $labels.ledger }} is above an eighth of the size at which messages wait for the archive."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/archive.md#pruning
       - alert: HopgateArchiveLosingHistory
         expr: max by (ledger) (hopgate_archive_lost_records) > 0

@@ -17,6 +17,8 @@ type block struct {
 	batch        *verifier.Batch
 	nextRegistry *registry.Registry
 	decisions    []ir.Decision
+	// historyErr is the result of checkHistoryLimit at the start of the block.
+	historyErr *ir.Error
 	// events holds the block's header and eventCount events.
 	events     []byte
 	eventCount int
@@ -32,7 +34,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	}
 	g.state.Height, g.state.Time = input.Height, input.Time
 	g.block = block{
-		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(),
+		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
 		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time),
 	}
 	responses := make([][]byte, len(prepared.transactions))

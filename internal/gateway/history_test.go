@@ -53,6 +53,46 @@ func TestPruningStaysBehindArchiveAndLeavesStatusProofs(t *testing.T) {
 	f.Finish(ir.Minute)
 }
 
+func TestStalledArchiveDelaysOutcomesAndLosesNoJourney(t *testing.T) {
+	const quota, limit = 256, 64 * 256
+	for _, remedy := range []string{"archive", "detach", "raise the quota"} {
+		t.Run(remedy, func(t *testing.T) {
+			f := newFixture(t)
+			f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = quota })
+			expectCode(t, f.beta.Execute(&ir.Archive{})[0].Err, "")
+			var ids []ir.MessageID
+			for range 20 {
+				ids = slices.Concat(ids, f.alpha.Send(1, newSend(beta)), f.alpha.Send(1, newOrderedSend("c")))
+			}
+			expiring, transit, outgoing := f.alpha.Send(1, newPinnedSend(5*ir.Second)), f.alpha.Send(1, newSend(gamma)), f.beta.Send(1, newSend(alpha))
+			f.Run(ir.Minute)
+			history := f.beta.GetOverview(f.Now).History
+			expectEqual(t, "the first retained record", history.First, 1)
+			expectEqual(t, "the first proof's hop count", len(f.Verify(f.Prove(ids[0])).Hops), 2)
+			if history.Bytes < limit || history.Bytes > limit+1024 {
+				t.Fatalf("the history holds %d bytes, expected %d plus at most one record", history.Bytes, limit)
+			}
+			expectEqual(t, "the last message's verdict", f.getVerdict(ids[len(ids)-1]), 0)
+			expectEqual(t, "whether a refusal is logged", f.countRefusals(beta, ir.CodeBacklogFull) > 0, true)
+			f.expectVerdict(ir.VerdictExecuted, ids[0], transit[0], outgoing[0])
+
+			switch remedy {
+			case "archive":
+				expectCode(t, f.beta.Execute(&ir.Archive{Index: history.Next - 1})[0].Err, "")
+			case "detach":
+				expectCode(t, f.beta.Execute(&ir.DetachArchive{})[0].Err, "")
+			default: // 64 times this quota overflows.
+				f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = 1 << 60 })
+			}
+			direct := f.hub.Send(1, newSend(beta))[0]
+			f.RunUntil(ir.Second, "a new message executes without a retry", func() bool { return f.getVerdict(direct) == ir.VerdictExecuted })
+			f.Finish(5 * ir.Minute)
+			f.expectVerdict(ir.VerdictExecuted, ids...)
+			f.expectVerdict(ir.VerdictExpired, expiring...)
+		})
+	}
+}
+
 func TestListUnsettledPages(t *testing.T) {
 	f := newFixture(t)
 	f.hub.IsDown = true

@@ -26,7 +26,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		StalledChannels: g.listStalledChannels(maxStalledChannels),
 		History: inspect.History{
 			First: g.history.First(), Next: g.history.Next(), Bytes: g.history.Size(),
-			ArchiveCursor: g.state.ArchiveCursor, OverrideBytes: archiveQuotaFactor * g.limits.HistoryBytes,
+			ArchiveCursor: g.state.ArchiveCursor, LimitBytes: g.getHistoryLimit(),
 		},
 	}
 	for _, link := range g.state.Outbound {

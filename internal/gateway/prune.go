@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -13,19 +14,19 @@ const (
 	// retainedCheckpoints and retainedArrivals are kept even when no batch needs them.
 	retainedCheckpoints, retainedArrivals = 1 << 14, 1 << 15
 	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
+	// At that size the ledger refuses undecided messages, and their sources retry them.
 	archiveQuotaFactor = 64
 )
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
 func (g *Gateway) prune() {
 	g.expireProducers()
-	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time {
+	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time && g.block.historyErr == nil {
 		return
 	}
 	g.state.PrunedAt = g.state.Time
 	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
 	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
-	trimQueue(g.history, archiveQuotaFactor*g.limits.HistoryBytes, g.history.Next())
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
 			stream.index.Release(searchQueue(first, stream.index.Next(), func(index uint64) bool {
@@ -50,6 +51,19 @@ func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {
 		meanSize := queue.Size() / (queue.Next() - queue.First())
 		queue.Release(min(queue.First()+(queue.Size()-maxBytes)/meanSize/2+1, limit))
 	}
+}
+
+func (g *Gateway) getHistoryLimit() uint64 {
+	return archiveQuotaFactor * min(g.limits.HistoryBytes, math.MaxUint64/archiveQuotaFactor)
+}
+
+// checkHistoryLimit fails while a stalled archive leaves no space for further outcomes.
+func (g *Gateway) checkHistoryLimit() *ir.Error {
+	if g.state.ArchiveCursor == 0 || g.history.Size() < g.getHistoryLimit() {
+		return nil
+	}
+	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of history wait for the archive, the limit is %d; run `hopgate archive` or `hopgate archive detach`, and the source will resend the message",
+		g.history.Size(), g.getHistoryLimit())
 }
 
 func (g *Gateway) moveArchiveCursor(client *registry.Client, index uint64) *ir.Error {

@@ -110,6 +110,9 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	if attempt.Kind == ir.KindExpire && g.state.Time <= header.Deadline {
 		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.state.Time)
 	}
+	if g.block.historyErr != nil {
+		return g.block.historyErr
+	}
 	if header.ChannelSequence > 0 {
 		return g.receiveOrdered(stream, packet, header)
 	}

@@ -147,8 +147,8 @@ type History struct {
 	Bytes       uint64
 	// ArchiveCursor is the index of the first record that the archive lacks, or 0 without an archive.
 	ArchiveCursor uint64
-	// OverrideBytes is the size above which pruning ignores ArchiveCursor.
-	OverrideBytes uint64
+	// LimitBytes is the size at which a ledger with an archive refuses undecided messages.
+	LimitBytes uint64
 }
 
 // Totals are counters since the ledger's start.

@@ -174,7 +174,7 @@ func (s *ledgerState) emitHistory(output emitter) {
 	if cursor := history.ArchiveCursor; cursor > 0 {
 		output.emitGauge("archive_lag_records", "History records that the archive lacks.", float64(history.Next-cursor))
 		output.emitGauge("archive_lag_seconds", "Age of the oldest retained record that the archive lacks, or 0.", s.getAge(s.unarchivedTime))
-		output.emitGauge("archive_override_bytes", "Size of the history above which pruning ignores the archive cursor.", float64(history.OverrideBytes))
+		output.emitGauge("archive_limit_bytes", "Size of the history at which undecided messages are refused.", float64(history.LimitBytes))
 		output.emitGauge("archive_lost_records", "Records after the archive cursor that are pruned.", float64(max(history.First, cursor)-cursor))
 	}
 }

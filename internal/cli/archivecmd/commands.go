@@ -25,7 +25,8 @@ func NewCommands(c *command.Context) []*cobra.Command {
 		Use:   "archive",
 		Short: "Copy the ledgers' final history to files, for `hopgate proof --archive`",
 		Long: "Copy the ledgers' final history to files, and move each ledger's archive cursor. From the first run on,\n" +
-			"a ledger keeps what is not archived yet, up to 64 times its history quota. --client must be an administrator.",
+			"a ledger keeps what is not archived yet. At 64 times its history quota, messages to it wait for the archive.\n" +
+			"--client must be an administrator.",
 		Args: cobra.NoArgs,
 		RunE: func(running *cobra.Command, _ []string) error {
 			return runArchive(running.Context(), c, outputDirectory, options)
