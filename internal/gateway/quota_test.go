@@ -67,3 +67,35 @@ func TestLinkWithForgedHopsIsSlowedAndOthersAreNot(t *testing.T) {
 	f.Run(2 * ir.Second)
 	expectCode(t, f.beta.Submit(next.Encode(), nil), "")
 }
+
+func TestForgedTransitPacketsFillABoundedOutboxAndLoseNoMessage(t *testing.T) {
+	const quota, payloadSize = 64 << 10, 8 << 10
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = quota })
+	compromised, next := f.GetLink("bypass", "beta").ID, f.GetLink("beta", "gamma")
+	next.IsCut = true
+	// The forgeries take the identities of the genuine messages that follow.
+	for sequence := uint64(1); sequence <= 4*quota/payloadSize; sequence++ {
+		header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: alpha, Destination: gamma, Application: "script"}, Sequence: sequence}, Deadline: ir.Never}
+		payload := []byte("set:forged" + strings.Repeat(" ", payloadSize))
+		attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(compromised, next.ID)}
+		f.deliverForged(compromised, ir.NewPacket(f.Registry.Network(), header.Append(nil), payload, attempt))
+	}
+	expectCode(t, f.beta.Execute(newSend(gamma))[0].Err, ir.CodeBacklogFull)
+	brief := newSend(gamma)
+	brief.Timeout = 5 * ir.Second
+	ids, expiring := f.alpha.Send(40, newSend(gamma)), f.alpha.Send(1, brief)
+	f.Run(30 * ir.Second)
+	for _, outbound := range f.beta.GetOverview(f.Now).Outbound {
+		if outbound.Bytes > quota+2*payloadSize {
+			t.Fatalf("an outbox holds %d bytes, expected at most %d plus one batch", outbound.Bytes, quota)
+		}
+	}
+	f.expectVerdict(ir.VerdictExpired, expiring...)
+	next.IsCut = false
+	f.Settle(5 * ir.Minute) // Finish would fail: the audit reports each forwarded forgery.
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+	expectEqual(t, "the executed count", f.GetLedger("gamma").GetOverview(f.Now).Totals.Executed, uint64(len(ids)))
+	f.expectKeys(gamma, "forged", "")
+	expectCode(t, f.beta.Execute(newSend(gamma))[0].Err, "")
+}
