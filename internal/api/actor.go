@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -96,15 +97,18 @@ func serveRead[T, Response any](ctx context.Context, s *server, visit func(inspe
 	return connect.NewResponse(convert(value, current)), nil
 }
 
-// getStatus returns the replica's status. A recovering replica has no registry, so it answers
-// every holder of a certificate.
+// getStatus returns the replica's status. A recovering replica may have missed a revocation, so it
+// tells a client only that it recovers.
 func (s *server) getStatus(ctx context.Context) (ledger.Status, *ir.Error) {
 	c := getCaller(ctx)
 	return awaitWithTimeout(ctx, s, func(finish func(ledger.Status, *ir.Error)) {
-		if err := s.peek(c, func(inspect.Gateway) *ir.Error { return nil }); err != nil && err != errRecovering {
-			finish(ledger.Status{}, err)
-		} else {
+		switch err := s.peek(c, func(inspect.Gateway) *ir.Error { return nil }); {
+		case err == nil || err == errRecovering && c.Kind == keys.KindProcess:
 			finish(s.Replica.GetStatus(), nil)
+		case err == errRecovering:
+			finish(ledger.Status{Role: ledger.RoleRecovering, Recovering: true}, nil)
+		default:
+			finish(ledger.Status{}, err)
 		}
 	})
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -136,4 +139,38 @@ clients: [{name: alice}]
 		}
 	}
 	follower.expect(t, api.HealthPath, "", http.StatusServiceUnavailable, "unavailable")
+}
+
+func TestRecoveringReplicaShowsClientsOnlyThatItRecovers(t *testing.T) {
+	const replica = "alpha-r1"
+	network := testnet.Start(t, testnet.Options{})
+	for _, command := range []string{"client add early", "client add late", "client revoke early", "down " + replica, "client revoke late", "down"} {
+		network.MustRun(strings.Fields(command)...)
+	}
+	// The replica was down during the last revision, so its own host would lack that file.
+	revisions, err := filepath.Glob(filepath.Join(network.Directory.GetRevisionsDirectory(), "*.revision"))
+	mustSucceed(t, err)
+	mustSucceed(t, os.Remove(revisions[len(revisions)-1]))
+	process := network.NewCommand(t.Context(), "run", replica)
+	mustSucceed(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The test's context kills it.
+	early, late := newCaller(t, network, "early", replica), newCaller(t, network, "late", replica)
+	testnet.WaitUntil(t, replica+" listens", func() bool {
+		state, err := network.Directory.GetProcessState(replica)
+		return err == nil && state.Listening
+	})
+
+	for method, expected := range map[string]string{
+		"GetReplicaStatus": `{"recovering":true}`,
+		api.HealthPath:     `{"leader":false,"leader_name":"","height":0,"recovering":true,`,
+		api.MetricsPath:    "hopgate_replica_leader0hopgate_replica_recovering1",
+		netdir.StatusPath:  `{"name":"alpha-r1","pid":0,"leader":false,"state":"recovering","term":0,"height":0,"rules_version":0,"applications":null}`,
+	} {
+		early.expect(t, method, "{}", http.StatusForbidden, "revoked")
+		_, answer := late.request(t, method, "{}")
+		if actual := regexp.MustCompile(`#.*|"error":.*|\s`).ReplaceAllString(answer, ""); actual != expected {
+			t.Errorf("%s answered %.300s, expected %s", method, actual, expected)
+		}
+	}
+	late.expect(t, "/debug/pprof/heap", "", http.StatusServiceUnavailable, "recovering")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // HealthPath answers GET with a Health, and with status 200 only if a linearizable read works.
@@ -44,14 +45,14 @@ type Config struct {
 	Replica Replica
 	// Post runs a callback as an event of the replica's actor, and returns false once that has stopped.
 	Post func(func()) bool
-	// GetGeneration returns the lowest valid certificate generation of a process, on any goroutine.
-	GetGeneration func(name string) uint32
-	Logger        *slog.Logger
-	Limits        Limits
-	// StatusHandlers and DebugHandlers map further http.ServeMux patterns to handlers for authorized
-	// callers. A recovering replica cannot tell whether a client is revoked; it then serves a client
-	// only the former.
-	StatusHandlers, DebugHandlers map[string]http.Handler
+	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
+	// also during recovery.
+	GetNewestRegistry func() *registry.Registry
+	Logger            *slog.Logger
+	Limits            Limits
+	// Handlers maps further http.ServeMux patterns to handlers for authorized callers. A recovering
+	// replica may have missed a revocation, so it serves a client only the pattern's entry in RecoveryHandlers.
+	Handlers, RecoveryHandlers map[string]http.Handler
 }
 
 type server struct {
@@ -71,11 +72,8 @@ func NewHandler(config Config) http.Handler {
 		}),
 	))
 	mux.HandleFunc("GET "+HealthPath, s.serveHealth)
-	for pattern, handler := range config.StatusHandlers {
-		mux.Handle(pattern, s.guardHandler(handler, false))
-	}
-	for pattern, handler := range config.DebugHandlers {
-		mux.Handle(pattern, s.guardHandler(handler, true))
+	for pattern, handler := range config.Handlers {
+		mux.Handle(pattern, s.guardHandler(handler, config.RecoveryHandlers[pattern]))
 	}
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -110,12 +108,26 @@ func (s *server) admit(request *http.Request) (admitted caller, release func(), 
 	if err != nil {
 		return caller{}, nil, ir.AsError(err, ir.CodeUnauthorized)
 	}
-	if err := identity.CheckGeneration(s.GetGeneration(identity.Name)); err != nil {
+	if err := checkRevocation(identity, s.GetNewestRegistry()); err != nil {
 		return caller{}, nil, err
 	}
 	admitted = caller{Identity: identity, quota: s.limiter.getQuota(identity), body: request.Body}
 	release, refusal = admitted.acquire(request.URL.Path)
 	return admitted, release, refusal
+}
+
+func checkRevocation(identity keys.Identity, current *registry.Registry) *ir.Error {
+	if identity.Kind == keys.KindProcess {
+		return identity.CheckGeneration(current.GetGeneration(identity.Name))
+	}
+	if record := current.GetClient(identity.Name); record != nil && record.Revoked {
+		return newRevokedError(identity.Name)
+	}
+	return nil
+}
+
+func newRevokedError(clientName string) *ir.Error {
+	return ir.Errorf(ir.CodeUnauthorized, "client %q is revoked; use another client", clientName)
 }
 
 // authorize returns machine's gateway if the caller may use it. It runs on the actor.
@@ -131,14 +143,14 @@ func (c caller) authorize(machine statemachine.Machine) (inspect.Gateway, *ir.Er
 	case record == nil:
 		return nil, ir.Errorf(ir.CodeUnauthorized, "client %q is not in this ledger's registry; an operator must add it", c.Name)
 	case record.Revoked:
-		return nil, ir.Errorf(ir.CodeUnauthorized, "client %q is revoked; use another client", c.Name)
+		return nil, newRevokedError(c.Name)
 	}
 	return gateway, nil
 }
 
-// guardHandler refuses revoked and unknown clients, and with needsRegistry every client during recovery.
+// guardHandler refuses revoked and unknown clients. During recovery a client gets recoveryHandler, unless that is nil.
 // A process is served without the actor, so that it can profile a replica whose actor is blocked.
-func (s *server) guardHandler(handler http.Handler, needsRegistry bool) http.Handler {
+func (s *server) guardHandler(handler, recoveryHandler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var err *ir.Error
 		if c := getCaller(request.Context()); c.Kind != keys.KindProcess {
@@ -147,8 +159,10 @@ func (s *server) guardHandler(handler http.Handler, needsRegistry bool) http.Han
 			})
 		}
 		switch {
-		case err == nil || err == errRecovering && !needsRegistry:
+		case err == nil:
 			handler.ServeHTTP(writer, request)
+		case err == errRecovering && recoveryHandler != nil:
+			recoveryHandler.ServeHTTP(writer, request)
 		case err.Code == ir.CodeUnauthorized:
 			http.Error(writer, err.Error(), http.StatusForbidden)
 		default:

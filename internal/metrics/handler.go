@@ -41,6 +41,15 @@ func NewHandler(config Config) http.Handler {
 	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
 }
 
+// NewRecoveryHandler returns a handler of scrapes that shows only that the replica recovers.
+func NewRecoveryHandler() http.Handler {
+	gatherer := prometheus.NewRegistry()
+	gatherer.MustRegister(prometheus.CollectorFunc(func(series chan<- prometheus.Metric) {
+		emitter{series: series}.emitRole(ledger.Status{Recovering: true})
+	}))
+	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})
+}
+
 // snapshot is what one scrape copies from the actor.
 type snapshot struct {
 	status ledger.Status

@@ -5,9 +5,13 @@ import (
 	"github.com/fallowmere/hopgate/internal/transport"
 )
 
-func (e emitter) emitReplica(status ledger.Status) {
+func (e emitter) emitRole(status ledger.Status) {
 	e.emitFlag("replica_leader", "1 if the replica leads its ledger.", status.Leader)
 	e.emitFlag("replica_recovering", "1 if the replica is recovering its state from its peers.", status.Recovering)
+}
+
+func (e emitter) emitReplica(status ledger.Status) {
+	e.emitRole(status)
 	e.emitGauge("replica_term", "Raft term.", float64(status.Term))
 	e.emitGauge("replica_committed_height", "Height of the last committed block.", float64(status.CommittedHeight))
 	e.emitGauge("replica_applied_height", "Height of the last applied block.", float64(status.AppliedHeight))

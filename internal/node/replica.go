@@ -127,16 +127,21 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(netdir.ReplicaStatus{ // It fails only if the client has left.
+		writeStatus(response, netdir.ReplicaStatus{
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 		})
 	})
 	handler := api.NewHandler(api.Config{
-		Ledger: id, Replica: replica, Post: n.runtime.Post, GetGeneration: n.getGeneration, Logger: n.logger,
-		StatusHandlers: map[string]http.Handler{"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus},
-		DebugHandlers: map[string]http.Handler{
+		Ledger: id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
+		RecoveryHandlers: map[string]http.Handler{
+			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),
+			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+				writeStatus(response, netdir.ReplicaStatus{Name: n.Name, State: string(ledger.RoleRecovering)})
+			}),
+		},
+		Handlers: map[string]http.Handler{
+			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
 			"/debug/pprof/": http.HandlerFunc(pprof.Index), "/debug/pprof/profile": http.HandlerFunc(pprof.Profile), "/debug/pprof/trace": http.HandlerFunc(pprof.Trace),
 		},
 	})
@@ -145,4 +150,9 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, SendPingTimeout: pingInterval},
 	}
+}
+
+func writeStatus(response http.ResponseWriter, status netdir.ReplicaStatus) {
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(status) // It fails only if the client has left.
 }
