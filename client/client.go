@@ -52,6 +52,8 @@ type Client struct {
 	refreshMutex sync.Mutex
 	refreshedAt  time.Time
 	catchingUp   atomic.Bool
+	// revisionMutex serializes the changes of registry.
+	revisionMutex sync.Mutex
 
 	verdicts verdictCache
 
@@ -59,6 +61,7 @@ type Client struct {
 	endpoints map[string]*endpoint      // by process name
 	preferred map[ir.LedgerID]*ranking  // which replica to try first
 	producers map[ir.LedgerID]*Producer // shared by the synchronous writes
+	polls     map[ir.LedgerID]revisionPoll
 }
 
 // Open returns a client for the network in directory. It opens connections on first use.
@@ -80,7 +83,7 @@ func New(config Config) *Client {
 	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 20*time.Second)
 	c := &Client{
-		config: config, endpoints: map[string]*endpoint{},
+		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
 		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

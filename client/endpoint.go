@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,35 @@ type endpoint struct {
 	service       hopgatev1connect.LedgerServiceClient
 	// suspectUntil is the Unix time in nanoseconds until which other replicas are tried first.
 	suspectUntil atomic.Int64
+	// sockets has each open *socket as a key.
+	sockets sync.Map
+}
+
+// socket is a connection that its endpoint can close while requests use it.
+type socket struct {
+	net.Conn
+	owner *endpoint
+}
+
+func (s *socket) Close() error {
+	s.owner.sockets.Delete(s)
+	return s.Conn.Close()
+}
+
+func (e *endpoint) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	connected, err := (&net.Dialer{Timeout: connectionTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	opened := &socket{Conn: connected, owner: e}
+	e.sockets.Store(opened, nil)
+	return opened, nil
+}
+
+func (e *endpoint) closeSockets() {
+	for opened := range e.sockets.Range {
+		opened.(*socket).Close()
+	}
 }
 
 // ranking holds the indices of the replicas of a ledger that last served a write and a read.
@@ -64,12 +94,13 @@ func (c *Client) newTLSConfig(name string) *tls.Config {
 func (c *Client) newEndpoint(name, address string) *endpoint {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
-	replica := &endpoint{name: name, address: address, transport: &http.Transport{
+	replica := &endpoint{name: name, address: address}
+	replica.transport = &http.Transport{
 		Protocols: protocols, TLSClientConfig: c.newTLSConfig(name), DisableCompression: true,
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		DialContext:         replica.dialSocket,
 		TLSHandshakeTimeout: connectionTimeout, IdleConnTimeout: time.Minute,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
-	}}
+	}
 	replica.service = hopgatev1connect.NewLedgerServiceClient(replica, "https://"+address,
 		connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))
 	return replica

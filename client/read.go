@@ -38,7 +38,7 @@ func readByName[Request, Response any](ctx context.Context, c *Client, ledgerNam
 func read[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
-	replicas := c.getReplicas(ledger)
+	replicas := c.awaitReplicas(ctx, ledger)
 	count := len(replicas.endpoints)
 	results := make(chan readResult[Response], count)
 	running, disconnected := make([]bool, count), map[int]bool{}

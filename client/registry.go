@@ -41,17 +41,43 @@ func (c *Client) RefreshRegistry(ctx context.Context, preferred ...ir.LedgerID) 
 // fetchRevisions applies the revisions that ledger has and the client lacks, as far as it can get
 // and verify them.
 func (c *Client) fetchRevisions(ctx context.Context, ledger ir.LedgerID) {
+	_ = c.applyRevisionPages(func(request *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
+		return read(ctx, c, ledger, service.ListRevisions, request)
+	}) // After an error the client keeps its registry.
+}
+
+func (c *Client) applyRevisionPages(fetchPage func(*hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error)) error {
 	for {
-		current := c.Registry()
-		response, err := read(ctx, c, ledger, service.ListRevisions, &hopgatev1.ListRevisionsRequest{After: current.Revision()})
+		after := c.Registry().Revision()
+		response, err := fetchPage(&hopgatev1.ListRevisionsRequest{After: after})
 		if err != nil || len(response.Revisions) == 0 {
-			return
+			return err
 		}
-		next, err := current.ApplyAll(response.Revisions)
-		if err != nil || c.registry.CompareAndSwap(current, next) && next.Revision() >= response.Revision {
-			return
+		if err := c.applyRevisions(after, response.Revisions); err != nil || c.Registry().Revision() >= response.Revision {
+			return err
 		}
 	}
+}
+
+// applyRevisions applies those of revisions, from number after + 1 on, that the client lacks, and
+// closes the connections to each replica whose certificate they revoke.
+func (c *Client) applyRevisions(after uint64, revisions [][]byte) error {
+	c.revisionMutex.Lock()
+	defer c.revisionMutex.Unlock()
+	current := c.Registry()
+	next, err := current.ApplyAll(revisions[min(current.Revision()-after, uint64(len(revisions))):])
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.registry.Store(next)
+	for name, replica := range c.endpoints {
+		if next.GetGeneration(name) > current.GetGeneration(name) {
+			replica.closeSockets()
+		}
+	}
+	return nil
 }
 
 // observeRevision catches up in the background if ledger has a newer revision than the client.

@@ -22,7 +22,7 @@ func (p *Producer) run() {
 	policy := failover{client: p.client}
 	index := -1
 	for p.waitForOperations() {
-		replicas := p.client.getReplicas(p.ledger)
+		replicas := p.client.awaitReplicas(p.lifetime, p.ledger)
 		if index < 0 {
 			index = replicas.selectFrom(int(replicas.leader.Load()))
 		}

@@ -145,7 +145,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout+c.Registry().GetLedger(ledger).FinalityDelay.Std())
 	defer cancel()
 	policy := failover{client: c}
-	replicas := c.getReplicas(ledger)
+	replicas := c.awaitReplicas(ctx, ledger)
 	mayBeFinal := false
 	for index := replicas.selectFrom(int(replicas.leader.Load())); ; {
 		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)

@@ -1,7 +1,11 @@
 // Tests the client on the demo network that internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFile } from "node:fs/promises";
+import { once } from "node:events";
+import { cp, mkdtemp, readFile, rm } from "node:fs/promises";
+import { createSecureServer } from "node:http2";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { Client, HopgateError, type InboxEntry, loadRegistry, UnknownFateError, verifyProof } from "../src/index.js";
@@ -197,4 +201,40 @@ test("a write without an answer has an unknown fate, and its repeat saves it onc
   }
   assert.equal(await client.send("hub", message, options), "hub/alpha/inbox/1");
   await assert.rejects(shortTimeoutClient.send("hub", message), { code: "closed" });
+});
+
+test("a replica's revoked certificate is refused, on an open connection and with an old bundle too", OPTIONS, async (context) => {
+  const [replica, unsentId] = ["bypass-r1", "alpha/bypass/inbox/999"];
+  const oldBundle = await mkdtemp(join(tmpdir(), "hopgate-bundle-"));
+  context.after(() => rm(oldBundle, { recursive: true }));
+  for (const name of ["manifest.json", "clients"]) await cp(join(directory, name), join(oldBundle, name), { recursive: true });
+  const openClient = async (clientDirectory: string) => {
+    const opened = await Client.open(clientDirectory, { failoverTimeoutMs: 10_000 });
+    context.after(() => {
+      opened.close();
+    });
+    return opened;
+  };
+
+  // The mock has the replica's address and certificate, reports no revision, and calls every message executed.
+  const tlsPem = await readFile(join(directory, "processes", replica, "tls.pem"));
+  const mock = createSecureServer({ cert: tlsPem, key: tlsPem }, (request, response) => {
+    request.resume().on("end", () => response.end(JSON.stringify({ verdict: "executed" })));
+  });
+  context.after(() => mock.close());
+  await runCommand("down", replica);
+  const { hostname, port } = new URL(`https://${client.registry.records.processes.get(replica)?.api_address ?? ""}`);
+  await once(mock.listen(Number(port), hostname), "listening");
+  const connected = await openClient(directory);
+  assert.equal((await connected.getStatus(unsentId)).state, "executed");
+
+  await runCommand("certificate", "revoke", replica);
+  await assert.rejects((await openClient(directory)).getStatus(unsentId), { code: "unknown_message" });
+  await assert.rejects((await openClient(oldBundle)).getStatus(unsentId), { code: "unknown_message" });
+  await connected.refreshRegistry("alpha");
+  await assert.rejects(connected.getStatus(unsentId), { code: "unknown_message" });
+
+  const renewedPem = await readFile(join(directory, "processes", replica, "tls.pem"));
+  mock.setSecureContext({ cert: renewedPem, key: renewedPem });
+  assert.equal((await (await openClient(directory)).getStatus(unsentId)).state, "executed");
 });

@@ -23,6 +23,7 @@ import { createProducer, encodeCall, encodeSend, type Message, type Producer, si
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
+const REVISION_POLL_INTERVAL_MS = 30_000;
 
 export interface ClientOptions extends Partial<Timeouts> {
   /** The client whose keys are used. The default is `admin`. */
@@ -41,6 +42,7 @@ export class Client {
   readonly #closer = new AbortController();
   readonly #endpoints: Endpoint[] = [];
   readonly #replicaSets = new Map<string, ReplicaSet>();
+  readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<void> }>();
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
 
@@ -77,26 +79,51 @@ export class Client {
     const key = JSON.stringify(members);
     let replicas = this.#replicaSets.get(key);
     if (!replicas) {
-      const endpoints = members.map(({ name, address }) => new Endpoint(name, address, this.#secureContext));
+      const endpoints = members.map(
+        ({ name, address }) => new Endpoint(name, address, this.#secureContext, () => getGeneration(this.#registry, name)),
+      );
       this.#endpoints.push(...endpoints);
       this.#replicaSets.set(key, (replicas = new ReplicaSet(ledger.name, endpoints, this.timeouts, this.#closer.signal)));
     }
     return replicas;
   }
 
+  /** Returns the replicas after the first poll for revisions, and starts a poll if one is due. A revoked replica thus cannot hide its revocation. */
+  async #awaitReplicas(ledger: Ledger): Promise<ReplicaSet> {
+    await this.#pollRevisions(ledger);
+    return this.#getReplicas(ledger);
+  }
+
+  #pollRevisions(ledger: Ledger): Promise<void> {
+    let poll = this.#revisionPolls.get(ledger.id);
+    if (!poll || performance.now() - poll.startedAt >= REVISION_POLL_INTERVAL_MS) {
+      const done = this.#getReplicas(ledger).poll((read) => this.#fetchRevisions((request) => read("ListRevisions", request)));
+      this.#revisionPolls.set(ledger.id, (poll = { startedAt: performance.now(), firstDone: poll?.firstDone ?? done }));
+    }
+    return poll.firstDone;
+  }
+
   async #read<Method extends keyof Responses>(ledgerName: string, method: Method, request: object): Promise<Responses[Method]> {
     const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
-    return (await this.#getReplicas(ledger).read(method, request)) as Responses[Method];
+    return (await (await this.#awaitReplicas(ledger)).read(method, request)) as Responses[Method];
   }
 
   /** Fetches and verifies the revisions that a ledger has and the client lacks. */
   async refreshRegistry(ledgerName: string): Promise<void> {
+    await this.#fetchRevisions((request) => this.#read(ledgerName, "ListRevisions", request));
+  }
+
+  /** Applies the revisions of `fetchPage`, and closes the connection to each replica whose certificate they revoke. */
+  async #fetchRevisions(fetchPage: (request: object) => Promise<unknown>): Promise<void> {
     for (;;) {
-      const before = this.#registry;
-      const { revisions = [] } = await this.#read(ledgerName, "ListRevisions", { after: String(before.revision) });
+      const after = this.#registry.revision;
+      const { revisions = [] } = (await fetchPage({ after: String(after) })) as Responses["ListRevisions"];
       if (revisions.length === 0) return;
-      const after = revisions.reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
-      if (after.revision > this.#registry.revision) this.#registry = after;
+      const before = this.#registry;
+      this.#registry = revisions.slice(before.revision - after).reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
+      for (const endpoint of this.#endpoints) {
+        if (getGeneration(this.#registry, endpoint.name) > getGeneration(before, endpoint.name)) endpoint.close();
+      }
     }
   }
 
@@ -126,7 +153,7 @@ export class Client {
     this.#idleProducers.set(ledger.id, idle);
     const producer = (idempotencyKey === undefined ? idle.pop() : undefined) ?? createProducer(this.credentials.name, idempotencyKey);
     const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
-    const { results = [] } = (await this.#getReplicas(ledger).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+    const { results = [] } = (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
     // After an error the producer's next sequence is uncertain, so only a success returns it.
     if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
     return results.map(convertOperationResult);
@@ -198,9 +225,11 @@ export class Client {
 
   /** Yields each inbox entry with a cursor above `after` once and in order, across failovers and outages, until `signal` aborts. */
   async *followInbox(ledgerName: string, { after = 0n, signal }: { after?: bigint; signal?: AbortSignal } = {}): AsyncGenerator<InboxEntry, void> {
-    const replicas = this.#getReplicas(await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName)));
+    const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
+    const replicas = await this.#awaitReplicas(ledger);
     let cursor = checkCursor(after);
     for await (const response of replicas.follow("FollowInbox", () => ({ after: String(cursor) }), signal)) {
+      void this.#pollRevisions(ledger);
       for (const entry of ((response as Responses["FollowInbox"]).entries ?? []).map(convertInboxEntry)) {
         cursor = entry.cursor;
         yield entry;
@@ -212,6 +241,10 @@ export class Client {
   async commitInbox(ledger: string, cursor: bigint): Promise<void> {
     await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(checkCursor(cursor)).finish());
   }
+}
+
+function getGeneration(registry: Registry, processName: string): number {
+  return registry.records.processes.get(processName)?.generation ?? 0;
 }
 
 function checkCursor(cursor: bigint): bigint {

@@ -1,7 +1,7 @@
 // The Connect protocol with JSON over HTTP/2 and mutual TLS, to one replica.
 import { once } from "node:events";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders } from "node:http2";
-import type { SecureContext } from "node:tls";
+import type { PeerCertificate, SecureContext } from "node:tls";
 import { HopgateError } from "../verifier/errors.js";
 import { decodeText, Reader } from "../verifier/wire.js";
 
@@ -55,14 +55,23 @@ export class Endpoint {
     readonly name: string,
     private readonly address: string,
     private readonly secureContext: SecureContext,
+    private readonly getMinGeneration: () => number,
   ) {}
+
+  /** Node.js verifies the chain. A process is identified by its name, at any address, and the subject's serial number is its generation. */
+  #checkIdentity({ subject }: PeerCertificate): Error | undefined {
+    if (subject.CN !== this.name) return new Error(`the certificate is not that of ${this.name}`);
+    const [generation, minGeneration] = [Number((subject as { serialNumber?: string }).serialNumber ?? 0), this.getMinGeneration()];
+    return generation >= minGeneration
+      ? undefined
+      : new Error(`the certificate is revoked: it has generation ${generation}, expected at least ${minGeneration}`);
+  }
 
   #connect() {
     if (!this.#connection || this.#connection.session.closed || this.#connection.session.destroyed) {
       const session = connect(`https://${this.address}`, {
         secureContext: this.secureContext,
-        // Node.js verifies the chain. A process is identified by its name, at any address.
-        checkServerIdentity: (_, { subject }) => (subject.CN === this.name ? undefined : new Error(`the certificate is not that of ${this.name}`)),
+        checkServerIdentity: (_, certificate) => this.#checkIdentity(certificate),
       });
       // The session's requests report its errors.
       session.on("error", () => undefined);

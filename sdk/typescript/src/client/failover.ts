@@ -86,6 +86,25 @@ export class ReplicaSet {
     return this.#call(method, request, 0);
   }
 
+  /** Calls `visit` for every replica. It returns when a majority has succeeded, all have finished, or the failover timeout has passed. */
+  async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    await new Promise((resolve) => {
+      timer = setTimeout(resolve, this.timeouts.failoverTimeoutMs);
+      let answerCount = 0;
+      const visits = this.endpoints.map(async (endpoint) => {
+        await visit((method, request) => {
+          this.closed.throwIfAborted();
+          // A timeout drops the connection, which other requests share.
+          return endpoint.call(method, request, this.timeouts.failoverTimeoutMs * MAX_TIMEOUT_FACTOR);
+        });
+        if (++answerCount > this.endpoints.length / 2) resolve(undefined);
+      });
+      void Promise.allSettled(visits).then(resolve);
+    });
+    clearTimeout(timer);
+  }
+
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
   async submit(transaction: Uint8Array, finalityDelayMs: number): Promise<unknown> {
     const fate = { isUnknown: false };
