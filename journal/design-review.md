@@ -35,3 +35,5 @@ links. The explorer looks up the owner of each connection's socket in `/proc/net
 
 - A ledger prunes unarchived history at 64 times its quota. The alternative is a full disk, and those messages keep their status proofs.
 - Two copies of the operator's directory can sign two revisions with one number, if each reaches a different part of the network.
+
+Both were fixed later; see [open-weaknesses.md](open-weaknesses.md).

@@ -52,4 +52,5 @@ All 9,000,786 messages executed and settled, with no violation and no duplicate 
 retries and 60,687 refusals of evidence. Overhead was 271 ms at p50, 4.2 s at p99 and at most 109 s.
 
 `chaos` itself exited 1 for one false claim. It was challenged and its batch refused, but as a sequence gap: the receiver's cursor had
-fallen back by seven batches, probably with a leader that another step killed. A random schedule now notes that and goes on.
+fallen back by seven batches, probably with a leader that another step killed. A random schedule then noted that and went on, which
+hid a planted bug; it now [repeats the attack](open-weaknesses.md).

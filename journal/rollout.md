@@ -10,7 +10,7 @@ with one number split the network for good, since each binds its predecessor by 
 | Question | Options | Choice |
 |---|---|---|
 | What an interrupted change still needs | A plan file beside the revisions; or read it from the registry | The registry: a pending link, or an epoch after the active one, is the plan. No second file can disagree with it, and `registry status` works from a client's bundle. The cost is that `resume` activates everything that waits |
-| One number, one revision | Require all ledgers; a majority; or one, plus a lock and saving before sending | One. Requiring more would forbid a revocation during an outage. This is safe for one operator directory. With two copies and a partition a fork is possible; it is then detected and every change is refused |
+| One number, one revision | Require all ledgers; a majority; or one, plus a lock and saving before sending | One. Requiring more would forbid a revocation during an outage. This is safe for one operator directory. With two copies and a partition a fork is possible; it is then detected and every change is refused. A [sequencer](open-weaknesses.md) has replaced this |
 | Revoking the active epoch | Two revisions, like a rotation; or one | One. Between two, an interruption would leave signers on a revoked epoch. The cost: for a moment some ledgers do not know the new epoch, and what they refuse is retried. Under load everything settled 5.4 s later, against no retry for a rotation |
 | Which epochs `revoke` takes by default | The active one; or all that have not ended | All. A stolen keyring also holds the epochs in their grace period and any staged one |
 | Keys of a replaced replica | New keys for all members; or for that slot | That slot. Only the new host needs a bundle, and the others reach the threshold without it, so activation need not wait |
