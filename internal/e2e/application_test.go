@@ -80,6 +80,7 @@ func queryApplication[T any](network *testnet.Network, ledger, application, inpu
 }
 
 func TestApplicationTutorialMatchesExample(t *testing.T) {
+	t.Parallel()
 	files := readApplicationDocument(t, applicationRepository, "tutorial.md").files
 	paths, _ := filepath.Glob(filepath.Join(applicationRepository, "examples", "booking", "*.go"))
 	if len(paths) == 0 || len(paths) != len(files) {
@@ -94,6 +95,7 @@ func TestApplicationTutorialMatchesExample(t *testing.T) {
 
 // Each subtest starts with the commands of its section in docs/applications.md.
 func TestApplicationsThroughCommandLine(t *testing.T) {
+	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
 	scripts := readApplicationDocument(t, applicationRepository, "applications.md").scripts
 	if len(scripts) != 2 {

@@ -29,6 +29,7 @@ func expectDelayedUntilUndone(t *testing.T, network *testnet.Network, fault, und
 }
 
 func TestChaosFaults(t *testing.T) {
+	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: faultTopology})
 	relayers := strings.Join(network.LoadRegistry().GetLedgerByName("a").Relayers, " ")
 

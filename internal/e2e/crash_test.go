@@ -76,6 +76,7 @@ func expectLedgerRecovered(t *testing.T, network *testnet.Network, ledger string
 }
 
 func TestCrashesUnderLoadLoseAndRepeatNothing(t *testing.T) {
+	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: faultTopology})
 	relayer := network.LoadRegistry().GetLedgerByName("b").Relayers[0]
 	for _, scenario := range []struct{ name, arguments string }{

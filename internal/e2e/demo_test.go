@@ -65,6 +65,7 @@ func (r *demoRun) expectCleanExit(t *testing.T, exitCode int) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	run := startDemo(t)
 	decoder := json.NewDecoder(run.output)
 	var protocols []string
@@ -94,12 +95,14 @@ func TestDemo(t *testing.T) {
 }
 
 func TestDemoCleansUpAfterAnInterrupt(t *testing.T) {
+	t.Parallel()
 	run := startDemo(t)
 	requireNoError(t, run.command.Process.Signal(syscall.SIGINT))
 	run.expectCleanExit(t, 1)
 }
 
 func TestDemoCleansUpAfterItsOutputCloses(t *testing.T) {
+	t.Parallel()
 	run := startDemo(t)
 	requireNoError(t, run.pipe.Close())
 	run.expectCleanExit(t, 1)

@@ -99,6 +99,7 @@ func listInvocations(t *testing.T, root *cobra.Command, page string) (invocation
 
 // TestDocumentedCommandsExist covers every page, and so also the commands that no test can run.
 func TestDocumentedCommandsExist(t *testing.T) {
+	t.Parallel()
 	root := cli.NewRoot(&command.Context{})
 	for _, arguments := range []string{"bogus", "--dir x bogus", "link bogus A B", "up [--bogus N]", "bench merge --rate 1"} {
 		if checkArguments(root, arguments) == nil {

@@ -121,6 +121,7 @@ func (p *pagePlan) buildScript(t *testing.T, blocks []string) string {
 
 // TestDocumentedScripts runs each page's shell blocks in order. The pages share one network.
 func TestDocumentedScripts(t *testing.T) {
+	t.Parallel()
 	network := testnet.Init(t, testnet.Options{})
 	repository, err := filepath.Abs(applicationRepository)
 	if err != nil {

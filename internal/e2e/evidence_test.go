@@ -70,6 +70,7 @@ func expectRefusedAttacks(t *testing.T, network *testnet.Network, expectedCount 
 }
 
 func TestForgedEvidenceIsRefused(t *testing.T) {
+	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: faultTopology})
 	t.Run("a cursor beyond the outbox", func(t *testing.T) { expectLinksRecoverFromStolenKeys(t, network) })
 

@@ -19,6 +19,7 @@ const installPortCount = 200
 
 // TestInstall installs the commit HEAD outside the checkout, so it does not see uncommitted changes.
 func TestInstall(t *testing.T) {
+	t.Parallel()
 	if os.Getenv("HOPGATE_TEST_INSTALL") == "" {
 		t.Skip("set HOPGATE_TEST_INSTALL=1 to build and install a release, which takes minutes and needs the Go module proxy")
 	}

@@ -36,6 +36,7 @@ func copyOperationFiles(source, destination string) error {
 
 // Each host is a directory of its own with only its bundle, so it has a key only once the test copies it there.
 func TestOperationOnSeveralHosts(t *testing.T) {
+	t.Parallel()
 	hosts, hostsFile := []string{"host-0", "host-1", "host-2", "host-3"}, "hosts:\n"
 	for _, host := range hosts {
 		hostsFile += fmt.Sprintf("  - {name: %s, address: 127.0.0.1}\n", host)

@@ -38,6 +38,7 @@ func (n *auditedNetwork) expectAPIStatus(credentials *keys.Credentials, ledgerNa
 }
 
 func TestOperationUnderLoad(t *testing.T) {
+	t.Parallel()
 	n := startAuditedNetwork(t, auditedTopology)
 	loads := []*auditedLoad{n.startLoad("alpha", "beta"), n.startLoad("hub", "bypass")}
 	n.requireVerdict(ir.VerdictExecuted, n.waitForNextID(loads[0]))

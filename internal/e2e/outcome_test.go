@@ -18,6 +18,7 @@ import (
 )
 
 func TestOutcomeWithoutAnyLink(t *testing.T) {
+	t.Parallel()
 	n := startAuditedNetwork(t, auditedTopology)
 	load := n.startLoad("alpha", "hub")
 	n.MustRun("ledger", "pause", "beta")
@@ -50,6 +51,7 @@ func TestOutcomeWithoutAnyLink(t *testing.T) {
 // request start at random times around its arrival, and half of the deadlines fall there too.
 // HOPGATE_RACE_COUNT sets the number of messages.
 func TestOutcomeRaces(t *testing.T) {
+	t.Parallel()
 	const floor, maxConcurrentRaces = 800 * time.Millisecond, 2000
 	raceCount, err := strconv.Atoi(cmp.Or(os.Getenv("HOPGATE_RACE_COUNT"), "3000"))
 	if err != nil {

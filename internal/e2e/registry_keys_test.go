@@ -79,6 +79,7 @@ func (n *auditedNetwork) submitSignedAttempts(signer forge.Forge, profile *regis
 }
 
 func TestRegistryKeyRotationAndRevocation(t *testing.T) {
+	t.Parallel()
 	n := startAuditedNetwork(t, registryWindowTopology)
 	var keySets []string
 	for _, keySet := range n.LoadRegistry().Records().KeySets {

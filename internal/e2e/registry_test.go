@@ -15,6 +15,7 @@ import (
 )
 
 func TestRegistryChanges(t *testing.T) {
+	t.Parallel()
 	// The manifest lacks one of the binary's applications, as after an upgrade.
 	network := testnet.Init(t, testnet.Options{Topology: auditedTopology})
 	manifest, err := network.Directory.LoadManifest()

@@ -11,6 +11,7 @@ import (
 
 // Each fault lasts until a message that was saved during it has settled.
 func TestRerouteAroundFaultyHub(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name   string
 		inject func(n *auditedNetwork) (undo func())
@@ -57,6 +58,7 @@ func TestRerouteAroundFaultyHub(t *testing.T) {
 }
 
 func TestRerouteOrderedGap(t *testing.T) {
+	t.Parallel()
 	n := startAuditedNetwork(t, auditedTopology)
 	load := n.startLoad("bypass", "beta")
 	throughHub, throughBypass := []string{"alpha", "hub", "beta"}, []string{"alpha", "bypass", "beta"}
