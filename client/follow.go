@@ -62,6 +62,7 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 // FollowLog calls visit once for each record with an index above after, in order, as it becomes
 // final. It resumes across failovers and outages until ctx ends or visit fails. With after 0 it
 // starts at the oldest retained record; otherwise it fails with ir.CodePruned if a record is gone.
+// visit may keep the record.
 func (c *Client) FollowLog(ctx context.Context, ledgerName string, log Log, after uint64, visit func(index uint64, record []byte) error) error {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
@@ -22,6 +24,9 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// stallTimeout bounds the wait for the next block of a log that is known to have more.
 	stallTimeout = 20 * time.Second
+	// maxQueuedBytes and maxQueuedCount bound the records that have arrived and are not audited yet.
+	maxQueuedBytes = 256 << 20
+	maxQueuedCount = 1 << 16
 )
 
 // Follower passes ledgers' event logs to an Auditor. Its methods are for one goroutine.
@@ -37,17 +42,30 @@ type Follower struct {
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	positions map[ir.LedgerID]*position
+	// The logs' readers only queue their records. If each took Mutex, the wait for it would delay the
+	// next record's seenAt, by seconds on a busy machine.
+	records     chan receivedRecord
+	queuedBytes *semaphore.Weighted
+}
+
+// receivedRecord is an encoded event.Block.
+type receivedRecord struct {
+	position *position
+	encoded  []byte
+	seenAt   time.Time
 }
 
 // position is the progress in one log.
 type position struct {
-	name string
-	last atomic.Uint64
+	ledger ir.LedgerID
+	name   string
+	last   atomic.Uint64
 	// failure is why the log cannot be read to its end.
 	failure atomic.Pointer[error]
 }
 
 // NewFollower returns a Follower with a new Auditor, whose registry settings it fills in.
+// The caller must call Stop or Finish.
 func NewFollower(networkClient *client.Client, directory netdir.Directory, config audit.Config) *Follower {
 	config.Registry = networkClient.Registry()
 	config.ReloadRegistry = func() *registry.Registry {
@@ -58,37 +76,71 @@ func NewFollower(networkClient *client.Client, directory netdir.Directory, confi
 	}
 	f := &Follower{Auditor: audit.New(config), client: networkClient, positions: map[ir.LedgerID]*position{}}
 	f.lifetime, f.cancel = context.WithCancel(context.Background())
+	f.records = make(chan receivedRecord, maxQueuedCount)
+	f.queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
+	f.running.Go(f.auditRecords)
 	return f
 }
 
 // FollowLog follows a ledger's log after the given index, until Stop.
 func (f *Follower) FollowLog(ledger *registry.Ledger, after uint64) {
-	p := &position{name: ledger.Name}
+	p := &position{ledger: ledger.ID, name: ledger.Name}
 	p.last.Store(after)
 	f.positions[ledger.ID] = p
-	visit := func(block *event.Block) error {
-		seenAt := time.Now()
-		f.Mutex.Lock()
-		defer f.Mutex.Unlock()
-		if block.Index > p.last.Load() {
-			f.Auditor.RecordBlock(ledger.ID, block)
-			if f.OnBlock != nil {
-				f.OnBlock(block, seenAt)
-			}
-			p.last.Store(block.Index)
+	visit := func(_ uint64, encoded []byte) error {
+		record := receivedRecord{position: p, encoded: encoded, seenAt: time.Now()}
+		if err := f.queuedBytes.Acquire(f.lifetime, int64(len(encoded))); err != nil {
+			return err
 		}
-		return nil
+		select {
+		case f.records <- record:
+			return nil
+		case <-f.lifetime.Done():
+			return f.lifetime.Err()
+		}
 	}
 	f.running.Go(func() {
-		err := f.client.FollowEvents(f.lifetime, ledger.Name, after, visit)
+		err := f.client.FollowLog(f.lifetime, ledger.Name, client.LogEvents, after, visit)
 		for ir.GetCode(err) == ir.CodePruned {
 			// The Auditor reports the jump to the oldest retained block as a gap.
-			err = f.client.FollowEvents(f.lifetime, ledger.Name, 0, visit)
+			err = f.client.FollowLog(f.lifetime, ledger.Name, client.LogEvents, 0, visit)
 		}
 		if f.lifetime.Err() == nil {
 			p.failure.CompareAndSwap(nil, &err)
 		}
 	})
+}
+
+func (f *Follower) auditRecords() {
+	var block event.Block
+	for {
+		select {
+		case record := <-f.records:
+			f.auditRecord(record, &block)
+			f.queuedBytes.Release(int64(len(record.encoded)))
+		case <-f.lifetime.Done():
+			return
+		}
+	}
+}
+
+// auditRecord decodes record into block, whose memory it reuses.
+func (f *Follower) auditRecord(record receivedRecord, block *event.Block) {
+	p := record.position
+	if err := block.Decode(record.encoded); err != nil {
+		failure := fmt.Errorf("the event record after %d is malformed: %w", p.last.Load(), err)
+		p.failure.CompareAndSwap(nil, &failure)
+		return
+	}
+	f.Mutex.Lock()
+	defer f.Mutex.Unlock()
+	if block.Index > p.last.Load() {
+		f.Auditor.RecordBlock(p.ledger, block)
+		if f.OnBlock != nil {
+			f.OnBlock(block, record.seenAt)
+		}
+		p.last.Store(block.Index)
+	}
 }
 
 // WaitForEnds waits until every log that has not failed is read up to its current end.
