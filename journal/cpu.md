@@ -2,7 +2,13 @@
 
 ## Baseline
 
-The tag `baseline` is commit 4367816, the first with `demo`. Commit e73ee15, five commits earlier, was the first to run the
+The repository's history before c8974f3 was lost, and the tree of that time was committed again in seven parts, up to e13b129. Journal entries that
+cite a commit from before then (4367816, e73ee15, 05b64cc, 4c5364e, e4cc529, ca9b813, 3c92830, 56c4eca) cannot be checked out.
+
+The tag `baseline` is therefore df89c70, the first surviving commit that runs `demo` and the reference network. **It already has every change on this
+page.** `docs/performance.md` compares it with the current code.
+
+The original baseline was 4367816, and was never timed alternately with a later version. Five commits before it, e73ee15 was the first to run the
 reference flows: 5,000 messages/s for 60 s with a 15 s window, 299,905 executed, a clean audit,
 p99 overhead 1,786 ms, and **21 cores**. At 30,000/s it executed 13,700/s. Both runs shared the machine with builds and tests.
 
@@ -71,7 +77,7 @@ Probes in the leaders, in ms at p50 / p90 / p99, in that last run:
 Commits and `Prepare` finish at least 100 ms before finality at p99, so the disk and the signature checks are off the latency path.
 A slow `Apply` has the same CPU time as a fast one and no blocking calls: it waits in the kernel's run queue.
 
-That suggested priorities. None helped beyond the noise, and each cost CPU, so none is kept:
+That suggested priorities. None helped beyond the noise, and each cost CPU. The second row was adopted later, for overload (`overload.md`):
 
 | Variant | p99, ms | CPU, µs per message |
 |---|---|---|

@@ -47,3 +47,8 @@ have been down during the revocation. It now shows any client only that it recov
 
 The outbox stayed within its quota plus one batch, the hub refused its own send before saving it, 40 of 40 genuine messages executed once, one with a 5 s timeout
 expired, and no forgery executed. That is a delay, so nothing changed. Verifying earlier hops at hubs would cost signatures on every message.
+
+## The adapted rollout tests
+
+A model that did not write the change read `TestInterruptedRotationResumes` and `TestOldDirectoryCatchesUpAndDetectsFork`. Both keep their checks of
+staging, lag and forks, and name a sequencer only where the first ledger is down. The first also checks that an uncommitted revision is not saved.

@@ -57,3 +57,4 @@ hub's receipt and checkpoint have one time, so that mutation removes the check t
 | First version | 1 to 3,100 | Passed. The first 100 took 0.35 s of CPU each and saved 9,742 messages |
 | With bursts and lasting faults | 1 to 1,200 | Passed, at 0.52 s of CPU each |
 | With both fixes (ca9b813) | 1 to 10,000 | No failure in the first 5,400 s of CPU, on an overloaded machine. It had not ended when this was written |
+| 690fc54 | 1 to 10,000 | Passed, in 5,538 s of CPU. The slowest settlement after the last fault took 108 s with a short window and 92 minutes with the real one |

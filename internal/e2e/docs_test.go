@@ -70,6 +70,7 @@ var pagePlans = map[string]pagePlan{
 		expectedOutput: []string{`"clean"`},
 	},
 	"scaling.md":   {skipReason: reasonBenchmark},
+	"scenarios.md": {skipReason: reasonBenchmark},
 	"simulator.md": {excludedLines: map[string]string{"go test": reasonGoTest}},
 	"tutorial.md":  {skipReason: "TestInstall runs its blocks"},
 }

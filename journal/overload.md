@@ -1,0 +1,67 @@
+# Overload on one machine
+
+## Problem
+
+At 30,000 messages/s a 32-core machine has 15 to 30% of idle time. Anything that used it up (a hub outage, a second load, a busy host)
+gave tens of seconds of overhead to every message, one-hop messages included, while the machine still showed idle time. There were
+four causes. Runs are of `scripts/scenarios.sh` or a close variant, one each unless several values are given, on shared hosts.
+
+## Refusing sends
+
+A leader refuses clients when its blocks are applied or committed more than 1 s late. The second condition is for slow disks, where late
+blocks never reach the pipeline. The Go producer buffers and resends after such a refusal, which hides a short overload;
+`RefuseWhenOverloaded` passes it to an open-loop sender.
+
+The signal is local. A source does not know that a hub is late, so at 70,000/s the refusals began only after about 20 s, and sources
+had resent 300,000 messages by the end.
+
+## The load generator
+
+One-hop messages were as late as four-hop ones, with almost no retries, and the generator used 0.8 cores. Its 60 event readers took one
+mutex per block, and each handover needed the kernel to schedule a thread. It fell up to 16 MB behind a hub's log, and counted that as overhead.
+Now the readers only timestamp and queue their records.
+
+My first guess was the generator's priority. At nice −20 its scheduling lag fell from 35 to 434 ms to 2 to 6 ms at p99, but the overhead's p99 on a quiet
+host was 404, 561, 601 and 728 ms, against 342 ms without it. `GOMAXPROCS=4` made no clear difference.
+
+## Disk writes
+
+MB/s written by all replicas at 30,000/s, from counters in the storage layer:
+
+| Raft log | Outboxes | Moved chunks | History | Unsettled messages | Events | Zero-filled segments | Inboxes | Pebble |
+|---|---|---|---|---|---|---|---|---|
+| 216 | 148 | 138 | 93 | 40 | 31 | 30 | 22 | 8 |
+
+The disk saturated at 1.7 GB/s under a stream of 128 KiB payloads. Most moved chunks are released seconds later, so a commit now starts its own
+file and leaves it alone for 25 s. By itself that took the writes from 30.4 to 32.2 KB per message down to 28.2 to 29.3 KB, and from 39.3 to 35.4 KB in a hub
+outage. It did not change the overhead.
+
+## The hubs' share of the CPU
+
+`up` gave each process a session, and Linux gives each session one share of the CPU. A hub's replica has eight threads and several times
+the work of another. With 20% of the machine idle, a hub leader's threads ran for 0.4 to 0.5 s per second and waited in the run queue for 1.1 to 1.4 s.
+
+Overhead in seconds for a 30 s outage of `hub-a`:
+
+| Generator | Scheduling | p50, all | p99, affected | p99, unaffected |
+|---|---|---|---|---|
+| Mutex | A session each | 3.7; 5.4; 9.4; 26; 27 | 64; 70; 70; 78; 82 | 7; 14; 45; 38; 39 |
+| Mutex | A session each, those of ordinary replicas at nice 10 | 6.7; 7.6 | 64; 68 | 45; 28 |
+| Mutex | One session, ordinary replicas at nice 8 | 4.0; 4.2 | 64; 64 | 40; 38 |
+| Mutex | A session each, hubs and the generator at nice −15 (needs root) | 2.1 | 43 | 3.0 |
+| Queue | A session each | 3.9 | 71 | 25 |
+| Queue | **One session, ordinary replicas at nice 8** | 0.44 | 39 | 1.3 |
+
+Neither change helped alone, so I first rejected the priorities. Without a fault they are within the noise, as in `cpu.md`: p99 was 252, 292, 312, 353 and
+626 ms with them, and 351, 395, 284, 300 and 484 ms without, alternately. They cost up to 6% of CPU.
+
+A sustained run without them decided it. After 15 minutes with a p50 of 137 to 289 ms, the host took 9 to 13% of the CPU for 90 s. The hubs fell behind,
+sources resent 577,000 messages, p50 reached 56 s, and it was still 27 s when I ended the run five minutes later.
+
+The priorities apply only to a host with more than 128 processes. On a smaller one, a session each protects the replicas from a build in the same terminal.
+
+## Not tried
+
+- A signal from a late hub to its sources, to refuse sends and to delay retries.
+- A retry budget in proportion to a source's own rate. Sixty ledgers may now resend 120,000 messages/s together.
+- Fair queueing between sources within a link, which is FIFO.
