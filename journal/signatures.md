@@ -52,7 +52,8 @@ The module proxy refused these, so they could not be dependencies and are **not 
 
 ## The FROST design
 
-It is `experiments/group-signatures/frost.patch`, which applies to commit 4c5364e and adds `hopgate up --group-keys`.
+It is `experiments/group-signatures/frost.patch`, which adds `hopgate up --group-keys`. Its base commit is lost (`cpu.md`), and it has conflicts
+in four files of e13b129.
 
 - `signature/frost` is FROST(Ed25519, SHA-512) with a trusted dealer. It reproduces the RFC's shares and signature, and
   `crypto/ed25519` accepts its signatures. It omits the RFC's subgroup check of commitments, which needs a full point
