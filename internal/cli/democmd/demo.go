@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -22,10 +22,9 @@ import (
 )
 
 const (
-	// The base port is drawn from a range below the ports that the kernel assigns to outgoing connections.
-	firstBasePort, basePortCount = 17000, 2500
-	maxPortAttemptCount          = 50
-	demoTimeout                  = 5 * time.Minute
+	// A demo takes one block of ports, below those that the kernel assigns to outgoing connections.
+	firstPort, endPort, portBlockSize = 17000, 19560, 128
+	demoTimeout                       = 5 * time.Minute
 )
 
 // NewCommands returns the demo command.
@@ -42,10 +41,11 @@ func runDemo(ctx context.Context, c *command.Context) (err error) {
 	// A closed terminal or pipe must lead to the cleanup too.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	network, err := buildNetwork(c)
+	network, reservation, err := buildNetwork(c)
 	if err != nil {
 		return err
 	}
+	defer reservation.Close()
 	path, err := os.MkdirTemp("", "hopgate-demo-")
 	if err != nil {
 		return err
@@ -70,26 +70,31 @@ func runDemo(ctx context.Context, c *command.Context) (err error) {
 	return showScenarios(bounded, c, directory)
 }
 
-// buildNetwork returns the demo preset on ports that are free.
-func buildNetwork(c *command.Context) (network *topology.Network, err error) {
+// buildNetwork returns the demo preset on ports that are free. reservation listens on the first port of their
+// block, so that a demo that starts at the same time takes another.
+func buildNetwork(c *command.Context) (network *topology.Network, reservation net.Listener, err error) {
 	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader}
 	for _, application := range c.Applications {
 		options.Applications = append(options.Applications, application.Name())
 	}
 	description, err := topology.GetPreset(topology.PresetDemo)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for range maxPortAttemptCount {
-		options.BasePort = firstBasePort + mathrand.IntN(basePortCount)
+	for port := firstPort; port < endPort; port += portBlockSize {
+		options.BasePort = port + 1
 		if network, err = topology.Build(description, options); err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if reservation, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
+			continue
 		}
 		if err = deploy.CheckPorts(network.Manifest.Processes); err == nil {
-			return network, nil
+			return network, reservation, nil
 		}
+		reservation.Close()
 	}
-	return nil, fmt.Errorf("found no free ports from %d to %d: %w", firstBasePort, firstBasePort+basePortCount, err)
+	return nil, nil, fmt.Errorf("found no free ports from %d to %d: %w", firstPort, endPort-1, err)
 }
 
 func removeNetwork(ctx context.Context, c *command.Context, directory netdir.Directory, start time.Time) (err error) {
