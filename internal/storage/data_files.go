@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,8 +18,6 @@ const (
 	// extentHeaderSize covers the lengths of a chunk's key and of its records.
 	extentHeaderSize = 8
 	dataBufferSize   = 128 << 10
-	// fileSizeRatio is the ratio of the largest data file to the smallest that a commit closes.
-	fileSizeRatio = 16
 )
 
 // The classes of chunk. Moved chunks have outlived their neighbours, so they get their own files
@@ -33,18 +30,13 @@ const (
 )
 
 // dataFileUsage is a data file's committed length and the part of it that chunks refer to.
-type dataFileUsage struct {
-	size, liveBytes int64
-	// evictableAt is the time before which the file's live chunks are not moved. It is not stored.
-	evictableAt time.Time
-}
+type dataFileUsage struct{ size, liveBytes int64 }
 
 // dataFileTable appends chunks to data files and accounts for their space.
 type dataFileTable struct {
-	files         numberedFiles
-	maxFileBytes  int64
-	evictionDelay time.Duration
-	usage         map[uint64]*dataFileUsage
+	files        numberedFiles
+	maxFileBytes int64
+	usage        map[uint64]*dataFileUsage
 	// newest holds the file that receives each class of chunk, if it is in usage and not full.
 	newest [classCount]uint64
 
@@ -102,12 +94,7 @@ func (t *dataFileTable) getLastNumber() uint64 { return slices.Max(t.newest[:]) 
 // closeOutput before it changes class.
 func (t *dataFileTable) writeChunk(class int, key []byte, c *chunk) error {
 	usage := t.usage[t.newest[class]]
-	maxBytes := t.maxFileBytes
-	if t.output == nil && class != classMoved {
-		// The chunks of one commit are released at about the same time, so a file of their own empties whole.
-		maxBytes /= fileSizeRatio
-	}
-	if usage == nil || usage.size >= maxBytes {
+	if usage == nil || usage.size >= t.maxFileBytes {
 		if err := t.closeOutput(); err != nil {
 			return err
 		}
@@ -132,9 +119,6 @@ func (t *dataFileTable) writeChunk(class int, key []byte, c *chunk) error {
 	c.extent = extent{file: t.newest[class], offset: usage.size, length: int64(len(header) + len(c.data))}
 	usage.size += c.extent.length
 	usage.liveBytes += c.extent.length
-	if class == classAppended {
-		usage.evictableAt = time.Now().Add(t.evictionDelay)
-	}
 	_, headerErr := t.buffer.Write(header)
 	_, err := t.buffer.Write(c.data)
 	return errors.Join(headerErr, err)
@@ -165,23 +149,22 @@ func (t *dataFileTable) releaseExtent(released extent) error {
 
 // evictFiles removes files from the table and returns them: those without a live chunk, and then
 // the emptiest while the garbage exceeds half of the live data. The caller must copy their live
-// chunks, which exceed copyBudget bytes by less than one file. Files written within evictionDelay
-// do not count, because most of their chunks are about to be released.
+// chunks, which exceed copyBudget bytes by less than one file.
 func (t *dataFileTable) evictFiles(copyBudget int64) map[uint64]dataFileUsage {
 	evicted := map[uint64]dataFileUsage{}
-	excessGarbage, now := -t.maxFileBytes/fileSizeRatio, time.Now()
+	excessGarbage := -t.maxFileBytes / 16
 	for number, usage := range t.usage {
 		if usage.liveBytes == 0 && number != t.newest[classAppended] {
 			evicted[number] = *usage
 			delete(t.usage, number)
-		} else if !now.Before(usage.evictableAt) {
+		} else {
 			excessGarbage += usage.size - usage.liveBytes - usage.liveBytes/2
 		}
 	}
 	for excessGarbage > 0 && copyBudget > 0 {
 		emptiest, lowestRatio := uint64(0), math.Inf(1)
 		for number, usage := range t.usage {
-			if ratio := float64(usage.liveBytes) / float64(usage.size); ratio < lowestRatio && !now.Before(usage.evictableAt) {
+			if ratio := float64(usage.liveBytes) / float64(usage.size); ratio < lowestRatio {
 				emptiest, lowestRatio = number, ratio
 			}
 		}

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -89,21 +87,6 @@ func TestSlowQueueDoesNotPinDiskSpace(t *testing.T) {
 }
 
 // The Store, a commit and a snapshot stream run on three goroutines, as in a replica.
-func TestChunksAreMovedOnlyAfterTheEvictionDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := &dataFileTable{
-			files: numberedFiles{fs: vfs.NewMem()}, maxFileBytes: 4 << 10, evictionDelay: time.Minute, usage: map[uint64]*dataFileUsage{},
-		}
-		released, retained := &chunk{data: make([]byte, 3000)}, &chunk{data: []byte{1}}
-		requireNoError(t, errors.Join(table.writeChunk(classAppended, []byte("a"), released),
-			table.writeChunk(classAppended, []byte("b"), retained), table.closeOutput()))
-		requireNoError(t, table.releaseExtent(released.extent))
-		requireEqual(t, "evicted files before the delay", len(table.evictFiles(1)), 0)
-		time.Sleep(time.Minute)
-		requireEqual(t, "evicted files after the delay", len(table.evictFiles(1)), 1)
-	})
-}
-
 func TestConcurrentCommitsAndSnapshots(t *testing.T) {
 	t.Parallel()
 	disk, model := openSmallDisk(t, vfs.NewMem()), NewMemoryDisk(false)

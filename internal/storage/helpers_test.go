@@ -40,7 +40,7 @@ func requireEqual[T comparable](t tester, name string, actual, expected T) {
 
 // makeSmallOptions shrinks every size, so that short histories cross every boundary.
 func makeSmallOptions(fs vfs.FS) Options {
-	return Options{fs: fs, CacheBytes: 8 << 10, chunkBytes: 256, dataFileBytes: 4 << 10, evictionDelay: -1, minSegmentBytes: 8 << 10}
+	return Options{fs: fs, CacheBytes: 8 << 10, chunkBytes: 256, dataFileBytes: 4 << 10, minSegmentBytes: 8 << 10}
 }
 
 func openSmallDisk(t tester, fs vfs.FS) Disk {

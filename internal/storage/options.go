@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,8 +18,6 @@ type Options struct {
 	chunkBytes int
 	// dataFileBytes is the size at which a queue data file is closed.
 	dataFileBytes int64
-	// evictionDelay is how long newly written chunks stay in their file, whatever garbage it holds.
-	evictionDelay time.Duration
 	// minSegmentBytes is the size of the log segments of an idle replica.
 	minSegmentBytes int64
 }
@@ -29,7 +26,6 @@ func (o Options) applyDefaults() Options {
 	o.CacheBytes = cmp.Or(max(o.CacheBytes, 0), 8<<20)
 	o.chunkBytes = cmp.Or(o.chunkBytes, 16<<10)
 	o.dataFileBytes = cmp.Or(o.dataFileBytes, 32<<20)
-	o.evictionDelay = cmp.Or(o.evictionDelay, 25*time.Second)
 	o.minSegmentBytes = cmp.Or(o.minSegmentBytes, 512<<10)
 	if o.fs == nil {
 		o.fs = vfs.Default
