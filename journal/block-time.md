@@ -60,3 +60,10 @@ These were in the first version, so their separate gains are not measured:
   Members are authenticated and not Byzantine, each signature names its digest, and receivers verify every certificate.
 - Log writes run off the actor's thread, so an fsync does not delay a block that is final.
 - There is no tick. A follower's election timer is moved only when it fires.
+
+## Several wrong clocks
+
+Thirty minutes of faults on ten machines gave 177 `negative_overhead` violations in 54 million messages. The machines' clocks were from 33 ms behind the
+generator's to 69 ms ahead. A member that is silent for 3 s leaves the median, which then steps by the gap between two clocks, and a block that was stamped
+before a forward step is final early in true time. With the clocks set equal, a third of the same schedule gave none in 17.6 million, where about 58 were
+expected. Not built: slewing the quorum's time, or a monotonic minimum wait per block that survives a leader change.

@@ -6,7 +6,7 @@ The repository's history before c8974f3 was lost, and the tree of that time was 
 cite a commit from before then (4367816, e73ee15, 05b64cc, 4c5364e, e4cc529, ca9b813, 3c92830, 56c4eca) cannot be checked out.
 
 The tag `baseline` is therefore df89c70, the first surviving commit that runs `demo` and the reference network. **It already has every change on this
-page.** `docs/performance.md` compares it with the current code.
+page.** At 30,000 messages/s for 40 s, with clean audits, its p99 overhead was 1,731, 1,473 and 740 ms, at 1,140, 1,025 and 1,029 µs per message.
 
 The original baseline was 4367816, and was never timed alternately with a later version. Five commits before it, e73ee15 was the first to run the
 reference flows: 5,000 messages/s for 60 s with a 15 s window, 299,905 executed, a clean audit,

@@ -32,9 +32,13 @@ MB/s written by all replicas at 30,000/s, from counters in the storage layer:
 |---|---|---|---|---|---|---|---|---|
 | 216 | 148 | 138 | 93 | 40 | 31 | 30 | 22 | 8 |
 
-The disk saturated at 1.7 GB/s under a stream of 128 KiB payloads. Most moved chunks are released seconds later, so a commit now starts its own
-file and leaves it alone for 25 s. By itself that took the writes from 30.4 to 32.2 KB per message down to 28.2 to 29.3 KB, and from 39.3 to 35.4 KB in a hub
-outage. It did not change the overhead.
+The disk saturated at 1.7 GB/s under a stream of 128 KiB payloads. Most moved chunks are released seconds later, so in 9e80181 a commit started its own
+file and left it alone for 25 s. By itself that took the writes from 30.4 to 32.2 KB per message down to 28.2 to 29.3 KB, and from 39.3 to 35.4 KB in a hub
+outage. It did not change the overhead on that machine.
+
+**I reverted it.** On a second machine, p99 at 30,000/s was 8,659, 2,052 and 4,915 ms with it, alternating with 1,731, 1,473 and 740 ms for `baseline`. In the
+next series it was 1,479, 290 and 642 ms without it, alternating with 4,190 and 3,039 ms with it but without the priorities below. I did not find the mechanism.
+Most runs below and in `docs/scenarios.md`, and the sustained run of `docs/performance.md`, had it. The second machine's results should be measured again.
 
 ## The hubs' share of the CPU
 
@@ -50,13 +54,14 @@ Overhead in seconds for a 30 s outage of `hub-a`:
 | Mutex | One session, ordinary replicas at nice 8 | 4.0; 4.2 | 64; 64 | 40; 38 |
 | Mutex | A session each, hubs and the generator at nice −15 (needs root) | 2.1 | 43 | 3.0 |
 | Queue | A session each | 3.9 | 71 | 25 |
-| Queue | **One session, ordinary replicas at nice 8** | 0.44 | 39 | 1.3 |
+| Queue | **One session, ordinary replicas at nice 8** | 0.44; 7.4 | 39; 61 | 1.3; 47 |
 
-Neither change helped alone, so I first rejected the priorities. Without a fault they are within the noise, as in `cpu.md`: p99 was 252, 292, 312, 353 and
+Neither change helped alone. Together they helped on the first machine and not on the second, so the evidence is thin. Without a fault they are within the noise, as in `cpu.md`: p99 was 252, 292, 312, 353 and
 626 ms with them, and 351, 395, 284, 300 and 484 ms without, alternately. They cost up to 6% of CPU.
 
 A sustained run without them decided it. After 15 minutes with a p50 of 137 to 289 ms, the host took 9 to 13% of the CPU for 90 s. The hubs fell behind,
-sources resent 577,000 messages, p50 reached 56 s, and it was still 27 s when I ended the run five minutes later.
+sources resent 577,000 messages, p50 reached 56 s, and it was still 27 s when I ended the run five minutes later. The run with them had no retry, but its host
+took at most 9%. Tests ran on 10 of its CPUs during its drain.
 
 The priorities apply only to a host with more than 128 processes. On a smaller one, a session each protects the replicas from a build in the same terminal.
 

@@ -16,6 +16,7 @@ Times are differences on the recorder's monotonic clock, so an offset of its clo
 | demo, also corrupt, clock and halt | 3 | 3,000 | 91,122 | 1 `status_of_unsaved` with the old SDK; clean with the fixed one |
 | generated, from a client bundle | 4, 5 | 3,000 | 90,248; 75,814 | clean |
 | demo, from a client bundle | 6 | 3,000 | 90,593 | clean |
+| fallowmere on ten 8-core machines, commit 03ee690, 15 faults of machines and disks | 1 | 30,000 | 4,505,673 | clean |
 
 **Faults found or confirmed.**
 
