@@ -52,6 +52,10 @@ type Ledger struct {
 	Paused bool `json:"paused,omitempty"`
 	// NoTransit keeps other ledgers' messages from being routed through this one.
 	NoTransit bool `json:"no_transit,omitempty"`
+	// SpreadTolerance is the floor that the ledger's messages may add to spread load over more paths.
+	// That relieves the busiest hub but counts as overhead, so the default of 0 spreads only over equal
+	// floors. Raise it when one hub limits the rate (journal/path-spreading.md).
+	SpreadTolerance ir.Duration `json:"spread_tolerance_ms,omitempty"`
 	// RateLimit bounds the messages per second that the ledger saves; 0 is no limit.
 	RateLimit uint32 `json:"rate_limit,omitempty"`
 	// RulesVersion is the active version of the rules; 0 means 1. An older binary stops at it.

@@ -51,6 +51,7 @@ func TestInvalidManifestsAreRefused(t *testing.T) {
 		{"must have 1 to 64", func(m *registry.Manifest) { m.Ledgers[1].Name = "../b" }},
 		{"ID 1 is repeated", func(m *registry.Manifest) { m.Ledgers[1].ID = 1 }},
 		{"ID 0", func(m *registry.Manifest) { m.Ledgers[1].ID = 0 }},
+		{"spread_tolerance_ms 10001", func(m *registry.Manifest) { m.Ledgers[0].SpreadTolerance = registry.MaxSpreadTolerance + 1 }},
 		{"finality_delay_ms -1", func(m *registry.Manifest) { m.Ledgers[0].FinalityDelay = -1 }},
 		{"payload_bytes", func(m *registry.Manifest) { m.Ledgers[0].Limits.PayloadBytes = ir.MaxPayloadSize + 1 }},
 		{"3 replicas", func(m *registry.Manifest) { m.Ledgers[0].Validators = "c-watcher" }},

@@ -11,10 +11,11 @@ import (
 
 // Limits of the records.
 const (
-	MinReplicas      = 4
-	MaxReplicas      = 7
-	MaxFinalityDelay = 10 * ir.Minute
-	MaxWindow        = 7 * 24 * ir.Hour
+	MinReplicas        = 4
+	MaxReplicas        = 7
+	MaxFinalityDelay   = 10 * ir.Minute
+	MaxSpreadTolerance = 10 * ir.Second
+	MaxWindow          = 7 * 24 * ir.Hour
 )
 
 // indexByName validates the names of records and maps each name to its record.
@@ -124,6 +125,8 @@ func (r *Registry) addLedger(ledger *Ledger) error {
 		return fmt.Errorf("finality_delay_ms %d is outside 0 to %d", ledger.FinalityDelay, MaxFinalityDelay)
 	case ledger.BlockInterval < 0 || ledger.BlockInterval > 10*ir.Second:
 		return fmt.Errorf("block_interval_ms %d is outside 0 to %d", ledger.BlockInterval, 10*ir.Second)
+	case ledger.SpreadTolerance < 0 || ledger.SpreadTolerance > MaxSpreadTolerance:
+		return fmt.Errorf("spread_tolerance_ms %d is outside 0 to %d", ledger.SpreadTolerance, MaxSpreadTolerance)
 	case ledger.Limits.PayloadBytes > ir.MaxPayloadSize:
 		return fmt.Errorf("payload_bytes %d exceeds %d", ledger.Limits.PayloadBytes, ir.MaxPayloadSize)
 	case validators == nil:

@@ -10,14 +10,15 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// route is the best allowed path of a pair of ledgers, or a path that a sender pinned.
+// route is the preferred path of a pair of ledgers, or a path that a sender pinned.
 type route struct {
 	index               uint32
 	source, destination *registry.Ledger
 	// via is the pinned path, or nil.
 	via []string
 	// hops is empty if there is no allowed path.
-	hops  []*registry.Profile
+	hops []*registry.Profile
+	// floor is the lowest of all allowed paths, so what load spreading adds counts as overhead.
 	floor time.Duration
 	// stream is set by the first send.
 	stream *streamTracker
@@ -67,9 +68,10 @@ func (t *routeTable) findRoute(source, destination string, via []string) (*route
 	if application := t.registry.GetApplication(inbox.Name); application != nil {
 		request.Policies = []*ir.Policy{&application.Policy}
 	}
-	if found, noPath := routing.Find(t.registry, request); noPath == nil {
-		r.floor = found.Floor.Std()
-		for _, link := range found.Path.Links() {
+	if best, noPath := routing.Find(t.registry, request); noPath == nil {
+		r.floor = best.Floor.Std()
+		preferred, _ := routing.FindPreferred(t.registry, request) // It fails only if Find does.
+		for _, link := range preferred.Path.Links() {
 			r.hops = append(r.hops, t.registry.GetProfile(link))
 		}
 	}

@@ -49,6 +49,7 @@ func (g *generator) buildRevision() []byte {
 	keySet.Epochs[1].ValidUntil = forgetest.Deadline
 	ledger := drawElement(g.mutator, all.Ledgers)
 	ledger.BlockInterval, ledger.RateLimit, ledger.RulesVersion, ledger.NoTransit, ledger.Limits = 1, 1, 1, true, ledger.Limits.WithDefaults()
+	ledger.SpreadTolerance = registry.MaxSpreadTolerance
 	policy := ir.Policy{Protocols: []string{"committee", "light_client", "optimistic"}, MinThreshold: 1, MaxHops: 4, ExcludedLedgers: []ir.LedgerID{9}}
 	body, err := json.Marshal(registry.Revision{Number: 1, Previous: g.network.Manifest.Network, Records: registry.Records{
 		Operators: all.Operators, Ledgers: []registry.Ledger{ledger}, Links: []registry.Link{drawElement(g.mutator, all.Links)}, KeySets: []registry.KeySet{keySet},

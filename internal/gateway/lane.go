@@ -28,7 +28,7 @@ type lane struct {
 	IsSettlement bool
 	Unsettled    sequenceSet
 
-	// Preferred is the allowed path with the lowest floor, and Route the one that attempts take now.
+	// Preferred is the result of routing.FindPreferred, and Route the path that attempts take now.
 	// Both are zero while NoPath is set.
 	Preferred, Route routing.Route
 	NoPath           *ir.Error
@@ -123,7 +123,7 @@ func (g *Gateway) refreshRoute(stream *outStream, l *lane) {
 	}
 	request, before := g.newRouteRequest(stream, l), l.Route
 	isDetour := l.Route != l.Preferred
-	l.Preferred, l.NoPath = routing.Find(g.registry, request)
+	l.Preferred, l.NoPath = routing.FindPreferred(g.registry, request)
 	if !isDetour || !routing.IsAllowed(g.registry, request, l.Route.Path) {
 		l.Route = l.Preferred
 	}

@@ -20,7 +20,12 @@ func buildPreset(t *testing.T, name string) *registry.Registry {
 	if err != nil {
 		t.Fatal(err)
 	}
-	network, err := topology.Build(preset, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{})})
+	return buildRegistry(t, preset)
+}
+
+func buildRegistry(t *testing.T, description *topology.Topology) *registry.Registry {
+	t.Helper()
+	network, err := topology.Build(description, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{})})
 	if err != nil {
 		t.Fatal(err)
 	}

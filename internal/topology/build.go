@@ -190,7 +190,8 @@ func (b *builder) addLedgersAndLinks(topology *Topology) error {
 		b.addKeySet(validators, ledger.Name+"-r", registry.RoleReplica, Signers{Size: ledger.Replicas, Threshold: ledger.Replicas/2 + 1})
 		b.added.Ledgers = append(b.added.Ledgers, registry.Ledger{
 			ID: b.lastLedgerID, Name: ledger.Name, FinalityDelay: ledger.FinalityDelay, BlockInterval: ledger.BlockInterval,
-			Validators: validators, NoTransit: ledger.NoTransit, RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits),
+			Validators: validators, NoTransit: ledger.NoTransit, SpreadTolerance: ledger.SpreadTolerance,
+			RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits),
 		})
 	}
 	linkKeys := map[string]bool{}

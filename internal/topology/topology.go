@@ -27,12 +27,13 @@ type Topology struct {
 type Ledger struct {
 	Name string `yaml:"name" json:"name"`
 	// Replicas is the number of replica processes.
-	Replicas      int         `yaml:"replicas" json:"replicas"`
-	FinalityDelay ir.Duration `yaml:"finality_delay_ms" json:"finality_delay_ms"`
-	BlockInterval ir.Duration `yaml:"block_interval_ms" json:"block_interval_ms,omitempty"`
-	NoTransit     bool        `yaml:"no_transit" json:"no_transit,omitempty"`
-	RateLimit     uint32      `yaml:"rate_limit" json:"rate_limit,omitempty"`
-	Limits        Limits      `yaml:"limits" json:"limits,omitzero"`
+	Replicas        int         `yaml:"replicas" json:"replicas"`
+	FinalityDelay   ir.Duration `yaml:"finality_delay_ms" json:"finality_delay_ms"`
+	BlockInterval   ir.Duration `yaml:"block_interval_ms" json:"block_interval_ms,omitempty"`
+	NoTransit       bool        `yaml:"no_transit" json:"no_transit,omitempty"`
+	SpreadTolerance ir.Duration `yaml:"spread_tolerance_ms" json:"spread_tolerance_ms,omitempty"`
+	RateLimit       uint32      `yaml:"rate_limit" json:"rate_limit,omitempty"`
+	Limits          Limits      `yaml:"limits" json:"limits,omitzero"`
 
 	line int
 }

@@ -87,6 +87,7 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		"  - {name: c, replicas: 4.5}":                                            "line 4: 4.5 is not a whole number",
 		"  - {name: c, replicas: many}":                                           "line 4: the str value `many`",
 		"  - {name: ../c, replicas: 4}":                                           `line 4: ledger "../c": name`,
+		"  - {name: c, replicas: 4, spread_tolerance_ms: -1}":                     "spread_tolerance_ms is -1",
 		"  - {name: c, replicas: 4, finality_delay_ms: -1}":                       "finality_delay_ms is -1",
 		"  - {name: c, replicas: 4, limits: {payload_bytes: 9999999}}":            "payload_bytes is 9999999",
 		"  - {name: c, name: d}":                                                  `line 4: mapping key "name" already defined`,

@@ -35,6 +35,8 @@ func (b *builder) checkLedger(ledger *Ledger) error {
 		return fmt.Errorf("finality_delay_ms is %d, expected 0 to %d", ledger.FinalityDelay, registry.MaxFinalityDelay)
 	case ledger.BlockInterval < 0 || ledger.BlockInterval > MaxBlockInterval:
 		return fmt.Errorf("block_interval_ms is %d, expected 0 to %d", ledger.BlockInterval, MaxBlockInterval)
+	case ledger.SpreadTolerance < 0 || ledger.SpreadTolerance > registry.MaxSpreadTolerance:
+		return fmt.Errorf("spread_tolerance_ms is %d, expected 0 to %d", ledger.SpreadTolerance, registry.MaxSpreadTolerance)
 	case ledger.Limits.PayloadBytes > ir.MaxPayloadSize:
 		return fmt.Errorf("payload_bytes is %d, expected at most %d", ledger.Limits.PayloadBytes, ir.MaxPayloadSize)
 	}

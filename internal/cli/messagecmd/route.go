@@ -47,7 +47,7 @@ func newRouteCommand(c *command.Context) *cobra.Command {
 		} else if route.Flags().Changed("app") {
 			return ir.Errorf(ir.CodeUnknownApplication, "no application is called %q", *applicationName)
 		}
-		found, refusal := routing.Find(current, request)
+		found, refusal := routing.FindPreferred(current, request)
 		if refusal != nil {
 			return refusal
 		}

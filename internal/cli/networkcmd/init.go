@@ -23,6 +23,7 @@ type initFlags struct {
 	topologyPath, preset, hostsPath string
 	basePort                        int
 	challengeWindow, blockInterval  time.Duration
+	spreadTolerance                 time.Duration
 	historyBytes, eventBytes        uint64
 }
 
@@ -36,6 +37,7 @@ func addInitFlags(target *cobra.Command) *initFlags {
 	flags.IntVar(&f.basePort, "base-port", defaultInitFlags.basePort, "first port on each machine")
 	flags.DurationVar(&f.challengeWindow, "challenge-window", 0, "replace the window of every optimistic link")
 	flags.DurationVar(&f.blockInterval, "block-interval", 0, "replace every ledger's least time between blocks")
+	flags.DurationVar(&f.spreadTolerance, "spread-tolerance", 0, "replace the floor that every ledger may add to spread load over more paths")
 	flags.Uint64Var(&f.historyBytes, "history-bytes", 0, "replace every ledger's bound on the history kept for proofs")
 	flags.Uint64Var(&f.eventBytes, "event-bytes", 0, "replace every ledger's bound on its event log")
 	target.MarkFlagsMutuallyExclusive("topology", "preset")
@@ -73,6 +75,10 @@ func (f *initFlags) loadTopology() (description *topology.Topology, err error) {
 	if err != nil {
 		return nil, err
 	}
+	spreadTolerance, err := convertDuration("spread-tolerance", f.spreadTolerance, registry.MaxSpreadTolerance)
+	if err != nil {
+		return nil, err
+	}
 	if f.topologyPath == "" {
 		if description, err = topology.GetPreset(f.preset); err != nil {
 			return nil, command.UsageErrorf("%v", err)
@@ -83,6 +89,7 @@ func (f *initFlags) loadTopology() (description *topology.Topology, err error) {
 	for index := range description.Ledgers {
 		ledger := &description.Ledgers[index]
 		ledger.BlockInterval = cmp.Or(blockInterval, ledger.BlockInterval)
+		ledger.SpreadTolerance = cmp.Or(spreadTolerance, ledger.SpreadTolerance)
 		ledger.Limits.HistoryBytes = cmp.Or(f.historyBytes, ledger.Limits.HistoryBytes)
 		ledger.Limits.EventBytes = cmp.Or(f.eventBytes, ledger.Limits.EventBytes)
 	}

@@ -78,13 +78,15 @@ func mapLimits(limits *registry.Limits) map[string]*uint64 {
 
 // ledgerSettings are the flags that ledger add and ledger set share.
 type ledgerSettings struct {
-	allowsTransit bool
-	rateLimit     uint32
-	limits        registry.Limits
+	allowsTransit   bool
+	spreadTolerance ir.Duration
+	rateLimit       uint32
+	limits          registry.Limits
 }
 
 func (s *ledgerSettings) addFlags(target *cobra.Command) {
 	target.Flags().BoolVar(&s.allowsTransit, "transit", true, "let other ledgers' messages pass through; --transit=false forbids it")
+	target.Flags().Var((*durationValue)(&s.spreadTolerance), "spread-tolerance", "floor that the ledger's messages may add to spread load over more paths")
 	target.Flags().Uint32Var(&s.rateLimit, "rate-limit", 0, "messages per second that the ledger saves; 0 is no limit")
 	for name, limit := range mapLimits(&s.limits) {
 		target.Flags().Uint64Var(limit, name, 0, "the "+strings.TrimSuffix(name, "-bytes")+" quota; 0 is the default")
@@ -93,15 +95,16 @@ func (s *ledgerSettings) addFlags(target *cobra.Command) {
 
 func newLedgerSetCommand(c *command.Context) (set *cobra.Command) {
 	var settings ledgerSettings
-	set = newLedgerEditCommand(c, "set", "Change a ledger's transit rule, rate limit or quotas", func(ledger *registry.Ledger) {
+	set = newLedgerEditCommand(c, "set", "Change a ledger's transit rule, spread tolerance, rate limit or quotas", func(ledger *registry.Ledger) {
 		copyIfChanged(set, "transit", &ledger.NoTransit, !settings.allowsTransit)
+		copyIfChanged(set, "spread-tolerance", &ledger.SpreadTolerance, settings.spreadTolerance)
 		copyIfChanged(set, "rate-limit", &ledger.RateLimit, settings.rateLimit)
 		for name, limit := range mapLimits(&ledger.Limits) {
 			copyIfChanged(set, name, limit, *mapLimits(&settings.limits)[name])
 		}
 	})
 	settings.addFlags(set)
-	set.MarkFlagsOneRequired(append(slices.Sorted(maps.Keys(mapLimits(&settings.limits))), "transit", "rate-limit")...)
+	set.MarkFlagsOneRequired(append(slices.Sorted(maps.Keys(mapLimits(&settings.limits))), "transit", "spread-tolerance", "rate-limit")...)
 	return set
 }
 
@@ -113,6 +116,7 @@ func newLedgerAddCommand(c *command.Context) *cobra.Command {
 	add := newChangeCommand(c, "add NAME", "Add a ledger and start its replicas", cobra.ExactArgs(1), func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
 		ledger.Name = arguments[0]
 		ledger.NoTransit = !settings.allowsTransit
+		ledger.SpreadTolerance = settings.spreadTolerance
 		ledger.RateLimit = settings.rateLimit
 		ledger.Limits = topology.Limits(settings.limits)
 		var links []topology.Link

@@ -22,6 +22,7 @@ const asLedger = asSparseObject({
   relayers: asNames,
   paused: asBoolean,
   no_transit: asBoolean,
+  spread_tolerance_ms: asNumber(),
   rate_limit: asUint32,
   rules_version: asUint32,
   limits: asSparseObject({
@@ -136,6 +137,7 @@ function checkLedger(records: Records, ledger: Ledger): void {
     ledger.finality_delay_ms <= 600_000 && ledger.block_interval_ms <= 10_000 && ledger.limits.payload_bytes <= MAX_PAYLOAD_SIZE,
     `finality_delay_ms, block_interval_ms or payload_bytes of ledger ${name} is too large`,
   );
+  checkRecord(ledger.spread_tolerance_ms <= 10_000, `spread_tolerance_ms of ledger ${name} exceeds 10000`);
   checkRecord(id >= 1 && id <= MAX_LEDGER_ID, `ledger ${name} has ID ${id}, expected 1 to ${MAX_LEDGER_ID}`);
   checkProcesses(records, relayers, `relayers of ledger ${name}`);
   const keySet = records.keySets.get(validators);
