@@ -105,10 +105,10 @@ func (r *Replica) advancePipeline() {
 		}
 		r.setDeadline(&p.timer, r.toDeadline(min(wake, r.getPipelineWake())), nil)
 	}
-	if p.pendingBytes < r.config.MaxPendingBytes {
-		r.deliverResponses(p.heldResponses)
-		clear(p.heldResponses)
-		p.heldResponses = p.heldResponses[:0]
+	// Raft reads the entries of held responses when it campaigns, and applied entries may be compacted.
+	for len(p.heldResponses) > 0 && (p.pendingBytes < r.config.MaxPendingBytes || p.heldResponses[0].GetEntries()[0].GetIndex() <= r.applied.index) {
+		r.step(p.heldResponses[0])
+		p.heldResponses[0], p.heldResponses = nil, p.heldResponses[1:]
 	}
 }
 
