@@ -41,6 +41,9 @@ type Environment interface {
 	// Send queues frame for the process named to and never blocks. Frames may be lost; those
 	// that arrive are normally in order. The caller must not modify frame afterwards.
 	Send(to string, frame []byte)
+	// ReleaseConnection closes the connection to peer, if any, without a Disconnect hint. The next
+	// frame from either side opens a new one.
+	ReleaseConnection(peer string)
 	// After runs callback as an event once delay has elapsed.
 	After(delay time.Duration, callback func()) Timer
 	// Offload runs work concurrently with the actor, then done as an event.

@@ -171,6 +171,31 @@ func TestIdleConnectionClosesWithoutHint(t *testing.T) {
 	receiver.expectNoEvents()
 }
 
+func TestReleasedConnectionClosesWithoutHintAndReopens(t *testing.T) {
+	network := newTestNetwork(t)
+	a, b := network.startProcess("a", loopbackAddress), network.startProcess("b", loopbackAddress)
+	for name, releasers := range map[string][]*testProcess{"dialler": {a}, "acceptor": {b}, "both": {a, b}} {
+		a.sendText("b", name)
+		b.expectText("a", name)
+		for _, releaser := range releasers {
+			releaser.runEvent(func() {
+				releaser.environment.ReleaseConnection("a")
+				releaser.environment.ReleaseConnection("b")
+			})
+		}
+		waitUntil(t, "the connection is closed", func() bool { return a.GetStatistics().Connections+b.GetStatistics().Connections == 0 })
+	}
+	a.sendText("b", "before")
+	b.expectText("a", "before")
+	a.runEvent(func() {
+		a.environment.ReleaseConnection("b")
+		a.environment.Send("b", []byte("while closing"))
+	})
+	b.expectText("a", "while closing")
+	a.expectNoEvents()
+	b.expectNoEvents()
+}
+
 func TestBlockedPeers(t *testing.T) {
 	network := newTestNetwork(t)
 	a, b := network.startProcess("a", loopbackAddress), network.startProcess("b", loopbackAddress)

@@ -145,6 +145,14 @@ func (r *Runtime) closeIfRevoked(remote *peer) {
 	}
 }
 
+// releaseConnection keeps the connection of a runtime that does not listen, since the peer could not
+// open the next one.
+func (r *Runtime) releaseConnection(name string) {
+	if remote := r.peers[name]; remote != nil && remote.connection != nil && !remote.connection.isClosing && r.listener != nil {
+		remote.connection.requestClose()
+	}
+}
+
 // closeIdleConnections runs once per IdleTimeout. Only the dialler of a connection closes it, and
 // only if it listens, so that either side can open the next one.
 func (r *Runtime) closeIdleConnections() {

@@ -214,6 +214,8 @@ func (e environment) Random() *rand.Rand           { return e.runtime.random }
 func (e environment) Logger() *slog.Logger         { return e.runtime.config.Logger }
 func (e environment) Send(to string, frame []byte) { e.runtime.queueFrame(to, frame) }
 
+func (e environment) ReleaseConnection(peer string) { e.runtime.releaseConnection(peer) }
+
 func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }

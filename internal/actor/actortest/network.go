@@ -16,7 +16,7 @@ type link struct {
 	lastArrival time.Duration
 	extraDelay  time.Duration
 	isBlocked   bool
-	// isConnected is set once a frame has been sent, until either end stops.
+	// isConnected is set once a frame has been sent, until either end stops or releases the connection.
 	isConnected bool
 	// isHintPending is set while a Disconnect hint about the receiver is scheduled for the sender.
 	isHintPending bool
@@ -97,6 +97,18 @@ func (i *incarnation) Send(to string, frame []byte) {
 	if world.drawOutcome(world.options.DuplicationRate) {
 		world.schedule(world.drawArrival(outbound), sent)
 	}
+}
+
+func (i *incarnation) ReleaseConnection(peer string) {
+	other := i.world.getProcess(peer)
+	i.getLink(other).isConnected = false
+	other.getLink(i.process).isConnected = false
+}
+
+// IsConnected reports whether a transport would hold a connection between the two processes.
+func (w *World) IsConnected(name, peer string) bool {
+	named, other := w.getProcess(name), w.getProcess(peer)
+	return w.IsRunning(name) && w.IsRunning(peer) && (named.getLink(other).isConnected || other.getLink(named).isConnected)
 }
 
 // drawArrival returns an arrival time that keeps the order of the link.

@@ -18,8 +18,8 @@ const (
 	maxSearchInterval = 400 * time.Millisecond
 )
 
-// leaderSearch is a client's view of who leads. The client asks one replica at a time, so it
-// normally holds one or two connections per ledger.
+// leaderSearch is a client's view of who leads. The client asks one replica at a time, and keeps
+// only the leader's connection once it has found it.
 type leaderSearch struct {
 	// target is the index of the leader or, without hasLeader, of the replica that was asked last.
 	target          int
@@ -127,6 +127,7 @@ func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
 			c.adoptLeader(leaderIndex, status.Term)
 		}
 	case replicaIndex != c.target:
+		c.releaseFollowers() // The late answer may have come over a new connection.
 	case leaderIndex >= 0 && !c.hasFollowedHint && c.timer != nil:
 		c.hasLeader = false
 		c.hasFollowedHint = true
@@ -138,12 +139,23 @@ func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
 	}
 }
 
+// releaseFollowers closes the connections that a finished search has opened. A search that lasts
+// for an election reaches every replica.
+func (c *Client) releaseFollowers() {
+	for index, replica := range c.replicas {
+		if c.hasLeader && index != c.target {
+			c.env.ReleaseConnection(replica)
+		}
+	}
+}
+
 func (c *Client) adoptLeader(leaderIndex int, term uint64) {
 	isOtherReplica := leaderIndex != c.target
 	c.target, c.term, c.hasLeader = leaderIndex, term, true
 	c.attemptCount = 0
 	c.silentTickCount = 0
 	c.hasFollowedHint = false
+	c.releaseFollowers()
 	if c.timer != nil {
 		if isOtherReplica {
 			c.sendSubscription()
