@@ -11,14 +11,15 @@ import (
 	"github.com/fallowmere/hopgate/internal/storage"
 )
 
-var chaosSeedCount = flag.Uint64("ledger.seeds", 40, "number of seeds of TestRandomFaults")
+var chaosSeedCount = flag.Uint64("ledger.seeds", 40, "number of seeds of each TestRandomFaults test")
 
 // chaos injects random faults. It keeps within the fault model: at most a minority of the replicas
-// have lost data and not caught up, and at most one clock is wrong.
+// have lost data and not caught up, and at most one clock jumps.
 type chaos struct {
 	*testGroup
-	backups   map[*testReplica]*storage.MemoryDisk
-	isDamaged map[*testReplica]bool
+	backups       map[*testReplica]*storage.MemoryDisk
+	isDamaged     map[*testReplica]bool
+	hasClockJumps bool
 }
 
 // markDamaged reports whether replica may lose data now.
@@ -77,7 +78,9 @@ func (c *chaos) injectFault() {
 		c.world.Pause(replica.name)
 		c.world.After(time.Duration(random.IntN(2000))*time.Millisecond, func() { c.world.Resume(replica.name) })
 	case 12:
-		c.world.SetClockOffset(c.replicas[0].name, time.Duration(random.IntN(7200)-3600)*time.Second)
+		if c.hasClockJumps {
+			c.world.SetClockOffset(c.replicas[0].name, time.Duration(random.IntN(7200)-3600)*time.Second)
+		}
 	case 13:
 		replica.disk.FailWrite(1 + random.IntN(5))
 	case 14:
@@ -104,13 +107,27 @@ func (c *chaos) repairFaults() {
 
 func runChaos(t *testing.T, seed uint64) *testGroup {
 	g := newTestGroup(t, seed, 4+int(seed%4), useSmallLimits)
-	c := &chaos{testGroup: g, backups: map[*testReplica]*storage.MemoryDisk{}, isDamaged: map[*testReplica]bool{}}
+	g.runRandomFaults(seed, true)
+	for index, block := range g.blocks {
+		if early := block.time.Add(testFinalityDelay).Std().Sub(block.appliedAt); early > maxClockLead {
+			t.Fatalf("block %d was applied %s before its finality", index+1, early)
+		}
+	}
+	return g
+}
+
+func hasUnreliableNetwork(seed uint64) bool { return seed%3 == 0 }
+
+// runRandomFaults injects faults under load, repairs them and checks that the group converges.
+func (g *testGroup) runRandomFaults(seed uint64, hasClockJumps bool) {
+	t := g.t
+	c := &chaos{testGroup: g, hasClockJumps: hasClockJumps, backups: map[*testReplica]*storage.MemoryDisk{}, isDamaged: map[*testReplica]bool{}}
 	g.world.OnFail = func(name string, err error) {
 		if !errors.Is(err, storage.ErrInjected) {
 			t.Fatalf("%s failed at %s: %v", name, g.world.Elapsed(), err)
 		}
 	}
-	if seed%3 == 0 {
+	if hasUnreliableNetwork(seed) {
 		g.world.SetOptions(actortest.Options{
 			LossRate: 0.03, DuplicationRate: 0.03, ReorderRate: 0.05, ReorderDelay: actortest.Range{Min: time.Millisecond, Max: 400 * time.Millisecond},
 			OffloadDelay: actortest.Range{Max: 20 * time.Millisecond},
@@ -128,7 +145,7 @@ func runChaos(t *testing.T, seed uint64) *testGroup {
 	// The first pass lets pending write failures and pauses take effect.
 	for range 3 {
 		c.repairFaults()
-		g.world.RunFor(2 * time.Second)
+		g.world.RunFor(max(2*time.Second, g.config.FinalityDelay.Std()))
 	}
 	stopRepairs := g.repeat(time.Second, c.repairFaults)
 	stopLoad()
@@ -138,17 +155,11 @@ func runChaos(t *testing.T, seed uint64) *testGroup {
 		return len(*heights) > 0 && (*heights)[len(*heights)-1] == uint64(len(g.blocks))
 	})
 	stopRepairs()
-	for index, block := range g.blocks {
-		if early := block.time.Add(testFinalityDelay).Std().Sub(block.appliedAt); early > maxClockLead {
-			t.Fatalf("block %d was applied %s before its finality", index+1, early)
-		}
-	}
 	for _, replica := range g.replicas {
 		if count := replica.counters.MalformedFrames; count > 0 {
 			t.Fatalf("%s dropped %d frames of its peers", replica.name, count)
 		}
 	}
-	return g
 }
 
 func TestRandomFaults(t *testing.T) {

@@ -1,174 +1,186 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// Clock values are durations since the Unix epoch. An offset is a clock value minus the local
-// monotonic time, so a jump of the local wall clock does not change what is known about a peer.
+// The ledger's time follows the lower median of all members' wall clocks, silent members included.
+// It runs on the leader's monotonic clock, passes from leader to leader, and steps only when the
+// samples prove that the median is elsewhere. journal/block-time.md has the argument.
 
 const (
-	// driftDivisor bounds the rate difference of two monotonic clocks: 200 parts per million.
-	driftDivisor = 5000
-	// maxSampleAge is the time after which a silent peer's clock no longer counts.
-	maxSampleAge = 3 * time.Second
-	// maxClockLead bounds how far a leader's own clock can move the quorum's time beyond what the
-	// median is known to have reached. So no replica applies a block earlier than that.
+	// maxClockLead bounds how far a leader's own clock can move finality beyond what the median is
+	// known to have reached.
 	maxClockLead = 2 * time.Millisecond
-	// maxClockValue, in the year 2116, keeps all clock arithmetic from overflowing.
-	maxClockValue = never - 1
+	// outlierDistance is the distance from the ledger's time beyond which a single clock is ignored.
+	outlierDistance = 250 * time.Millisecond
+	// restartMargin covers the measurement error of a previous leader whose time was not inherited.
+	restartMargin = 50 * time.Millisecond
+	// clockWarmup is how long a new ledger's first leader expects its samples to improve.
+	clockWarmup = 5 * heartbeatInterval
 )
 
-// clockReading is the clock part of a frame's header.
-type clockReading struct {
-	// elapsed is the sender's monotonic time.
-	elapsed time.Duration
-	// echo is a lower bound of the receiver's monotonic time when the frame was sent.
-	echo  time.Duration
-	value time.Duration
-	// isQuorumTime is set by a leader. Otherwise value is the sender's wall clock.
-	isQuorumTime bool
-	// uncertainty is how far the median may be ahead of a leader's value.
-	uncertainty time.Duration
-}
-
-func (c clockReading) append(frame []byte) []byte {
-	frame = wire.AppendUint(wire.AppendUint(wire.AppendUint(frame, c.elapsed), c.echo), c.value)
-	return wire.AppendUint(wire.AppendBool(frame, c.isQuorumTime), c.uncertainty)
-}
-
-func readClockReading(reader *wire.Reader) clockReading {
-	read := func() time.Duration { return time.Duration(reader.Bounded(uint64(maxClockValue))) }
-	return clockReading{elapsed: read(), echo: read(), value: read(), isQuorumTime: reader.Bool(), uncertainty: read()}
-}
-
-// offsetBounds contains the offset of a remote clock, whatever the delays of the frames were.
-type offsetBounds struct {
-	low, high, sampledAt time.Duration
-	isKnown              bool
-}
-
-// addSample narrows the bounds. A sample outside them means that the clock jumped, and replaces them.
-func (b *offsetBounds) addSample(low, high, now time.Duration) {
-	drift := (now - b.sampledAt) / driftDivisor
-	if b.isKnown && low <= b.high+drift && high >= b.low-drift {
-		low, high = max(low, b.low-drift), min(high, b.high+drift)
-	}
-	*b = offsetBounds{low: low, high: high, sampledAt: now, isKnown: true}
-}
-
-func (b *offsetBounds) isFresh(now time.Duration) bool {
-	return b.isKnown && now-b.sampledAt <= maxSampleAge
-}
-
-type peerClock struct {
-	wall, quorum offsetBounds
-	// maxMedianOffset is an upper bound of the median's offset, from a leader's last frame.
-	maxMedianOffset time.Duration
-	// elapsed is the peer's monotonic time in its last frame, which arrived at receivedAt.
-	elapsed, receivedAt time.Duration
-	hasReading          bool
-}
-
-func (c *peerClock) addReading(reading clockReading, isEchoValid bool, now time.Duration) {
-	c.elapsed = reading.elapsed
-	c.receivedAt = now
-	c.hasReading = true
-	if !isEchoValid {
-		return
-	}
-	low := reading.value - now
-	high := reading.value - min(reading.echo, now)
-	if reading.isQuorumTime {
-		c.quorum.addSample(low, high, now)
-		c.maxMedianOffset = min(high+reading.uncertainty, maxClockValue)
-	} else {
-		c.wall.addSample(low, high, now)
-	}
-}
-
-// quorumClock is the ledger's time. Without new samples it continues on the monotonic clock.
+// quorumClock is the ledger's time, with offset <= ledgerOffset <= stampOffset <= maxOffset.
 type quorumClock struct {
-	// offset decides finality.
+	// offset decides finality. It does not exceed the stampOffset of any block in the log that was
+	// closed less than the finality delay ago.
 	offset time.Duration
-	// stampOffset, which is not less, gives a leader's block times.
+	// ledgerOffset is the time that the next leader inherits. A follower has a lower bound of it.
+	ledgerOffset time.Duration
+	// stampOffset gives a leader's block times. On a follower it is an upper bound of ledgerOffset.
 	stampOffset time.Duration
-	// maxOffset is an upper bound of the median's offset.
+	// maxOffset gives a time by which every block that any replica has applied is final.
 	maxOffset time.Duration
-	isKnown   bool
-	// isMedian is true once this replica has computed the offset as the current leader.
+	// nextOffset is a minimum of ledgerOffset, and nextMaxOffset a maximum of stampOffset.
+	nextOffset, nextMaxOffset pendingOffset
+	// Until warmupEnd, block times have at least warmupOffset, which is close to the median's upper
+	// bound. Better samples then shorten no window.
+	warmupOffset, warmupEnd time.Duration
+	isKnown                 bool
+	// isMedian is true once this replica has computed the offsets as the current leader.
 	isMedian bool
 }
 
-func (r *Replica) readWallClock() time.Duration {
-	return min(max(r.env.Now().Sub(time.Unix(0, 0)), 0), maxClockValue)
+// pendingOffset is an extreme of a leader's time since startedAt.
+type pendingOffset struct{ value, startedAt time.Duration }
+
+// applyPendingOffsets uses each pending offset once the blocks from before its startedAt are final.
+func (c *quorumClock) applyPendingOffsets(now, finalityDelay time.Duration) {
+	if c.offset == c.nextOffset.value || now-c.nextOffset.startedAt >= finalityDelay {
+		c.offset, c.nextOffset = c.nextOffset.value, pendingOffset{c.ledgerOffset, now}
+	}
+	// After a backward step, the earlier blocks are final later by the size of the step.
+	if step := c.maxOffset - c.nextMaxOffset.value; step == 0 || now-c.nextMaxOffset.startedAt >= finalityDelay+step {
+		c.maxOffset, c.nextMaxOffset = c.nextMaxOffset.value, pendingOffset{c.stampOffset, now}
+	}
 }
 
-func (r *Replica) readClock(peer *member) clockReading {
-	reading := clockReading{elapsed: r.env.Elapsed(), isQuorumTime: r.clock.isMedian}
-	if peer.clock.hasReading {
-		held := reading.elapsed - peer.clock.receivedAt
-		reading.echo = peer.clock.elapsed + held - held/driftDivisor
-	}
-	if reading.isQuorumTime {
-		reading.value = min(max(reading.elapsed+r.clock.offset, 0), maxClockValue)
-		reading.uncertainty = min(r.clock.maxOffset-r.clock.offset, maxClockValue)
-	} else {
-		reading.value = r.readWallClock()
-	}
-	return reading
+// clampToMedian makes the least step that puts the time within the median's bounds, low and high.
+func (c *quorumClock) clampToMedian(low, high time.Duration) {
+	c.stampOffset = clampDuration(c.stampOffset, low, high)
+	c.warmupOffset = min(c.warmupOffset, high-maxClockLead)
+	c.ledgerOffset = min(max(c.ledgerOffset, low+maxClockLead), c.stampOffset)
+	c.offset, c.nextOffset.value = min(c.offset, c.ledgerOffset), min(c.nextOffset.value, c.ledgerOffset)
+	c.maxOffset, c.nextMaxOffset.value = max(c.maxOffset, c.stampOffset), max(c.nextMaxOffset.value, c.stampOffset)
 }
 
-// updateQuorumClock makes a follower use a lower bound of its leader's time, so that it applies no
-// block before the leader may. A leader uses its own wall clock, clamped to the bounds of the
-// members' median: a correct clock is exact, and a wrong one is off by at most a one-way delay.
+// followLeader uses a lower bound of the leader's time, so that a follower applies no block before
+// the leader may.
+func (c *quorumClock) followLeader(leader *memberClock) {
+	reading := &leader.leaderReading
+	if reading.ledgerTime == 0 {
+		return
+	}
+	low := clampDuration(reading.ledgerTime-reading.elapsed+leader.monotonic.low, -maxClockValue, maxClockValue)
+	high := clampDuration(reading.ledgerTime-reading.elapsed+leader.monotonic.high, low, maxClockValue)
+	*c = quorumClock{
+		offset:       low - min(reading.finalityLag, reading.ledgerTime),
+		ledgerOffset: low,
+		stampOffset:  high,
+		maxOffset:    min(high+reading.readLead, maxClockValue),
+		nextOffset: pendingOffset{
+			value:     low - min(reading.nextFinalityLag, reading.ledgerTime),
+			startedAt: reading.elapsed - reading.nextOffsetAge - leader.monotonic.low,
+		},
+		isKnown: true,
+	}
+}
+
 func (r *Replica) updateQuorumClock() {
-	if r.leader == nil {
-		return
-	}
-	if r.leader != r.self {
-		if bounds := &r.leader.clock.quorum; bounds.isFresh(r.env.Elapsed()) {
-			r.clock = quorumClock{offset: bounds.low, maxOffset: r.leader.clock.maxMedianOffset, isKnown: true}
-		}
-		return
-	}
-	wallClock := r.readWallClock()
-	now := r.env.Elapsed()
-	ownOffset := wallClock - now
-	var lowBuffer, highBuffer [ir.MaxSigners]time.Duration
-	lows := append(lowBuffer[:0], ownOffset)
-	highs := append(highBuffer[:0], ownOffset)
-	for _, peer := range r.peers {
-		if bounds := &peer.clock.wall; bounds.isFresh(now) {
-			lows = append(lows, bounds.low)
-			highs = append(highs, bounds.high)
-		}
-	}
-	if len(lows) < r.majority {
-		return
-	}
-	slices.Sort(lows)
-	slices.Sort(highs)
-	low, high := lows[(len(lows)-1)/2], highs[len(highs)/2]
-	stampOffset := min(max(ownOffset, low), high)
-	r.clock = quorumClock{
-		offset:      min(stampOffset, low+maxClockLead),
-		stampOffset: stampOffset,
-		maxOffset:   high,
-		isKnown:     true,
-		isMedian:    true,
+	if r.leader == r.self {
+		r.updateLeaderClock()
+	} else if r.leader != nil {
+		r.clock.followLeader(&r.leader.clock)
 	}
 }
 
+func (r *Replica) getMedianRank() int { return (len(r.members) - 1) / 2 }
+
+func (r *Replica) updateLeaderClock() {
+	c, now := &r.clock, r.sampleOwnClock()
+	if !c.isMedian && !r.startLeaderClock(now) {
+		return
+	}
+	minSampledAt := now - maxSampleAge
+	if clocks := r.sortWallClocks(minSampledAt, r.findOutlier(minSampledAt)); clocks.count >= r.majority {
+		// The unknown clocks may all be behind the known ones, or all ahead.
+		rank, unknownCount := r.getMedianRank(), len(r.members)-clocks.count
+		c.clampToMedian(clocks.lows[rank-unknownCount], clocks.highs[rank])
+	}
+	c.applyPendingOffsets(now, r.config.FinalityDelay.Std())
+	if r.log.last.index <= max(r.applied.index, 1) && len(r.proposer.proposals) == 0 {
+		// No block is pending (entry 1 is never a block), so a forward step makes none final early.
+		c.offset, c.nextOffset.value = c.ledgerOffset, c.ledgerOffset
+	}
+}
+
+// startLeaderClock sets a new leader's time to its estimate of the median, clamped to the bounds of
+// the time that it inherits. It returns false without samples of a majority.
+func (r *Replica) startLeaderClock(now time.Duration) bool {
+	c, clocks := &r.clock, r.sortWallClocks(0, nil)
+	if clocks.count < r.majority {
+		return false
+	}
+	// Unknown clocks count as ahead, so that their first samples cause a backward step, which
+	// shortens no window. maxRank excludes the highest clock, which may be wrong.
+	maxRank := max(clocks.count-2, 0)
+	rank := min(r.getMedianRank(), maxRank)
+	low, high := clocks.lows[rank], clocks.highs[rank]
+	if c.isKnown {
+		low, high = clampDuration(low, c.ledgerOffset, c.stampOffset), clampDuration(high, c.ledgerOffset, c.stampOffset)
+	} else {
+		// The blocks in the log may have the time of another clock than the median.
+		c.offset, c.maxOffset = clocks.lows[0]-restartMargin, clocks.highs[maxRank]
+		c.nextOffset = pendingOffset{low, now}
+	}
+	if r.log.last.index <= 1 {
+		c.warmupOffset, c.warmupEnd = high-maxClockLead, now+clockWarmup
+	}
+	c.ledgerOffset, c.stampOffset = low, low
+	if ownOffset := r.self.clock.wall.low; ownOffset >= low && ownOffset <= high {
+		// With synchronized clocks, the leader's own clock is exact.
+		c.stampOffset = ownOffset
+		if ownOffset <= low+maxClockLead {
+			c.ledgerOffset = ownOffset
+		}
+	}
+	c.maxOffset = max(c.maxOffset, c.stampOffset)
+	c.isKnown, c.isMedian = true, true
+	c.nextMaxOffset = pendingOffset{c.stampOffset, now}
+	return true
+}
+
+// findOutlier returns the only member whose clock, sampled at or after minSampledAt, is more than
+// outlierDistance from the ledger's time, or nil. If it counted, its jump would move the median by
+// the gap between two other clocks.
+func (r *Replica) findOutlier(minSampledAt time.Duration) (outlier *member) {
+	low, high := r.clock.stampOffset-outlierDistance, r.clock.stampOffset+outlierDistance
+	for _, m := range r.members {
+		if bounds := &m.clock.wall; bounds.isSampledSince(minSampledAt) && (bounds.high < low || bounds.low > high) {
+			if outlier != nil || len(r.peers) == 0 {
+				return nil
+			}
+			outlier = m
+		}
+	}
+	return outlier
+}
+
+// getQuorumTime returns the time that decides finality.
 func (r *Replica) getQuorumTime() time.Duration { return r.env.Elapsed() + r.clock.offset }
+
+// getLedgerTime is ahead of getQuorumTime while a forward step does not count for finality yet.
+func (r *Replica) getLedgerTime() time.Duration { return r.env.Elapsed() + r.clock.ledgerOffset }
 
 // getNextBlockTime rounds up, so that a block's time is not before its transactions' arrival.
 func (r *Replica) getNextBlockTime() ir.Time {
-	return max(ir.Time((r.env.Elapsed() + r.clock.stampOffset + time.Millisecond - 1).Milliseconds()), r.proposer.lastBlockTime)
+	now, offset := r.env.Elapsed(), r.clock.stampOffset
+	if now < r.clock.warmupEnd {
+		offset = max(offset, r.clock.warmupOffset)
+	}
+	return max(ir.Time((now + offset + time.Millisecond - 1).Milliseconds()), r.proposer.lastBlockTime)
 }
 
 // toClockValue converts a block time, and saturates at never.

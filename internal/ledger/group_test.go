@@ -38,10 +38,19 @@ type blockRecord struct {
 	time   ir.Time
 	// appliedAt is the true time at which the first replica applied the block.
 	appliedAt time.Time
+	// admission is that of the block's last transaction, or zero for an empty block.
+	admission admissionRecord
+}
+
+// admissionRecord is the true time and the next block time at a transaction's first admission.
+type admissionRecord struct {
+	admittedAt time.Time
+	blockTime  ir.Time
 }
 
 // testGroup is a ledger in a simulated world. It fails the test as soon as two replicas apply
-// different blocks at one height.
+// different blocks at one height, or one applies a transaction within the finality delay of its
+// admission, in true time.
 type testGroup struct {
 	t        testing.TB
 	world    *actortest.World
@@ -49,18 +58,19 @@ type testGroup struct {
 	replicas []*testReplica
 	keys     [2][]ir.PublicKey
 	getTime  func() time.Time
-	// mutex guards blocks when the replicas run on real threads.
-	mutex     sync.Mutex
-	blocks    []blockRecord
-	confirmed []string
-	sentCount int
+	// mutex guards blocks and admissions when the replicas run on real threads.
+	mutex      sync.Mutex
+	blocks     []blockRecord
+	admissions map[string]admissionRecord
+	confirmed  []string
+	sentCount  int
 	// isFailureExpected allows replicas to stop through Environment.Fail.
 	isFailureExpected bool
 }
 
 // newStoppedGroup returns a group without a world.
 func newStoppedGroup(t testing.TB, size int, configure func(*Config)) *testGroup {
-	g := &testGroup{t: t, getTime: time.Now}
+	g := &testGroup{t: t, getTime: time.Now, admissions: map[string]admissionRecord{}}
 	keyring := signature.Keyring{}
 	g.config = Config{Ledger: testLedger, FinalityDelay: testFinalityDelay, Keyring: keyring}
 	for index := range size {
@@ -126,7 +136,22 @@ func (g *testGroup) recordBlock(replica *testReplica, block statemachine.Block, 
 	if len(g.blocks) > 0 && block.Time < g.blocks[len(g.blocks)-1].time {
 		g.t.Fatalf("the time of block %d decreases", block.Height)
 	}
-	g.blocks = append(g.blocks, blockRecord{digest: digest, time: block.Time, appliedAt: g.getTime()})
+	record := blockRecord{digest: digest, time: block.Time, appliedAt: g.getTime()}
+	if count := len(block.Transactions); count > 0 {
+		record.admission = g.admissions[string(block.Transactions[count-1])]
+		if early := g.config.FinalityDelay.Std() - record.appliedAt.Sub(record.admission.admittedAt); early > 0 {
+			g.t.Fatalf("%s applies block %d %s before the end of the finality delay in true time", replica.name, block.Height, early)
+		}
+	}
+	g.blocks = append(g.blocks, record)
+}
+
+func (g *testGroup) recordAdmission(transaction []byte, blockTime ir.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, ok := g.admissions[string(transaction)]; !ok {
+		g.admissions[string(transaction)] = admissionRecord{admittedAt: g.getTime(), blockTime: blockTime}
+	}
 }
 
 func (g *testGroup) waitUntil(description string, limit time.Duration, condition func() bool) {

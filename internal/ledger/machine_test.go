@@ -49,10 +49,11 @@ func (m *testMachine) Save() {
 	m.store.Set([]byte("#state"), encoded)
 }
 
-func (m *testMachine) Admit(transaction []byte, _ ir.Time) statemachine.Admission {
+func (m *testMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
 	if string(transaction) == "refuse" {
 		return statemachine.Admission{Err: ir.Errorf(ir.CodePaused, "refused")}
 	}
+	m.group.recordAdmission(transaction, blockTime)
 	return statemachine.Admission{Include: transaction}
 }
 

@@ -30,7 +30,7 @@ type member struct {
 	index int
 	// incarnation identifies one start of the member's process. It is 0 until the first frame.
 	incarnation uint64
-	clock       peerClock
+	clock       memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
@@ -73,7 +73,7 @@ type header struct {
 }
 
 // maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
-const maxHeaderSize = 192
+const maxHeaderSize = 232
 
 // startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
 func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {
@@ -148,7 +148,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 // handleNewIncarnation forgets what peer acknowledged, because its disk may have lost it.
 func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
 	isRestart := peer.incarnation != 0
-	peer.incarnation, peer.clock = incarnation, peerClock{}
+	peer.incarnation, peer.clock = incarnation, memberClock{wall: peer.clock.wall}
 	if !isRestart {
 		return
 	}

@@ -16,8 +16,8 @@ const (
 	readRetryInterval = 300 * time.Millisecond
 	maxReadCount      = 1 << 16
 	readContextSize   = 16
-	// readClockMargin covers the replica whose time is furthest ahead of the median, and drift.
-	readClockMargin = maxClockLead + time.Millisecond
+	// readClockMargin covers the drift of a partitioned replica's clock and the rounding of block times.
+	readClockMargin = 3 * time.Millisecond
 )
 
 // readBatch is the reads that share one confirmation of the leader's commit index.

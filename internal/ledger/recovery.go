@@ -271,7 +271,7 @@ func (r *Replica) updateRecovery() {
 		if committed.isBefore(state.floor) {
 			return
 		}
-		state.target = applyTarget{index: committed.index, time: r.getQuorumTime()}
+		state.target = applyTarget{index: committed.index, time: r.getLedgerTime()}
 		state.hasTarget = true
 		state.targetHeight = r.leader.appliedHeight
 	}

@@ -160,6 +160,7 @@ func (s *simulation) degradeNetwork() bool {
 		Latency:      actortest.Range{Max: drawElement(s, time.Millisecond, 30*time.Millisecond)},
 		OffloadDelay: actortest.Range{Max: drawElement(s, time.Millisecond, 50*time.Millisecond)},
 	})
+	s.maxInjectedLatency = max(s.maxInjectedLatency, s.World.GetOptions().Latency.Max)
 	s.World.After(s.drawDuration(maxFaultDuration), func() { s.World.SetOptions(actortest.Options{Logger: s.logger}) })
 	return true
 }
@@ -190,15 +191,17 @@ func (s *simulation) blockFrames(senders, receivers []string, duration time.Dura
 // shiftClock makes the clock of an agent, or of the one replica per ledger that the seed selects,
 // jump and later jump back.
 func (s *simulation) shiftClock() bool {
-	replicas := s.drawLedger().replicas
-	name := replicas[s.getFaultyIndex(replicas)]
+	l := s.drawLedger()
+	name := l.replicas[s.getFaultyIndex(l.replicas)]
 	limit := drawElement(s, 100*time.Millisecond, 3*time.Second, 48*time.Hour)
 	if s.drawChance(25) {
 		name = s.drawAgent()
+	} else {
+		l.hasClockJumped = true
 	}
 	offset := s.drawDuration(2*limit) - limit
 	s.logger.Info("clock is wrong", "process", name, "offset", offset)
 	s.World.SetClockOffset(name, offset)
-	s.World.After(s.drawDuration(maxFaultDuration), func() { s.World.SetClockOffset(name, 0) })
+	s.World.After(s.drawDuration(maxFaultDuration), func() { s.World.SetClockOffset(name, s.getClockSkew(name)) })
 	return true
 }

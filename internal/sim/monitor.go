@@ -33,6 +33,12 @@ type ledgerState struct {
 	verdicts map[ir.MessageID]ir.Verdict
 	decided  []ir.MessageID
 
+	// admissions has the true time of each transaction's first admission, by its hash.
+	admissions map[ir.Hash]time.Time
+	// minTimeOffset is the least difference so far between a leader's block time and true time.
+	minTimeOffset  ir.Duration
+	hasClockJumped bool
+
 	// backups are earlier copies of the replicas' disks.
 	backups map[string]*storage.MemoryDisk
 	// hasLostData marks the replicas that may have lost data and not recovered since.
@@ -43,17 +49,27 @@ func newLedgerState(id ir.LedgerID, name string) *ledgerState {
 	return &ledgerState{
 		id: id, name: name, machines: map[string]*monitoredMachine{}, verdicts: map[ir.MessageID]ir.Verdict{},
 		backups: map[string]*storage.MemoryDisk{}, hasLostData: map[string]bool{},
+		admissions: map[ir.Hash]time.Time{}, minTimeOffset: ir.Hour,
 	}
 }
 
 func (s *simulation) getLedger(id ir.LedgerID) *ledgerState { return s.ledgers[id-1] }
 
-// monitoredMachine is a gateway that shows the simulator every block that it applies.
+// monitoredMachine is a gateway that shows the simulator every admission and every applied block.
 type monitoredMachine struct {
 	*gateway.Gateway
+	onAdmit func(included []byte, blockTime ir.Time)
 	onApply func(statemachine.Block, *statemachine.Result)
 	// isCorrupt makes the next Apply meet corrupt data.
 	isCorrupt bool
+}
+
+func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
+	admission := m.Gateway.Admit(transaction, blockTime)
+	if admission.Include != nil {
+		m.onAdmit(admission.Include, blockTime)
+	}
+	return admission
 }
 
 func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statemachine.Result {
@@ -79,6 +95,7 @@ func (s *simulation) configureReplica(name string, config *ledger.Config) {
 			return nil, err
 		}
 		machine := &monitoredMachine{Gateway: opened.(*gateway.Gateway)}
+		machine.onAdmit = func(included []byte, blockTime ir.Time) { s.recordAdmission(l, included, blockTime) }
 		machine.onApply = func(block statemachine.Block, result *statemachine.Result) { s.checkBlock(l, name, block, result) }
 		l.machines[name] = machine
 		return machine, nil
@@ -115,12 +132,7 @@ func (s *simulation) checkBlock(l *ledgerState, replica string, block statemachi
 		}
 		return
 	}
-	if early := block.Time.Add(s.Registry.GetLedger(l.id).FinalityDelay).Sub(s.getTime()); early > clockTolerance {
-		s.fail(CheckEarlyApply, "%s applied height %d %d ms before its finality", replica, block.Height, early)
-	}
-	if block.Time < l.blockTime {
-		s.fail(CheckBlockTime, "height %d of %s has time %d, after time %d", block.Height, l.name, block.Time, l.blockTime)
-	}
+	s.checkBlockTime(l, replica, block)
 	l.digests = append(l.digests, result.Digest)
 	l.blockTime = block.Time
 	s.count("run/blocks")

@@ -17,6 +17,12 @@ const (
 	realWindow                            = 10 * ir.Minute
 	realWindowPercent, shortWindowPercent = 4, 40
 
+	// In one of skewedSeedInterval seeds, every clock is off by a constant of up to maxClockSkew.
+	// The audit's window_shortened compares two ledgers' block times, so they must not differ by
+	// more than the least finality delay, 100 ms.
+	skewedSeedInterval             = 3
+	maxClockSkew       ir.Duration = 50
+
 	// userClient is the client besides topology.AdministratorClient.
 	userClient = "user"
 )
@@ -36,6 +42,8 @@ type plan struct {
 	hasSmallLogs bool
 	// hasBursts adds transactions with enough sends or bytes to exceed the bounds of one block or batch.
 	hasBursts bool
+	// maxClockSkew bounds the constant offsets of the processes' clocks from true time.
+	maxClockSkew ir.Duration
 }
 
 func (s *simulation) generatePlan() plan {
@@ -44,6 +52,10 @@ func (s *simulation) generatePlan() plan {
 		faultInterval:   drawElement[time.Duration](s, 250, 500, 1000) * time.Millisecond,
 		hasSmallLogs:    s.drawChance(60),
 		hasBursts:       s.drawChance(5),
+	}
+	if s.result.Seed%skewedSeedInterval == 1 {
+		p.maxClockSkew = maxClockSkew
+		s.count("run/skewed_clocks")
 	}
 	ledgerCount := drawElement(s, 2, 3, 3, 3, 4, 4, 5, 5)
 	switch percentile := s.random.IntN(100); {

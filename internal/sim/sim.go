@@ -48,6 +48,10 @@ type simulation struct {
 	ledgers []*ledgerState
 	// isFaulty is set during a phase.
 	isFaulty bool
+	// clockSkews has the constant clock offset of each process.
+	clockSkews map[string]time.Duration
+	// maxInjectedLatency is the greatest one-way latency of a degraded network so far.
+	maxInjectedLatency time.Duration
 
 	workload  workload
 	operator  operator
@@ -57,7 +61,7 @@ type simulation struct {
 // Run simulates seed. If log is not nil, it receives the faults, the events and the processes' logs.
 func Run(seed uint64, log io.Writer) (result *Result) {
 	result = &Result{Seed: seed, Coverage: Coverage{}}
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), result: result}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), result: result, clockSkews: map[string]time.Duration{}}
 	s.logger = s.newLogger(log)
 	defer func() {
 		if value := recover(); value != nil {
@@ -87,14 +91,14 @@ func (s *simulation) startNetwork() (err error) {
 		s.ledgers = append(s.ledgers, newLedgerState(ir.LedgerID(index+1), description.Name))
 	}
 	s.Network, err = virtualnet.New(s.plan.topology, virtualnet.Options{
-		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica,
+		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica, GetClockOffset: s.getClockSkew,
 		Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
 	})
 	if err != nil {
 		return err
 	}
 	s.auditor = audit.New(audit.Config{
-		Registry: s.Registry, ReloadRegistry: func() *registry.Registry { return s.operator.registry }, ClockTolerance: clockTolerance,
+		Registry: s.Registry, ReloadRegistry: func() *registry.Registry { return s.operator.registry }, ClockTolerance: clockTolerance + s.plan.maxClockSkew,
 	})
 	s.World.OnFail = s.handleProcessFailure
 	s.World.Filter = s.filterFrame

@@ -39,6 +39,8 @@ type Options struct {
 	ChallengeWindow ir.Duration
 	// ConfigureReplica, if set, may change a replica's configuration at each of its starts.
 	ConfigureReplica func(name string, config *ledger.Config)
+	// GetClockOffset, if set, gives the offset of a process's wall clock before its first start.
+	GetClockOffset func(name string) time.Duration
 }
 
 // Network is a running virtual network. Faults are injected through World; Start restarts a process.
@@ -98,6 +100,9 @@ func (n *Network) Add(name string, current *registry.Registry) {
 	n.registries[name] = current
 	if current.GetProcess(name).Role == registry.RoleReplica {
 		n.Disks[name] = storage.NewMemoryDisk(true)
+	}
+	if n.options.GetClockOffset != nil {
+		n.World.SetClockOffset(name, n.options.GetClockOffset(name))
 	}
 	n.Start(name)
 }

@@ -75,7 +75,7 @@ func List() []Mutation {
 		newMutation("unconfirmed_read", sim.CheckStaleRead,
 			Edit{Path: "internal/ledger/read.go", Old: "batch.isConfirmed && r.hasReached(batch.target) {", New: "true {"}),
 		newMutation("leader_clock_trusted", sim.CheckEarlyApply,
-			Edit{Path: "internal/ledger/clock.go", Old: "slices.Sort(lows)", New: "lows, highs = lows[:1], highs[:1]\nslices.Sort(lows)"}),
+			Edit{Path: "internal/ledger/clock_sample.go", Old: "= bounds.low, bounds.high", New: "= r.self.clock.wall.low, r.self.clock.wall.high"}),
 		newMutation("refund_of_granted_loan", sim.CheckLending,
 			Edit{Path: "internal/gateway/settle.go", Old: "outcome.Result = bytes.Clone(outcome.Result)",
 				New: "if outcome.Result = bytes.Clone(outcome.Result); g.state.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}"}),
