@@ -24,8 +24,8 @@ The price: where the one-way delay exceeds 2 ms, the leader applies late by the 
 one-way delay.
 
 A read confirms the commit index with Raft's ReadIndex, and then waits only for the blocks up to that index that are final
-by the upper bound. Waiting for the index itself would cost the whole finality delay, up to 12 s. So reads rely on all
-clocks but one being synchronized. The log and the state do not.
+by the upper bound. Waiting for the index itself would cost the whole finality delay, up to 12 s. "Several wrong clocks"
+below has the later changes to the median and to this bound.
 
 ## The cost of a block
 
@@ -64,6 +64,49 @@ These were in the first version, so their separate gains are not measured:
 ## Several wrong clocks
 
 Thirty minutes of faults on ten machines gave 177 `negative_overhead` violations in 54 million messages. The machines' clocks were from 33 ms behind the
-generator's to 69 ms ahead. A member that is silent for 3 s leaves the median, which then steps by the gap between two clocks, and a block that was stamped
-before a forward step is final early in true time. With the clocks set equal, a third of the same schedule gave none in 17.6 million, where about 58 were
-expected. Not built: slewing the quorum's time, or a monotonic minimum wait per block that survives a leader change.
+generator's to 69 ms ahead. A member that was silent for 3 s left the median, which then stepped by the gap between two clocks, and a block that was stamped
+before a forward step was final early in true time. With the clocks set equal, a third of the same schedule gave none in 17.6 million, where about 58 were
+expected.
+
+The load generator compares a message's latency, on its own monotonic clock, with the sum of the finality delays and windows. So two properties are
+needed: no transaction is applied within the finality delay of its admission, and block time does not gain on true time between any two blocks. The ledger's
+tests and the simulator now check both. The old code failed 188 of 200 seeds of `TestRandomFaultsWithSkewedClocks`, 72 of 200 of `TestRandomFaults` (one
+wrong clock; the first check has no tolerance) and 31 of 90 simulator seeds. The new code passes 3,000, 3,000 and 1,000. The run on ten machines was not repeated.
+
+| Option | Result |
+|---|---|
+| Slew the time | Not built. 2 ms per 10-minute window is 3 ppm, less than clocks drift, and a correction of 100 ms takes 8 hours |
+| A monotonic minimum wait per block | Not built. It protects no window |
+| Keep silent members' last samples in the median | Not built. After a correction of all clocks, old samples count as wrong clocks |
+| Inherit the time, and clamp it to every value that the median of all members can have | Chosen |
+
+- **The clamp.** With rank k = (n − 1) / 2 and u unknown clocks, the median is between the known clocks of ranks k − u and k. With constant offsets that
+  interval always contains it, so nothing steps. Using the lower median also removes the overhead of an even group, which stamped blocks by up to the
+  upper median and applied them by the lower one.
+- **One outlier counts as unknown.** Otherwise one clock that jumps across the median moves it to a neighbor.
+- **A forward step is delayed for finality.** It applies to block times at once, and to finality when the earlier blocks are final anyway. Likewise, reads
+  keep the bound from before a backward step, because a partitioned follower still applies blocks by the old time.
+- **Without an inherited time**, a leader has samples of all members from its recovery poll. It uses the slowest clock less 50 ms for finality, for one
+  finality delay. A new ledger counts absent members as ahead, so their arrival can only step the time back.
+
+What failed on the way:
+
+| Version | Failure | Change |
+|---|---|---|
+| One period for the delays of finality and of reads | With clocks 60 s apart, the first block waited more than 20 s | Two periods |
+| A leader's frames had the ledger's time instead of its wall clock | Seed 496: a restarted replica was elected without a sample of the old leader, and stepped by 24 s | Frames have both |
+| Each leader started the delay of a step again | Seed 69: with frequent elections, finality lagged for 28 s | The pending step is inherited |
+| A new ledger started at the median's lower bound | Seed 207: one delayed frame, then a step of 3.2 ms | The first second uses the upper bound |
+| The same second after a restart | Simulator seed 574, latency up to 30 ms: 12 ms ahead of the time before the restart | Only in a new ledger |
+
+What remains, and how the new tests allow for it:
+
+- After a restart of the whole group the median is known only to within the network delay. The simulator's check of windows adds the injected latency.
+- With clocks 60 s apart, a new ledger whose member started late stepped back by 21 s and waited that long, beyond the test's timeout (seed 573). The test's
+  greatest spread is 5 s.
+- The audit's `window_shortened` compares two ledgers' block times. With ledgers 137 ms apart and a finality delay of 100 ms, it reported 999 ms for a window of
+  1 s (simulator seed 871, offsets of ±100 ms). The simulator uses ±50 ms.
+- A real forward step of the median shortens the open windows.
+
+Finality delays of 3 and 12 s in the fault test also found a crash that has nothing to do with clocks, in 35 of 200 seeds. A full pipeline held Raft's apply responses
+while their entries were applied and compacted, and the next campaign failed an assertion. A response is now released when its first entry is applied.
