@@ -45,11 +45,11 @@ func TestRelayersConnectOnlyToTheLeadersOfTheirLinks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	network.World.RunFor(5 * time.Second)
+	network.World.RunFor(20 * time.Second)
 	checkRelayerConnections(t, network)
 	for _, ledger := range network.Registry.Records().Ledgers {
 		network.World.Crash(network.GetLeader(ledger.ID))
 	}
-	network.World.RunFor(10 * time.Second)
+	network.World.RunFor(30 * time.Second)
 	checkRelayerConnections(t, network)
 }

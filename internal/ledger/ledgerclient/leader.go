@@ -16,10 +16,13 @@ const (
 	// The search interval grows by minSearchInterval with every second pass over the replicas.
 	minSearchInterval = 50 * time.Millisecond
 	maxSearchInterval = 400 * time.Millisecond
+	// releaseDelay is how long a leader must last before the followers' connections are closed, so
+	// that repeated searches do not cost an overloaded ledger new handshakes.
+	releaseDelay = 15 * time.Second
 )
 
 // leaderSearch is a client's view of who leads. The client asks one replica at a time, and keeps
-// only the leader's connection once it has found it.
+// only the leader's connection from releaseDelay after the search.
 type leaderSearch struct {
 	// target is the index of the leader or, without hasLeader, of the replica that was asked last.
 	target          int
@@ -30,7 +33,8 @@ type leaderSearch struct {
 	silentTickCount int
 	renewedAt       time.Duration
 	// timer is nil while the client is idle.
-	timer actor.Timer
+	timer        actor.Timer
+	releaseTimer actor.Timer
 }
 
 // Disconnect is the hint that the connection to peer broke.
@@ -127,7 +131,6 @@ func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
 			c.adoptLeader(leaderIndex, status.Term)
 		}
 	case replicaIndex != c.target:
-		c.releaseFollowers() // The late answer may have come over a new connection.
 	case leaderIndex >= 0 && !c.hasFollowedHint && c.timer != nil:
 		c.hasLeader = false
 		c.hasFollowedHint = true
@@ -139,14 +142,19 @@ func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
 	}
 }
 
-// releaseFollowers closes the connections that a finished search has opened. A search that lasts
-// for an election reaches every replica.
-func (c *Client) releaseFollowers() {
-	for index, replica := range c.replicas {
-		if c.hasLeader && index != c.target {
-			c.env.ReleaseConnection(replica)
-		}
+// scheduleRelease closes, after releaseDelay, the connections that a finished search has opened. A
+// search that lasts for an election reaches every replica.
+func (c *Client) scheduleRelease() {
+	if c.releaseTimer != nil {
+		c.releaseTimer.Stop()
 	}
+	c.releaseTimer = c.env.After(releaseDelay, func() {
+		for index, replica := range c.replicas {
+			if c.hasLeader && index != c.target {
+				c.env.ReleaseConnection(replica)
+			}
+		}
+	})
 }
 
 func (c *Client) adoptLeader(leaderIndex int, term uint64) {
@@ -155,7 +163,7 @@ func (c *Client) adoptLeader(leaderIndex int, term uint64) {
 	c.attemptCount = 0
 	c.silentTickCount = 0
 	c.hasFollowedHint = false
-	c.releaseFollowers()
+	c.scheduleRelease()
 	if c.timer != nil {
 		if isOtherReplica {
 			c.sendSubscription()
