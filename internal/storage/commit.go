@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -100,36 +98,56 @@ func (c *commit) writeQueues() error {
 	})
 	c.releasedBefore = map[string]uint64{}
 	c.movedExtents = map[extent]extent{}
-	copyBudget := c.state.table.maxFileBytes
+	var appendedBytes int64
 	for _, change := range c.changes {
-		copyBudget += int64(change.current.nextByte - max(change.previous.nextByte, change.current.firstByte))
+		appendedBytes += int64(change.current.nextByte - max(change.previous.nextByte, change.current.firstByte))
 		if err := c.deleteReleased(change); err != nil {
 			return err
 		}
 	}
-	for number, usage := range c.state.table.evictFiles(copyBudget) {
+	if err := c.state.table.selectClass(classMoved); err != nil {
+		return err
+	}
+	for number, usage := range c.state.table.evictFiles(appendedBytes) {
 		c.evictedFiles = append(c.evictedFiles, number)
 		if err := c.moveLiveChunks(number, usage); err != nil {
 			return err
 		}
 	}
-	if err := c.writeClass(classAppended); err != nil {
+	if err := c.writeOrdinaryQueues(); err != nil {
 		return err
 	}
-	return c.writeClass(classCold)
+	return c.writeColdQueues()
 }
 
-// writeClass writes the appended chunks of the queues of one class.
-func (c *commit) writeClass(class int) error {
-	if err := c.state.table.closeOutput(); err != nil {
+func (c *commit) writeOrdinaryQueues() error {
+	if err := c.state.table.selectClass(classAppended); err != nil {
 		return err
 	}
 	for _, change := range c.changes {
-		if strings.HasPrefix(change.queue.name, statemachine.ColdPrefix) == (class == classCold) {
-			if err := c.writeAppended(class, change); err != nil {
-				return err
-			}
+		if change.queue.isCold() {
+			continue
 		}
+		if err := c.writeAppended(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *commit) writeColdQueues() error {
+	table := c.state.table
+	for _, change := range c.changes {
+		if !change.queue.isCold() {
+			continue
+		}
+		if err := table.selectColdQueue(change.queue.name, int64(change.current.nextByte-change.current.firstByte)); err != nil {
+			return err
+		}
+		if err := c.writeAppended(change); err != nil {
+			return err
+		}
+		table.coldFiles[change.queue.name] = table.outputNumber
 	}
 	return nil
 }
@@ -176,7 +194,7 @@ func (c *commit) moveLiveChunks(number uint64, usage dataFileUsage) error {
 		if live.data, err = c.reader.readData(live); err != nil {
 			return err
 		}
-		if err := c.writeChunk(classMoved, key, live); err != nil {
+		if err := c.writeChunk(key, live); err != nil {
 			return err
 		}
 		usage.liveBytes -= length
@@ -211,12 +229,12 @@ func (c *commit) findLiveChunk(key []byte, location extent) (*chunk, error) {
 	return decodeChunk(value)
 }
 
-func (c *commit) writeAppended(class int, change queueChange) error {
+func (c *commit) writeAppended(change queueChange) error {
 	for position, frozen := range change.chunks {
 		retained := frozen.trimBefore(change.current.first)
 		retained.checksum = computeChecksum(retained.data)
 		c.key = appendChunkKey(c.key[:0], change.queue.name, retained.getNext()-1)
-		if err := c.writeChunk(class, c.key, &retained); err != nil {
+		if err := c.writeChunk(c.key, &retained); err != nil {
 			return err
 		}
 		retained.data, change.chunks[position] = nil, &retained
@@ -226,8 +244,8 @@ func (c *commit) writeAppended(class int, change queueChange) error {
 	return c.batch.Set(c.key, c.value, nil)
 }
 
-func (c *commit) writeChunk(class int, key []byte, written *chunk) error {
-	if err := c.state.table.writeChunk(class, key, written); err != nil {
+func (c *commit) writeChunk(key []byte, written *chunk) error {
+	if err := c.state.table.writeChunk(key, written); err != nil {
 		return err
 	}
 	c.value = appendChunk(c.value[:0], written)

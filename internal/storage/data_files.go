@@ -21,7 +21,7 @@ const (
 )
 
 // The classes of chunk. Moved chunks have outlived their neighbours, so they get their own files
-// and are seldom moved again. So do the chunks of cold queues, whose files empty in order.
+// and are seldom moved again. So does each cold queue, whose files empty in order.
 const (
 	classAppended = iota
 	classMoved
@@ -39,11 +39,14 @@ type dataFileTable struct {
 	usage        map[uint64]*dataFileUsage
 	// newest holds the file that receives each class of chunk, if it is in usage and not full.
 	newest [classCount]uint64
+	// coldFiles holds that file for each cold queue. It is not stored, so a restart starts new files.
+	coldFiles map[string]uint64
 
 	// output is open during a commit that appends.
-	output      vfs.File
-	outputClass int
-	buffer      *bufio.Writer
+	output       vfs.File
+	outputNumber uint64
+	outputClass  int
+	buffer       *bufio.Writer
 }
 
 func (t *dataFileTable) appendEncoding(buffer []byte) []byte {
@@ -90,24 +93,42 @@ func (t *dataFileTable) reconcileFiles() error {
 
 func (t *dataFileTable) getLastNumber() uint64 { return slices.Max(t.newest[:]) }
 
-// writeChunk appends the data of c, which is stored under key, and sets c.extent. The caller calls
-// closeOutput before it changes class.
-func (t *dataFileTable) writeChunk(class int, key []byte, c *chunk) error {
-	usage := t.usage[t.newest[class]]
+// selectClass makes writeChunk continue the newest file of class.
+func (t *dataFileTable) selectClass(class int) error {
+	err := t.closeOutput()
+	t.outputClass, t.outputNumber = class, t.newest[class]
+	return err
+}
+
+// selectColdQueue makes writeChunk continue a cold queue's newest file, unless that holds a quarter
+// of its retainedBytes. A short queue would otherwise leave mostly garbage, and be copied.
+func (t *dataFileTable) selectColdQueue(name string, retainedBytes int64) error {
+	err := t.closeOutput()
+	t.outputClass, t.outputNumber = classCold, t.coldFiles[name]
+	if usage := t.usage[t.outputNumber]; usage != nil && usage.size >= max(retainedBytes/4, t.maxFileBytes/32) {
+		t.outputNumber = 0
+	}
+	return err
+}
+
+// writeChunk appends the data of c, which is stored under key, to the selected file and sets c.extent.
+func (t *dataFileTable) writeChunk(key []byte, c *chunk) error {
+	usage := t.usage[t.outputNumber]
 	if usage == nil || usage.size >= t.maxFileBytes {
 		if err := t.closeOutput(); err != nil {
 			return err
 		}
 		usage = new(dataFileUsage)
-		t.newest[class] = t.getLastNumber() + 1
-		t.usage[t.newest[class]] = usage
+		t.outputNumber = t.getLastNumber() + 1
+		t.newest[t.outputClass] = t.outputNumber
+		t.usage[t.outputNumber] = usage
 	}
 	if t.output == nil {
-		file, err := t.files.openForWrite(t.newest[class])
+		file, err := t.files.openForWrite(t.outputNumber)
 		if err != nil {
 			return err
 		}
-		t.output, t.outputClass, t.buffer = file, class, bufio.NewWriterSize(io.NewOffsetWriter(file, usage.size), dataBufferSize)
+		t.output, t.buffer = file, bufio.NewWriterSize(io.NewOffsetWriter(file, usage.size), dataBufferSize)
 		if usage.size == 0 {
 			if err := syncDirectory(t.files.fs, t.files.directory); err != nil {
 				return err
@@ -116,7 +137,7 @@ func (t *dataFileTable) writeChunk(class int, key []byte, c *chunk) error {
 	}
 	header := binary.LittleEndian.AppendUint32(t.buffer.AvailableBuffer(), uint32(len(key)))
 	header = append(binary.LittleEndian.AppendUint32(header, uint32(len(c.data))), key...)
-	c.extent = extent{file: t.newest[class], offset: usage.size, length: int64(len(header) + len(c.data))}
+	c.extent = extent{file: t.outputNumber, offset: usage.size, length: int64(len(header) + len(c.data))}
 	usage.size += c.extent.length
 	usage.liveBytes += c.extent.length
 	_, headerErr := t.buffer.Write(header)
@@ -148,11 +169,12 @@ func (t *dataFileTable) releaseExtent(released extent) error {
 }
 
 // evictFiles removes files from the table and returns them: those without a live chunk, and then
-// the emptiest while the garbage exceeds half of the live data. The caller must copy their live
-// chunks, which exceed copyBudget bytes by less than one file.
-func (t *dataFileTable) evictFiles(copyBudget int64) map[uint64]dataFileUsage {
+// the emptiest while the garbage exceeds half of the live data plus the commit's appendedBytes. The
+// caller must copy their live chunks, which exceed appendedBytes by less than two files.
+func (t *dataFileTable) evictFiles(appendedBytes int64) map[uint64]dataFileUsage {
 	evicted := map[uint64]dataFileUsage{}
-	excessGarbage := -t.maxFileBytes / 16
+	copyBudget := t.maxFileBytes + appendedBytes
+	excessGarbage := -t.maxFileBytes/16 - appendedBytes
 	for number, usage := range t.usage {
 		if usage.liveBytes == 0 && number != t.newest[classAppended] {
 			evicted[number] = *usage

@@ -63,7 +63,10 @@ func newFileState(generationDirectory string, options Options, mustExist bool) (
 		dirtyPairs: new(overlay), frozenPairs: new(overlay), queues: map[string]*fileQueue{},
 		reader:    chunkReader{db: db, files: files},
 		dataCache: chunkCache{capacity: options.CacheBytes}, indexCache: chunkCache{capacity: options.CacheBytes},
-		table:     &dataFileTable{files: files, maxFileBytes: options.dataFileBytes, usage: map[uint64]*dataFileUsage{}},
+		table: &dataFileTable{
+			files: files, maxFileBytes: options.dataFileBytes,
+			usage: map[uint64]*dataFileUsage{}, coldFiles: map[string]uint64{},
+		},
 		snapshots: map[*io.PipeWriter]uint64{},
 	}, nil
 }
