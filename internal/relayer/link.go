@@ -49,6 +49,7 @@ type link struct {
 	// hasLostSubmissions is set once submissions vanished without a refusal, until the receiver advances.
 	hasLostSubmissions bool
 
+	pacer pacer
 	failover
 	release
 }
@@ -109,7 +110,7 @@ func (l *link) advance() {
 		return
 	}
 	sentCount := l.sentCount
-	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady {
+	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady && l.acquirePacing(l.entries[l.sentCount].delivery) {
 		l.submit(l.entries[l.sentCount].delivery)
 		l.sentCount++
 	}
