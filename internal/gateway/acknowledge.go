@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -31,7 +32,7 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, sequence uint64, att
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
 			Path:  attempt.Path,
-			DueAt: roundUp(g.state.Time, acknowledgementInterval, g.getPhase()),
+			DueAt: roundUp(g.state.Time, g.getAcknowledgementInterval(attempt.Path), g.getPhase()),
 		})
 	}
 	pending := stream.Pending[index]
@@ -40,6 +41,11 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, sequence uint64, att
 		pending.DueAt = min(pending.DueAt, g.scheduleAt(g.state.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
+}
+
+// getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
+func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
+	return acknowledgementInterval * (1 + routing.GetFloor(g.registry, path)/(40*acknowledgementInterval))
 }
 
 // flushAcknowledgements sends the acknowledgements that are due. They have no retention: if one is

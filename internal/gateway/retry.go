@@ -18,9 +18,11 @@ const (
 	// firstProbeSize is the number of messages in the first probe after a failure; later probes have one.
 	firstProbeSize = 64
 
-	// The retry budget of a ledger grows by retriesPerSecond, and by one per settled message, so the
-	// resend rate rises only while paths deliver. A message costs one, plus one per retryBytesPerToken.
-	retriesPerSecond, retryBurst = 2000, 8000
+	// The retry budget of a ledger grows by retriesPerSecond up to retryBurst. A message costs one, plus
+	// one per retryBytesPerToken. One that a later attempt settles returns retryGain times its cost, up
+	// to maxRetryTokens, so the rate rises only while resends are not duplicates (journal/overload.md).
+	retriesPerSecond, retryBurst = 250, 1000
+	retryGain, maxRetryTokens    = 3, 32000
 	retryBytesPerToken           = 2048
 	// maxRetriesPerBlock bounds one lane's share of a block.
 	maxRetriesPerBlock = 512
@@ -175,11 +177,14 @@ func (g *Gateway) continueResend(stream *outStream, l *lane) {
 }
 
 func (g *Gateway) getRetryTokens() int64 {
-	return g.state.RetryBudget.refill(g.state.Time, retriesPerSecond, retryBurst)
+	budget := &g.state.RetryBudget
+	return budget.refill(g.state.Time, retriesPerSecond, min(max(budget.getTokens(), retryBurst), maxRetryTokens))
 }
+
+func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
 
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
 func (g *Gateway) retryFromBudget(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) {
-	g.state.RetryBudget.add(-1 - int64(len(message.payload)/retryBytesPerToken))
+	g.state.RetryBudget.add(-message.getRetryCost())
 	_ = g.repeatMessage(stream, message, attempt)
 }

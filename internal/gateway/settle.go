@@ -66,6 +66,9 @@ func (g *Gateway) settleMessage(stream *outStream, l *lane, sequence uint64, out
 	if err := g.block.batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
 		return err
 	}
+	if number := l.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
+		g.state.RetryBudget.add(retryGain * message.getRetryCost())
+	}
 	stream.Settled.add(sequence, outcome.Verdict)
 	stream.Cancelled.Remove(sequence)
 	l.remove(sequence)
@@ -79,7 +82,6 @@ func (g *Gateway) settleMessage(stream *outStream, l *lane, sequence uint64, out
 		g.store.Set(getOutChannelKey(&header), encodeFields(closedChannel, 0))
 	}
 	g.state.BacklogBytes -= message.getSize()
-	g.state.RetryBudget.add(1)
 	g.state.Totals.Settled++
 	g.emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
 

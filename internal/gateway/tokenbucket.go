@@ -14,8 +14,10 @@ func (b *tokenBucket) refill(now ir.Time, perSecond, burst int64) int64 {
 	elapsed := min(max(now.Sub(b.RefilledAt), 0), ir.Hour)
 	b.Millitokens = min(b.Millitokens+int64(elapsed)*perSecond, burst*1000)
 	b.RefilledAt = max(now, b.RefilledAt)
-	return b.Millitokens / 1000
+	return b.getTokens()
 }
+
+func (b *tokenBucket) getTokens() int64 { return b.Millitokens / 1000 }
 
 // add changes the balance by tokens.
 func (b *tokenBucket) add(tokens int64) { b.Millitokens += tokens * 1000 }
