@@ -4,20 +4,11 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"slices"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/registry"
-)
-
-const (
-	// A process that allocates less than idleAllocationBytes in idleInterval is idle.
-	idleInterval        = 30 * time.Second
-	idleAllocationBytes = 4 << 20
 )
 
 // resources is a process's share of a machine that many processes use.
@@ -35,7 +26,7 @@ var (
 	relayerResources    = resources{threadCount: 2, heapFloorBytes: 48 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	hubRelayerResources = resources{threadCount: 4, heapFloorBytes: 96 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	replicaResources    = resources{threadCount: 2, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
-	hubResources        = resources{threadCount: 8, heapFloorBytes: 128 << 20, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20}
+	hubResources        = resources{threadCount: 8, heapFloorBytes: 64 << 20, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20}
 )
 
 func chooseResources(current *registry.Registry, process *registry.Process) resources {
@@ -55,33 +46,10 @@ func chooseResources(current *registry.Registry, process *registry.Process) reso
 	return relayerResources
 }
 
-// apply configures the Go runtime, unless GOMAXPROCS or GOGC do, until ctx ends. It returns unused
-// memory to the system when the process becomes idle.
+// apply configures the Go runtime, unless GOMAXPROCS or GOGC do, until ctx ends.
 func (r resources) apply(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(r.threadCount, runtime.GOMAXPROCS(0)))
 	}
-	if os.Getenv("GOGC") == "" {
-		// The collector counts the ballast as live. It is never touched, so it is not resident.
-		ballast := make([]byte, r.heapFloorBytes)
-		defer runtime.KeepAlive(ballast)
-	}
-	ticker := time.NewTicker(idleInterval)
-	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var allocatedAtTick, allocatedAtRelease uint64
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		metrics.Read(samples)
-		allocated := samples[0].Value.Uint64()
-		if allocated-allocatedAtTick < idleAllocationBytes && allocated-allocatedAtRelease > idleAllocationBytes {
-			debug.FreeOSMemory()
-			allocatedAtRelease = allocated
-		}
-		allocatedAtTick = allocated
-	}
+	manageMemory(ctx, r.heapFloorBytes)
 }
