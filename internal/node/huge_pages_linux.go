@@ -42,22 +42,31 @@ func (h heapRange) setHugePages(isEnabled bool) {
 
 // collapseDensePages turns each range that is at least half resident into a huge page. That covers the
 // program's code, the runtime's metadata, and the pages of the heap that its scavenger has split.
+// Each request interrupts every CPU, even if it changes nothing, so adjacent ranges share one.
 func collapseDensePages() {
 	process, err := procfs.Self()
 	if err != nil {
 		return
 	}
 	mappings, _ := process.ProcMaps()
-	residency := make([]byte, hugePageBytes/unix.Getpagesize())
 	for _, mapping := range mappings {
-		first := (mapping.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1)
-		for address := first; mapping.Perms.Read && address+hugePageBytes <= mapping.EndAddr; address += hugePageBytes {
-			_, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&residency[0])))
-			if errno == 0 && 2*bytes.Count(residency, []byte{1}) >= len(residency) {
-				adviseMemory(address, hugePageBytes, unix.MADV_COLLAPSE)
+		start := (mapping.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1)
+		for end := start; mapping.Perms.Read && start < mapping.EndAddr; end += hugePageBytes {
+			if end+hugePageBytes <= mapping.EndAddr && isDense(end) {
+				continue
 			}
+			if end > start {
+				adviseMemory(start, end-start, unix.MADV_COLLAPSE)
+			}
+			start = end + hugePageBytes
 		}
 	}
+}
+
+func isDense(address uintptr) bool {
+	residency := make([]byte, hugePageBytes/unix.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&residency[0])))
+	return errno == 0 && 2*bytes.Count(residency, []byte{1}) >= len(residency)
 }
 
 func adviseMemory(address, size uintptr, advice int) {

@@ -19,6 +19,7 @@ const (
 	// reservedHeapFactor times the heap's floor gets huge pages as soon as it is used.
 	reservedHeapFactor  = 8
 	untouchedBlockBytes = 1 << 20
+	collapseInterval    = 2 * time.Minute
 )
 
 // allocateUntouched returns size bytes that are not resident. It uses blocks, because the runtime
@@ -44,6 +45,7 @@ func manageMemory(ctx context.Context, heapFloorBytes int) {
 	collapseDensePages()
 	allocatedAtTick := readAllocatedBytes()
 	var allocatedAtRelease uint64
+	var collapsedAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -54,9 +56,11 @@ func manageMemory(ctx context.Context, heapFloorBytes int) {
 		isBusy := allocated-allocatedAtTick >= idleAllocationBytes
 		// With the advice, the kernel would refill the ranges that an idle process has released.
 		heap.setHugePages(isBusy)
-		if isBusy {
+		if isBusy && time.Since(collapsedAt) >= collapseInterval {
 			collapseDensePages()
-		} else if allocated-allocatedAtRelease > releaseAllocationBytes {
+			collapsedAt = time.Now()
+		}
+		if !isBusy && allocated-allocatedAtRelease > releaseAllocationBytes {
 			debug.FreeOSMemory()
 			allocatedAtRelease = allocated
 		}
