@@ -98,12 +98,15 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	prepared := g.decodeTransaction(batch, encoded)
 	batch.Verify()
 	err := prepared.check.Err
+	var dueAt ir.Time
 	if err == nil {
 		switch transaction := prepared.decoded.(type) {
 		case *ir.ClientTransaction:
 			err = g.admitClientTransaction(transaction, now)
 		case *ir.Delivery:
-			err = g.admitDelivery(batch, transaction, now)
+			if err = g.checkDelivery(batch, transaction, now); err == nil {
+				dueAt = g.admitDelivery(transaction, now)
+			}
 		case *ir.CursorTransaction:
 			err = g.checkCursor(transaction.Cursor, now)
 		case *ir.SkipTransaction:
@@ -117,7 +120,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		}
 	}
 	if err == nil {
-		return statemachine.Admission{Include: encoded}
+		return statemachine.Admission{Include: encoded, DueAt: dueAt}
 	}
 	return statemachine.Admission{Include: g.reportRefusal(prepared.decoded, err, now), Err: err}
 }
@@ -129,8 +132,8 @@ func (g *Gateway) checkPause(link ir.LinkID) *ir.Error {
 	return nil
 }
 
-// admitDelivery drops a repeat by an integer comparison, before any hashing or signature check.
-func (g *Gateway) admitDelivery(batch *verifier.Batch, delivery *ir.Delivery, now ir.Time) *ir.Error {
+// checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
+func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, now ir.Time) *ir.Error {
 	link := g.getLinkAdmission(delivery.Link)
 	record := g.registry.GetProfile(delivery.Link).Link
 	if err := cmp.Or(checkSequence(delivery, link.cursor), g.checkPause(delivery.Link)); err != nil {
@@ -152,15 +155,18 @@ func (g *Gateway) admitDelivery(batch *verifier.Batch, delivery *ir.Delivery, no
 	if result.Err != nil {
 		return result.Err
 	}
-	if err := g.config.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint); err != nil {
-		return err
-	}
-	if record.RateLimit > 0 {
-		bundle, _ := ir.DecodeRawBundle(delivery.Body) // a malformed body costs what decoded of it
+	return g.config.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint)
+}
+
+// admitDelivery adds a checked delivery to the view and returns when it is due.
+func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time) {
+	link := g.getLinkAdmission(delivery.Link)
+	bundle, _ := ir.DecodeRawBundle(delivery.Body) // a malformed body costs what decoded of it
+	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
 	}
 	link.addBatch(delivery.Sequence)
-	return nil
+	return g.getBatchDueTime(delivery, &bundle, now)
 }
 
 func (a *admission) chargeForgeries(id ir.LinkID, signatureCount int, now ir.Time) {

@@ -1,6 +1,10 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // Much of the CPU cost is per block, so a machine without spare CPU delivers sooner with fewer
 // blocks. The leader measures that by how late it starts to apply blocks, and stretches the block interval
@@ -19,7 +23,19 @@ func (r *Replica) recordApplyLag(lag time.Duration) {
 	p.meanApplyLag += (min(lag, maxStretch/6) - p.meanApplyLag) / applyLagWindow
 }
 
-// getBlockInterval returns the least time until the next block that is not full.
+func (r *Replica) getStretch() time.Duration {
+	return min(stretchFactor*max(r.proposer.meanApplyLag-ordinaryApplyLag, 0), maxStretch)
+}
+
+// getBlockInterval returns the least time until the next block that is neither full nor due earlier.
 func (r *Replica) getBlockInterval() time.Duration {
-	return r.config.BlockInterval.Std() + min(stretchFactor*max(r.proposer.meanApplyLag-ordinaryApplyLag, 0), maxStretch)
+	return r.config.BlockInterval.Std() + r.getStretch()
+}
+
+// advanceNextBlock closes the open block at dueAt, but leaves a quarter of the configured interval and
+// twice the stretch, so that late transactions add no blocks to a machine without spare CPU.
+func (r *Replica) advanceNextBlock(dueAt ir.Time) {
+	p := &r.proposer
+	earliest := p.lastBlockAt + r.config.BlockInterval.Std()/4 + 2*r.getStretch()
+	p.nextBlockAt = min(p.nextBlockAt, max(earliest, r.toDeadline(toClockValue(dueAt))))
 }

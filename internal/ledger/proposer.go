@@ -58,6 +58,8 @@ type proposer struct {
 	lastBlockTime    ir.Time
 	// nextBlockAt is the monotonic time before which only a full block is closed.
 	nextBlockAt time.Duration
+	// lastBlockAt is the monotonic time at which the last block was closed.
+	lastBlockAt time.Duration
 	// meanApplyLag is the moving average of the time from a block's finality to the start of its Apply.
 	meanApplyLag time.Duration
 	// wake is the machine's GetNextWake after the last applied block.
@@ -130,6 +132,9 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	p.transactions = append(p.transactions, admission.Include)
 	p.size += size
 	p.uncommittedBytes += size
+	if admission.DueAt != 0 {
+		r.advanceNextBlock(admission.DueAt)
+	}
 	return admission.Err
 }
 
@@ -215,7 +220,8 @@ func (r *Replica) closeBlock() {
 	p.transactions = p.transactions[:0]
 	p.size = 0
 	p.waiters = nil
-	p.nextBlockAt = r.env.Elapsed() + r.getBlockInterval()
+	p.lastBlockAt = r.env.Elapsed()
+	p.nextBlockAt = p.lastBlockAt + r.getBlockInterval()
 	r.counters.BlocksProposed++
 	if r.env.Elapsed() >= p.nextReplicationAt || getDataSize(p.heldEntries) >= maxAppendBytes/2 {
 		r.replicateBlocks()

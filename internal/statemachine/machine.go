@@ -37,6 +37,9 @@ type Admission struct {
 	Include []byte
 	// Err is the refusal for the submitter, or nil.
 	Err *ir.Error
+	// DueAt, unless 0, is the block time after which Include is late. The leader may close the block
+	// early for it.
+	DueAt ir.Time
 }
 
 // Validators is the key epoch with which a ledger signs now. Keys[i] belongs to replica i.
