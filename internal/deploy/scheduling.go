@@ -5,7 +5,6 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -29,12 +28,11 @@ func planScheduling(current *registry.Registry) map[string]scheduling {
 	for _, process := range current.Records().Processes {
 		processCounts[process.Host]++
 	}
-	hubs, ledgers := topology.FindHubs(current.Records()), netdir.MapReplicasToLedgers(current)
+	hubProcesses := topology.FindHubProcesses(current)
 	plan := map[string]scheduling{}
 	for _, process := range current.Records().Processes {
 		if processCounts[process.Host] > maxSessionCount {
-			ledger := ledgers[process.Name]
-			plan[process.Name] = scheduling{sharesSession: true, hasLowPriority: ledger != nil && !hubs[ledger.ID]}
+			plan[process.Name] = scheduling{sharesSession: true, hasLowPriority: process.Role == registry.RoleReplica && !hubProcesses[process.Name]}
 		}
 	}
 	return plan

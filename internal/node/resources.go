@@ -4,9 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"slices"
 
-	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -30,17 +28,14 @@ var (
 )
 
 func chooseResources(current *registry.Registry, process *registry.Process) resources {
-	hubs := topology.FindHubs(current.Records())
-	switch ledger := netdir.MapReplicasToLedgers(current)[process.Name]; {
-	case ledger != nil && hubs[ledger.ID]:
+	switch isOfHub := topology.FindHubProcesses(current)[process.Name]; {
+	case process.Role == registry.RoleReplica && isOfHub:
 		return hubResources
-	case ledger != nil:
+	case process.Role == registry.RoleReplica:
 		return replicaResources
 	case process.Role != registry.RoleRelayer:
 		return signerResources
-	case slices.ContainsFunc(current.Records().Ledgers, func(l registry.Ledger) bool {
-		return hubs[l.ID] && l.Relayers[0] == process.Name
-	}):
+	case isOfHub:
 		return hubRelayerResources
 	}
 	return relayerResources

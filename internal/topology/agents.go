@@ -222,3 +222,15 @@ func (b *builder) assignSigners(topology *Topology) {
 		}
 	}
 }
+
+// FindHubProcesses returns the names of the hubs' replicas and primary relayers.
+func FindHubProcesses(current *registry.Registry) map[string]bool {
+	names := map[string]bool{}
+	for id := range FindHubs(current.Records()) {
+		relayers := current.GetLedger(id).Relayers
+		for _, name := range slices.Concat(current.GetValidators(id).Members, relayers[:min(len(relayers), 1)]) {
+			names[name] = true
+		}
+	}
+	return names
+}
