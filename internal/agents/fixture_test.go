@@ -31,6 +31,7 @@ type fixture struct {
 	profile *registry.Profile
 	// current has the revisions that the test has signed.
 	current    *registry.Registry
+	payload    []byte
 	savedCount uint64
 	// submissions counts, per process, the transactions submitted to the destination.
 	submissions map[string]int
@@ -48,7 +49,7 @@ links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), prot
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{Network: network, t: t, profile: network.Registry.GetProfile(linkID), current: network.Registry, submissions: map[string]int{}}
+	f := &fixture{payload: []byte("payload"), Network: network, t: t, profile: network.Registry.GetProfile(linkID), current: network.Registry, submissions: map[string]int{}}
 	f.World.OnFail = func(name string, err error) { t.Errorf("%s failed: %v", name, err) }
 	f.World.Filter = func(from, _ string, frame []byte) bool {
 		if clientwire.Kind(frame[0]) == clientwire.KindSubmit {
@@ -108,7 +109,7 @@ func (f *fixture) send(duration time.Duration) {
 }
 
 func (f *fixture) sendWithTimeout(timeout ir.Duration) {
-	f.Submit(source, f.SignOperations(source, &ir.Send{Destination: destination, Application: inbox.Name, Timeout: timeout, Payload: []byte("payload")}), func(response ir.Response) {
+	f.Submit(source, f.SignOperations(source, &ir.Send{Destination: destination, Application: inbox.Name, Timeout: timeout, Payload: f.payload}), func(response ir.Response) {
 		if response.Err == nil && response.Results[0].Err == nil {
 			f.savedCount++
 		}

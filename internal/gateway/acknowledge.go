@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// acknowledgementInterval is the time between a stream's acknowledgements. Those of later
+	// acknowledgementInterval is the least time between a stream's acknowledgements. Those of later
 	// attempts follow within timerInterval, because the source waits for them.
 	acknowledgementInterval = 2 * ir.Second
 	// maxAcknowledgementSize is the size at which an acknowledgement's payload is split.

@@ -23,7 +23,7 @@ type Config struct {
 	// Replicas names the members' processes, in the order of their validator keys.
 	Replicas      []string
 	FinalityDelay ir.Duration
-	// BlockInterval is the least time between two blocks that are not full. The default is 40 ms.
+	// BlockInterval is the least time between two blocks that are neither full nor due earlier. The default is 40 ms.
 	// A leader that is short of CPU adds up to 110 ms.
 	BlockInterval ir.Duration
 	// Disk stays owned by the caller, who closes it once offloaded work has ended. One Log.Append

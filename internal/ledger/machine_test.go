@@ -54,6 +54,10 @@ func (m *testMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.
 		return statemachine.Admission{Err: ir.Errorf(ir.CodePaused, "refused")}
 	}
 	m.group.recordAdmission(transaction, blockTime)
+	var delay ir.Duration
+	if _, err := fmt.Fscanf(bytes.NewReader(transaction), "due in %d", &delay); err == nil {
+		return statemachine.Admission{Include: transaction, DueAt: blockTime.Add(delay)}
+	}
 	return statemachine.Admission{Include: transaction}
 }
 

@@ -23,7 +23,7 @@ type pacer struct {
 	isWaiting          bool
 }
 
-// recordBatch charges the first submission of delivery.
+// recordBatch charges a submission of delivery.
 func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
 	interval := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0), ir.Second).Std()
 	cost := min(time.Duration(float64(interval)/catchUpSpeed), time.Duration(len(delivery.Body))*time.Second/minCatchUpBytesPerSecond)
@@ -32,9 +32,6 @@ func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
 
 // acquirePacing reports whether delivery may be submitted now. If not, advance runs again when it may.
 func (l *link) acquirePacing(delivery *ir.Delivery) bool {
-	if delivery.Sequence <= l.highestSent {
-		return true
-	}
 	now := l.host.Env.Elapsed()
 	if now >= l.pacer.nextAt {
 		l.pacer.recordBatch(delivery, now)

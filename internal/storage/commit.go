@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -119,6 +121,8 @@ func (c *commit) writeQueues() error {
 	}
 	return c.writeColdQueues()
 }
+
+func (q *fileQueue) isCold() bool { return strings.HasPrefix(q.name, statemachine.ColdPrefix) }
 
 func (c *commit) writeOrdinaryQueues() error {
 	if err := c.state.table.selectClass(classAppended); err != nil {

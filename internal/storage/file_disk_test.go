@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
 )
 
 func TestDirectoryLifecycle(t *testing.T) {
@@ -84,6 +86,19 @@ func TestSlowQueueDoesNotPinDiskSpace(t *testing.T) {
 			t.Fatalf("%s files hold %d bytes after 600,000 were written, expected at most 40,000", suffix, size)
 		}
 	}
+}
+
+func TestColdQueuesAreNotCopied(t *testing.T) {
+	disk := openSmallDisk(t, vfs.NewMem())
+	for index := uint64(1); index <= 200; index++ {
+		for name, retainedCount := range map[string]uint64{"short": 4, "long": 40} {
+			queue := disk.State().Queue(statemachine.ColdPrefix + name)
+			queue.Release(max(queue.Append(make([]byte, 200)), retainedCount) - retainedCount)
+		}
+		requireNoError(t, commitState(disk.State(), Position{Index: index}))
+	}
+	requireEqual(t, "the newest file of moved chunks", disk.State().(*fileState).table.newest[classMoved], 0)
+	requireNoError(t, disk.Close())
 }
 
 // The Store, a commit and a snapshot stream run on three goroutines, as in a replica.

@@ -3,9 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
-	"strings"
 
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -45,8 +43,6 @@ type fileQueue struct {
 func (q *fileQueue) First() uint64 { return q.first }
 func (q *fileQueue) Next() uint64  { return q.next }
 func (q *fileQueue) Size() uint64  { return q.nextByte - q.firstByte }
-
-func (q *fileQueue) isCold() bool { return strings.HasPrefix(q.name, statemachine.ColdPrefix) }
 
 func (q *fileQueue) markDirty() {
 	if !q.isDirty {
