@@ -127,7 +127,8 @@ Three runs on the same machines, whose clocks started within 21 ms of each other
 - **Run 2** changed four things at once, so their gains are not separated. The loss of the machine cost little: the p99 of sampled seconds stayed between 2.3 and 3.4 s. After the
   replacement, the messages in flight grew from 380,000 to 637,000 in 130 s. One machine, which led seven ledgers at the end, `core-10` among them, was 3% idle, while
   the new one was 46% idle. Nothing moves leadership away from a saturated machine; that is the next thing to try.
-- **Run 3** kept 380,000 to 420,000 messages in flight. Fourteen machines took 5 to 23 s each, one up to 53 s and one 98 s; the cause was not found. Afterwards the p99 was 2.1 to 2.5 s.
+- **Run 3** kept 380,000 to 420,000 messages in flight. Fourteen machines took 5 to 23 s each, one up to 53 s and one 98 s. There, a replica of `hub-b` took about 35 s to become current;
+  the rest is unexplained. Afterwards the p99 was 2.1 to 2.5 s.
 - Receivers logged many `window_open` refusals, 1,140 on `hub-a` in 340 s. Those that were read came 1 to 22 ms early, probably from relayers whose clocks were ahead.
 
 ## Cost
