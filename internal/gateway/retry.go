@@ -107,7 +107,7 @@ func (g *Gateway) checkLane(stream *outStream, l *lane) {
 	}
 	due := g.getDueTime(stream, l, attempt)
 	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.sequence {
-		due = max(due, min(retry.AcknowledgedAt.Add(acknowledgementInterval+overdueSlack), due.Add(maxCongestionDelay)))
+		due = max(due, min(retry.AcknowledgedAt.Add(g.getAcknowledgementInterval(attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
 		l.CheckAt = g.scheduleAt(due)
@@ -185,6 +185,9 @@ func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/re
 
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
 func (g *Gateway) retryFromBudget(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) {
-	g.state.RetryBudget.add(-message.getRetryCost())
+	// Probes and tests do not wait for tokens. Their debt would otherwise grow without bound and stop all resends.
+	if g.getRetryTokens() > 0 {
+		g.state.RetryBudget.add(-message.getRetryCost())
+	}
 	_ = g.repeatMessage(stream, message, attempt)
 }
