@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"unsafe"
@@ -13,7 +14,10 @@ import (
 // Hundreds of processes evict each other's TLB entries, and a miss is expensive in a virtual machine,
 // so a busy process asks for transparent huge pages (journal/cpu.md). All of it is advice, which may fail.
 
-const hugePageBytes = 2 << 20
+const (
+	hugePageBytes    = 2 << 20
+	hugePageModePath = "/sys/kernel/mm/transparent_hugepage/enabled"
+)
 
 // heapRange is the addresses that the heap grows into.
 type heapRange struct{ start, end uintptr }
@@ -45,7 +49,7 @@ func (h heapRange) setHugePages(isEnabled bool) {
 // Each request interrupts every CPU, even if it changes nothing, so adjacent ranges share one.
 func collapseDensePages() {
 	process, err := procfs.Self()
-	if err != nil {
+	if err != nil || !allowsHugePages(hugePageModePath) {
 		return
 	}
 	mappings, _ := process.ProcMaps()
@@ -61,6 +65,12 @@ func collapseDensePages() {
 			start = end + hugePageBytes
 		}
 	}
+}
+
+// allowsHugePages reports whether the mode in modePath is other than "never". MADV_COLLAPSE ignores the mode.
+func allowsHugePages(modePath string) bool {
+	mode, err := os.ReadFile(modePath)
+	return err == nil && !bytes.Contains(mode, []byte("[never]"))
 }
 
 func isDense(address uintptr) bool {
