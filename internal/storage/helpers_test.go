@@ -15,8 +15,8 @@ import (
 
 const testDirectory = "/data/replica"
 
-// testQueueNames includes names that are prefixes of each other.
-var testQueueNames = []string{"", "a", "a\x00", "history"}
+// testQueueNames includes names that are prefixes of each other, and cold queues.
+var testQueueNames = []string{"", "a", "a\x00", "history", statemachine.ColdPrefix + "a", statemachine.ColdPrefix + "b"}
 
 // tester is the part of testing.T and rapid.T that the helpers use.
 type tester interface {
@@ -93,7 +93,9 @@ func describeStore(store statemachine.Store) string {
 	for _, name := range testQueueNames {
 		queue, digest := store.Queue(name), sha256.New()
 		for index := queue.First(); index < queue.Next(); index++ {
-			fmt.Fprintf(digest, "%d %s", len(queue.Read(index)), queue.Read(index))
+			located, err := queue.Locate(index).Load()
+			raiseFault(err)
+			fmt.Fprintf(digest, "%d %s %s", len(queue.Read(index)), queue.Read(index), located[0])
 		}
 		fmt.Fprintf(&text, "\nqueue %q [%d, %d) size %d %.4x", name, queue.First(), queue.Next(), queue.Size(), digest.Sum(nil))
 	}
