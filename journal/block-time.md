@@ -110,3 +110,14 @@ What remains, and how the new tests allow for it:
 
 Finality delays of 3 and 12 s in the fault test also found a crash that has nothing to do with clocks, in 35 of 200 seeds. A full pipeline held Raft's apply responses
 while their entries were applied and compacted, and the next campaign failed an assertion. A response is now released when its first entry is applied.
+
+### Review of the relaxed tests
+
+The first three allowances above were added after failures. A model that did not write the change read the code and ran each test without its allowance.
+None hides a wrong outcome, a loss or an early finality. Each hides a smaller limit, which `docs/ledger.md` states.
+
+| Allowance | Run without it | Verdict |
+|---|---|---|
+| The window check adds the injected latency | 1 of 90 seeds fails: seed 52 gains 4 ms, against 3 ms | Accepted. A window really is that much shorter, but no protocol can measure a remote clock better than the network delay. The allowance is wider than its reason: up to 30 ms, on every ledger, for the rest of the run. The ledger's own test keeps 3 ms, and the check of finality since admission has no tolerance |
+| Clocks are at most 5 s apart | With 60 s in all of 200 seeds, every safety check holds. Seed 45 exceeds a timeout, and converges within 60 s more | It hides a real delay: a backward step stops finality for the step's size, and at 5 s no such wait can reach the test's timeouts of 10 and 20 s. A large step needs several wrong clocks, which is outside the trust model. Accepted, but the test is weaker against the delays in the table of failures |
+| The simulator's offsets are ±50 ms | With ±100 ms and a tolerance of 100 ms in `window_shortened`, seed 871 and nine other skewed seeds pass | It hides a false report of the audit, not a short window: the receiver measures the window on its own clock. `--clock-tolerance` does not apply to this rule. Untested: with ledgers more than 250 ms plus the finality delay apart, the destination refuses a genuine message with `window_open` until the clocks agree or it expires |

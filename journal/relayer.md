@@ -50,3 +50,8 @@ receive is the leaders' keep-alives, which go on for 6 s after a client's last r
 - A primary that delivers slowly, but at least one batch per half second, is not replaced.
 - Batches pipelined behind a refused one are refused with `sequence_gap`, so a rate-limited link adds such entries to the
   refusal log.
+
+## Pacing and the standby
+
+A standby takes a paced backlog for a slow primary. It takes over about every 5 s, spends its own burst and yields. In virtual time, a backlog of 90 s
+drained in 34 s instead of 40 s, with about 20% more submissions. Nothing is lost, so this is not changed: a longer lag timeout would also give a slow primary more time.

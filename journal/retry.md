@@ -33,3 +33,11 @@ per message.
   timeout class in the lane's key keeps that scan short when timeouts differ.
 - **Expired messages move to a settlement lane**, which has the same probe and resend logic over the settlement link, so
   settlement needs no second retry mechanism.
+
+## Two faults found by review
+
+- **The budget's debt had no bound.** A probe is sent without tokens and was charged anyway. At a base rate of 250 per second, 32 lanes with
+  1 MiB messages on a failed path stopped the resends of every other lane: 1 of 100 lost messages executed in 30 s. An attempt is now
+  charged only while the balance is positive (`TestProbesOfAFailedPathDoNotStarveOtherResends`).
+- **The allowance for congestion assumed an acknowledgement every 2 s.** On a path with a floor of 160 s they are 6 s apart, and a delay that
+  grew to 10 s caused 57 repeated attempts of 80 messages. With the path's own interval there are none (`TestCongestedSlowPathIsNotRetried`).
