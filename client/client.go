@@ -28,6 +28,10 @@ type Options struct {
 	// RequestTimeout bounds a read. It also bounds, plus the ledger's finality delay, how long Send,
 	// Call, Cancel and Retry try a ledger that answers nothing. The default is 20 s.
 	RequestTimeout time.Duration
+	// PreferFollowers starts reads and streams on a follower. That takes their work off the leader, on
+	// which message latency depends, and adds a round trip to the leader to each read. Set it for
+	// periodic polling; see journal/reads.md. ListReplicas and writes tell the client who leads.
+	PreferFollowers bool
 }
 
 // Config is what Open reads from a network directory.

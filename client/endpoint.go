@@ -61,7 +61,7 @@ func (e *endpoint) closeSockets() {
 	}
 }
 
-// ranking holds the indices of the replicas of a ledger that last served a write and a read.
+// ranking holds the indices of a ledger's last known leader and of the replica that last served a read.
 type ranking struct{ leader, reader atomic.Int32 }
 
 // newTLSConfig returns the configuration for the replica called name, which also refuses its
@@ -172,4 +172,14 @@ func (s replicaSet) selectFrom(start int) int {
 		}
 	}
 	return start % len(s.endpoints)
+}
+
+// selectReader returns the index of the replica on which a read starts.
+func (c *Client) selectReader(replicas replicaSet) int {
+	index, count := int(replicas.reader.Load()), len(replicas.endpoints)
+	if c.config.PreferFollowers && index == int(replicas.leader.Load()) {
+		// The search is cyclic, so the leader is tried last.
+		index = (index + 1) % count
+	}
+	return replicas.selectFrom(index)
 }

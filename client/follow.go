@@ -35,7 +35,7 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 	defer context.AfterFunc(c.lifetime, cancel)()
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
-	for index := replicas.selectFrom(int(replicas.reader.Load())); ; replicas = c.awaitReplicas(ctx, ledger) {
+	for index := c.selectReader(replicas); ; replicas = c.awaitReplicas(ctx, ledger) {
 		current := policy.connect(ctx, replicas.endpoints[index])
 		stream, err := method(current.replica.service, current.ctx, connect.NewRequest(newRequest()))
 		var visitErr error

@@ -14,11 +14,16 @@ import (
 // relayTolerance is the time beyond a hop's delays after which its relay counts as late.
 const relayTolerance = 2 * time.Second
 
-// locate follows the latest attempt along its path, and sets At, BlockedBy, Reason and the passed hops.
-func (c *Client) locate(ctx context.Context, status *Status, source *hopgatev1.SourceStatus) {
+// locate converts source. For a pending message it follows the latest attempt along its path, and sets
+// At, BlockedBy, Reason and the passed hops.
+func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus) *Status {
+	status := convertSourceStatus(source)
+	if status.State != StatePending {
+		return status
+	}
 	if len(source.Attempts) == 0 {
 		status.explainOverdue(source, time.Now())
-		return
+		return status
 	}
 	attempt := source.Attempts[len(source.Attempts)-1]
 	c.walkPath(ctx, status, attempt)
@@ -30,6 +35,7 @@ func (c *Client) locate(ctx context.Context, status *Status, source *hopgatev1.S
 		}
 		status.Reason += "; " + location
 	}
+	return status
 }
 
 // explainOverdue sets BlockedBy and Reason if the source itself knows why the message is late.

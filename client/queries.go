@@ -125,10 +125,10 @@ func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]Replica
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
-	endpoints := c.getReplicas(ledger).endpoints
-	statuses := make([]ReplicaStatus, len(endpoints))
+	replicas := c.getReplicas(ledger)
+	statuses := make([]ReplicaStatus, len(replicas.endpoints))
 	var group sync.WaitGroup
-	for index, replica := range endpoints {
+	for index, replica := range replicas.endpoints {
 		group.Go(func() {
 			response, err := replica.service.GetReplicaStatus(ctx, connect.NewRequest(&hopgatev1.GetReplicaStatusRequest{}))
 			if err != nil {
@@ -136,6 +136,9 @@ func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]Replica
 				return
 			}
 			status := response.Msg
+			if status.IsLeader {
+				replicas.leader.Store(int32(index))
+			}
 			statuses[index] = ReplicaStatus{
 				Name:       replica.name,
 				Err:        nil,

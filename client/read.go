@@ -42,7 +42,7 @@ func read[Request, Response any](ctx context.Context, c *Client, ledger ir.Ledge
 	count := len(replicas.endpoints)
 	results := make(chan readResult[Response], count)
 	running, disconnected := make([]bool, count), map[int]bool{}
-	next := replicas.selectFrom(int(replicas.reader.Load()))
+	next := c.selectReader(replicas)
 	failureCount := 0
 	var last *replicaError
 	startNext := func() {

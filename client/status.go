@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -15,6 +16,8 @@ const (
 	statusTimeoutFactor = 3
 	minPollInterval     = 25 * time.Millisecond
 	maxPollInterval     = 500 * time.Millisecond
+	// firstPageLength is small so that a caller of ListUnsettled that stops early costs the replica little.
+	firstPageLength = 20
 )
 
 // readForStatus is read with the timeout after which a status calls a ledger unreachable.
@@ -65,11 +68,14 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var source *hopgatev1.GetSourceStatusResponse
-	sourceDone := make(chan error, 1)
+	sourceDone, located := make(chan error, 1), make(chan *Status, 1)
 	go func() {
 		var err error
 		source, err = readForStatus(ctx, c, id.Source, service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
 		sourceDone <- err
+		if err == nil && locate {
+			located <- c.locate(ctx, source.Status)
+		}
 	}()
 	readDestination := func() (*hopgatev1.GetDestinationStatusResponse, error) {
 		return readForStatus(ctx, c, id.Destination, service.GetDestinationStatus, &hopgatev1.GetDestinationStatusRequest{Id: text})
@@ -97,11 +103,11 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	if sourceErr == nil {
 		status = convertSourceStatus(source.Status)
 	}
-	if destinationErr != nil {
-		status.Unreachable = append(status.Unreachable, destinationName)
+	if destination.GetWaitsFor() == 0 && locate {
+		status = <-located
 	}
-	if status.State == StatePending && destination.GetWaitsFor() == 0 && locate {
-		c.locate(ctx, status, source.Status)
+	if destinationErr != nil && !slices.Contains(status.Unreachable, destinationName) {
+		status.Unreachable = append(status.Unreachable, destinationName)
 	}
 	if destinationErr == nil && (status.State != StatePending || status.At == destinationName) {
 		// The message may have arrived since the first read.
@@ -163,9 +169,10 @@ func (c *Client) WaitForOutcome(ctx context.Context, id ir.MessageID, onPending 
 // not learned, oldest first. The statuses hold only what the source knows, so they have
 // OutcomeUnknown. With overdueOnly it lists the messages whose latest attempt counts as lost.
 func (c *Client) ListUnsettled(ctx context.Context, ledgerName string, overdueOnly bool, visit func(*Status) error) error {
-	for token := []byte(nil); ; {
+	for token, limit := []byte(nil), uint32(firstPageLength); ; limit = maxPageLength {
 		response, err := readByName(ctx, c, ledgerName, service.ListUnsettled, &hopgatev1.ListUnsettledRequest{
 			PageToken:   token,
+			Limit:       limit,
 			OverdueOnly: overdueOnly,
 		})
 		if err != nil {

@@ -142,20 +142,23 @@ func (s *server) FollowLog(ctx context.Context, request *connect.Request[hopgate
 		return toRPCError(err)
 	}
 	after := request.Msg.After
-	return serveFeed(ctx, s, feed[*hopgatev1.FollowLogResponse]{
-		poll: func(gateway inspect.Gateway) (*hopgatev1.FollowLogResponse, bool, *ir.Error) {
-			page := gateway.ReadLog(log, after, maxPageBytes)
-			if len(page.Records) == 0 {
-				return nil, false, nil
+	type update struct {
+		page     inspect.Page
+		revision uint64
+	}
+	return serveFeed(ctx, s, feed[update]{
+		poll: func(gateway inspect.Gateway) (update, bool, *ir.Error) {
+			page := gateway.LocateLog(log, after, maxPageBytes)
+			return update{page: page, revision: gateway.GetRegistry().Revision()}, len(page.Ranges) > 0, nil
+		},
+		send: func(located update) error {
+			page := &located.page
+			if err := s.loadPage(ctx, log, page); err != nil {
+				return toRPCError(err)
 			}
 			after = page.First + uint64(len(page.Records)) - 1
-			return &hopgatev1.FollowLogResponse{
-				First:    page.First,
-				Records:  page.Records,
-				Revision: gateway.GetRegistry().Revision(),
-			}, true, nil
+			return stream.Send(&hopgatev1.FollowLogResponse{First: page.First, Records: page.Records, Revision: located.revision})
 		},
-		send:      stream.Send,
 		heartbeat: func(revision uint64) error { return stream.Send(&hopgatev1.FollowLogResponse{Revision: revision}) },
 	})
 }

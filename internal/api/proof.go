@@ -73,13 +73,11 @@ func countNeededRevisions(current *registry.Registry, signer ir.LedgerID, epoch 
 }
 
 func (s *server) GetProof(ctx context.Context, request *connect.Request[hopgatev1.GetProofRequest]) (*connect.Response[hopgatev1.GetProofResponse], error) {
-	proof, _, err := read(ctx, s, func(gateway inspect.Gateway) (*ir.Proof, *ir.Error) {
-		id, err := s.parseID(gateway, request.Msg.Id, false)
-		if err != nil {
-			return nil, err
-		}
-		return gateway.BuildProof(id)
-	})
+	decision, err := s.findDecision(ctx, request.Msg.Id)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	proof, err := decision.BuildProof()
 	if err != nil {
 		return nil, toRPCError(err)
 	}
@@ -99,20 +97,23 @@ func (s *server) GetProof(ctx context.Context, request *connect.Request[hopgatev
 
 func (s *server) CertifyHistory(ctx context.Context, request *connect.Request[hopgatev1.CertifyHistoryRequest]) (*connect.Response[hopgatev1.CertifyHistoryResponse], error) {
 	index := request.Msg.Index
-	record, current, err := read(ctx, s, func(gateway inspect.Gateway) ([]byte, *ir.Error) {
-		page := gateway.ReadLog(inspect.LogHistory, max(index, 1)-1, 0)
-		switch {
-		case index == 0 || index >= page.Next:
-			return nil, ir.Errorf(ir.CodeInvalidArgument, "index is %d, and the history's last record is %d", index, page.Next-1)
-		case len(page.Records) == 0 || page.First != index:
-			return nil, ir.Errorf(ir.CodePruned, "history record %d is pruned; the oldest retained one is %d", index, page.First)
-		}
-		return page.Records[0], nil
+	page, current, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
+		return gateway.LocateLog(inspect.LogHistory, max(index, 1)-1, 0), nil
 	})
+	if err == nil {
+		err = s.loadPage(ctx, inspect.LogHistory, &page)
+	}
+	switch {
+	case err != nil:
+	case index == 0 || index >= page.Next:
+		err = ir.Errorf(ir.CodeInvalidArgument, "index is %d, and the history's last record is %d", index, page.Next-1)
+	case len(page.Records) == 0 || page.First != index:
+		err = ir.Errorf(ir.CodePruned, "history record %d is pruned; the oldest retained one is %d", index, page.First)
+	}
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	history, decodeErr := ir.DecodeHistory(current.Network(), record)
+	history, decodeErr := ir.DecodeHistory(current.Network(), page.Records[0])
 	if decodeErr != nil {
 		return nil, toRPCError(ir.AsError(decodeErr, ir.CodeInternal))
 	}

@@ -49,15 +49,11 @@ func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[h
 }
 
 func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
-	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.DestinationStatus, *ir.Error) {
-		id, err := s.parseID(gateway, request.Msg.Id, false)
-		if err != nil {
-			return inspect.DestinationStatus{}, err
-		}
-		return gateway.GetDestinationStatus(id), nil
-	}, func(status inspect.DestinationStatus, current *registry.Registry) *hopgatev1.GetDestinationStatusResponse {
-		return converter{current}.convertDestinationStatus(status)
-	})
+	decision, err := s.findDecision(ctx, request.Msg.Id)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(decision.Status)), nil
 }
 
 func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopgatev1.FindArrivalRequest]) (*connect.Response[hopgatev1.FindArrivalResponse], error) {
@@ -139,7 +135,7 @@ func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopg
 		return nil, toRPCError(err)
 	}
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
-		return gateway.ReadLog(log, 0, 0), nil
+		return gateway.LocateLog(log, 0, 0), nil
 	}, func(page inspect.Page, _ *registry.Registry) *hopgatev1.GetLogBoundsResponse {
 		return &hopgatev1.GetLogBoundsResponse{First: page.First, Next: page.Next}
 	})

@@ -15,7 +15,10 @@ const (
 	rateWindow = 6 * time.Second
 	// maxListedMessages bounds a ledger's lists of unsettled and of decided messages.
 	maxListedMessages = 20
-	// maxScannedBlocks bounds the event records that one refresh of the executions reads.
+	// A refresh of the executions reads the newest minScannedBlocks event records. While they hold too
+	// few decisions, it reads scanGrowthFactor times as many, up to maxScannedBlocks.
+	minScannedBlocks = 8
+	scanGrowthFactor = 5
 	maxScannedBlocks = 200
 	// maxListedRows bounds the lists of refusals and of stalled channels.
 	maxListedRows = 200
@@ -144,8 +147,18 @@ func (r ledgerReader) fetchExecutions(ctx context.Context, previous executionLog
 	if err != nil || bounds.Next <= max(bounds.First, previous.cursor+1) {
 		return previous, err
 	}
-	next := executionLog{Entries: slices.Clone(previous.Entries), cursor: bounds.Next - 1}
-	after := max(previous.cursor, max(bounds.First, 1)-1, next.cursor-min(next.cursor, maxScannedBlocks))
+	last, minAfter := bounds.Next-1, max(previous.cursor, max(bounds.First, 1)-1)
+	for blockCount := uint64(minScannedBlocks); ; blockCount *= scanGrowthFactor {
+		after := last - min(blockCount, last-minAfter)
+		added, err := r.readExecutions(ctx, after, last)
+		if err != nil || len(added) == maxListedMessages || after == minAfter || blockCount >= maxScannedBlocks {
+			return executionLog{Entries: keepLast(slices.Concat(previous.Entries, added), maxListedMessages), cursor: last}, err
+		}
+	}
+}
+
+// readExecutions returns the newest maxListedMessages decisions of the event records from after + 1 to last.
+func (r ledgerReader) readExecutions(ctx context.Context, after, last uint64) (entries []execution, err error) {
 	err = r.network.FollowEvents(ctx, r.name, after, func(block *event.Block) error {
 		for index := range block.Events {
 			if e := &block.Events[index]; e.Kind == event.Decided {
@@ -157,15 +170,15 @@ func (r ledgerReader) fetchExecutions(ctx context.Context, previous executionLog
 					Channel:      e.Message.Channel,
 					PayloadBytes: e.Message.PayloadSize,
 				}
-				next.Entries = append(keepLast(next.Entries, maxListedMessages-1), entry)
+				entries = append(keepLast(entries, maxListedMessages-1), entry)
 			}
 		}
-		if block.Index >= next.cursor {
+		if block.Index >= last {
 			return errComplete
 		}
 		return nil
 	})
-	return next, ignoreCompletion(err)
+	return entries, ignoreCompletion(err)
 }
 
 func (r ledgerReader) fetchRefusals(ctx context.Context, previous []client.Refusal) ([]client.Refusal, error) {

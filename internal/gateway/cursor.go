@@ -25,6 +25,10 @@ func (q offsetQueue) First() uint64                { return q.Queue.First() + *q
 func (q offsetQueue) Next() uint64                 { return q.Queue.Next() + *q.offset }
 func (q offsetQueue) Release(before uint64)        { q.Queue.Release(q.toStored(before)) }
 
+func (q offsetQueue) Locate(index uint64) statemachine.RecordRange {
+	return q.Queue.Locate(q.toStored(index))
+}
+
 // checkSkipTarget refuses a sequence above the bound at the time now.
 func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
 	if sequence/sequencesPerMillisecond > uint64(now) {

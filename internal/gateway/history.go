@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -43,26 +44,34 @@ func (g *Gateway) recordHistory(history *ir.History) {
 	}
 }
 
-// findDecision returns the history record of a decided message and its index there, or nil after pruning.
-func (g *Gateway) findDecision(stream *inStream, sequence uint64) (*ir.History, int) {
-	index := searchQueue(stream.index.First(), stream.index.Next(), func(index uint64) bool {
+// searchQueueFromEnd is searchQueue as an exponential search. If the result is near next, it reads
+// only the newest records, which are in memory.
+func searchQueueFromEnd(first, next uint64, isReached func(index uint64) bool) uint64 {
+	for step := uint64(1); step <= next-first; step *= 2 {
+		if !isReached(next - step) {
+			return searchQueue(next-step+1, next, isReached)
+		}
+		next -= step
+	}
+	return searchQueue(first, next, isReached)
+}
+
+// findSpan returns the first span at or after minIndex whose retained history record may hold the
+// decision of sequence. historyIndex is 0 if there is none.
+func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (index, historyIndex uint64) {
+	index = searchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
 		return stream.loadSpan(index).highest >= sequence
 	})
-	for ; index < stream.index.Next(); index++ {
+	for index = max(index, minIndex); index < stream.index.Next(); index++ {
 		span := stream.loadSpan(index)
 		if span.watermark >= sequence {
 			break
 		}
-		if span.low > sequence || span.high < sequence || span.historyIndex < g.history.First() {
-			continue
-		}
-		history, err := ir.DecodeHistory(g.network, g.history.Read(span.historyIndex))
-		checkStored(err)
-		if position := history.Find(ir.MessageID{Stream: stream.Stream, Sequence: sequence}); position >= 0 {
-			return history, position
+		if span.low <= sequence && sequence <= span.high && span.historyIndex >= g.history.First() {
+			return index, span.historyIndex
 		}
 	}
-	return nil, 0
+	return 0, 0
 }
 
 // GetCheckpoint implements linkquery.Server.
@@ -90,13 +99,35 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	return found, nil
 }
 
-// ReadLog implements inspect.Gateway.
-func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+// startPage returns the queue of log, and a page without records that starts above the index after.
+func (g *Gateway) startPage(log inspect.Log, after uint64) (statemachine.Queue, inspect.Page) {
 	queue := g.events
 	if log == inspect.LogHistory {
 		queue = g.history
 	}
-	page := inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
+	return queue, inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
+}
+
+// LocateLog implements inspect.Gateway.
+func (g *Gateway) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+	queue, page := g.startPage(log, after)
+	for index := page.First; index < page.Next; {
+		located := queue.Locate(index)
+		maxBytes -= located.Size
+		if maxBytes >= 0 || index == page.First {
+			page.Ranges = append(page.Ranges, located)
+		}
+		if maxBytes <= 0 {
+			break
+		}
+		index += uint64(located.Count)
+	}
+	return page
+}
+
+// ReadLog implements inspect.Gateway.
+func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+	queue, page := g.startPage(log, after)
 	for index := page.First; index < page.Next; index++ {
 		record := queue.Read(index)
 		maxBytes -= len(record)

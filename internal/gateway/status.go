@@ -99,43 +99,44 @@ func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdu
 	return statuses
 }
 
-// GetDestinationStatus implements inspect.Gateway.
-func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
-	stream := g.inStreams[id.Stream]
+// LocateDecision implements inspect.Gateway.
+func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
+	candidate := inspect.Candidate{ID: id, Registry: g.registry}
+	stream, status := g.inStreams[id.Stream], &candidate.Status
 	if stream == nil {
-		return inspect.DestinationStatus{}
+		return candidate
 	}
-	status := inspect.DestinationStatus{Outcome: g.loadOutcome(stream, id.Sequence)}
+	status.Outcome = g.loadOutcome(stream, id.Sequence)
 	if status.Outcome.Verdict == 0 {
 		if packet, header := g.loadEarly(id.Stream, id.Sequence); packet != nil {
 			status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(id.Stream, header.Sender, header.Channel)).next
 		}
-	} else if history, index := g.findDecision(stream, id.Sequence); history != nil {
-		decision := history.Decisions[index]
-		status = inspect.DestinationStatus{
-			Outcome: decision.Outcome,
-			Packet:  decision.Packet,
-			Height:  history.Checkpoint.Height,
-			Time:    history.Checkpoint.Time,
-		}
+	} else if spanIndex, historyIndex := g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
+		candidate.History, candidate.NextPosition = g.LocateLog(inspect.LogHistory, historyIndex-1, 0), spanIndex+1
 	}
-	return status
+	return candidate
+}
+
+func (g *Gateway) findDecision(id ir.MessageID) *inspect.Decision {
+	decision, err := inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
+		candidate := g.LocateDecision(id, position)
+		checkStored(candidate.History.Load())
+		return candidate, nil
+	})
+	if err != nil {
+		checkStored(err)
+	}
+	return &decision
+}
+
+// GetDestinationStatus implements inspect.Gateway.
+func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
+	return g.findDecision(id).Status
 }
 
 // BuildProof implements inspect.Gateway.
 func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
-	stream := g.inStreams[id.Stream]
-	if stream == nil || stream.Decided.get(id.Sequence) == 0 {
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
-			g.registry.FormatMessageID(id), g.ledger.Name)
-	}
-	history, index := g.findDecision(stream, id.Sequence)
-	if history == nil {
-		return &ir.Proof{Status: &ir.Status{ID: id, Verdict: stream.Decided.get(id.Sequence)}}, nil
-	}
-	journey, err := history.BuildJourney(index)
-	checkStored(err)
-	return &ir.Proof{Journey: journey}, nil
+	return g.findDecision(id).BuildProof()
 }
 
 // FindArrival implements inspect.Gateway.
@@ -146,7 +147,7 @@ func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) (arrival inspec
 			decodeFields(link.arrivals.Read(index), &recordedHeight, &arrival.Height, &time)
 			return recordedHeight >= senderHeight
 		}
-		if index := searchQueue(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
+		if index := searchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
 			isReached(index)
 			if recordedHeight > senderHeight {
 				return inspect.Arrival{Accepted: true}

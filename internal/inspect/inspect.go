@@ -3,6 +3,7 @@
 package inspect
 
 import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
@@ -16,6 +17,9 @@ type Gateway interface {
 	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
 	// GetDestinationStatus returns what the destination knows of a message.
 	GetDestinationStatus(id ir.MessageID) DestinationStatus
+	// LocateDecision is the step of FindDecision that needs the gateway. It reads no history record.
+	// position is 0 or the NextPosition of the previous candidate.
+	LocateDecision(id ir.MessageID, position uint64) Candidate
 	// FindArrival says whether this ledger has accepted what the sender of link put on it at senderHeight.
 	FindArrival(link ir.LinkID, senderHeight uint64) Arrival
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
@@ -29,6 +33,9 @@ type Gateway interface {
 	// ReadLog returns the records of a log with an index above after: at least one if there is
 	// any, and no more than fit in maxBytes.
 	ReadLog(log Log, after uint64, maxBytes int) Page
+	// LocateLog is ReadLog without reading records from disk: the page has Ranges instead of Records.
+	// Its first range may exceed maxBytes.
+	LocateLog(log Log, after uint64, maxBytes int) Page
 	// ListRefusals returns up to limit retained refusals with an index above after.
 	ListRefusals(after uint64, limit int) []Refusal
 	// QueryApplication runs an application's Query handler.
@@ -55,6 +62,20 @@ type Page struct {
 	Records [][]byte
 	// Next is the index that the log's next record will have.
 	Next uint64
+	// Ranges holds the records that Load has yet to read.
+	Ranges []statemachine.RecordRange
+}
+
+// Load reads Ranges into Records, on any goroutine. After an error, the caller must use ReadLog.
+func (p *Page) Load() error {
+	for ; len(p.Ranges) > 0; p.Ranges = p.Ranges[1:] {
+		records, err := p.Ranges[0].Load()
+		if err != nil {
+			return err
+		}
+		p.Records = append(p.Records, records...)
+	}
+	return nil
 }
 
 // AttemptStatus is an attempt as its source made it.

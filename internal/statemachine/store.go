@@ -25,13 +25,16 @@ type Store interface {
 const ColdPrefix = "cold/"
 
 // Queue is a sequence of records with dense indices, appended at the end and released from the
-// start. Its memory use does not grow with its length. Every result depends only on the calls
-// made, never on the physical layout, so replicas agree.
+// start. Its memory use does not grow with its length. Except for Locate, every result depends
+// only on the calls made, never on the physical layout, so replicas agree.
 type Queue interface {
 	// Append adds a non-empty record and returns its index.
 	Append(record []byte) uint64
 	// Read returns the record at index, or nil outside [First(), Next()).
 	Read(index uint64) []byte
+	// Locate is Read without the disk read of the record, which must be in [First(), Next()). The
+	// result may include the next few records, depending on the physical layout.
+	Locate(index uint64) RecordRange
 	// First returns the index of the oldest retained record, or Next() if there is none.
 	First() uint64
 	// Next returns the index of the next appended record.
@@ -40,6 +43,19 @@ type Queue interface {
 	Size() uint64
 	// Release drops the records with an index below before, which is clamped to Next().
 	Release(before uint64)
+}
+
+// RecordRange is Count consecutive records of a Queue, with Size bytes in total.
+type RecordRange struct {
+	Count, Size int
+	// Load returns the records, on any goroutine. It fails if their file was deleted since Locate or
+	// is corrupt; Queue.Read distinguishes the two.
+	Load func() ([][]byte, error)
+}
+
+// NewLoadedRange returns the RecordRange of one record that is in memory.
+func NewLoadedRange(record []byte) RecordRange {
+	return RecordRange{Count: 1, Size: len(record), Load: func() ([][]byte, error) { return [][]byte{record}, nil }}
 }
 
 // Fault is the panic value for a storage failure. Only the ledger recovers it, to stop the replica.

@@ -81,6 +81,19 @@ func (r *chunkReader) readData(c *chunk) ([]byte, error) {
 	return data, nil
 }
 
+// readRecords returns the records of c from the index first on. It shares no state with other readers.
+func readRecords(files numberedFiles, c chunk, first uint64) (records [][]byte, err error) {
+	reader := chunkReader{files: files}
+	defer reader.closeFiles()
+	if c.data, err = reader.readData(&c); err != nil {
+		return nil, err
+	}
+	for index := first; index < c.getNext(); index++ {
+		records = append(records, c.getRecord(index))
+	}
+	return records, nil
+}
+
 func (r *chunkReader) closeFiles() {
 	for _, file := range r.openFiles {
 		_ = file.Close() // The file is read-only.

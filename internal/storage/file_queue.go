@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
@@ -97,6 +98,20 @@ func (q *fileQueue) Read(index uint64) []byte {
 		q.state.dataCache.addChunk(&q.loaded, found)
 	}
 	return found.getRecord(index)
+}
+
+func (q *fileQueue) Locate(index uint64) statemachine.RecordRange {
+	if found := q.findLoadedChunk(index); found != nil {
+		return statemachine.NewLoadedRange(found.getRecord(index))
+	}
+	// The chunk is copied because a commit may change the extent of the cached one.
+	located, files := *q.locateChunk(index), q.state.reader.files
+	next := located.getNext()
+	return statemachine.RecordRange{
+		Count: int(next - index),
+		Size:  int(located.getStart(next) - located.getStart(index)),
+		Load:  func() ([][]byte, error) { return readRecords(files, located, index) },
+	}
 }
 
 // findLoadedChunk returns the chunk that holds a retained record if its data is in memory, else nil.

@@ -92,6 +92,10 @@ func (q *memoryQueue) Read(index uint64) []byte {
 	return q.records[index-q.first]
 }
 
+func (q *memoryQueue) Locate(index uint64) statemachine.RecordRange {
+	return statemachine.NewLoadedRange(q.Read(index))
+}
+
 func (q *memoryQueue) First() uint64 { return q.first }
 func (q *memoryQueue) Next() uint64  { return q.first + uint64(len(q.records)) }
 func (q *memoryQueue) Size() uint64  { return q.size }

@@ -38,7 +38,7 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 	if err != nil {
 		return command.UsageErrorf("--listen is %q, expected HOST:PORT such as %s", address, defaultAddress)
 	}
-	network, err := client.Open(string(c.Directory), client.Options{Name: c.Client})
+	network, err := client.Open(string(c.Directory), client.Options{Name: c.Client, PreferFollowers: true})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// loadPage reads the records of a located page of log outside the actor. If that fails, the actor
+// reads the first record, and so either finds its new location or handles the storage fault.
+func (s *server) loadPage(ctx context.Context, log inspect.Log, page *inspect.Page) (err *ir.Error) {
+	if page.Load() == nil {
+		return nil
+	}
+	after := page.First - 1
+	*page, _, err = read(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
+		return gateway.ReadLog(log, after, 0), nil
+	})
+	return err
+}
+
+// findDecision returns the state of the message with the ID text, of which this ledger must be the
+// destination. It reads and decodes the history outside the actor.
+func (s *server) findDecision(ctx context.Context, text string) (inspect.Decision, *ir.Error) {
+	return inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
+		candidate, _, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
+			id, err := s.parseID(gateway, text, false)
+			if err != nil {
+				return inspect.Candidate{}, err
+			}
+			return gateway.LocateDecision(id, position), nil
+		})
+		if err == nil {
+			err = s.loadPage(ctx, inspect.LogHistory, &candidate.History)
+		}
+		return candidate, err
+	})
+}
