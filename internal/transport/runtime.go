@@ -80,9 +80,12 @@ type Runtime struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	posts       chan func()
-	failure     atomic.Pointer[error]
-	blocked     atomic.Pointer[blockedPeers]
-	counters    counters
+	jobs        chan func()
+	// idleWorkerCount is the number of goroutines that wait for jobs.
+	idleWorkerCount atomic.Int32
+	failure         atomic.Pointer[error]
+	blocked         atomic.Pointer[blockedPeers]
+	counters        counters
 
 	// mutex is held during each event and guards the remaining fields, every peer and connection.
 	mutex         sync.Mutex
@@ -106,6 +109,7 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 	r := &Runtime{
 		config: config, startTime: time.Now(), incarnation: rand.Uint64(),
 		posts:  make(chan func(), postQueueSize),
+		jobs:   make(chan func()),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		timers: newTimerQueue(),
 		peers:  map[string]*peer{},
@@ -222,7 +226,7 @@ func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 
 func (e environment) Offload(work, done func()) {
 	if r := e.runtime; !r.isStopped {
-		r.goroutines.Go(func() {
+		r.startJob(func() {
 			work()
 			r.runEvent(done)
 		})
