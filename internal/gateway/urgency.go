@@ -5,7 +5,7 @@ import "github.com/fallowmere/hopgate/ir"
 // A message should reach its destination's block within overheadBudget of its floor, counted from its
 // source's block. Each hop that is still ahead keeps hopReserve of that. A packet that is more than
 // maxRecoverableDelay behind gains little from an early block (journal/cpu.md).
-const overheadBudget, hopReserve, maxRecoverableDelay ir.Duration = 130, 25, 100
+const overheadBudget, hopReserve, maxRecoverableDelay ir.Duration = 145, 25, 100
 
 // getBatchDueTime returns the earliest block time at which a message of the batch exceeds its budget, or 0.
 // The bundle is not verified, which is safe because the result only moves the end of a block.

@@ -10,7 +10,7 @@ import (
 func TestBatchIsDueWhenItsMessageHasUsedItsBudget(t *testing.T) {
 	t.Parallel()
 	const alphaFinality, hubFinality ir.Duration = 300, 200
-	for destination, budget := range map[ir.LedgerID]ir.Duration{beta: 130, gamma: 105, rollup: 80} {
+	for destination, budget := range map[ir.LedgerID]ir.Duration{beta: 145, gamma: 120, rollup: 95} {
 		for _, lateness := range []ir.Duration{0, 100, 101} {
 			f := newSeededFixture(t, 1)
 			link := f.GetLink("hub", "beta")

@@ -44,7 +44,7 @@ type Config struct {
 
 	// ReplicationInterval is the time within which blocks share one append and one fsync. That
 	// delays no block, because it happens inside the finality delay. The default is half of what
-	// FinalityDelay leaves before Machine.Prepare, and at most 240 ms.
+	// FinalityDelay leaves before Machine.Prepare, and at most 480 ms.
 	ReplicationInterval time.Duration
 	// CommitInterval is the mean time from an applied block to the state commit that includes it.
 	// The default is 10 s.
@@ -67,7 +67,7 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.BlockInterval = cmp.Or(c.BlockInterval, 40)
-	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 240*time.Millisecond))
+	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 480*time.Millisecond))
 	c.CommitInterval = cmp.Or(c.CommitInterval, 10*time.Second)
 	c.CommitBytes = cmp.Or(c.CommitBytes, 16<<20)
 	c.LogSlackBytes = cmp.Or(c.LogSlackBytes, 8<<20)

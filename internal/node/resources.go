@@ -20,9 +20,9 @@ type resources struct {
 }
 
 var (
-	signerResources     = resources{threadCount: 2, heapFloorBytes: 16 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
-	relayerResources    = resources{threadCount: 2, heapFloorBytes: 48 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
-	hubRelayerResources = resources{threadCount: 4, heapFloorBytes: 96 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
+	signerResources     = resources{threadCount: 1, heapFloorBytes: 16 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
+	relayerResources    = resources{threadCount: 1, heapFloorBytes: 48 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
+	hubRelayerResources = resources{threadCount: 2, heapFloorBytes: 96 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	replicaResources    = resources{threadCount: 2, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
 	hubResources        = resources{threadCount: 8, heapFloorBytes: 64 << 20, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20}
 )
