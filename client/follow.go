@@ -87,13 +87,22 @@ func (c *Client) FollowLog(ctx context.Context, ledgerName string, log Log, afte
 
 // FollowEvents is FollowLog for the event log. The block is valid only during the call of visit.
 func (c *Client) FollowEvents(ctx context.Context, ledgerName string, after uint64, visit func(*event.Block) error) error {
-	var block event.Block
+	block := &event.Block{}
 	return c.FollowLog(ctx, ledgerName, LogEvents, after, func(index uint64, record []byte) error {
-		if err := block.Decode(record); err != nil {
-			return ir.Errorf(ir.CodeMalformed, "event record %d of ledger %s: %v", index, ledgerName, err)
+		if err := DecodeEventRecord(block, ledgerName, index, record); err != nil {
+			return err
 		}
-		return visit(&block)
+		return visit(block)
 	})
+}
+
+// DecodeEventRecord decodes a record of LogEvents into block, whose memory it reuses. It fails with
+// ir.CodeMalformed. It is for callers of FollowLog that decode on another goroutine.
+func DecodeEventRecord(block *event.Block, ledgerName string, index uint64, record []byte) error {
+	if err := block.Decode(record); err != nil {
+		return ir.Errorf(ir.CodeMalformed, "event record %d of ledger %s: %v", index, ledgerName, err)
+	}
+	return nil
 }
 
 // FollowQuery calls visit with the answer of an application's query, and again whenever it

@@ -51,6 +51,7 @@ type Follower struct {
 // receivedRecord is an encoded event.Block.
 type receivedRecord struct {
 	position *position
+	index    uint64
 	encoded  []byte
 	seenAt   time.Time
 }
@@ -62,6 +63,10 @@ type position struct {
 	last   atomic.Uint64
 	// failure is why the log cannot be read to its end.
 	failure atomic.Pointer[error]
+	// stopReader ends the log's stream.
+	stopReader context.CancelFunc
+	// isMalformed is set after a malformed record. Only auditRecord uses it.
+	isMalformed bool
 }
 
 // NewFollower returns a Follower with a new Auditor, whose registry settings it fills in.
@@ -82,13 +87,14 @@ func NewFollower(networkClient *client.Client, directory netdir.Directory, confi
 	return f
 }
 
-// FollowLog follows a ledger's log after the given index, until Stop.
+// FollowLog follows a ledger's log after the given index, until Stop or a malformed record.
 func (f *Follower) FollowLog(ledger *registry.Ledger, after uint64) {
-	p := &position{ledger: ledger.ID, name: ledger.Name}
+	ctx, cancel := context.WithCancel(f.lifetime)
+	p := &position{ledger: ledger.ID, name: ledger.Name, stopReader: cancel}
 	p.last.Store(after)
 	f.positions[ledger.ID] = p
-	visit := func(_ uint64, encoded []byte) error {
-		record := receivedRecord{position: p, encoded: encoded, seenAt: time.Now()}
+	visit := func(index uint64, encoded []byte) error {
+		record := receivedRecord{position: p, index: index, encoded: encoded, seenAt: time.Now()}
 		if err := f.queuedBytes.Acquire(f.lifetime, int64(len(encoded))); err != nil {
 			return err
 		}
@@ -100,12 +106,12 @@ func (f *Follower) FollowLog(ledger *registry.Ledger, after uint64) {
 		}
 	}
 	f.running.Go(func() {
-		err := f.client.FollowLog(f.lifetime, ledger.Name, client.LogEvents, after, visit)
+		err := f.client.FollowLog(ctx, ledger.Name, client.LogEvents, after, visit)
 		for ir.GetCode(err) == ir.CodePruned {
 			// The Auditor reports the jump to the oldest retained block as a gap.
-			err = f.client.FollowLog(f.lifetime, ledger.Name, client.LogEvents, 0, visit)
+			err = f.client.FollowLog(ctx, ledger.Name, client.LogEvents, 0, visit)
 		}
-		if f.lifetime.Err() == nil {
+		if ctx.Err() == nil {
 			p.failure.CompareAndSwap(nil, &err)
 		}
 	})
@@ -127,9 +133,13 @@ func (f *Follower) auditRecords() {
 // auditRecord decodes record into block, whose memory it reuses.
 func (f *Follower) auditRecord(record receivedRecord, block *event.Block) {
 	p := record.position
-	if err := block.Decode(record.encoded); err != nil {
-		failure := fmt.Errorf("the event record after %d is malformed: %w", p.last.Load(), err)
-		p.failure.CompareAndSwap(nil, &failure)
+	if p.isMalformed {
+		return
+	}
+	if err := client.DecodeEventRecord(block, p.name, record.index, record.encoded); err != nil {
+		p.isMalformed = true
+		p.failure.CompareAndSwap(nil, &err)
+		p.stopReader()
 		return
 	}
 	f.Mutex.Lock()
