@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -23,8 +22,8 @@ import (
 
 const (
 	// A demo takes one block of ports, below those that the kernel assigns to outgoing connections.
-	firstPort, endPort, portBlockSize = 17000, 19560, 128
-	demoTimeout                       = 5 * time.Minute
+	firstPort, lastPort, portCount = 17000, 19559, 128
+	demoTimeout                    = 5 * time.Minute
 )
 
 // NewCommands returns the demo command.
@@ -41,11 +40,15 @@ func runDemo(ctx context.Context, c *command.Context) (err error) {
 	// A closed terminal or pipe must lead to the cleanup too.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	network, reservation, err := buildNetwork(c)
+	reservation, err := deploy.ReservePorts(firstPort, lastPort, portCount)
 	if err != nil {
 		return err
 	}
-	defer reservation.Close()
+	defer reservation.Release()
+	network, err := buildNetwork(c, reservation.BasePort)
+	if err != nil {
+		return err
+	}
 	path, err := os.MkdirTemp("", "hopgate-demo-")
 	if err != nil {
 		return err
@@ -70,31 +73,17 @@ func runDemo(ctx context.Context, c *command.Context) (err error) {
 	return showScenarios(bounded, c, directory)
 }
 
-// buildNetwork returns the demo preset on ports that are free. reservation listens on the first port of their
-// block, so that a demo that starts at the same time takes another.
-func buildNetwork(c *command.Context) (network *topology.Network, reservation net.Listener, err error) {
-	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader}
+// buildNetwork returns the demo preset on the ports from basePort on.
+func buildNetwork(c *command.Context, basePort int) (*topology.Network, error) {
+	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader, BasePort: basePort}
 	for _, application := range c.Applications {
 		options.Applications = append(options.Applications, application.Name())
 	}
 	description, err := topology.GetPreset(topology.PresetDemo)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for port := firstPort; port < endPort; port += portBlockSize {
-		options.BasePort = port + 1
-		if network, err = topology.Build(description, options); err != nil {
-			return nil, nil, err
-		}
-		if reservation, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
-			continue
-		}
-		if err = deploy.CheckPorts(network.Manifest.Processes); err == nil {
-			return network, reservation, nil
-		}
-		reservation.Close()
-	}
-	return nil, nil, fmt.Errorf("found no free ports from %d to %d: %w", firstPort, endPort-1, err)
+	return topology.Build(description, options)
 }
 
 func removeNetwork(ctx context.Context, c *command.Context, directory netdir.Directory, start time.Time) (err error) {
