@@ -38,7 +38,7 @@ per message: at a 40 ms interval, 3,000/s already took 15.7 cores.
 | `GOMAXPROCS=1` on top of that | 17.4 to 15.7 cores | no: a group's `Prepare` would hold the only processor for 10 ms at a time. That latency was not measured |
 | Prepare up to a second of blocks at once, and share a term per key | 40 to 55% per signature from the batch size and 17 to 23% from the term (`signatures.md`) | yes |
 | History and events in their own files, dropped from the page cache; followers that nobody waits for apply late; reused buffers | Made together and not separated. | yes |
-| Transparent huge pages | 18.8 cores at 15,000/s on four machines, with no clear gain | no |
+| Transparent huge pages | 18.8 cores at 15,000/s on four machines, with no clear gain | later, see "Huge pages" |
 | Client transactions every 20 ms instead of 10; no caching of large signature batches; claims every 60 ms instead of 120 | Not separated | yes |
 | Threshold signatures | 0 to 6% (`signatures.md`) | no |
 
@@ -85,6 +85,59 @@ That suggested priorities. None helped beyond the noise, and each cost CPU. The 
 | One scheduling group, ordinary replicas at nice 8 | 700 (first run on a cold machine); 367 | 1,083; 946 |
 | The same, and `Prepare` and disk jobs on `SCHED_BATCH` threads | 440; 350 | 999; 993 |
 | The same without those threads, and a 0.7 ms time slice for hubs and agents | 340 | 970 |
+
+## Steady state
+
+A 40 s run mostly measures the start. The processes touch 40 GB for the first time, which took 10% of all CPU time in this virtual machine and stalls whatever
+is queued behind it. In one run, p99 was 330 to 420 ms for the first 18 s and 181 to 198 ms from 24 s on.
+
+The figures below therefore come from 12 s windows of a running network at 30,000/s, with settings switched in the running processes where possible. "4-hop" is p50 / p99 in ms
+of the overhead from the source's block to the destination's, which omits about 50 ms at the two ends. The host's load varied between networks, so compare only within a row.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Ordinary replicas at nice 8 | 4-hop 367 / 914 | 238 / 590 | yes |
+| Ordinary replicas pinned to groups of four CPUs | 238 / 590 | 274 / 894 | no |
+| `GOMAXPROCS` 1; 4 for all but the hubs' replicas | 238 / 590, 24.8 cores | 267 / 870, 22.8 cores; 712 / 1,822, 26.1 cores | no |
+| `GOMAXPROCS=1` for attestors and relayers | Agents 2.9 and 3.0 cores | 2.5 and 2.2 cores | yes, 2 for a hub's relayer |
+| Every follower signs, and the fastest majority counts | 148 / 259; 138 / 263 | 147 / 270; 136 / 238, and 0.7 to 1.1 cores more | no |
+| No heap ballast | | 8% more CPU per replica | no |
+| Profile-guided optimization | | 9 and 11% **more** CPU per replica. I expected 5% less, and did not find the cause | no |
+| Workers kept for offloaded jobs; replication at most every 480 ms instead of 240; fewer acknowledgements on paths with a window | | Not measured separately | yes |
+
+The ballast and the optimization were compared within one network: a hash of its name gave each follower one variant, and a regression removed the effects of its ledger and of signing.
+
+The largest gain was not in the CPU profile at all: the disk was saturated by copying history (`overload.md`).
+
+## Huge pages
+
+Collapsing the heaps of a running network into huge pages took the ordinary replicas from 16.5 and 16.6 cores to 15.2 and 15.4, and the 4-hop overhead from 130 / 226 and 129 / 231 to
+121 / 221 and 114 / 212. On a busier host it went from 236 / 505 and 224 / 612 to 148 / 259 and 138 / 263. Neither order was reversed, so the host may explain a part. With huge pages
+in half of the processes, that half used only 2% less than the other; the rest of the gain would be the shared caches' relief from page tables.
+
+The Go runtime discards `MADV_HUGEPAGE` when it maps more heap, so a process maps its heap first. The scavenger later splits about 60 huge pages per second across the network.
+
+My first repair for that **made things worse than no huge pages**: 4-hop 220 / 405 to 257 / 630. It called `MADV_COLLAPSE` for each 2 MiB every 15 s. As far as I know each call drains every CPU's
+page lists, even if it changes nothing. One call per run of dense pages, every two minutes, gave 118 / 204. On a second machine, alternating 80 s runs had a p99 of 4.2, 2.3 and 13.2 s without
+huge pages and 5.7, 12.8 and 19.7 s with that first repair.
+
+A ballast in one allocation was resident in some processes, because the runtime clears all of an allocation that starts in used pages. It is now made of 1 MiB blocks.
+
+## Early blocks
+
+The p99 of a sum of five waits comes from the messages that wait long on several ledgers. A leader can see that: a packet's receipts show its overhead so far. So it closes a block early for
+a batch with a message that is behind a budget.
+
+| Interval, ms | Budget, ms | 4-hop p50 / p90 / p99 | Cores | Median interval of hubs; of others, ms |
+|---|---|---|---|---|
+| 40 | None | 118 / 159 / 204 | 21.5 | 45; 45 |
+| 32 | None | 104 / 143 / 190 | 22.8 | 36; 39 |
+| 40 | 150 | 112 / 151 / 194 | 23.1 | 24; 46 |
+| 40 | 120 | 99 / 137 / 188 | 23.4 | 21; 40 |
+| 48 | 120 | 95 / 122 / 163 | 23.0 | 20; 43 |
+
+These are single windows, and the gain over a plain shorter interval is small; the last row is the best and needs repeating. I chose 145 ms at the default interval, between the targets for p99 and CPU.
+Unlike a shorter interval, early blocks stop when a leader is short of CPU: on a saturated machine they changed nothing beyond the noise. A hub's batches to 50 links make its early blocks the expensive ones.
 
 ## Not tried
 

@@ -3,8 +3,8 @@
 ## Problem
 
 At 30,000 messages/s a 32-core machine has 15 to 30% of idle time. Anything that used it up (a hub outage, a second load, a busy host)
-gave tens of seconds of overhead to every message, one-hop messages included, while the machine still showed idle time. There were
-four causes. Runs are of `scripts/scenarios.sh` or a close variant, one each unless several values are given, on shared hosts.
+gave tens of seconds of overhead to every message, one-hop messages included, while the machine still showed idle time.
+Runs are of `scripts/scenarios.sh` or a close variant, one each unless several values are given, on shared hosts.
 
 ## Refusing sends
 
@@ -66,8 +66,35 @@ took at most 9%. Tests ran on 10 of its CPUs during its drain.
 
 The priorities apply only to a host with more than 128 processes. On a smaller one, a session each protects the replicas from a build in the same terminal.
 
+## History was copied again and again
+
+`iostat` during a hub outage showed the disk 99% busy, with 897 MB/s of writes and **105 MB/s of reads**, and log syncs took 20 to 500 ms. History and events shared 32 MiB files
+but had quotas of 8 and 16 MB, so those files were mostly garbage, and commits kept moving their live chunks. They had been dropped from the page cache, so each move read the disk.
+
+Each cold queue now has its own files, which end at a quarter of its size, and the garbage limit includes the commit's own size. At 30,000/s without a fault the disk then wrote 639 MB/s and read 3, and
+the median log sync of an ordinary leader took 3 to 8 ms instead of 15 to 19. The two parts were not separated.
+
+## The collapse after a hub outage
+
+During the outage the network was healthy. It collapsed when the hub returned: every relayer delivered its backlog at once, the hub applied blocks 5 s late, more lanes timed out, and
+throughput fell to 20,000/s with no idle CPU. The profile was as flat as ever, so the cause was too much work, much of it duplicates. Two changes bound it:
+
+- **Relayers pace a backlog** at 2.25 times the speed at which it was made, the least that drains 30 s in about 25 s. The price is that a long outage drains no faster on an idle machine.
+  Pacing by refusals at the receiver was not built: each refusal makes the relayer repeat up to 128 batches, and the hub is not the only ledger that saturates. A standby mistakes a paced link for a
+  slow primary and takes over about every 5 s, so a 90 s backlog drained in 34 s instead of 40.
+- **The retry budget** was 2,000/s with a burst of 8,000 per ledger, and every settled message refilled it: 480,000 duplicates at once across the network. It is now 250/s with a burst of 1,000, and only a message that a resend
+  settled adds to it.
+
+| Code | p50, all, s | p99, affected, s | p99, unaffected, s | Retries |
+|---|---|---|---|---|
+| Before | 2.8; 2.2 | 60; 45 | 5.9; 2.2 | 518,254 in the first |
+| With these, the cold files, huge pages and early blocks | 0.55 | 33 | 0.90 | 277,624 |
+
+The changes were not separated in this scenario. The same code took `busy-source` from 3.5 to 16 s down to 279 ms, `large-payloads` from 12 to 21 s down to 921 ms, and `four-hops` from 11 to 23 s down to 299 ms, all
+without a retry. I had blamed those on unfair links. They were a saturated disk and CPU.
+
 ## Not tried
 
-- A signal from a late hub to its sources, to refuse sends and to delay retries.
-- A retry budget in proportion to a source's own rate. Sixty ledgers may now resend 120,000 messages/s together.
+- A signal from a late hub to its sources, to refuse sends.
 - Fair queueing between sources within a link, which is FIFO.
+- Writing a batch once. Its bytes are in the sender's outbox and in the receiver's log.

@@ -27,7 +27,7 @@ per message.
   failed. Counting only whole paths would try hundreds of paths through the same dead hub first.
 - **The way back** is a second attempt of a new message over the preferred path, so no message waits on the test. The
   interval doubles with each detour, which bounds the damage of a hub that passes only tests.
-- **The budget is clocked by settlements**: 2,000 attempts per second plus one per settled message. A fixed rate is either
+- **The budget is clocked by settlements**: 250 attempts per second plus three per message that a resend settled (`overload.md`). A fixed rate is either
   too slow for a backlog of millions or a storm when 60 ledgers use it at once.
 - **Expiry** scans from the oldest message and stops at the first that is younger than the lane's shortest timeout. The
   timeout class in the lane's key keeps that scan short when timeouts differ.

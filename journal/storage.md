@@ -62,6 +62,8 @@ out: system calls 25%, garbage collection 16%, Pebble's flushes and compactions 
 `Format` took 2 ms and the first `Open` 15 ms. An idle disk used 544 KiB, 0.5 ms of CPU in 10 s and about 2 MiB of RSS. A small commit
 cost 3.7 ms of CPU, so an idle replica should not commit on a timer when nothing changed.
 
+Short cold queues were copied repeatedly until each got its own files (`overload.md`).
+
 ## What Pebble needed
 
 - Its compaction scheduler wakes every 100 ms. The constructor without the timer has "ForTest" in its name, but is correct for a
