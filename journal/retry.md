@@ -41,3 +41,11 @@ per message.
   charged only while the balance is positive (`TestProbesOfAFailedPathDoNotStarveOtherResends`).
 - **The allowance for congestion assumed an acknowledgement every 2 s.** On a path with a floor of 160 s they are 6 s apart, and a delay that
   grew to 10 s caused 57 repeated attempts of 80 messages. With the path's own interval there are none (`TestCongestedSlowPathIsNotRetried`).
+
+## Probes of a slow path
+
+After the simulator's schedules changed, seeds 880 and 2778 of 10,000 had unsettled messages 125 minutes after the last fault. The only working path had a 10-minute window, and ordered
+channels spanned several lanes. A probe of one message arrived, waited for a predecessor in another lane and was not acknowledged, so each step of the chain cost one or two round trips of 20 minutes.
+
+A later probe now has one message per 15 s of its round trip, up to 64, from the same budget. The simulator's timeout is unchanged. The cause remains for lanes with more messages: a source cannot tell a waiting
+probe from a lost one. An acknowledgement of arrival would fix that, but is a new statement in the format.

@@ -15,8 +15,10 @@ const (
 	// Resending what a congested path has only delayed would add to the congestion.
 	maxCongestionDelay = 8 * ir.Second
 
-	// firstProbeSize is the number of messages in the first probe after a failure; later probes have one.
-	firstProbeSize = 64
+	// The first probe after a failure has maxProbeSize messages, and a later one has one per probeMessageTime
+	// of its round trip. Ordered messages in several lanes would otherwise need a long round trip each.
+	maxProbeSize     = 64
+	probeMessageTime = 15 * ir.Second
 
 	// The retry budget of a ledger grows by retriesPerSecond up to retryBurst. A message costs one, plus
 	// one per retryBytesPerToken. One that a later attempt settles returns retryGain times its cost, up
@@ -130,9 +132,9 @@ func (g *Gateway) checkLane(stream *outStream, l *lane) {
 
 func (g *Gateway) startProbe(stream *outStream, l *lane) {
 	probe := &retryPass{Attempt: g.startAttempt(stream, l.Route.Path), Through: l.Unsettled.Maximum()}
-	size := 1
-	if l.Retry.FailureCount == 1 {
-		size = int(min(max(g.getRetryTokens(), 1), firstProbeSize))
+	size := maxProbeSize
+	if l.Retry.FailureCount != 1 {
+		size = int(min(max(g.getRoundTrip(stream, l.Route.Path)/probeMessageTime, 1), maxProbeSize))
 	}
 	for index, sequence := range l.Unsettled.list(0, size) {
 		if index > 0 && g.getRetryTokens() <= 0 {

@@ -83,3 +83,19 @@ func TestProbesOfAFailedPathDoNotStarveOtherResends(t *testing.T) {
 	f.alpha.Send(100, &ir.Send{Destination: beta, Application: inbox.Name, Via: []ir.LedgerID{alpha, bypass, beta}})
 	f.RunUntil(30*ir.Second, "the lost messages execute", func() bool { return f.beta.GetOverview(f.Now).Totals.Executed == 100 })
 }
+
+func TestLaterProbeOfASlowPathCarriesManyMessages(t *testing.T) {
+	t.Parallel()
+	network := gatewaytest.New(t, 1, strings.Replace(description, "challenge_window_ms: 5000", "challenge_window_ms: 150000", 1), inbox.Application{}, script{})
+	// The first attempts and the first probe are lost.
+	network.GetLink("gamma", "rollup").Filter = func(packet *ir.Packet) bool { return packet.Attempt.Number > 2 }
+	var attemptNumbers []uint64
+	network.GetLedger("rollup").OnEvent = func(entry *event.Event) {
+		if entry.Kind == event.Decided {
+			attemptNumbers = append(attemptNumbers, entry.Attempt.Number)
+		}
+	}
+	network.GetLedger("beta").Send(20, &ir.Send{Destination: rollup, Application: inbox.Name})
+	network.RunUntil(30*ir.Minute, "20 messages execute", func() bool { return len(attemptNumbers) == 20 })
+	expectEqual(t, "the attempt that executed the last message", attemptNumbers[19], 3)
+}
