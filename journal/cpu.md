@@ -12,6 +12,9 @@ The original baseline was 4367816, and was never timed alternately with a later 
 reference flows: 5,000 messages/s for 60 s with a 15 s window, 299,905 executed, a clean audit,
 p99 overhead 1,786 ms, and **21 cores**. At 30,000/s it executed 13,700/s. Both runs shared the machine with builds and tests.
 
+Alternating with 2b3419d on a second machine (30,000/s for 60 s, 20 s of warm-up, clean audits), `baseline` had a p99 of 5.5, 12.1 and 0.56 s at 1,021, 945 and 939 µs per message, and 2b3419d had
+0.88, 16.3 and 21.1 s at 893, 914 and 962 µs. In the three worst runs that machine's disk fell from about 730 to 430 to 660 MB/s after 40 s, with 500 threads blocked on it. The series shows no gain in p99, and does not exclude a loss.
+
 ## The machine
 
 32 virtual CPUs of an AMD EPYC in a Firecracker VM. One Ed25519 check takes 35 µs alone; with all CPUs busy the machine does one per
@@ -138,6 +141,14 @@ a batch with a message that is behind a budget.
 
 These are single windows, and the gain over a plain shorter interval is small; the last row is the best and needs repeating. I chose 145 ms at the default interval, between the targets for p99 and CPU.
 Unlike a shorter interval, early blocks stop when a leader is short of CPU: on a saturated machine they changed nothing beyond the noise. A hub's batches to 50 links make its early blocks the expensive ones.
+
+## The sustained run did not improve
+
+With all of the above, 25 minutes with the real window had a p99 of 446 ms at 917 µs per message, against 440 ms and 910 µs before. I had expected about 200 ms. The largest RSS fell from 545 to 380 MiB.
+
+I tuned with a 15 s window on a quiet host. In the sustained run the machine went from 18 to 21 busy cores in the first five minutes, at a constant load, and to 25 once windows matured. The share of signature checks rose from 21 to 27%,
+which suggests that other tenants used the cores' second threads. A full backlog adds Pebble compactions (2.7% of the CPU), reads of claims (1.5%) and about 1,000 disk reads per second. Outbox reads run on the leader's event loop,
+64 batches at a time. Tune with the real window next.
 
 ## Not tried
 

@@ -17,6 +17,11 @@ Times are differences on the recorder's monotonic clock, so an offset of its clo
 | generated, from a client bundle | 4, 5 | 3,000 | 90,248; 75,814 | clean |
 | demo, from a client bundle | 6 | 3,000 | 90,593 | clean |
 | fallowmere on ten 8-core machines, commit 03ee690, 15 faults of machines and disks | 1 | 30,000 | 4,505,673 | clean |
+| The same machines' size, commit 2b3419d, eight faults, started seconds after `bench` ended | 1 | 30,000 | 3,603,860 | 5 `inbox_changed` |
+| The same seed and faults on a new network | 1 | 30,000 | 3,603,860 | clean |
+
+The run with `inbox_changed` broke the checker's condition that nobody else commits the inboxes. It saw 2,250 entries of `bench`, whose last commits were not final yet. All five ledgers
+have a finality delay of 6 or 12 s. Afterwards three of their inboxes began with a flow's first message of the checker, and two still with one of `bench`. Neither the checker nor the system changed.
 
 **Faults found or confirmed.**
 
