@@ -71,7 +71,7 @@ run_scenario() {
   case $1 in
     leader-kill) start_network; run_during_bench kill_leaders ;;
     hub-outage) start_network; duration=$((duration + 35)); run_during_bench hopgate chaos kill --ledger hub-a --duration 30s ;;
-    overload) start_network; rate=$((rate * 7 / 3)); run_bench --refuse-when-overloaded ;;
+    overload) start_network --preset fallowmere --event-bytes 256000000; rate=$((rate * 7 / 3)); run_bench --refuse-when-overloaded ;;
     storm) start_network; run_during_bench run_storm ;;
     promises) start_network; run_promises ;;
     reads) start_network; run_during_bench run_reads ;;
