@@ -26,6 +26,10 @@ const (
 	Settled
 	// Refused: evidence was refused. It has Refusal, whose ID is the event's.
 	Refused
+	// Claimed: the challenge window of a checkpoint started on the link's receiver. It has Claim and no ID.
+	Claimed
+	// Accepted: the receiver accepted a batch on a link with a challenge window. It has Claim and no ID.
+	Accepted
 )
 
 // Fingerprint is the first 8 bytes of a hash.
@@ -54,6 +58,19 @@ type Message struct {
 	Payload Fingerprint
 }
 
+// Claim identifies a sender's checkpoint on a link with a challenge window.
+type Claim struct {
+	Link   ir.LinkID
+	Height uint64
+	Time   ir.Time
+	Root   Fingerprint
+}
+
+// NewClaim returns the Claim of checkpoint on link.
+func NewClaim(link ir.LinkID, checkpoint ir.Checkpoint) *Claim {
+	return &Claim{Link: link, Height: checkpoint.Height, Time: checkpoint.Time, Root: NewFingerprint(checkpoint.Root)}
+}
+
 // Event is one effect of a block. Its kind says which fields are set.
 type Event struct {
 	Kind    Kind
@@ -69,6 +86,7 @@ type Event struct {
 	// EvidenceBytes is the packet's share of the evidence and proofs in the delivery that brought it.
 	EvidenceBytes uint32
 	Refusal       *ir.Refusal
+	Claim         *Claim
 }
 
 // Append appends the event's encoding.
@@ -76,6 +94,9 @@ func (e *Event) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(e.Kind))
 	if e.Kind == Refused {
 		return e.Refusal.Append(buffer)
+	}
+	if claim := e.Claim; e.Kind == Claimed || e.Kind == Accepted {
+		return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, claim.Link), claim.Height), claim.Time), claim.Root[:]...)
 	}
 	buffer = e.ID.Append(buffer)
 	if e.Kind == Settled {
@@ -102,12 +123,16 @@ func readFingerprint(reader *wire.Reader) (fingerprint Fingerprint) {
 
 func readEvent(reader *wire.Reader) Event {
 	e := Event{Kind: Kind(reader.Byte())}
-	if e.Kind < Saved || e.Kind > Refused {
+	if e.Kind < Saved || e.Kind > Accepted {
 		reader.Fail("event kind %d", e.Kind)
 	}
 	if e.Kind == Refused {
 		refusal := ir.ReadRefusal(reader)
 		e.ID, e.Refusal = refusal.ID, &refusal
+		return e
+	}
+	if e.Kind == Claimed || e.Kind == Accepted {
+		e.Claim = &Claim{Link: ir.ReadLinkID(reader), Height: reader.Uint(), Time: ir.ReadTime(reader), Root: readFingerprint(reader)}
 		return e
 	}
 	e.ID = ir.ReadMessageID(reader)

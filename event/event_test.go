@@ -20,6 +20,8 @@ func newBlock() event.Block {
 		{Kind: event.Decided, ID: id, Attempt: attempt, Message: message, HopCount: 2, Previous: event.Fingerprint{9}, Verdict: ir.VerdictExecuted, EvidenceBytes: 900},
 		{Kind: event.Settled, ID: id, Verdict: ir.VerdictExpired},
 		{Kind: event.Refused, ID: id, Refusal: &ir.Refusal{Err: ir.Error{Code: ir.CodeBrokenChain, Hop: 1, Detail: "d"}, Link: 2, ID: id, Count: 1}},
+		{Kind: event.Claimed, Claim: event.NewClaim(2, ir.Checkpoint{Height: 3, Time: 4, Root: ir.Hash{5}})},
+		{Kind: event.Accepted, Claim: event.NewClaim(6, ir.Checkpoint{Height: 7, Time: 8, Root: ir.Hash{9}})},
 	}}
 }
 
@@ -45,7 +47,7 @@ func TestEveryKindRoundTripsIntoAReusedBlock(t *testing.T) {
 func TestMalformedBlocksAreRefused(t *testing.T) {
 	encoded := encodeBlock(newBlock())
 	for name, malformed := range map[string][]byte{
-		"empty": nil, "version": append([]byte{event.Version + 1}, encoded[1:]...), "truncated": encoded[:len(encoded)-1], "unknown kind": append(bytes.Clone(encoded), 7),
+		"empty": nil, "version": append([]byte{event.Version + 1}, encoded[1:]...), "truncated": encoded[:len(encoded)-1], "unknown kind": append(bytes.Clone(encoded), byte(event.Accepted)+1),
 	} {
 		if err := new(event.Block).Decode(malformed); err == nil {
 			t.Errorf("%s: the block decodes", name)

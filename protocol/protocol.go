@@ -67,6 +67,9 @@ type Link struct {
 	Store Store
 	// Report adds an entry to the refusal log, for example for a challenged claim or a freeze.
 	Report func(err *ir.Error)
+	// LogClaim logs that the challenge window of checkpoint starts at Now. A protocol with a window
+	// must call it, because the audit measures the window from that event.
+	LogClaim func(checkpoint ir.Checkpoint)
 }
 
 // Store is an ordered key-value map. Values are never empty, and must not be modified.

@@ -29,7 +29,7 @@ type Config struct {
 // Auditor is a streaming checker. It is not safe for concurrent use.
 //
 // It keeps 20 bytes per message for the whole run, about 110 more until the message is settled,
-// and about 150 per attempt after the first.
+// about 150 per attempt after the first, and one map entry per checkpoint with a challenge window.
 type Auditor struct {
 	config   Config
 	registry *registry.Registry
@@ -55,6 +55,10 @@ type ledgerLog struct {
 	// gapCount counts runs of missing blocks. No missing block is later than gapEnd.
 	gapCount int
 	gapEnd   ir.Time
+	// claimTimes has this ledger's block time of each claim that is not accepted yet, and windowStarts
+	// that of each accepted one.
+	claimTimes   map[event.Claim]ir.Time
+	windowStarts map[windowKey]ir.Time
 }
 
 // New returns an Auditor that expects every log from index 1 on.
@@ -69,7 +73,7 @@ func New(config Config) *Auditor {
 func (a *Auditor) getLog(ledger ir.LedgerID) *ledgerLog {
 	log := a.logs[ledger]
 	if log == nil {
-		log = &ledgerLog{next: 1}
+		log = &ledgerLog{next: 1, claimTimes: map[event.Claim]ir.Time{}, windowStarts: map[windowKey]ir.Time{}}
 		a.logs[ledger] = log
 	}
 	return log
@@ -130,6 +134,10 @@ func (a *Auditor) RecordBlock(ledger ir.LedgerID, block *event.Block) {
 }
 
 func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) {
+	if e.Kind == event.Claimed || e.Kind == event.Accepted {
+		a.getLog(ledger).recordClaim(time, e)
+		return
+	}
 	if a.config.IncludesStream != nil && !a.config.IncludesStream(e.ID.Stream) {
 		return
 	}

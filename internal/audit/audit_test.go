@@ -27,6 +27,12 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			decision := s.findDecision(130)
 			decision.time, s.observations[129].ObservedAt = decision.Message.Deadline+1, decision.Message.Deadline+401
 		},
+		"receiver's clock is behind": func(s *scenario) { s.shiftClock(rollup, -ir.Minute) },
+		"exact challenge window":     func(s *scenario) { s.findEntry(event.Claimed, rollup, 2).time += 1000 },
+		"later claim with another root": func(s *scenario) {
+			_, second := s.repeatClaim(2, 1001)
+			second.Claim.Root[0]++
+		},
 		"application error is no gap": func(s *scenario) { s.setVerdict(1, ir.VerdictApplicationError) },
 		"unanswered send was saved":   func(s *scenario) { s.sends[1].Result, s.sends[1].ID.Sequence = audit.SendUnknown, 0 },
 		"refused send was not saved": func(s *scenario) {
@@ -108,6 +114,18 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleHopCount, func(s *scenario) { s.findDecision(2).HopCount = 3 }},
 		{audit.RuleHopMissing, func(s *scenario) { s.removeEntries(s.findEntry(event.Forwarded, beta, 2)) }},
 		{audit.RuleWindowShortened, func(s *scenario) { s.findDecision(2).time -= 1001 }},
+		{audit.RuleWindowShortened, func(s *scenario) { s.findEntry(event.Claimed, rollup, 2).time += 1001 }},
+		{audit.RuleWindowShortened, func(s *scenario) {
+			s.shiftClock(rollup, ir.Minute)
+			s.findDecision(2).time -= 1001
+		}},
+		{audit.RuleWindowShortened, func(s *scenario) { s.repeatClaim(2, 1001) }},
+		{audit.RuleWindowShortened, func(s *scenario) {
+			first, _ := s.repeatClaim(2, 1001)
+			first.Claim.Root[0]++
+		}},
+		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Claimed, rollup, 2)) }},
+		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Accepted, rollup, 2)) }},
 		{audit.RuleExecutedByOtherKind, func(s *scenario) { s.retryMessage(2, ir.KindCancel, mainPath) }},
 	} {
 		s := newScenario(current, 3)
@@ -138,6 +156,16 @@ func TestPrunedEventsAreUnverifiable(t *testing.T) {
 	}
 }
 
+func TestPrunedClaimIsUnverifiable(t *testing.T) {
+	s := newScenario(buildRegistry(t), 3)
+	s.findEntry(event.Claimed, rollup, 2).pruned = true
+	for seed := range uint64(seedCount) {
+		if report := s.runAudit(seed, audit.ExpectSettled); report.GetVerdict() != audit.VerdictIncomplete || report.Unverifiable != 1 {
+			t.Fatalf("seed %d: %s", seed, report.FormatText())
+		}
+	}
+}
+
 func TestEarlierTrafficIsIgnoredAndLaterTrafficChecked(t *testing.T) {
 	current := buildRegistry(t)
 	for seed := range uint64(seedCount) {
@@ -150,7 +178,8 @@ func TestEarlierTrafficIsIgnoredAndLaterTrafficChecked(t *testing.T) {
 		auditor := audit.New(audit.Config{Registry: current})
 		// The audit starts after the source has saved message 2, and the others have passed message 1.
 		auditor.StartLog(alpha, 3, startTime+2)
-		for _, ledger := range []ir.LedgerID{hub, beta, gamma, rollup} {
+		auditor.StartLog(rollup, 3, startTime+2)
+		for _, ledger := range []ir.LedgerID{hub, beta, gamma} {
 			auditor.StartLog(ledger, 1, startTime+2)
 		}
 		s.feed(auditor, seed)

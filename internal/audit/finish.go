@@ -82,7 +82,7 @@ func (f *finisher) finishMessage(m message) {
 		f.report.Earlier++
 		return
 	}
-	f.unverifiable = false
+	f.unverifiable = m.has(flagClaimUnread)
 	if !m.has(flagSaved) {
 		f.finishUnsaved(m)
 	} else {

@@ -94,7 +94,15 @@ func (s *scenario) addAttempt(id ir.MessageID, message event.Message, attempt ev
 		next := &entry{Event: event.Event{Kind: event.Forwarded, ID: id, HopCount: uint8(position), Previous: attempt.Chain}, ledger: id.Source, time: time.Add(hopTime * ir.Duration(position))}
 		attempt.Chain = event.Fingerprint{byte(id.Sequence), byte(attempt.Number), byte(position)}
 		if next.Attempt = attempt; position > 0 {
-			next.ledger = s.registry.GetProfile(attempt.Path[position-1]).To.ID
+			profile := s.registry.GetProfile(attempt.Path[position-1])
+			next.ledger = profile.To.ID
+			if sentAt := next.time.Add(-hopTime); profile.Link.ChallengeWindow > 0 {
+				// The ID is only for findEntry.
+				claim := event.NewClaim(profile.ID, ir.Checkpoint{Height: id.Sequence, Time: sentAt})
+				s.entries = append(s.entries,
+					&entry{Event: event.Event{Kind: event.Claimed, ID: id, Claim: claim}, ledger: next.ledger, time: sentAt},
+					&entry{Event: event.Event{Kind: event.Accepted, ID: id, Claim: claim}, ledger: next.ledger, time: next.time})
+			}
 		}
 		switch {
 		case position == 0 && attempt.Number == 1:
@@ -132,6 +140,24 @@ func (s *scenario) repeatEntry(original *entry) *entry {
 	return &repeated
 }
 
+// shiftClock adds offset to the block times of ledger.
+func (s *scenario) shiftClock(ledger ir.LedgerID, offset ir.Duration) {
+	for _, e := range s.entries {
+		if e.ledger == ledger {
+			e.time = e.time.Add(offset)
+		}
+	}
+}
+
+// repeatClaim inserts a copy of a sequence's Claimed event after it, delay later, and returns both.
+func (s *scenario) repeatClaim(sequence uint64, delay ir.Duration) (first, second *entry) {
+	first = s.findEntry(event.Claimed, rollup, sequence)
+	second = &entry{Event: first.Event, ledger: rollup, time: first.time.Add(delay)}
+	first.Claim, second.Claim = new(*first.Claim), new(*first.Claim)
+	s.entries = slices.Insert(s.entries, slices.Index(s.entries, first)+1, second)
+	return first, second
+}
+
 // setVerdict changes a message's verdict in every record.
 func (s *scenario) setVerdict(sequence uint64, verdict ir.Verdict) {
 	s.findDecision(sequence).Verdict, s.findEntry(event.Settled, alpha, sequence).Verdict = verdict, verdict
@@ -141,10 +167,14 @@ func (s *scenario) setVerdict(sequence uint64, verdict ir.Verdict) {
 // retryMessage lets a second attempt decide a message instead of its first.
 func (s *scenario) retryMessage(sequence uint64, kind ir.AttemptKind, path ir.Path) {
 	first := s.findDecision(sequence)
+	start := len(s.entries)
 	s.addAttempt(first.ID, first.Message, event.Attempt{Number: 2, Kind: kind, Path: path}, startTime+100, path.Len()+1)
 	second := s.findDecision(sequence)
 	*first = *second
 	s.removeEntries(second)
+	claims := slices.DeleteFunc(slices.Clone(s.entries[start:]), func(e *entry) bool { return e.Claim == nil })
+	s.removeEntries(claims...)
+	s.entries = slices.Insert(s.entries, slices.Index(s.entries, first), claims...)
 	s.observations[sequence-1].ObservedAt = first.time + 400
 }
 

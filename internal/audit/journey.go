@@ -143,7 +143,7 @@ func (a *Auditor) compareHop(m message, attempt *event.Attempt, path *pathRecord
 	if sent.chain != received.chain {
 		a.addViolation(RuleBrokenChain, m.id, "hop %d of attempt %d, %s, left with chain %x and arrived with %x", hop+1, attempt.Number, a.registry.FormatLink(attempt.Path[hop]), sent.chain, received.chain)
 	}
-	if window, elapsed := path.windows[hop], received.time.Sub(sent.time); window > 0 && elapsed < window {
-		a.addViolation(RuleWindowShortened, m.id, "hop %d of attempt %d, %s, took %d ms with a challenge window of %d ms", hop+1, attempt.Number, a.registry.FormatLink(attempt.Path[hop]), elapsed, window)
+	if path.windows[hop] > 0 {
+		a.checkWindow(m, attempt, path, hop, sent.time, received.time)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	// flagHasDetail marks a message whose detail is in use, and flagReleased one whose detail was.
 	flagHasDetail
 	flagReleased
+	// flagClaimUnread marks a message with a hop whose claim may be in an unread part of a log.
+	flagClaimUnread
 )
 
 // shortTime is the low 32 bits of a time. Differences are exact up to 24 days.

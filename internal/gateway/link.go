@@ -138,6 +138,9 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 	if err := rules.AcceptDelivery(linkState, checkpoint); err != nil {
 		return err
 	}
+	if linkState.Profile.Link.ChallengeWindow > 0 {
+		g.emit(&event.Event{Kind: event.Accepted, Claim: event.NewClaim(delivery.Link, checkpoint)})
+	}
 	link := g.openInbound(delivery.Link)
 	link.arrivals.Append(encodeFields(checkpoint.Height, g.state.Height, uint64(g.state.Time)))
 	link.AcceptedAt = g.state.Time
@@ -225,5 +228,8 @@ func (g *Gateway) newLinkState(link ir.LinkID) *protocol.Link {
 		Network: g.network, Profile: g.registry.GetProfile(link), Now: g.state.Time,
 		Store:  prefixedStore{store: g.store, prefix: appendOrdered([]byte{prefixLinkState}, uint64(link))},
 		Report: func(err *ir.Error) { g.logRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
+		LogClaim: func(checkpoint ir.Checkpoint) {
+			g.emit(&event.Event{Kind: event.Claimed, Claim: event.NewClaim(link, checkpoint)})
+		},
 	}
 }

@@ -18,10 +18,8 @@ const (
 	realWindowPercent, shortWindowPercent = 4, 40
 
 	// In one of skewedSeedInterval seeds, every clock is off by a constant of up to maxClockSkew.
-	// The audit's window_shortened compares two ledgers' block times, so they must not differ by
-	// more than the least finality delay, 100 ms.
 	skewedSeedInterval             = 3
-	maxClockSkew       ir.Duration = 50
+	maxClockSkew       ir.Duration = 100
 
 	// userClient is the client besides topology.AdministratorClient.
 	userClient = "user"

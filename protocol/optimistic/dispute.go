@@ -34,6 +34,7 @@ func (s *state) postClaims(proposerIndex int, generation uint64, checkpoints []i
 				postedAt:   s.link.Now,
 				logIndex:   s.logNext,
 			})
+			s.link.LogClaim(checkpoint)
 			posted = append(posted, checkpoint)
 		}
 	}

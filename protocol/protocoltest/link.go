@@ -60,11 +60,12 @@ func NewLink(tested protocol.Protocol) *Link {
 	}
 	link := &Link{Protocol: tested, Entries: Store{}}
 	link.Link = protocol.Link{
-		Network: ir.Hash{1},
-		Profile: profile,
-		Now:     1,
-		Store:   link.Entries,
-		Report:  func(err *ir.Error) { link.Reports = append(link.Reports, err) },
+		Network:  ir.Hash{1},
+		Profile:  profile,
+		Now:      1,
+		Store:    link.Entries,
+		Report:   func(err *ir.Error) { link.Reports = append(link.Reports, err) },
+		LogClaim: func(ir.Checkpoint) {},
 	}
 	return link
 }

@@ -1,0 +1,43 @@
+package audit
+
+import (
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// windowKey identifies the checkpoint of a hop: sentAt is the sender's block time.
+type windowKey struct {
+	link   ir.LinkID
+	sentAt ir.Time
+}
+
+// recordClaim follows a claim from its latest Claimed event to its first Accepted event.
+func (log *ledgerLog) recordClaim(time ir.Time, e *event.Event) {
+	if e.Kind == event.Claimed {
+		log.claimTimes[*e.Claim] = time
+		return
+	}
+	// Consecutive checkpoints may have one time. Their hops are checked against the first one's claim.
+	if key := (windowKey{link: e.Claim.Link, sentAt: e.Claim.Time}); log.windowStarts[key] == 0 {
+		log.windowStarts[key] = log.claimTimes[*e.Claim]
+	}
+	delete(log.claimTimes, *e.Claim)
+}
+
+// checkWindow requires a hop's challenge window to have passed on the receiver's clock. The claim
+// precedes the hop's event in the receiver's log, so it is recorded unless that part was not read.
+func (a *Auditor) checkWindow(m message, attempt *event.Attempt, path *pathRecord, hop int, sentAt, receivedAt ir.Time) {
+	link, window, log := attempt.Path[hop], path.windows[hop], a.getLog(path.ledgers[hop+1])
+	switch claimedAt := log.windowStarts[windowKey{link: link, sentAt: sentAt}]; {
+	case claimedAt != 0:
+		if elapsed := receivedAt.Sub(claimedAt); elapsed < window {
+			a.addViolation(RuleWindowShortened, m.id, "hop %d of attempt %d, %s, arrived %d ms after its claim with a challenge window of %d ms",
+				hop+1, attempt.Number, a.registry.FormatLink(link), elapsed, window)
+		}
+	case log.gapCount == 0 && sentAt > log.startTime:
+		a.addViolation(RuleWindowShortened, m.id, "hop %d of attempt %d, %s, arrived without an accepted claim of the checkpoint with time %d",
+			hop+1, attempt.Number, a.registry.FormatLink(link), sentAt)
+	default:
+		m.flags |= flagClaimUnread
+	}
+}
