@@ -10,18 +10,30 @@ import (
 )
 
 const (
-	blockVersion    = 1
-	metadataVersion = 1
+	// formatVersion is the first byte of a block and of the state's metadata. Version 1 has no clockCorrections.
+	formatVersion = 2
 	// maxBlockSize bounds the total of getEncodedSize over a block's transactions.
 	maxBlockSize = 4 << 20
 )
 
 func getEncodedSize(transaction []byte) int { return len(transaction) + 4 }
 
+// readFormatHeader reads the start of a block or of the state's metadata.
+func readFormatHeader(reader *wire.Reader) clockCorrections {
+	switch version := reader.Byte(); version {
+	case 1:
+	case formatVersion:
+		return readClockCorrections(reader)
+	default:
+		reader.Fail("format version %d, expected 1 to %d", version, formatVersion)
+	}
+	return nil
+}
+
 // encodeBlock returns the data of a block's log entry. An entry without data is not a block. The
 // height is not stored: it is the number of blocks in the log.
-func encodeBlock(blockTime ir.Time, transactions [][]byte, transactionBytes int) []byte {
-	data := append(make([]byte, 0, transactionBytes+16), blockVersion)
+func encodeBlock(blockTime ir.Time, corrections clockCorrections, transactions [][]byte, transactionBytes int) []byte {
+	data := corrections.append(append(make([]byte, 0, transactionBytes+16+8*len(corrections)), formatVersion))
 	data = wire.AppendUint(wire.AppendUint(data, blockTime), len(transactions))
 	for _, transaction := range transactions {
 		data = wire.AppendBytes(data, transaction)
@@ -30,9 +42,9 @@ func encodeBlock(blockTime ir.Time, transactions [][]byte, transactionBytes int)
 }
 
 // scanBlock checks data and, unless block is nil, stores its time and transactions there.
-func scanBlock(data []byte, block *statemachine.Block) error {
+func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error) {
 	reader := wire.NewReader(data)
-	reader.Version(blockVersion)
+	corrections := readFormatHeader(reader)
 	blockTime, count := ir.ReadTime(reader), reader.Count(1)
 	if block != nil {
 		block.Time = blockTime
@@ -43,16 +55,17 @@ func scanBlock(data []byte, block *statemachine.Block) error {
 			block.Transactions[index] = transaction
 		}
 	}
-	return reader.Finish()
+	return corrections, reader.Finish()
 }
 
 // decodeBlock decodes an entry of the replica's own log.
-func decodeBlock(height uint64, data []byte) statemachine.Block {
+func decodeBlock(height uint64, data []byte) (statemachine.Block, clockCorrections) {
 	block := statemachine.Block{Height: height}
-	if err := scanBlock(data, &block); err != nil {
+	corrections, err := scanBlock(data, &block)
+	if err != nil {
 		checkError(fmt.Errorf("block %d: %w", height, err))
 	}
-	return block
+	return block, corrections
 }
 
 // logPosition identifies a log entry.
@@ -74,13 +87,15 @@ func readLogPosition(reader *wire.Reader) logPosition {
 // appliedState is the last applied entry and the last applied block.
 type appliedState struct {
 	logPosition
-	height uint64
-	time   ir.Time
-	digest ir.Hash
+	height      uint64
+	time        ir.Time
+	digest      ir.Hash
+	corrections clockCorrections
 }
 
 func (a *appliedState) toPosition() storage.Position {
-	metadata := append(wire.AppendUint(wire.AppendUint([]byte{metadataVersion}, a.height), a.time), a.digest[:]...)
+	metadata := a.corrections.append([]byte{formatVersion})
+	metadata = append(wire.AppendUint(wire.AppendUint(metadata, a.height), a.time), a.digest[:]...)
 	return storage.Position{Index: a.index, Term: a.term, Metadata: metadata}
 }
 
@@ -89,9 +104,9 @@ func decodeAppliedState(position storage.Position) (appliedState, error) {
 		return appliedState{}, nil
 	}
 	reader := wire.NewReader(position.Metadata)
-	reader.Version(metadataVersion)
 	state := appliedState{
 		logPosition: logPosition{term: position.Term, index: position.Index},
+		corrections: readFormatHeader(reader),
 		height:      reader.Uint(),
 		time:        ir.ReadTime(reader),
 		digest:      reader.Hash(),

@@ -29,7 +29,7 @@ type quorumClock struct {
 	offset time.Duration
 	// ledgerOffset is the time that the next leader inherits. A follower has a lower bound of it.
 	ledgerOffset time.Duration
-	// stampOffset gives a leader's block times. On a follower it is an upper bound of ledgerOffset.
+	// stampOffset gives a leader's block times. A follower has an upper bound of it.
 	stampOffset time.Duration
 	// maxOffset gives a time by which every block that any replica has applied is final.
 	maxOffset time.Duration
@@ -38,7 +38,9 @@ type quorumClock struct {
 	// Until warmupEnd, block times have at least warmupOffset, which is close to the median's upper
 	// bound. Better samples then shorten no window.
 	warmupOffset, warmupEnd time.Duration
-	isKnown                 bool
+	// corrections is set on a leader.
+	corrections clockCorrections
+	isKnown     bool
 	// isMedian is true once this replica has computed the offsets as the current leader.
 	isMedian bool
 }
@@ -78,7 +80,7 @@ func (c *quorumClock) followLeader(leader *memberClock) {
 	*c = quorumClock{
 		offset:       low - min(reading.finalityLag, reading.ledgerTime),
 		ledgerOffset: low,
-		stampOffset:  high,
+		stampOffset:  min(high+reading.stampLead, maxClockValue),
 		maxOffset:    min(high+reading.readLead, maxClockValue),
 		nextOffset: pendingOffset{
 			value:     low - min(reading.nextFinalityLag, reading.ledgerTime),
@@ -109,6 +111,7 @@ func (r *Replica) updateLeaderClock() {
 		rank, unknownCount := r.getMedianRank(), len(r.members)-clocks.count
 		c.clampToMedian(clocks.lows[rank-unknownCount], clocks.highs[rank])
 	}
+	r.updateClockCorrections(minSampledAt)
 	c.applyPendingOffsets(now, r.config.FinalityDelay.Std())
 	if r.log.last.index <= max(r.applied.index, 1) && len(r.proposer.proposals) == 0 {
 		// No block is pending (entry 1 is never a block), so a forward step makes none final early.
@@ -116,11 +119,24 @@ func (r *Replica) updateLeaderClock() {
 	}
 }
 
-// startLeaderClock sets a new leader's time to its estimate of the median, clamped to the bounds of
-// the time that it inherits. It returns false without samples of a majority.
+// hasEnoughSamples reports whether a new leader can set its time from clocks. Without an inherited
+// time, it waits up to maxSampleAge for members whose clocks could move the median by more than
+// outlierDistance, because a backward step stops finality for the size of the step.
+func (r *Replica) hasEnoughSamples(clocks *sortedBounds) bool {
+	rank, unknownCount := r.getMedianRank(), len(r.members)-clocks.count
+	if clocks.count < r.majority {
+		return false
+	}
+	return r.clock.isKnown || clocks.lows[rank]-clocks.lows[rank-unknownCount] <= outlierDistance ||
+		r.election.tickCount >= uint64(maxSampleAge/heartbeatInterval)
+}
+
+// startLeaderClock sets a new leader's time to its corrected wall clock. If that contradicts the
+// samples, it uses its estimate of the median, clamped to the bounds of the time that it inherits.
+// It returns false while it lacks samples.
 func (r *Replica) startLeaderClock(now time.Duration) bool {
 	c, clocks := &r.clock, r.sortWallClocks(0, nil)
-	if clocks.count < r.majority {
+	if !r.hasEnoughSamples(&clocks) {
 		return false
 	}
 	// Unknown clocks count as ahead, so that their first samples cause a backward step, which
@@ -128,8 +144,10 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 	maxRank := max(clocks.count-2, 0)
 	rank := min(r.getMedianRank(), maxRank)
 	low, high := clocks.lows[rank], clocks.highs[rank]
+	minStampOffset, maxStampOffset := low, high
 	if c.isKnown {
-		low, high = clampDuration(low, c.ledgerOffset, c.stampOffset), clampDuration(high, c.ledgerOffset, c.stampOffset)
+		minStampOffset, maxStampOffset = c.ledgerOffset, c.stampOffset
+		low, high = clampDuration(low, minStampOffset, maxStampOffset), clampDuration(high, minStampOffset, maxStampOffset)
 	} else {
 		// The blocks in the log may have the time of another clock than the median.
 		c.offset, c.maxOffset = clocks.lows[0]-restartMargin, clocks.highs[maxRank]
@@ -139,8 +157,8 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 		c.warmupOffset, c.warmupEnd = high-maxClockLead, now+clockWarmup
 	}
 	c.ledgerOffset, c.stampOffset = low, low
-	if ownOffset := r.self.clock.wall.low; ownOffset >= low && ownOffset <= high {
-		// With synchronized clocks, the leader's own clock is exact.
+	c.corrections = r.loadClockCorrections()
+	if ownOffset, isValid := fitToBounds(r.self.clock.wall.low+c.corrections[r.self.index], minStampOffset, maxStampOffset); isValid {
 		c.stampOffset = ownOffset
 		if ownOffset <= low+maxClockLead {
 			c.ledgerOffset = ownOffset

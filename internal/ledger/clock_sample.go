@@ -31,12 +31,13 @@ type clockReading struct {
 	// ledgerTime and the following fields are 0 unless the sender leads.
 	ledgerTime time.Duration
 	// The sender's quorumClock has offset and nextOffset finalityLag and nextFinalityLag below
-	// ledgerOffset, and maxOffset readLead above it. nextOffset started nextOffsetAge ago.
-	finalityLag, nextFinalityLag, nextOffsetAge, readLead time.Duration
+	// ledgerOffset, and stampOffset and maxOffset stampLead and readLead above it. nextOffset started
+	// nextOffsetAge ago.
+	finalityLag, nextFinalityLag, nextOffsetAge, stampLead, readLead time.Duration
 }
 
-func (c *clockReading) listFields() [8]*time.Duration {
-	return [...]*time.Duration{&c.elapsed, &c.echo, &c.wall, &c.ledgerTime, &c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.readLead}
+func (c *clockReading) listFields() [9]*time.Duration {
+	return [...]*time.Duration{&c.elapsed, &c.echo, &c.wall, &c.ledgerTime, &c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead}
 }
 
 func (c clockReading) append(frame []byte) []byte {
@@ -123,6 +124,7 @@ func (r *Replica) readClock(peer *member) clockReading {
 		reading.finalityLag = c.ledgerOffset - c.offset
 		reading.nextFinalityLag = c.ledgerOffset - c.nextOffset.value
 		reading.nextOffsetAge = reading.elapsed - c.nextOffset.startedAt
+		reading.stampLead = c.stampOffset - c.ledgerOffset
 		reading.readLead = c.maxOffset - c.ledgerOffset
 	}
 	return reading

@@ -61,17 +61,24 @@ func (g *testGroup) startReads(interval time.Duration) {
 	})
 }
 
+func runSkewedChaos(t *testing.T, seed uint64, spread time.Duration) {
+	g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
+		useSmallLimits(config)
+		config.FinalityDelay = []ir.Duration{100, 400, 400, 3000, 12000}[seed%5]
+	})
+	g.skewClocks(-spread/2, spread)
+	g.runRandomFaults(seed, false)
+	g.checkWindows()
+}
+
 func TestRandomFaultsWithSkewedClocks(t *testing.T) {
 	runSeeds(t, *chaosSeedCount, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) {
-			useSmallLimits(config)
-			config.FinalityDelay = []ir.Duration{100, 400, 400, 3000, 12000}[seed%5]
-		})
-		spread := []time.Duration{2, 20, 100, 100, 100, 1000, 5000}[seed%7] * time.Millisecond
-		g.skewClocks(-spread/2, spread)
-		g.runRandomFaults(seed, false)
-		g.checkWindows()
+		runSkewedChaos(t, seed, []time.Duration{2, 20, 100, 100, 100, 1000, 60000}[seed%7]*time.Millisecond)
 	})
+}
+
+func TestRandomFaultsWithMaxClockSpread(t *testing.T) {
+	runSeeds(t, *chaosSeedCount, func(t *testing.T, seed uint64) { runSkewedChaos(t, seed, time.Minute) })
 }
 
 func TestFaultOfOneMemberDoesNotMoveSkewedTime(t *testing.T) {

@@ -73,7 +73,7 @@ type header struct {
 }
 
 // maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
-const maxHeaderSize = 232
+const maxHeaderSize = 241
 
 // startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
 func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {

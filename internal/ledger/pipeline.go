@@ -32,8 +32,9 @@ const (
 type pendingBlock struct {
 	position logPosition
 	// block has height 0 if the entry is not a block.
-	block statemachine.Block
-	size  int
+	block       statemachine.Block
+	corrections clockCorrections
+	size        int
 	// finalAt is the quorum's time at which the block is final.
 	finalAt    time.Duration
 	prepared   any
@@ -82,7 +83,7 @@ func (r *Replica) deliverEntries(message *pb.Message) {
 		pending := &pendingBlock{position: getEntryPosition(entry), size: pendingOverhead + len(entry.GetData())}
 		if len(entry.GetData()) > 0 {
 			p.deliveredHeight++
-			pending.block = decodeBlock(p.deliveredHeight, entry.GetData())
+			pending.block, pending.corrections = decodeBlock(p.deliveredHeight, entry.GetData())
 			pending.finalAt = toClockValue(pending.block.Time.Add(r.config.FinalityDelay))
 			pending.waiters = r.proposer.takeWaiters(pending.position)
 		}
@@ -204,6 +205,7 @@ func (r *Replica) applyBlock() {
 		}
 		r.applied.height = pending.block.Height
 		r.applied.time = pending.block.Time
+		r.applied.corrections = pending.corrections
 		r.applied.digest = result.Digest
 		r.digests.add(r.applied.getHeightDigest())
 		r.counters.BlocksApplied++

@@ -195,7 +195,7 @@ func (r *Replica) startProposer() {
 		checkError(err)
 		for _, entry := range entries {
 			if len(entry.GetData()) > 0 {
-				block := decodeBlock(r.applied.height+uint64(len(blocks))+1, entry.GetData())
+				block, _ := decodeBlock(r.applied.height+uint64(len(blocks))+1, entry.GetData())
 				blocks, lastBlockTime = append(blocks, block), block.Time
 			}
 		}
@@ -210,7 +210,7 @@ func (r *Replica) startProposer() {
 func (r *Replica) closeBlock() {
 	p := &r.proposer
 	p.lastBlockTime = r.getNextBlockTime()
-	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(p.lastBlockTime, p.transactions, p.size)})
+	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(p.lastBlockTime, r.clock.corrections, p.transactions, p.size)})
 	p.proposals = append(p.proposals, proposal{
 		finalAt:          toClockValue(p.lastBlockTime.Add(r.config.FinalityDelay)),
 		uncommittedBytes: p.size,

@@ -103,7 +103,7 @@ func hasValidShape(message *pb.Message) bool {
 	switch message.GetType() {
 	case pb.MsgApp:
 		for _, entry := range message.GetEntries() {
-			if len(entry.GetData()) > 0 && scanBlock(entry.GetData(), nil) != nil {
+			if _, err := scanBlock(entry.GetData(), nil); err != nil && len(entry.GetData()) > 0 {
 				return false
 			}
 		}

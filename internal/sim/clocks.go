@@ -25,8 +25,7 @@ func (s *simulation) recordAdmission(l *ledgerState, transaction []byte, blockTi
 	}
 	offset := blockTime.Sub(s.getTime())
 	l.minTimeOffset = min(l.minTimeOffset, offset)
-	// A leader can measure a remote clock only to within the latency.
-	if gain := offset - l.minTimeOffset; gain.Std() > clockTolerance.Std()+s.maxInjectedLatency && !l.hasClockJumped {
+	if gain := offset - l.minTimeOffset; gain > clockTolerance && !l.hasClockJumped {
 		s.fail(CheckBlockTime, "the block time of %s has gained %d ms on true time", l.name, gain)
 	}
 }

@@ -160,7 +160,6 @@ func (s *simulation) degradeNetwork() bool {
 		Latency:      actortest.Range{Max: drawElement(s, time.Millisecond, 30*time.Millisecond)},
 		OffloadDelay: actortest.Range{Max: drawElement(s, time.Millisecond, 50*time.Millisecond)},
 	})
-	s.maxInjectedLatency = max(s.maxInjectedLatency, s.World.GetOptions().Latency.Max)
 	s.World.After(s.drawDuration(maxFaultDuration), func() { s.World.SetOptions(actortest.Options{Logger: s.logger}) })
 	return true
 }

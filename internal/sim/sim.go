@@ -50,8 +50,6 @@ type simulation struct {
 	isFaulty bool
 	// clockSkews has the constant clock offset of each process.
 	clockSkews map[string]time.Duration
-	// maxInjectedLatency is the greatest one-way latency of a degraded network so far.
-	maxInjectedLatency time.Duration
 
 	workload  workload
 	operator  operator
