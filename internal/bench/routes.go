@@ -70,8 +70,7 @@ func (t *routeTable) findRoute(source, destination string, via []string) (*route
 	}
 	if best, noPath := routing.Find(t.registry, request); noPath == nil {
 		r.floor = best.Floor.Std()
-		preferred, _ := routing.FindPreferred(t.registry, request) // It fails only if Find does.
-		for _, link := range preferred.Path.Links() {
+		for _, link := range routing.SelectPreferred(t.registry, request, best).Path.Links() {
 			r.hops = append(r.hops, t.registry.GetProfile(link))
 		}
 	}

@@ -14,11 +14,16 @@ import (
 // SpreadTolerance: of those with the fewest hops, it returns the one with the lowest hashLedgers.
 // Spreading over longer paths as well would add load to the hubs (journal/path-spreading.md).
 func FindPreferred(current *registry.Registry, request Request) (Route, *ir.Error) {
-	preferred, err := Find(current, request)
+	fastest, err := Find(current, request)
 	if err != nil {
 		return Route{}, err
 	}
-	lowestHash := hashLedgers(current, preferred.Path)
+	return SelectPreferred(current, request, fastest), nil
+}
+
+// SelectPreferred is FindPreferred for a caller that has fastest, the result of Find for request.
+func SelectPreferred(current *registry.Registry, request Request, fastest Route) Route {
+	preferred, lowestHash := fastest, hashLedgers(current, fastest.Path)
 	search := newSearch(current, request, false, preferred.Floor+current.GetLedger(request.Source).SpreadTolerance)
 	search.maxHops = preferred.Path.Len()
 	search.run(func(route Route) {
@@ -27,7 +32,7 @@ func FindPreferred(current *registry.Registry, request Request) (Route, *ir.Erro
 			preferred, lowestHash = route, hash
 		}
 	})
-	return preferred, nil
+	return preferred
 }
 
 // hashLedgers is a rendezvous hash of the ledgers on path: a registry change moves only the pairs
