@@ -16,7 +16,7 @@ const (
 	// maxListedMessages bounds a ledger's lists of unsettled and of decided messages.
 	maxListedMessages = 20
 	// A refresh of the executions reads the newest minScannedBlocks event records. While they hold too
-	// few decisions, it reads scanGrowthFactor times as many, up to maxScannedBlocks.
+	// few decisions, it extends the range backward by scanGrowthFactor, up to maxScannedBlocks.
 	minScannedBlocks = 8
 	scanGrowthFactor = 5
 	maxScannedBlocks = 200
@@ -148,10 +148,12 @@ func (r ledgerReader) fetchExecutions(ctx context.Context, previous executionLog
 		return previous, err
 	}
 	last, minAfter := bounds.Next-1, max(previous.cursor, max(bounds.First, 1)-1)
-	for blockCount := uint64(minScannedBlocks); ; blockCount *= scanGrowthFactor {
+	var added []execution
+	for blockCount, end := uint64(minScannedBlocks), last; ; blockCount *= scanGrowthFactor {
 		after := last - min(blockCount, last-minAfter)
-		added, err := r.readExecutions(ctx, after, last)
-		if err != nil || len(added) == maxListedMessages || after == minAfter || blockCount >= maxScannedBlocks {
+		older, err := r.readExecutions(ctx, after, end)
+		added, end = append(older, added...), after
+		if err != nil || len(added) >= maxListedMessages || after == minAfter || blockCount >= maxScannedBlocks {
 			return executionLog{Entries: keepLast(slices.Concat(previous.Entries, added), maxListedMessages), cursor: last}, err
 		}
 	}
