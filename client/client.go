@@ -30,7 +30,7 @@ type Options struct {
 	RequestTimeout time.Duration
 	// PreferFollowers starts reads and streams on a follower. That takes their work off the leader, on
 	// which message latency depends, and adds a round trip to the leader to each read. Set it for
-	// periodic polling; see journal/reads.md. ListReplicas and writes tell the client who leads.
+	// periodic polling; see journal/reads.md. Responses tell the client who leads.
 	PreferFollowers bool
 }
 
@@ -60,6 +60,8 @@ type Client struct {
 	revisionMutex sync.Mutex
 
 	verdicts verdictCache
+	// hedges has a delay for each method that a follower can answer without its leader.
+	hedges struct{ destinationStatus, proof, arrival hedgeDelay }
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint      // by process name

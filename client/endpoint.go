@@ -163,6 +163,14 @@ func (s replicaSet) findIndex(name string) int {
 	return slices.IndexFunc(s.endpoints, func(replica *endpoint) bool { return replica.name == name })
 }
 
+// observeLeader moves reads to the replica called name if it is a new leader. A known leader does not
+// undo a failover, because the client may be unable to reach it.
+func (s replicaSet) observeLeader(name string) {
+	if index := int32(s.findIndex(name)); index >= 0 && s.leader.Swap(index) != index {
+		s.reader.Store(index)
+	}
+}
+
 // selectFrom returns the first index from start on, cyclically, whose replica is not suspect, or
 // start if all are.
 func (s replicaSet) selectFrom(start int) int {

@@ -16,7 +16,7 @@ const relayTolerance = 2 * time.Second
 
 // locate converts source. For a pending message it follows the latest attempt along its path, and sets
 // At, BlockedBy, Reason and the passed hops.
-func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus) *Status {
+func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arrivals *arrivalReader) *Status {
 	status := convertSourceStatus(source)
 	if status.State != StatePending {
 		return status
@@ -26,7 +26,7 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus) *St
 		return status
 	}
 	attempt := source.Attempts[len(source.Attempts)-1]
-	c.walkPath(ctx, status, attempt)
+	c.walkPath(ctx, status, attempt, arrivals)
 	// A cause on the path is more useful than the retry that follows from it.
 	location, blocker := status.Reason, status.BlockedBy
 	if status.explainOverdue(source, time.Now()) {
@@ -56,7 +56,10 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) b
 	return true
 }
 
-func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev1.Attempt) {
+func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev1.Attempt, arrivals *arrivalReader) {
+	for _, link := range attempt.Path {
+		arrivals.prefetchLink(ctx, ir.LinkID(link.Id))
+	}
 	height, sentAt := attempt.Height, convertTime(attempt.Time)
 	for index, link := range attempt.Path {
 		status.At = link.From
@@ -66,12 +69,9 @@ func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev
 			}
 			return nil, ir.Errorf(ir.CodeUnknownLink, "link %d is not in the registry", link.Id)
 		})
-		var arrival *hopgatev1.FindArrivalResponse
+		var arrival *linkArrival
 		if err == nil && !slices.Contains(status.Unreachable, link.To) {
-			if arrival, err = readForStatus(ctx, c, profile.To.ID, service.FindArrival, &hopgatev1.FindArrivalRequest{
-				Link:         link.Id,
-				SenderHeight: height,
-			}); err != nil {
+			if arrival, err = arrivals.findArrival(ctx, profile, height); err != nil {
 				status.Unreachable = append(status.Unreachable, link.To)
 			}
 		}
@@ -80,7 +80,7 @@ func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev
 			return
 		}
 		if !arrival.Accepted {
-			status.BlockedBy, status.Reason = explainHop(profile, arrival.Blocked, sentAt, time.Now())
+			status.BlockedBy, status.Reason = explainHop(profile, arrival.Blocked, sentAt, arrival.readAt)
 			return
 		}
 		if arrival.Height == 0 {

@@ -28,7 +28,7 @@ func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, erro
 	if err != nil {
 		return nil, err
 	}
-	response, err := read(ctx, c, id.Destination, service.GetProof, &hopgatev1.GetProofRequest{Id: text})
+	response, err := readHedged(ctx, c, id.Destination, &c.hedges.proof, service.GetProof, &hopgatev1.GetProofRequest{Id: text})
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]Replica
 			}
 			status := response.Msg
 			if status.IsLeader {
-				replicas.leader.Store(int32(index))
+				replicas.observeLeader(replica.name)
 			}
 			statuses[index] = ReplicaStatus{
 				Name:       replica.name,

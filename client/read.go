@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
@@ -20,7 +21,7 @@ type unaryMethod[Request, Response any] func(service, context.Context, *connect.
 
 type readResult[Response any] struct {
 	index    int
-	response *Response
+	response *connect.Response[Response]
 	failure  *replicaError
 }
 
@@ -36,14 +37,19 @@ func readByName[Request, Response any](ctx context.Context, c *Client, ledgerNam
 // read returns the first answer of any replica of ledger. It asks one more replica whenever one
 // fails or half of FailoverTimeout passes. It gives up at once if no replica can be connected to.
 func read[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	return readHedged(ctx, c, ledger, nil, method, request)
+}
+
+// readHedged is read that asks the second replica after the delay of hedge, unless that is nil.
+func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, hedge *hedgeDelay, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
 	replicas := c.awaitReplicas(ctx, ledger)
 	count := len(replicas.endpoints)
 	results := make(chan readResult[Response], count)
 	running, disconnected := make([]bool, count), map[int]bool{}
-	next := c.selectReader(replicas)
-	failureCount := 0
+	first, startedAt := c.selectReader(replicas), time.Now()
+	next, failureCount := first, 0
 	var last *replicaError
 	startNext := func() {
 		for range count {
@@ -58,14 +64,18 @@ func read[Request, Response any](ctx context.Context, c *Client, ledger ir.Ledge
 				if response, err := method(replica.service, ctx, connect.NewRequest(request)); err != nil {
 					results <- readResult[Response]{index: index, failure: convertError(replica, err)}
 				} else {
-					results <- readResult[Response]{index: index, response: response.Msg}
+					results <- readResult[Response]{index: index, response: response}
 				}
 			}()
 			return
 		}
 	}
-	timer := time.NewTimer(c.config.FailoverTimeout / 2)
+	failoverDelay := c.config.FailoverTimeout / 2
+	timer := time.NewTimer(failoverDelay)
 	defer timer.Stop()
+	if hedge != nil {
+		timer.Reset(min(hedge.getDelay(), failoverDelay))
+	}
 	startNext()
 	for {
 		select {
@@ -76,14 +86,22 @@ func read[Request, Response any](ctx context.Context, c *Client, ledger ir.Ledge
 			return nil, newUnreachableError(replicas.ledgerName, last)
 		case <-timer.C:
 			startNext()
-			timer.Reset(c.config.FailoverTimeout / 2)
+			timer.Reset(failoverDelay)
 		case result := <-results:
 			if result.failure == nil || !result.failure.isRetryable() {
-				replicas.reader.Store(int32(result.index))
+				latency := time.Since(startedAt)
+				// A hedge that wins is no failover: later reads start on the same replica.
+				if !running[first] || latency >= failoverDelay {
+					replicas.reader.Store(int32(result.index))
+				}
+				if hedge != nil {
+					hedge.recordLatency(latency)
+				}
 				if result.failure != nil {
 					return nil, result.failure.cause
 				}
-				return result.response, nil
+				replicas.observeLeader(result.response.Header().Get(hopgatev1.LeaderHeader))
+				return result.response.Msg, nil
 			}
 			if ctx.Err() != nil {
 				continue

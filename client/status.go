@@ -20,11 +20,11 @@ const (
 	firstPageLength = 20
 )
 
-// readForStatus is read with the timeout after which a status calls a ledger unreachable.
-func readForStatus[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+// readForStatus is readHedged with the timeout after which a status calls a ledger unreachable.
+func readForStatus[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, hedge *hedgeDelay, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeoutFactor*c.config.FailoverTimeout)
 	defer cancel()
-	return read(ctx, c, ledger, method, request)
+	return readHedged(ctx, c, ledger, hedge, method, request)
 }
 
 // isUnreachable reports whether err says nothing about the request itself.
@@ -70,15 +70,19 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	var source *hopgatev1.GetSourceStatusResponse
 	sourceDone, located := make(chan error, 1), make(chan *Status, 1)
 	go func() {
+		arrivals := newArrivalReader(c)
+		if locate && c.verdicts.getVerdict(id) == "" {
+			arrivals.prefetchPreferredPath(ctx, id)
+		}
 		var err error
-		source, err = readForStatus(ctx, c, id.Source, service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
+		source, err = readForStatus(ctx, c, id.Source, nil, service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
 		sourceDone <- err
 		if err == nil && locate {
-			located <- c.locate(ctx, source.Status)
+			located <- c.locate(ctx, source.Status, arrivals)
 		}
 	}()
 	readDestination := func() (*hopgatev1.GetDestinationStatusResponse, error) {
-		return readForStatus(ctx, c, id.Destination, service.GetDestinationStatus, &hopgatev1.GetDestinationStatusRequest{Id: text})
+		return readForStatus(ctx, c, id.Destination, &c.hedges.destinationStatus, service.GetDestinationStatus, &hopgatev1.GetDestinationStatusRequest{Id: text})
 	}
 	destination, destinationErr := readDestination()
 	if destination.GetVerdict() != "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -68,33 +69,64 @@ func (s *server) peek(c caller, visit func(inspect.Gateway) *ir.Error) (err *ir.
 	return err
 }
 
+// snapshot is the result of a read, with the registry of the same state.
+type snapshot[T any] struct {
+	value    T
+	registry *registry.Registry
+}
+
 // read runs visit on the actor after a linearizable read barrier. It also returns the registry.
 func read[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error)) (T, *registry.Registry, *ir.Error) {
-	type snapshot struct {
-		value    T
-		registry *registry.Registry
-	}
+	return readMonotonic(ctx, s, visit, nil)
+}
+
+// readMonotonic is read, but omits the barrier if isTerminal accepts the value of the local state.
+// isTerminal, unless nil, must accept only values that no later block changes. The barrier confirms
+// every other value and every error.
+func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), isTerminal func(T) bool) (T, *registry.Registry, *ir.Error) {
 	c := getCaller(ctx)
-	taken, err := awaitWithTimeout(ctx, s, func(finish func(snapshot, *ir.Error)) {
-		s.startRead(c, func(gateway inspect.Gateway, err *ir.Error) {
-			var taken snapshot
-			if err == nil {
-				taken.registry = gateway.GetRegistry()
-				taken.value, err = visit(gateway)
+	taken, err := awaitWithTimeout(ctx, s, func(finish func(snapshot[T], *ir.Error)) {
+		var taken snapshot[T]
+		takeSnapshot := func(gateway inspect.Gateway) (err *ir.Error) {
+			taken.registry = gateway.GetRegistry()
+			taken.value, err = visit(gateway)
+			return err
+		}
+		// A replica without a leader may have missed the caller's revocation.
+		if isTerminal != nil && s.Replica.GetStatus().LeaderName != "" {
+			// The end of this event applies the final blocks that a follower has deferred.
+			s.Replica.Inspect(func(statemachine.Machine) {})
+			if s.peek(c, takeSnapshot) == nil && isTerminal(taken.value) {
+				finish(taken, nil)
+				return
 			}
+		}
+		s.startRead(c, func(gateway inspect.Gateway, err *ir.Error) {
+			if err != nil {
+				finish(snapshot[T]{}, err)
+				return
+			}
+			err = takeSnapshot(gateway)
 			finish(taken, err)
 		})
 	})
 	return taken.value, taken.registry, err
 }
 
-// serveRead answers a unary request: visit runs as in read, and convert outside the actor.
+// serveRead answers a unary request: visit runs as in read, and convert outside the actor. The
+// response names the leader, whose barrier takes one round trip less than a follower's.
 func serveRead[T, Response any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), convert func(T, *registry.Registry) *Response) (*connect.Response[Response], error) {
-	value, current, err := read(ctx, s, visit)
+	var leaderName string
+	value, current, err := read(ctx, s, func(gateway inspect.Gateway) (T, *ir.Error) {
+		leaderName = s.Replica.GetStatus().LeaderName
+		return visit(gateway)
+	})
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return connect.NewResponse(convert(value, current)), nil
+	response := connect.NewResponse(convert(value, current))
+	response.Header().Set(hopgatev1.LeaderHeader, leaderName)
+	return response, nil
 }
 
 // getStatus returns the replica's status. A recovering replica may have missed a revocation, so it

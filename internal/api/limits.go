@@ -19,6 +19,8 @@ const (
 	// maxPageLength bounds the elements of a list response, and maxPageBytes a response of records.
 	maxPageLength = 1000
 	maxPageBytes  = 2 << 20
+	// maxArrivalCount bounds the response of ListArrivals.
+	maxArrivalCount = 64
 )
 
 // Limits apply to each client on each replica. A zero field has its default.

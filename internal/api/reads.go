@@ -56,20 +56,44 @@ func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Requ
 	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(decision.Status)), nil
 }
 
+func (s *server) checkInboundLink(gateway inspect.Gateway, link ir.LinkID) *ir.Error {
+	if profile := gateway.GetRegistry().GetProfile(link); profile == nil || profile.To.ID != s.Ledger {
+		return ir.Errorf(ir.CodeUnknownLink, "link %d does not lead to this ledger", link)
+	}
+	return nil
+}
+
 func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopgatev1.FindArrivalRequest]) (*connect.Response[hopgatev1.FindArrivalResponse], error) {
 	link := ir.LinkID(request.Msg.Link)
-	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Arrival, *ir.Error) {
-		if profile := gateway.GetRegistry().GetProfile(link); profile == nil || profile.To.ID != s.Ledger {
-			return inspect.Arrival{}, ir.Errorf(ir.CodeUnknownLink, "link %d does not lead to this ledger", link)
+	arrival, _, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Arrival, *ir.Error) {
+		if err := s.checkInboundLink(gateway, link); err != nil {
+			return inspect.Arrival{}, err
 		}
 		return gateway.FindArrival(link, request.Msg.SenderHeight), nil
-	}, func(arrival inspect.Arrival, _ *registry.Registry) *hopgatev1.FindArrivalResponse {
-		return &hopgatev1.FindArrivalResponse{
-			Accepted: arrival.Accepted,
-			Height:   arrival.Height,
-			Time:     convertTime(arrival.Time),
-			Blocked:  arrival.Blocked,
+	}, func(arrival inspect.Arrival) bool { return arrival.Accepted })
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return connect.NewResponse(&hopgatev1.FindArrivalResponse{
+		Accepted: arrival.Accepted,
+		Height:   arrival.Height,
+		Time:     convertTime(arrival.Time),
+		Blocked:  arrival.Blocked,
+	}), nil
+}
+
+func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopgatev1.ListArrivalsRequest]) (*connect.Response[hopgatev1.ListArrivalsResponse], error) {
+	link := ir.LinkID(request.Msg.Link)
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.ArrivalList, *ir.Error) {
+		if err := s.checkInboundLink(gateway, link); err != nil {
+			return inspect.ArrivalList{}, err
 		}
+		return gateway.ListArrivals(link, maxArrivalCount), nil
+	}, func(list inspect.ArrivalList, _ *registry.Registry) *hopgatev1.ListArrivalsResponse {
+		arrivals := convertAll(list.Batches, func(batch inspect.AcceptedBatch) *hopgatev1.Arrival {
+			return &hopgatev1.Arrival{SenderHeight: batch.SenderHeight, Height: batch.Height, Time: convertTime(batch.Time)}
+		})
+		return &hopgatev1.ListArrivalsResponse{Arrivals: arrivals, Truncated: list.IsTruncated, Blocked: list.Blocked}
 	})
 }
 

@@ -24,13 +24,13 @@ func (s *server) loadPage(ctx context.Context, log inspect.Log, page *inspect.Pa
 // destination. It reads and decodes the history outside the actor.
 func (s *server) findDecision(ctx context.Context, text string) (inspect.Decision, *ir.Error) {
 	return inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
-		candidate, _, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
+		candidate, _, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
 			id, err := s.parseID(gateway, text, false)
 			if err != nil {
 				return inspect.Candidate{}, err
 			}
 			return gateway.LocateDecision(id, position), nil
-		})
+		}, func(candidate inspect.Candidate) bool { return candidate.Status.Outcome.Verdict != 0 })
 		if err == nil {
 			err = s.loadPage(ctx, inspect.LogHistory, &candidate.History)
 		}

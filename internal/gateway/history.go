@@ -6,6 +6,10 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// maxScannedSpans bounds the spans that one findSpan scans. A delayed message has one for each block
+// that decided later messages of its stream.
+const maxScannedSpans = 256
+
 // decisionSpan says which of a stream's sequences one history record may hold. A stream's spans
 // replace an index with a key per message: highest and watermark never decrease, so the search for
 // a sequence starts by bisection and ends once the watermark has passed it.
@@ -56,19 +60,22 @@ func searchQueueFromEnd(first, next uint64, isReached func(index uint64) bool) u
 	return searchQueue(first, next, isReached)
 }
 
-// findSpan returns the first span at or after minIndex whose retained history record may hold the
-// decision of sequence. historyIndex is 0 if there is none.
-func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (index, historyIndex uint64) {
-	index = searchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
+// findSpan returns the first retained history record, of a span at or after minIndex, that may hold the
+// decision of sequence, or 0. The search continues at the span nextIndex, unless that is 0.
+func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {
+	start := max(minIndex, searchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
 		return stream.loadSpan(index).highest >= sequence
-	})
-	for index = max(index, minIndex); index < stream.index.Next(); index++ {
+	}))
+	for index := start; index < stream.index.Next(); index++ {
+		if index == start+maxScannedSpans {
+			return 0, index
+		}
 		span := stream.loadSpan(index)
 		if span.watermark >= sequence {
 			break
 		}
 		if span.low <= sequence && sequence <= span.high && span.historyIndex >= g.history.First() {
-			return index, span.historyIndex
+			return span.historyIndex, index + 1
 		}
 	}
 	return 0, 0
@@ -99,18 +106,17 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	return found, nil
 }
 
-// startPage returns the queue of log, and a page without records that starts above the index after.
-func (g *Gateway) startPage(log inspect.Log, after uint64) (statemachine.Queue, inspect.Page) {
-	queue := g.events
+func (g *Gateway) getLogQueue(log inspect.Log) statemachine.Queue {
 	if log == inspect.LogHistory {
-		queue = g.history
+		return g.history
 	}
-	return queue, inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
+	return g.events
 }
 
 // LocateLog implements inspect.Gateway.
 func (g *Gateway) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
-	queue, page := g.startPage(log, after)
+	queue := g.getLogQueue(log)
+	page := inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
 	for index := page.First; index < page.Next; {
 		located := queue.Locate(index)
 		maxBytes -= located.Size
@@ -127,14 +133,12 @@ func (g *Gateway) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect
 
 // ReadLog implements inspect.Gateway.
 func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
-	queue, page := g.startPage(log, after)
-	for index := page.First; index < page.Next; index++ {
-		record := queue.Read(index)
-		maxBytes -= len(record)
-		if maxBytes < 0 && len(page.Records) > 0 {
-			break
+	queue, page := g.getLogQueue(log), g.LocateLog(log, after, maxBytes)
+	for _, located := range page.Ranges {
+		for range located.Count {
+			page.Records = append(page.Records, queue.Read(page.First+uint64(len(page.Records))))
 		}
-		page.Records = append(page.Records, record)
 	}
+	page.Ranges = nil
 	return page
 }

@@ -111,8 +111,11 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 		if packet, header := g.loadEarly(id.Stream, id.Sequence); packet != nil {
 			status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(id.Stream, header.Sender, header.Channel)).next
 		}
-	} else if spanIndex, historyIndex := g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
-		candidate.History, candidate.NextPosition = g.LocateLog(inspect.LogHistory, historyIndex-1, 0), spanIndex+1
+		return candidate
+	}
+	var historyIndex uint64
+	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
+		candidate.History = g.LocateLog(inspect.LogHistory, historyIndex-1, 0)
 	}
 	return candidate
 }
@@ -139,30 +142,52 @@ func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return g.findDecision(id).BuildProof()
 }
 
+func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
+	var time uint64
+	decodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
+	batch.Time = ir.Time(time)
+	return batch
+}
+
 // FindArrival implements inspect.Gateway.
-func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) (arrival inspect.Arrival) {
+func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
 	if link := g.inbound[id]; link != nil {
-		var recordedHeight, time uint64
-		isReached := func(index uint64) bool {
-			decodeFields(link.arrivals.Read(index), &recordedHeight, &arrival.Height, &time)
-			return recordedHeight >= senderHeight
-		}
+		isReached := func(index uint64) bool { return link.loadArrival(index).SenderHeight >= senderHeight }
 		if index := searchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
-			isReached(index)
-			if recordedHeight > senderHeight {
+			batch := link.loadArrival(index)
+			if batch.SenderHeight > senderHeight {
 				return inspect.Arrival{Accepted: true}
 			}
-			return inspect.Arrival{Accepted: true, Height: arrival.Height, Time: ir.Time(time)}
+			return inspect.Arrival{Accepted: true, Height: batch.Height, Time: batch.Time}
 		}
 	}
+	return inspect.Arrival{Blocked: g.getBlockedReason(id)}
+}
+
+// ListArrivals implements inspect.Gateway.
+func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
+	list := inspect.ArrivalList{Blocked: g.getBlockedReason(id)}
+	if link := g.inbound[id]; link != nil {
+		first, next := link.arrivals.First(), link.arrivals.Next()
+		count := min(next-first, uint64(limit))
+		list.Batches, list.IsTruncated = make([]inspect.AcceptedBatch, count), count < next-first
+		for offset := range count {
+			list.Batches[offset] = link.loadArrival(next - count + offset)
+		}
+	}
+	return list
+}
+
+// getBlockedReason says why the inbound link id accepts nothing, or returns "".
+func (g *Gateway) getBlockedReason(id ir.LinkID) string {
 	profile, err := getInboundProfile(g.registry, g.config.Ledger, id)
 	switch {
 	case err != nil:
-		return inspect.Arrival{Blocked: err.Detail}
+		return err.Detail
 	case profile.Link.Paused:
-		return inspect.Arrival{Blocked: "the link is paused"}
+		return "the link is paused"
 	case g.ledger.Paused && !id.IsSettlement():
-		return inspect.Arrival{Blocked: g.ledger.Name + " is paused"}
+		return g.ledger.Name + " is paused"
 	}
-	return inspect.Arrival{Blocked: g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id)).Blocked}
+	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id)).Blocked
 }

@@ -11,8 +11,9 @@ type Candidate struct {
 	Registry *registry.Registry
 	// Status lacks the fields that only the history has.
 	Status DestinationStatus
-	// History starts with the record. It is empty if no further record can hold the decision.
-	History      Page
+	// History starts with the record. It is empty if this step of the search found none.
+	History Page
+	// NextPosition is 0 if no further record can hold the decision.
 	NextPosition uint64
 }
 
@@ -32,8 +33,11 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 	for position := uint64(0); ; {
 		candidate, loadErr := loadCandidate(position)
 		found := Decision{ID: candidate.ID, Registry: candidate.Registry, Status: candidate.Status}
-		if loadErr != nil || len(candidate.History.Records) == 0 {
+		if loadErr != nil || candidate.NextPosition == 0 {
 			return found, loadErr
+		}
+		if position = candidate.NextPosition; len(candidate.History.Records) == 0 {
+			continue
 		}
 		history, err := ir.DecodeHistory(found.Registry.Network(), candidate.History.Records[0])
 		if err != nil {
@@ -49,7 +53,6 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 			}
 			return found, nil
 		}
-		position = candidate.NextPosition
 	}
 }
 

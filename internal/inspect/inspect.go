@@ -22,6 +22,8 @@ type Gateway interface {
 	LocateDecision(id ir.MessageID, position uint64) Candidate
 	// FindArrival says whether this ledger has accepted what the sender of link put on it at senderHeight.
 	FindArrival(link ir.LinkID, senderHeight uint64) Arrival
+	// ListArrivals returns the newest limit batches that this ledger has accepted on link.
+	ListArrivals(link ir.LinkID, limit int) ArrivalList
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
 	// is the Cursor of the last one. With overdueOnly it lists those that are past their
 	// deadline or whose first attempt should have settled by now.
@@ -31,10 +33,9 @@ type Gateway interface {
 	// certificate need. It fails with CodeUnknownMessage while there is no outcome.
 	BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error)
 	// ReadLog returns the records of a log with an index above after: at least one if there is
-	// any, and no more than fit in maxBytes.
+	// any, and no more than fit in maxBytes, unless the store keeps them in one range with the first.
 	ReadLog(log Log, after uint64, maxBytes int) Page
 	// LocateLog is ReadLog without reading records from disk: the page has Ranges instead of Records.
-	// Its first range may exceed maxBytes.
 	LocateLog(log Log, after uint64, maxBytes int) Page
 	// ListRefusals returns up to limit retained refusals with an index above after.
 	ListRefusals(after uint64, limit int) []Refusal
@@ -132,6 +133,21 @@ type Arrival struct {
 	Height uint64
 	Time   ir.Time
 	// Blocked says why the link accepts nothing (paused, removed, frozen), or is empty.
+	Blocked string
+}
+
+// AcceptedBatch has the sender's height of a batch, and the height and time of the accepting block.
+type AcceptedBatch struct {
+	SenderHeight, Height uint64
+	Time                 ir.Time
+}
+
+// ArrivalList is the answer of ListArrivals.
+type ArrivalList struct {
+	// Batches is ordered oldest first. IsTruncated is set if older ones are retained.
+	Batches     []AcceptedBatch
+	IsTruncated bool
+	// Blocked is as in Arrival.
 	Blocked string
 }
 

@@ -646,6 +646,175 @@ func (x *FindArrivalResponse) GetBlocked() string {
 	return ""
 }
 
+type ListArrivalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          uint32                 `protobuf:"varint,1,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArrivalsRequest) Reset() {
+	*x = ListArrivalsRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArrivalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArrivalsRequest) ProtoMessage() {}
+
+func (x *ListArrivalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArrivalsRequest.ProtoReflect.Descriptor instead.
+func (*ListArrivalsRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListArrivalsRequest) GetLink() uint32 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+// Arrival is an accepted batch.
+type Arrival struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SenderHeight uint64                 `protobuf:"varint,1,opt,name=sender_height,json=senderHeight,proto3" json:"sender_height,omitempty"`
+	// The accepting block.
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Arrival) GetSenderHeight() uint64 {
+	if x != nil {
+		return x.SenderHeight
+	}
+	return 0
+}
+
+func (x *Arrival) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Arrival) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type ListArrivalsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest 64, oldest first.
+	Arrivals []*Arrival `protobuf:"bytes,1,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// Set if the ledger retains older arrivals, which FindArrival searches.
+	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Why the link accepts nothing.
+	Blocked       string `protobuf:"bytes,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArrivalsResponse) Reset() {
+	*x = ListArrivalsResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArrivalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArrivalsResponse) ProtoMessage() {}
+
+func (x *ListArrivalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArrivalsResponse.ProtoReflect.Descriptor instead.
+func (*ListArrivalsResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListArrivalsResponse) GetArrivals() []*Arrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *ListArrivalsResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *ListArrivalsResponse) GetBlocked() string {
+	if x != nil {
+		return x.Blocked
+	}
+	return ""
+}
+
 type ListUnsettledRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The previous response's next_page_token, or empty.
@@ -659,7 +828,7 @@ type ListUnsettledRequest struct {
 
 func (x *ListUnsettledRequest) Reset() {
 	*x = ListUnsettledRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +840,7 @@ func (x *ListUnsettledRequest) String() string {
 func (*ListUnsettledRequest) ProtoMessage() {}
 
 func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[10]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +853,7 @@ func (x *ListUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*ListUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListUnsettledRequest) GetPageToken() []byte {
@@ -719,7 +888,7 @@ type ListUnsettledResponse struct {
 
 func (x *ListUnsettledResponse) Reset() {
 	*x = ListUnsettledResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +900,7 @@ func (x *ListUnsettledResponse) String() string {
 func (*ListUnsettledResponse) ProtoMessage() {}
 
 func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[11]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +913,7 @@ func (x *ListUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*ListUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListUnsettledResponse) GetMessages() []*SourceStatus {
@@ -770,7 +939,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +951,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[12]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +964,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -815,7 +984,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +996,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[13]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1009,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetProofResponse) GetProof() []byte {
@@ -860,7 +1029,7 @@ type CertifyHistoryRequest struct {
 
 func (x *CertifyHistoryRequest) Reset() {
 	*x = CertifyHistoryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1041,7 @@ func (x *CertifyHistoryRequest) String() string {
 func (*CertifyHistoryRequest) ProtoMessage() {}
 
 func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[14]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1054,7 @@ func (x *CertifyHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CertifyHistoryRequest) GetIndex() uint64 {
@@ -907,7 +1076,7 @@ type CertifyHistoryResponse struct {
 
 func (x *CertifyHistoryResponse) Reset() {
 	*x = CertifyHistoryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1088,7 @@ func (x *CertifyHistoryResponse) String() string {
 func (*CertifyHistoryResponse) ProtoMessage() {}
 
 func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[15]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1101,7 @@ func (x *CertifyHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CertifyHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertifyHistoryResponse) GetCertificate() []byte {
@@ -960,7 +1129,7 @@ type ListRefusalsRequest struct {
 
 func (x *ListRefusalsRequest) Reset() {
 	*x = ListRefusalsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1141,7 @@ func (x *ListRefusalsRequest) String() string {
 func (*ListRefusalsRequest) ProtoMessage() {}
 
 func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[16]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1154,7 @@ func (x *ListRefusalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsRequest.ProtoReflect.Descriptor instead.
 func (*ListRefusalsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRefusalsRequest) GetAfter() uint64 {
@@ -1011,7 +1180,7 @@ type ListRefusalsResponse struct {
 
 func (x *ListRefusalsResponse) Reset() {
 	*x = ListRefusalsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1192,7 @@ func (x *ListRefusalsResponse) String() string {
 func (*ListRefusalsResponse) ProtoMessage() {}
 
 func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[17]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1205,7 @@ func (x *ListRefusalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRefusalsResponse.ProtoReflect.Descriptor instead.
 func (*ListRefusalsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRefusalsResponse) GetRefusals() []*Refusal {
@@ -1056,7 +1225,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1237,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[18]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1250,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryRequest) GetApplication() string {
@@ -1107,7 +1276,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1288,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[19]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1301,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryResponse) GetResponse() []byte {
@@ -1152,7 +1321,7 @@ type FollowQueryRequest struct {
 
 func (x *FollowQueryRequest) Reset() {
 	*x = FollowQueryRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1333,7 @@ func (x *FollowQueryRequest) String() string {
 func (*FollowQueryRequest) ProtoMessage() {}
 
 func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[20]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1346,7 @@ func (x *FollowQueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryRequest.ProtoReflect.Descriptor instead.
 func (*FollowQueryRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowQueryRequest) GetApplication() string {
@@ -1204,7 +1373,7 @@ type FollowQueryResponse struct {
 
 func (x *FollowQueryResponse) Reset() {
 	*x = FollowQueryResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1385,7 @@ func (x *FollowQueryResponse) String() string {
 func (*FollowQueryResponse) ProtoMessage() {}
 
 func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[21]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1398,7 @@ func (x *FollowQueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowQueryResponse.ProtoReflect.Descriptor instead.
 func (*FollowQueryResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FollowQueryResponse) GetResponse() []byte {
@@ -1250,7 +1419,7 @@ type ReadInboxRequest struct {
 
 func (x *ReadInboxRequest) Reset() {
 	*x = ReadInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1431,7 @@ func (x *ReadInboxRequest) String() string {
 func (*ReadInboxRequest) ProtoMessage() {}
 
 func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[22]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1444,7 @@ func (x *ReadInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxRequest.ProtoReflect.Descriptor instead.
 func (*ReadInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadInboxRequest) GetAfter() uint64 {
@@ -1303,7 +1472,7 @@ type ReadInboxResponse struct {
 
 func (x *ReadInboxResponse) Reset() {
 	*x = ReadInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1484,7 @@ func (x *ReadInboxResponse) String() string {
 func (*ReadInboxResponse) ProtoMessage() {}
 
 func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[23]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1497,7 @@ func (x *ReadInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInboxResponse.ProtoReflect.Descriptor instead.
 func (*ReadInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadInboxResponse) GetEntries() []*InboxEntry {
@@ -1354,7 +1523,7 @@ type FollowInboxRequest struct {
 
 func (x *FollowInboxRequest) Reset() {
 	*x = FollowInboxRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1535,7 @@ func (x *FollowInboxRequest) String() string {
 func (*FollowInboxRequest) ProtoMessage() {}
 
 func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[24]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1548,7 @@ func (x *FollowInboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxRequest.ProtoReflect.Descriptor instead.
 func (*FollowInboxRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowInboxRequest) GetAfter() uint64 {
@@ -1399,7 +1568,7 @@ type FollowInboxResponse struct {
 
 func (x *FollowInboxResponse) Reset() {
 	*x = FollowInboxResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1580,7 @@ func (x *FollowInboxResponse) String() string {
 func (*FollowInboxResponse) ProtoMessage() {}
 
 func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[25]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1593,7 @@ func (x *FollowInboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowInboxResponse.ProtoReflect.Descriptor instead.
 func (*FollowInboxResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FollowInboxResponse) GetEntries() []*InboxEntry {
@@ -1443,7 +1612,7 @@ type GetLogBoundsRequest struct {
 
 func (x *GetLogBoundsRequest) Reset() {
 	*x = GetLogBoundsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1624,7 @@ func (x *GetLogBoundsRequest) String() string {
 func (*GetLogBoundsRequest) ProtoMessage() {}
 
 func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[26]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1637,7 @@ func (x *GetLogBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetLogBoundsRequest) GetLog() Log {
@@ -1489,7 +1658,7 @@ type GetLogBoundsResponse struct {
 
 func (x *GetLogBoundsResponse) Reset() {
 	*x = GetLogBoundsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1670,7 @@ func (x *GetLogBoundsResponse) String() string {
 func (*GetLogBoundsResponse) ProtoMessage() {}
 
 func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[27]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1683,7 @@ func (x *GetLogBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetLogBoundsResponse) GetFirst() uint64 {
@@ -1541,7 +1710,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1722,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[28]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1735,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowLogRequest) GetLog() Log {
@@ -1597,7 +1766,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1778,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[29]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1791,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FollowLogResponse) GetFirst() uint64 {
@@ -1654,7 +1823,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1835,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[30]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1848,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 type GetOverviewResponse struct {
@@ -1702,7 +1871,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1883,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[31]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1896,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetOverviewResponse) GetLedger() string {
@@ -1816,7 +1985,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1997,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[32]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2010,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -1863,7 +2032,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2044,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[33]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2057,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -1913,7 +2082,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2094,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[34]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2107,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type GetReplicaStatusResponse struct {
@@ -1958,7 +2127,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2139,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2152,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2061,7 +2230,17 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\ablocked\x18\x04 \x01(\tR\ablocked\"n\n" +
+	"\ablocked\x18\x04 \x01(\tR\ablocked\")\n" +
+	"\x13ListArrivalsRequest\x12\x12\n" +
+	"\x04link\x18\x01 \x01(\rR\x04link\"v\n" +
+	"\aArrival\x12#\n" +
+	"\rsender_height\x18\x01 \x01(\x04R\fsenderHeight\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x7f\n" +
+	"\x14ListArrivalsResponse\x12/\n" +
+	"\barrivals\x18\x01 \x03(\v2\x13.hopgate.v1.ArrivalR\barrivals\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x18\n" +
+	"\ablocked\x18\x03 \x01(\tR\ablocked\"n\n" +
 	"\x14ListUnsettledRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x14\n" +
@@ -2153,13 +2332,14 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LOG_EVENTS\x10\x01\x12\x0f\n" +
-	"\vLOG_HISTORY\x10\x022\xd7\v\n" +
+	"\vLOG_HISTORY\x10\x022\xaa\f\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x19.hopgate.v1.SubmitRequest\x1a\x1a.hopgate.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.hopgate.v1.SubmitStreamRequest\x1a .hopgate.v1.SubmitStreamResponse(\x010\x01\x12Z\n" +
 	"\x0fGetSourceStatus\x12\".hopgate.v1.GetSourceStatusRequest\x1a#.hopgate.v1.GetSourceStatusResponse\x12i\n" +
 	"\x14GetDestinationStatus\x12'.hopgate.v1.GetDestinationStatusRequest\x1a(.hopgate.v1.GetDestinationStatusResponse\x12N\n" +
-	"\vFindArrival\x12\x1e.hopgate.v1.FindArrivalRequest\x1a\x1f.hopgate.v1.FindArrivalResponse\x12T\n" +
+	"\vFindArrival\x12\x1e.hopgate.v1.FindArrivalRequest\x1a\x1f.hopgate.v1.FindArrivalResponse\x12Q\n" +
+	"\fListArrivals\x12\x1f.hopgate.v1.ListArrivalsRequest\x1a .hopgate.v1.ListArrivalsResponse\x12T\n" +
 	"\rListUnsettled\x12 .hopgate.v1.ListUnsettledRequest\x1a!.hopgate.v1.ListUnsettledResponse\x12E\n" +
 	"\bGetProof\x12\x1b.hopgate.v1.GetProofRequest\x1a\x1c.hopgate.v1.GetProofResponse\x12W\n" +
 	"\x0eCertifyHistory\x12!.hopgate.v1.CertifyHistoryRequest\x1a\".hopgate.v1.CertifyHistoryResponse\x12Q\n" +
@@ -2187,7 +2367,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                             // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
@@ -2200,111 +2380,118 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*GetDestinationStatusResponse)(nil), // 8: hopgate.v1.GetDestinationStatusResponse
 	(*FindArrivalRequest)(nil),           // 9: hopgate.v1.FindArrivalRequest
 	(*FindArrivalResponse)(nil),          // 10: hopgate.v1.FindArrivalResponse
-	(*ListUnsettledRequest)(nil),         // 11: hopgate.v1.ListUnsettledRequest
-	(*ListUnsettledResponse)(nil),        // 12: hopgate.v1.ListUnsettledResponse
-	(*GetProofRequest)(nil),              // 13: hopgate.v1.GetProofRequest
-	(*GetProofResponse)(nil),             // 14: hopgate.v1.GetProofResponse
-	(*CertifyHistoryRequest)(nil),        // 15: hopgate.v1.CertifyHistoryRequest
-	(*CertifyHistoryResponse)(nil),       // 16: hopgate.v1.CertifyHistoryResponse
-	(*ListRefusalsRequest)(nil),          // 17: hopgate.v1.ListRefusalsRequest
-	(*ListRefusalsResponse)(nil),         // 18: hopgate.v1.ListRefusalsResponse
-	(*QueryRequest)(nil),                 // 19: hopgate.v1.QueryRequest
-	(*QueryResponse)(nil),                // 20: hopgate.v1.QueryResponse
-	(*FollowQueryRequest)(nil),           // 21: hopgate.v1.FollowQueryRequest
-	(*FollowQueryResponse)(nil),          // 22: hopgate.v1.FollowQueryResponse
-	(*ReadInboxRequest)(nil),             // 23: hopgate.v1.ReadInboxRequest
-	(*ReadInboxResponse)(nil),            // 24: hopgate.v1.ReadInboxResponse
-	(*FollowInboxRequest)(nil),           // 25: hopgate.v1.FollowInboxRequest
-	(*FollowInboxResponse)(nil),          // 26: hopgate.v1.FollowInboxResponse
-	(*GetLogBoundsRequest)(nil),          // 27: hopgate.v1.GetLogBoundsRequest
-	(*GetLogBoundsResponse)(nil),         // 28: hopgate.v1.GetLogBoundsResponse
-	(*FollowLogRequest)(nil),             // 29: hopgate.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),            // 30: hopgate.v1.FollowLogResponse
-	(*GetOverviewRequest)(nil),           // 31: hopgate.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),          // 32: hopgate.v1.GetOverviewResponse
-	(*ListRevisionsRequest)(nil),         // 33: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 34: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 35: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 36: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 37: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 38: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 39: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 40: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 41: google.protobuf.Timestamp
-	(*Header)(nil),                       // 42: hopgate.v1.Header
-	(*Attempt)(nil),                      // 43: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 44: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 45: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 46: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 47: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 48: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 49: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 50: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 51: hopgate.v1.StalledChannel
+	(*ListArrivalsRequest)(nil),          // 11: hopgate.v1.ListArrivalsRequest
+	(*Arrival)(nil),                      // 12: hopgate.v1.Arrival
+	(*ListArrivalsResponse)(nil),         // 13: hopgate.v1.ListArrivalsResponse
+	(*ListUnsettledRequest)(nil),         // 14: hopgate.v1.ListUnsettledRequest
+	(*ListUnsettledResponse)(nil),        // 15: hopgate.v1.ListUnsettledResponse
+	(*GetProofRequest)(nil),              // 16: hopgate.v1.GetProofRequest
+	(*GetProofResponse)(nil),             // 17: hopgate.v1.GetProofResponse
+	(*CertifyHistoryRequest)(nil),        // 18: hopgate.v1.CertifyHistoryRequest
+	(*CertifyHistoryResponse)(nil),       // 19: hopgate.v1.CertifyHistoryResponse
+	(*ListRefusalsRequest)(nil),          // 20: hopgate.v1.ListRefusalsRequest
+	(*ListRefusalsResponse)(nil),         // 21: hopgate.v1.ListRefusalsResponse
+	(*QueryRequest)(nil),                 // 22: hopgate.v1.QueryRequest
+	(*QueryResponse)(nil),                // 23: hopgate.v1.QueryResponse
+	(*FollowQueryRequest)(nil),           // 24: hopgate.v1.FollowQueryRequest
+	(*FollowQueryResponse)(nil),          // 25: hopgate.v1.FollowQueryResponse
+	(*ReadInboxRequest)(nil),             // 26: hopgate.v1.ReadInboxRequest
+	(*ReadInboxResponse)(nil),            // 27: hopgate.v1.ReadInboxResponse
+	(*FollowInboxRequest)(nil),           // 28: hopgate.v1.FollowInboxRequest
+	(*FollowInboxResponse)(nil),          // 29: hopgate.v1.FollowInboxResponse
+	(*GetLogBoundsRequest)(nil),          // 30: hopgate.v1.GetLogBoundsRequest
+	(*GetLogBoundsResponse)(nil),         // 31: hopgate.v1.GetLogBoundsResponse
+	(*FollowLogRequest)(nil),             // 32: hopgate.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
+	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
+	(*ListRevisionsRequest)(nil),         // 36: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),        // 37: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),      // 38: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),     // 39: hopgate.v1.GetReplicaStatusResponse
+	nil,                                  // 40: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),              // 41: hopgate.v1.OperationResult
+	(*Error)(nil),                        // 42: hopgate.v1.Error
+	(*SourceStatus)(nil),                 // 43: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),        // 44: google.protobuf.Timestamp
+	(*Header)(nil),                       // 45: hopgate.v1.Header
+	(*Attempt)(nil),                      // 46: hopgate.v1.Attempt
+	(*Hop)(nil),                          // 47: hopgate.v1.Hop
+	(*Refusal)(nil),                      // 48: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                   // 49: hopgate.v1.InboxEntry
+	(*Totals)(nil),                       // 50: hopgate.v1.Totals
+	(*OutboundLink)(nil),                 // 51: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                  // 52: hopgate.v1.InboundLink
+	(*Stream)(nil),                       // 53: hopgate.v1.Stream
+	(*StalledChannel)(nil),               // 54: hopgate.v1.StalledChannel
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	38, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	39, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	40, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	41, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	42, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	43, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	44, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	41, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	40, // 8: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	45, // 9: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	46, // 10: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	46, // 11: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 12: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 13: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	41, // 14: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	47, // 15: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	37, // 16: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	48, // 17: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	49, // 18: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	50, // 19: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	51, // 20: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	1,  // 21: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 22: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 23: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 24: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 25: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 26: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	13, // 27: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	15, // 28: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	17, // 29: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	19, // 30: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	21, // 31: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	23, // 32: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	25, // 33: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	27, // 34: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	29, // 35: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	31, // 36: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	33, // 37: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	35, // 38: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 39: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 40: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 41: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 42: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 43: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	12, // 44: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	14, // 45: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	16, // 46: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	18, // 47: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	20, // 48: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	22, // 49: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	24, // 50: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	26, // 51: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	28, // 52: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	30, // 53: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	32, // 54: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	34, // 55: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	36, // 56: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	39, // [39:57] is the sub-list for method output_type
-	21, // [21:39] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	41, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	42, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	43, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	44, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	45, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	46, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	47, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	44, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	44, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	12, // 9: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
+	43, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	48, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	49, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	49, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 14: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 15: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	44, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	50, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	40, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	51, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	52, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	53, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	54, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	1,  // 23: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 24: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 25: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 26: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 27: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 28: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 29: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 30: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 31: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 32: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 33: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 34: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 35: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 36: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 37: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 38: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 39: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	36, // 40: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	38, // 41: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 42: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 43: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 44: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 45: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 46: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 47: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 48: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 49: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 50: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 51: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 52: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 53: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 54: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 55: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 56: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 57: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 58: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	37, // 59: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	39, // 60: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -2313,14 +2500,14 @@ func file_hopgate_v1_ledger_proto_init() {
 		return
 	}
 	file_hopgate_v1_types_proto_init()
-	file_hopgate_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_hopgate_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

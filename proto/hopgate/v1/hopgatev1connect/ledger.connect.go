@@ -47,6 +47,9 @@ const (
 	// LedgerServiceFindArrivalProcedure is the fully-qualified name of the LedgerService's FindArrival
 	// RPC.
 	LedgerServiceFindArrivalProcedure = "/hopgate.v1.LedgerService/FindArrival"
+	// LedgerServiceListArrivalsProcedure is the fully-qualified name of the LedgerService's
+	// ListArrivals RPC.
+	LedgerServiceListArrivalsProcedure = "/hopgate.v1.LedgerService/ListArrivals"
 	// LedgerServiceListUnsettledProcedure is the fully-qualified name of the LedgerService's
 	// ListUnsettled RPC.
 	LedgerServiceListUnsettledProcedure = "/hopgate.v1.LedgerService/ListUnsettled"
@@ -97,6 +100,9 @@ type LedgerServiceClient interface {
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
 	// FindArrival says whether the ledger has accepted what a neighbour put on a link at a height.
 	FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error)
+	// ListArrivals returns the newest batches that the ledger has accepted on a link. It needs no
+	// sender height, so a client can ask all ledgers of a path concurrently.
+	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
 	// GetProof returns the proof of a message that this ledger decided.
@@ -164,6 +170,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceFindArrivalProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("FindArrival")),
+			connect.WithClientOptions(opts...),
+		),
+		listArrivals: connect.NewClient[v1.ListArrivalsRequest, v1.ListArrivalsResponse](
+			httpClient,
+			baseURL+LedgerServiceListArrivalsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListArrivals")),
 			connect.WithClientOptions(opts...),
 		),
 		listUnsettled: connect.NewClient[v1.ListUnsettledRequest, v1.ListUnsettledResponse](
@@ -254,6 +266,7 @@ type ledgerServiceClient struct {
 	getSourceStatus      *connect.Client[v1.GetSourceStatusRequest, v1.GetSourceStatusResponse]
 	getDestinationStatus *connect.Client[v1.GetDestinationStatusRequest, v1.GetDestinationStatusResponse]
 	findArrival          *connect.Client[v1.FindArrivalRequest, v1.FindArrivalResponse]
+	listArrivals         *connect.Client[v1.ListArrivalsRequest, v1.ListArrivalsResponse]
 	listUnsettled        *connect.Client[v1.ListUnsettledRequest, v1.ListUnsettledResponse]
 	getProof             *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
 	certifyHistory       *connect.Client[v1.CertifyHistoryRequest, v1.CertifyHistoryResponse]
@@ -292,6 +305,11 @@ func (c *ledgerServiceClient) GetDestinationStatus(ctx context.Context, req *con
 // FindArrival calls hopgate.v1.LedgerService.FindArrival.
 func (c *ledgerServiceClient) FindArrival(ctx context.Context, req *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error) {
 	return c.findArrival.CallUnary(ctx, req)
+}
+
+// ListArrivals calls hopgate.v1.LedgerService.ListArrivals.
+func (c *ledgerServiceClient) ListArrivals(ctx context.Context, req *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error) {
+	return c.listArrivals.CallUnary(ctx, req)
 }
 
 // ListUnsettled calls hopgate.v1.LedgerService.ListUnsettled.
@@ -372,6 +390,9 @@ type LedgerServiceHandler interface {
 	GetDestinationStatus(context.Context, *connect.Request[v1.GetDestinationStatusRequest]) (*connect.Response[v1.GetDestinationStatusResponse], error)
 	// FindArrival says whether the ledger has accepted what a neighbour put on a link at a height.
 	FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error)
+	// ListArrivals returns the newest batches that the ledger has accepted on a link. It needs no
+	// sender height, so a client can ask all ledgers of a path concurrently.
+	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
 	// GetProof returns the proof of a message that this ledger decided.
@@ -435,6 +456,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceFindArrivalProcedure,
 		svc.FindArrival,
 		connect.WithSchema(ledgerServiceMethods.ByName("FindArrival")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListArrivalsHandler := connect.NewUnaryHandler(
+		LedgerServiceListArrivalsProcedure,
+		svc.ListArrivals,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListArrivals")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListUnsettledHandler := connect.NewUnaryHandler(
@@ -527,6 +554,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetDestinationStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceFindArrivalProcedure:
 			ledgerServiceFindArrivalHandler.ServeHTTP(w, r)
+		case LedgerServiceListArrivalsProcedure:
+			ledgerServiceListArrivalsHandler.ServeHTTP(w, r)
 		case LedgerServiceListUnsettledProcedure:
 			ledgerServiceListUnsettledHandler.ServeHTTP(w, r)
 		case LedgerServiceGetProofProcedure:
@@ -580,6 +609,10 @@ func (UnimplementedLedgerServiceHandler) GetDestinationStatus(context.Context, *
 
 func (UnimplementedLedgerServiceHandler) FindArrival(context.Context, *connect.Request[v1.FindArrivalRequest]) (*connect.Response[v1.FindArrivalResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.FindArrival is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListArrivals is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error) {

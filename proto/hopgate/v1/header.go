@@ -1,0 +1,4 @@
+package hopgatev1
+
+// LeaderHeader is the response header in which a read may name its ledger's leader.
+const LeaderHeader = "Hopgate-Leader"
