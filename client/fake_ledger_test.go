@@ -110,15 +110,17 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 // startFakeLedger returns a client of a network whose ledgers A and B are both the fake ledger.
 func startFakeLedger(t testing.TB, chooseFault func(*ir.ClientTransaction) fault) (*fakeLedger, *client.Client) {
 	ledger := &fakeLedger{chooseFault: chooseFault, responses: map[ir.ProducerID][][]byte{}}
-	_, handler := hopgatev1connect.NewLedgerServiceHandler(ledger)
-	server := httptest.NewUnstartedServer(handler)
-	server.EnableHTTP2 = true
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	network, err := topology.Build(&topology.Topology{
+	description := &topology.Topology{
 		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
 		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
-	}, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
+	}
+	return ledger, startFakeNetwork(t, description, client.Options{FailoverTimeout: 100 * time.Millisecond},
+		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
+}
+
+// startFakeNetwork returns a client of a network in which newService implements each replica.
+func startFakeNetwork(t testing.TB, description *topology.Topology, options client.Options, newService func(replicaName string) hopgatev1connect.LedgerServiceHandler) *client.Client {
+	network, err := topology.Build(description, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,14 +128,23 @@ func startFakeLedger(t testing.TB, chooseFault func(*ir.ClientTransaction) fault
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, process := range current.Records().Processes {
-		current.GetProcess(process.Name).APIAddress = server.Listener.Addr().String()
+	var tlsConfig *tls.Config // All httptest servers have the same certificate.
+	for _, ledger := range current.Records().Ledgers {
+		for _, name := range current.GetValidators(ledger.ID).Members {
+			_, handler := hopgatev1connect.NewLedgerServiceHandler(newService(name))
+			server := httptest.NewUnstartedServer(handler)
+			server.EnableHTTP2 = true
+			server.StartTLS()
+			t.Cleanup(server.Close)
+			current.GetProcess(name).APIAddress = server.Listener.Addr().String()
+			tlsConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+		}
 	}
+	options.Name = "admin"
 	sdk := client.New(client.Config{
-		Options:  client.Options{Name: "admin", FailoverTimeout: 100 * time.Millisecond},
-		Registry: current, Key: network.ClientKeys["admin"],
-		NewTLSConfig: func(string) *tls.Config { return server.Client().Transport.(*http.Transport).TLSClientConfig.Clone() },
+		Options: options, Registry: current, Key: network.ClientKeys["admin"],
+		NewTLSConfig: func(string) *tls.Config { return tlsConfig.Clone() },
 	})
 	t.Cleanup(sdk.Close)
-	return ledger, sdk
+	return sdk
 }

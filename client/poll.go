@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,17 @@ type revisionPoll struct {
 	startedAt time.Time
 	// firstDone is closed when the first poll has ended.
 	firstDone chan struct{}
+}
+
+// Connect does for every ledger what the first request to it would wait for: the TLS handshakes and the
+// revision poll. It returns within FailoverTimeout and ignores ledgers that do not answer. A service
+// may call it at its start; connections close after one minute without a request.
+func (c *Client) Connect(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, ledger := range c.Registry().Records().Ledgers {
+		group.Go(func() { c.awaitReplicas(ctx, ledger.ID) })
+	}
+	group.Wait()
 }
 
 // awaitReplicas is getReplicas after the first poll of ledger, or the end of ctx. It starts a poll if one is due.

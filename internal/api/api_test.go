@@ -98,6 +98,7 @@ clients: [{name: alice}]
 	follower.expect(t, "GetSourceStatus", `{"id":"A/B/inbox/2"}`, http.StatusNotFound, "unknown_message")
 	follower.expect(t, "GetDestinationStatus", `{"id":"A/B/inbox/1"}`, http.StatusBadRequest, "must go to ledger B")
 	follower.expect(t, "FindArrival", `{"link":99}`, http.StatusNotFound, "unknown_link")
+	follower.expect(t, "ListArrivals", `{"link":99}`, http.StatusNotFound, "unknown_link")
 	follower.expect(t, "GetLogBounds", `{}`, http.StatusBadRequest, "LOG_EVENTS")
 	follower.expect(t, "ListUnsettled", `{"pageToken":"AAAA"}`, http.StatusBadRequest, "page_token")
 	follower.expect(t, "CertifyHistory", `{"index":7}`, http.StatusBadRequest, "index is 7")
@@ -107,6 +108,8 @@ clients: [{name: alice}]
 	service := hopgatev1connect.NewLedgerServiceClient(follower.http, follower.url, connect.WithGRPC())
 	if overview, err := service.GetOverview(t.Context(), connect.NewRequest(&hopgatev1.GetOverviewRequest{})); err != nil || overview.Msg.Totals.Saved != 1 {
 		t.Errorf("over gRPC the overview is %v with the error %v", overview, err)
+	} else if actual := overview.Header().Get(hopgatev1.LeaderHeader); actual != leaderName {
+		t.Errorf("%s is %q, expected %q", hopgatev1.LeaderHeader, actual, leaderName)
 	}
 
 	authority, err := network.Directory.LoadAuthority()

@@ -30,6 +30,40 @@ func TestDecisionIsFoundAmongOverlappingSpans(t *testing.T) {
 	}
 }
 
+func TestDecisionOfDelayedMessageIsFoundInBoundedSteps(t *testing.T) {
+	f := newFixture(t)
+	link := f.GetLink("hub", "beta")
+	for _, profile := range f.Registry.GetOutbound(beta) {
+		f.GetLinkByID(profile.ID.Reverse()).Filter = func(packet *ir.Packet) bool { return readHeader(packet).ID.Sequence != 1 }
+	}
+	id := f.alpha.Send(1, newSend(beta))[0]
+	f.runLoad(90*ir.Second, 1, newSend(beta))
+	link.Filter = nil
+	f.Settle(ir.Hour)
+	if first := f.beta.LocateDecision(id, 0); len(first.History.Ranges) > 0 || first.NextPosition == 0 {
+		t.Errorf("the first step has %d ranges and NextPosition %d, expected only a position", len(first.History.Ranges), first.NextPosition)
+	}
+	if packet := f.beta.GetDestinationStatus(id).Packet; packet == nil || readHeader(packet).ID != id {
+		t.Errorf("the status of %v has the packet %+v", id, packet)
+	}
+}
+
+func TestListArrivalsAgreesWithFindArrival(t *testing.T) {
+	f := newFixture(t)
+	link := f.GetLink("alpha", "hub").ID
+	expectEqual(t, "the batch count of an unused link", len(f.hub.ListArrivals(link, 3).Batches), 0)
+	f.runLoad(ir.Second, 1, newSend(hub))
+	f.Settle(ir.Minute)
+	all, newest := f.hub.ListArrivals(link, 1000), f.hub.ListArrivals(link, 3)
+	if all.IsTruncated || !newest.IsTruncated || !slices.Equal(newest.Batches, all.Batches[len(all.Batches)-3:]) {
+		t.Fatalf("limit 3 gives %+v, and limit 1000 gives %+v", newest, all)
+	}
+	for _, batch := range all.Batches {
+		expectEqual(t, "the arrival", f.hub.FindArrival(link, batch.SenderHeight), inspect.Arrival{Accepted: true, Height: batch.Height, Time: batch.Time})
+	}
+	expectEqual(t, "the arrival after the list", f.hub.FindArrival(link, newest.Batches[2].SenderHeight+1), inspect.Arrival{})
+}
+
 func TestLocatedPageEqualsReadPage(t *testing.T) {
 	f := newFixture(t)
 	f.runLoad(2*ir.Second, 3, newSend(beta))
@@ -39,6 +73,11 @@ func TestLocatedPageEqualsReadPage(t *testing.T) {
 			if err := page.Load(); err != nil || page.First != expected.First || !slices.EqualFunc(page.Records, expected.Records, bytes.Equal) {
 				t.Fatalf("after %d, maxBytes %d: %d records from %d and the error %v, expected %d from %d",
 					after, maxBytes, len(page.Records), page.First, err, len(expected.Records), expected.First)
+			}
+			size := len(slices.Concat(page.Records...))
+			following := f.alpha.ReadLog(inspect.LogEvents, after+uint64(len(page.Records)), 0).Records
+			if size > maxBytes && len(page.Records) > 1 || len(following) > 0 && size+len(following[0]) <= maxBytes {
+				t.Fatalf("after %d: %d records of %d bytes are not the longest page within maxBytes %d", after, len(page.Records), size, maxBytes)
 			}
 		}
 	}

@@ -38,12 +38,16 @@ type probe struct {
 
 func main() {
 	duration := flag.Duration("duration", 20*time.Second, "length of the measurement")
-	explorer := flag.String("explorer", "http://127.0.0.1:8480", "URL of a running `hopgate explorer`")
+	explorer := flag.String("explorer", "http://127.0.0.1:8480", "URL of a running `hopgate explorer`, or empty to measure no pages")
+	shouldConnect := flag.Bool("connect", false, "connect to all ledgers first, so that no sample includes a handshake")
 	flag.Parse()
 	network, err := client.Open(os.Getenv("HOPGATE_DIR"), client.Options{})
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "reads:", err)
 		os.Exit(1)
+	}
+	if *shouldConnect {
+		network.Connect(context.Background())
 	}
 	p := &probe{network: network, samples: map[string][]float64{}, errors: map[string]int{}}
 	ledgers := network.Registry().Records().Ledgers
@@ -55,7 +59,7 @@ func main() {
 			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 			defer cancel()
 			id, isFound := p.measureLedger(ctx, name)
-			if isFound && index%int(pageInterval/sampleInterval) == 0 {
+			if isFound && *explorer != "" && index%int(pageInterval/sampleInterval) == 0 {
 				p.measurePages(ctx, *explorer, name, id)
 			}
 		})
