@@ -42,7 +42,7 @@ func TestValidHistoriesAreClean(t *testing.T) {
 		s := newScenario(current, 130)
 		change(s)
 		for seed := range uint64(seedCount) {
-			if report := s.runAudit(seed, audit.ExpectSettled); report.GetVerdict() != audit.VerdictClean || report.Settled != 130 {
+			if report := s.runAudit(seed); report.GetVerdict() != audit.VerdictClean || report.Settled != 130 {
 				t.Fatalf("%s, seed %d: %s", name, seed, report.FormatText())
 			}
 		}
@@ -131,7 +131,7 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		s := newScenario(current, 3)
 		test.change(s)
 		for seed := range uint64(seedCount) {
-			report := s.runAudit(seed, audit.ExpectSettled)
+			report := s.runAudit(seed)
 			if report.ViolationsByRule[test.expected.Name] == 0 || report.ViolationsByPromise[test.expected.Promise] == 0 ||
 				(report.DuplicateForwards > 0) != (test.expected == audit.RuleDuplicateForward) {
 				t.Errorf("case %d, seed %d: expected %v in: %s", index, seed, test.expected, report.FormatText())
@@ -148,7 +148,7 @@ func TestPrunedEventsAreUnverifiable(t *testing.T) {
 			s := newScenario(current, 3)
 			s.findEntry(kind, ledger, sequence).pruned = true
 			for seed := range uint64(seedCount) {
-				if report := s.runAudit(seed, audit.ExpectSettled); report.GetVerdict() != audit.VerdictIncomplete || report.Unverifiable != 1 || len(report.Gaps) != 1 {
+				if report := s.runAudit(seed); report.GetVerdict() != audit.VerdictIncomplete || report.Unverifiable != 1 || len(report.Gaps) != 1 {
 					t.Fatalf("ledger %d, sequence %d, seed %d: %s", ledger, sequence, seed, report.FormatText())
 				}
 			}
@@ -160,7 +160,7 @@ func TestPrunedClaimIsUnverifiable(t *testing.T) {
 	s := newScenario(buildRegistry(t), 3)
 	s.findEntry(event.Claimed, rollup, 2).pruned = true
 	for seed := range uint64(seedCount) {
-		if report := s.runAudit(seed, audit.ExpectSettled); report.GetVerdict() != audit.VerdictIncomplete || report.Unverifiable != 1 {
+		if report := s.runAudit(seed); report.GetVerdict() != audit.VerdictIncomplete || report.Unverifiable != 1 {
 			t.Fatalf("seed %d: %s", seed, report.FormatText())
 		}
 	}

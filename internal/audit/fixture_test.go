@@ -212,8 +212,8 @@ func (s *scenario) feed(auditor *audit.Auditor, seed uint64) {
 	}
 }
 
-func (s *scenario) runAudit(seed uint64, expectation audit.Expectation) *audit.Report {
+func (s *scenario) runAudit(seed uint64) *audit.Report {
 	auditor := audit.New(audit.Config{Registry: s.registry})
 	s.feed(auditor, seed)
-	return auditor.Finish(expectation)
+	return auditor.Finish(audit.ExpectSettled)
 }

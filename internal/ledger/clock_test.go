@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -115,6 +116,57 @@ func TestLateMemberShortensNoWindow(t *testing.T) {
 		g.start(g.replicas[0])
 		g.world.RunFor(2 * time.Second)
 		stopLoad()
+		g.checkSteadyState(medianOffset)
+		g.checkWindows()
+	})
+}
+
+// The slowest clock belongs to a member that starts 2 s late, or never.
+func TestNewLedgerWaitsForDistantClock(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		for index, replica := range g.replicas {
+			g.world.SetClockOffset(replica.name, time.Duration(index)*time.Minute)
+		}
+		g.world.Crash(g.replicas[0].name)
+		medianIndex := (len(g.replicas) - 1) / 2
+		if seed <= 4 {
+			g.world.After(2*time.Second, func() { g.start(g.replicas[0]) })
+		} else {
+			medianIndex++
+		}
+		g.commitNext()
+		g.world.RunFor(3 * time.Second)
+		g.checkSteadyState(time.Duration(medianIndex) * time.Minute)
+	})
+}
+
+// Unequal delays of up to 30 ms make every sample of a restarted replica that imprecise. The last
+// block is in the log for odd seeds, and only in the state or a snapshot for even ones.
+func TestRestartsOnSlowNetworkShortenNoWindow(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed/2%4), []func(*Config){useSmallLimits, nil}[seed%2])
+		medianOffset := g.skewClocks(0, 200*time.Millisecond)
+		setLinkDelays := func(limit time.Duration) {
+			for _, from := range g.replicas {
+				for _, to := range g.getOthers(from) {
+					g.world.SetLinkDelay(from.name, to.name, time.Duration(g.world.Random().Int64N(int64(limit)+1)))
+				}
+			}
+		}
+		g.commitNext()
+		g.world.RunFor(2 * time.Second)
+		setLinkDelays(30 * time.Millisecond)
+		g.start(g.replicas...)
+		for range 2 * len(g.replicas) {
+			g.commitNext()
+			g.world.RunFor(3 * time.Second)
+			leader := g.waitForLeader()
+			leader.disk = storage.NewMemoryDisk(false)
+			g.start(leader)
+		}
+		setLinkDelays(0)
+		g.world.RunFor(3 * time.Second)
 		g.checkSteadyState(medianOffset)
 		g.checkWindows()
 	})

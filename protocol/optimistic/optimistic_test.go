@@ -16,7 +16,7 @@ const window = 10 * ir.Minute
 var deliver, advance, unfreeze = protocoltest.Deliver, protocoltest.Advance, protocoltest.Unfreeze()
 
 func newCheckpoint(height uint64, root byte) ir.Checkpoint {
-	return ir.Checkpoint{Ledger: protocoltest.Sender, Height: height, Time: ir.Time(height), Root: ir.Hash{root}}
+	return ir.Checkpoint{Ledger: protocoltest.Sender, Height: height, Time: 1, Root: ir.Hash{root}}
 }
 
 func newSigner(memberIndex int) ir.Quorum {
@@ -38,12 +38,17 @@ func certify(checkpoint ir.Checkpoint, expected ir.Code) step {
 func TestLinkState(t *testing.T) {
 	first, second, forged, foreign := newCheckpoint(5, 1), newCheckpoint(6, 1), newCheckpoint(5, 2), newCheckpoint(5, 1)
 	foreign.Ledger++
+	future := first
+	future.Time += 5000
 	for _, test := range []struct {
 		name        string
 		steps       []step
 		reportCount int
 		isBlocked   bool
 	}{
+		{name: "the window also counts from a later checkpoint time", steps: []step{
+			claim(0, 0, "", future), advance(window + 4999), deliver(future, ir.CodeWindowOpen), advance(1), deliver(future, ""),
+		}},
 		{name: "window", steps: []step{
 			deliver(first, ir.CodeClaimMissing), claim(0, 0, "", first), advance(window - 1), deliver(first, ir.CodeWindowOpen), advance(1),
 			deliver(forged, ir.CodeClaimMissing), deliver(first, ""), deliver(first, ""), claim(0, 0, ir.CodeDuplicateBatch, first, forged),

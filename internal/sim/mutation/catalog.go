@@ -67,7 +67,7 @@ func List() []Mutation {
 		newMutation("ignored_challenge_window", getCheck(audit.RuleWindowShortened),
 			disableCondition("protocol/optimistic/optimistic.go", "case", "link.Now < status.MaturesAt")),
 		newMutation("window_from_sender_time", getCheck(audit.RuleWindowShortened),
-			Edit{Path: "protocol/optimistic/state.go", Old: "stored.postedAt.Add(", New: "checkpoint.Time.Add("}),
+			Edit{Path: "protocol/optimistic/state.go", Old: "max(stored.postedAt, checkpoint.Time)", New: "checkpoint.Time"}),
 		newMutation("ignored_deadline", getCheck(audit.RuleExecutedAfterDeadline),
 			Edit{Path: receive, Old: "case g.state.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
