@@ -81,6 +81,16 @@ type Store interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool)
 }
 
+// PrefetchPairs lets store load the first count pairs in [start, end) in the background, if it is on
+// a disk. It changes no result.
+func PrefetchPairs(store Store, start, end []byte, count int) {
+	if prefetcher, ok := store.(interface {
+		Prefetch(start, end []byte, count int)
+	}); ok {
+		prefetcher.Prefetch(start, end, count)
+	}
+}
+
 // LinkStatus is a protocol's view of a link.
 type LinkStatus struct {
 	// Blocked says why the link accepts nothing until an operator acts, or is empty.

@@ -24,6 +24,7 @@ func (q offsetQueue) Read(index uint64) []byte     { return q.Queue.Read(q.toSto
 func (q offsetQueue) First() uint64                { return q.Queue.First() + *q.offset }
 func (q offsetQueue) Next() uint64                 { return q.Queue.Next() + *q.offset }
 func (q offsetQueue) Release(before uint64)        { q.Queue.Release(q.toStored(before)) }
+func (q offsetQueue) Prefetch(first, count uint64) { q.Queue.Prefetch(q.toStored(first), count) }
 
 func (q offsetQueue) Locate(index uint64) statemachine.RecordRange {
 	return q.Queue.Locate(q.toStored(index))

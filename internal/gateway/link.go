@@ -23,6 +23,9 @@ type outboundLink struct {
 
 	// batches is the outbox: encoded deliveries, indexed by their sequence.
 	batches statemachine.Queue
+	// timestamps has the height and time of the newest batches, so that a release reads no batch. It has
+	// those of all batches, unless the state was saved without this queue.
+	timestamps statemachine.Queue
 	// packets are those of the current block.
 	packets []*ir.Packet
 }
@@ -50,10 +53,9 @@ func (g *Gateway) getCursor(link ir.LinkID) uint64 {
 }
 
 func (g *Gateway) attachOutbound(link *outboundLink) {
-	link.batches, g.outbound[link.Link] = offsetQueue{
-		Queue:  g.store.Queue("outbox/" + strconv.FormatUint(uint64(link.Link), 10)),
-		offset: &link.SkippedCount,
-	}, link
+	id := strconv.FormatUint(uint64(link.Link), 10)
+	link.batches = offsetQueue{Queue: g.store.Queue("outbox/" + id), offset: &link.SkippedCount}
+	link.timestamps, g.outbound[link.Link] = g.store.Queue("timestamps/"+id), link
 }
 
 func (g *Gateway) attachInbound(link *inboundLink) {
@@ -80,7 +82,9 @@ func (g *Gateway) openInbound(id ir.LinkID) *inboundLink {
 
 func (g *Gateway) appendBatch(delivery *ir.Delivery) {
 	g.record = delivery.Append(g.record[:0])
-	if l := g.outbound[delivery.Link]; l.batches.Append(g.record) == l.batches.First() {
+	l := g.outbound[delivery.Link]
+	l.timestamps.Append(encodeFields(delivery.Checkpoint.Height, uint64(delivery.Checkpoint.Time)))
+	if l.batches.Append(g.record) == l.batches.First() {
 		l.OldestHeight = delivery.Checkpoint.Height
 		l.OldestTime = delivery.Checkpoint.Time
 	}
@@ -89,13 +93,18 @@ func (g *Gateway) appendBatch(delivery *ir.Delivery) {
 // release drops the batches with a sequence below before.
 func (l *outboundLink) release(before uint64) {
 	l.batches.Release(before)
-	l.OldestHeight, l.OldestTime = 0, 0
-	if encoded := l.batches.Read(l.batches.First()); encoded != nil {
-		oldest, err := ir.DecodeDelivery(encoded)
+	batchCount := l.batches.Next() - l.batches.First()
+	if batchCount > l.timestamps.Next()-l.timestamps.First() {
+		oldest, err := ir.DecodeDelivery(l.batches.Read(l.batches.First()))
 		checkStored(err)
-		l.OldestHeight = oldest.Checkpoint.Height
-		l.OldestTime = oldest.Checkpoint.Time
+		l.OldestHeight, l.OldestTime = oldest.Checkpoint.Height, oldest.Checkpoint.Time
+		return
 	}
+	var height, time uint64
+	oldestIndex := l.timestamps.Next() - batchCount
+	decodeFields(l.timestamps.Read(oldestIndex), &height, &time)
+	l.OldestHeight, l.OldestTime = height, ir.Time(time)
+	releaseAndPrefetch(l.timestamps, oldestIndex)
 }
 
 // getInboundProfile returns the profile of a link into ledger that is not removed.

@@ -114,5 +114,5 @@ func (g *Gateway) releaseSettled(stream *outStream) {
 			g.store.Set(getMessageKey(prefixStraggler, stream.Stream, first), stream.messages.Read(first))
 		}
 	}
-	stream.messages.Release(first)
+	releaseAndPrefetch(stream.messages, first)
 }

@@ -16,6 +16,8 @@ const (
 	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
 	// At that size the ledger refuses undecided messages, and their sources retry them.
 	archiveQuotaFactor = 64
+	// prefetchSlack is added to the records that a release prefetches, for the variance of small counts.
+	prefetchSlack = 16
 )
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
@@ -29,7 +31,7 @@ func (g *Gateway) prune() {
 	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
-			stream.index.Release(searchQueue(first, stream.index.Next(), func(index uint64) bool {
+			releaseAndPrefetch(stream.index, searchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
 				return stream.loadSpan(index).historyIndex >= g.history.First()
 			}))
 		}
@@ -42,6 +44,27 @@ func (g *Gateway) prune() {
 		oldestHeight = min(oldestHeight, cmp.Or(link.OldestHeight, oldestHeight))
 	}
 	g.checkpoints.Release(oldestHeight)
+}
+
+// releaseAndPrefetch releases the records below before, and prefetches those that the next release
+// is expected to read: one and a half times as many.
+func releaseAndPrefetch(queue statemachine.Queue, before uint64) {
+	if first := queue.First(); before > first {
+		queue.Release(before)
+		queue.Prefetch(before, (before-first)*3/2+prefetchSlack)
+	}
+}
+
+// searchQueueFromStart is searchQueue as an exponential search. If the result is near first, it
+// reads only the oldest records.
+func searchQueueFromStart(first, next uint64, isReached func(index uint64) bool) uint64 {
+	for step := uint64(1); step <= next-first; step *= 2 {
+		if isReached(first + step - 1) {
+			return searchQueue(first, first+step-1, isReached)
+		}
+		first += step
+	}
+	return searchQueue(first, next, isReached)
 }
 
 // trimQueue releases the oldest records below limit until queue holds at most maxBytes. It

@@ -36,6 +36,13 @@ func (g *Gateway) ReadBatch(link ir.LinkID, sequence uint64) []byte {
 	return nil
 }
 
+// PrefetchBatches implements linkquery.Server.
+func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
+	if outbound := g.outbound[link]; outbound != nil {
+		outbound.batches.Prefetch(first, count)
+	}
+}
+
 // QueryProtocol implements linkquery.Server.
 func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
 	profile, err := getInboundProfile(g.registry, g.config.Ledger, link)

@@ -19,13 +19,20 @@ func (s prefixedStore) Get(key []byte) []byte { return s.store.Get(slices.Concat
 func (s prefixedStore) Set(key, value []byte) { s.store.Set(slices.Concat(s.prefix, key), value) }
 func (s prefixedStore) Delete(key []byte)     { s.store.Delete(slices.Concat(s.prefix, key)) }
 
-// Scan treats a nil end as the end of the prefix.
-func (s prefixedStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	limit := getPrefixEnd(s.prefix)
-	if end != nil {
-		limit = slices.Concat(s.prefix, end)
+// getLimit treats a nil end as the end of the prefix.
+func (s prefixedStore) getLimit(end []byte) []byte {
+	if end == nil {
+		return getPrefixEnd(s.prefix)
 	}
-	s.store.Scan(slices.Concat(s.prefix, start), limit, func(key, value []byte) bool { return visit(key[len(s.prefix):], value) })
+	return slices.Concat(s.prefix, end)
+}
+
+func (s prefixedStore) Prefetch(start, end []byte, count int) {
+	protocol.PrefetchPairs(s.store, slices.Concat(s.prefix, start), s.getLimit(end), count)
+}
+
+func (s prefixedStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	s.store.Scan(slices.Concat(s.prefix, start), s.getLimit(end), func(key, value []byte) bool { return visit(key[len(s.prefix):], value) })
 }
 
 // overlayStore holds writes in memory on top of a base store, which it only reads.

@@ -21,6 +21,8 @@ type stubServer struct {
 	registry   *registry.Registry
 	checkpoint ir.Checkpoint
 	deliveries []*ir.Delivery
+	// prefetches has the first sequence and the count of each PrefetchBatches.
+	prefetches [][2]uint64
 }
 
 func newStubServer(t *testing.T, bodySize int, links ...ir.LinkID) (*stubServer, *Client) {
@@ -56,6 +58,10 @@ func (s *stubServer) ReadBatch(_ ir.LinkID, sequence uint64) []byte {
 	return s.deliveries[sequence-1].Encode()
 }
 
+func (s *stubServer) PrefetchBatches(_ ir.LinkID, first, count uint64) {
+	s.prefetches = append(s.prefetches, [2]uint64{first, count})
+}
+
 func (s *stubServer) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	switch {
 	case height > s.checkpoint.Height:
@@ -77,6 +83,9 @@ func TestReadsAreBoundedAndCarryTheRoot(t *testing.T) {
 	}
 	if !slices.Equal(positions, []ir.Checkpoint{server.checkpoint, server.checkpoint}) {
 		t.Errorf("positions %v, expected the last two", positions)
+	}
+	if expected := [][2]uint64{{6, 64}}; !slices.Equal(server.prefetches, expected) {
+		t.Errorf("prefetches %v, expected %v", server.prefetches, expected)
 	}
 }
 

@@ -84,7 +84,7 @@ func serveBatches(server Server, reader *wire.Reader, response []byte, isPositio
 	link := ir.LinkID(reader.Uint32())
 	sequence := reader.Uint()
 	count := readItemCount(reader)
-	for readBytes := 0; count > 0 && readBytes < maxReadBytes; count, sequence = count-1, sequence+1 {
+	for readBytes, first := 0, sequence; sequence-first < count && readBytes < maxReadBytes; sequence++ {
 		encoded := server.ReadBatch(link, sequence)
 		if encoded == nil {
 			break
@@ -99,6 +99,10 @@ func serveBatches(server Server, reader *wire.Reader, response []byte, isPositio
 			return nil, ir.Errorf(ir.CodeInternal, "batch %d of link %d: %v", sequence, link, err)
 		}
 		response = delivery.Checkpoint.Append(response)
+	}
+	// An active relayer asks for the following batches next. A standby asks for only one.
+	if !isPositionOnly && count > 1 {
+		server.PrefetchBatches(link, sequence, count)
 	}
 	return response, nil
 }

@@ -31,6 +31,8 @@ type Server interface {
 	ListOutboxes() []Outbox
 	// ReadBatch returns an encoded ir.Delivery without evidence, or nil outside the outbox.
 	ReadBatch(link ir.LinkID, sequence uint64) []byte
+	// PrefetchBatches starts to load count batches from the sequence first on, for ReadBatch.
+	PrefetchBatches(link ir.LinkID, first, count uint64)
 	// GetCheckpoint returns the checkpoint at height. It fails with CodePruned if every batch and
 	// outcome of that height is released, and with CodeUnavailable above the last final height.
 	GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error)

@@ -15,6 +15,8 @@ type Store interface {
 	// Scan visits the keys in [start, end) in order until visit returns false. Its arguments are
 	// valid only during the call, and visit must not write to the Store.
 	Scan(start, end []byte, visit func(key, value []byte) bool)
+	// Prefetch starts to load the first count pairs in [start, end) in the background. It changes no result.
+	Prefetch(start, end []byte, count int)
 	// Queue returns the queue called name, which is empty with First() == Next() == 1 if it was
 	// never appended to. The handle stays valid for the life of the Store.
 	Queue(name string) Queue
@@ -35,6 +37,9 @@ type Queue interface {
 	// Locate is Read without the disk read of the record, which must be in [First(), Next()). The
 	// result may include the next few records, depending on the physical layout.
 	Locate(index uint64) RecordRange
+	// Prefetch starts to load count records from the index first on in the background, and replaces
+	// the range of the previous call. It changes no result.
+	Prefetch(first, count uint64)
 	// First returns the index of the oldest retained record, or Next() if there is none.
 	First() uint64
 	// Next returns the index of the next appended record.

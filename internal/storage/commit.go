@@ -305,6 +305,10 @@ func (c *commit) finish() {
 	}
 	s.indexCache.relocateChunks(c.movedExtents)
 	s.reader.reset()
+	// A job that is still running may return values from before this commit.
+	s.collectPairs()
+	s.pairJobs = nil
+	s.pairCache.applyWrites(c.pairs)
 	s.frozenPairs, s.isCommitting = new(overlay), false
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -37,6 +37,11 @@ type fileQueue struct {
 	tail chunkList
 	// loaded and located hold committed chunks with and without their data. A chunkCache manages each.
 	loaded, located chunkList
+	// prefetched holds consecutive committed chunks with their data. prefetchJob loads the next ones.
+	prefetched  chunkList
+	prefetchJob *prefetchJob[chunkList]
+	// recentFirst is the lowest index that the queue's last commit may have written.
+	recentFirst uint64
 	// recentChunkSize is the length of the newest chunk, which predicts that of the next.
 	recentChunkSize int
 }
@@ -119,6 +124,10 @@ func (q *fileQueue) findLoadedChunk(index uint64) *chunk {
 	if len(q.tail) > 0 && q.tail[0].first <= index {
 		return q.tail.findChunk(index)
 	}
+	q.collectPrefetched()
+	if found := q.prefetched.findChunk(index); found != nil {
+		return found
+	}
 	return q.loaded.findChunk(index)
 }
 
@@ -151,6 +160,7 @@ func (q *fileQueue) Release(before uint64) {
 		q.firstByte = found.precedingBytes + uint64(found.getStart(before))
 	}
 	q.dropTail(before)
+	q.dropPrefetched(before)
 }
 
 // dropTail removes the chunks that end at or below before from the tail.
@@ -176,6 +186,7 @@ func (q *fileQueue) freeze() queueChange {
 		c.isFrozen = true
 	}
 	change := queueChange{queue: q, previous: q.frozen, current: q.queueBounds, chunks: slices.Clone(q.tail)}
+	q.recentFirst = q.frozen.next
 	q.frozen, q.isDirty = q.queueBounds, false
 	return change
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -25,6 +26,9 @@ type fileState struct {
 	db         *database
 	files      numberedFiles
 	chunkBytes int
+	// prefetchedBytes is the memory of all queues' prefetched chunks, those of running jobs included.
+	prefetchedBytes    atomic.Int64
+	maxPrefetchedBytes int64
 
 	// These fields belong to the Store's goroutine.
 	dirtyPairs, frozenPairs *overlay
@@ -34,7 +38,10 @@ type fileState struct {
 	isCommitting            bool
 	reader                  chunkReader
 	dataCache, indexCache   chunkCache
-	key                     []byte
+	pairCache               pairCache
+	// pairJobs holds the prefetches that started after the last commit finished.
+	pairJobs []*prefetchJob[[]storedPair]
+	key      []byte
 
 	// table belongs to the commit in progress.
 	table *dataFileTable
@@ -63,6 +70,7 @@ func newFileState(generationDirectory string, options Options, mustExist bool) (
 		dirtyPairs: new(overlay), frozenPairs: new(overlay), queues: map[string]*fileQueue{},
 		reader:    chunkReader{db: db, files: files},
 		dataCache: chunkCache{capacity: options.CacheBytes}, indexCache: chunkCache{capacity: options.CacheBytes},
+		pairCache: pairCache{capacity: options.CacheBytes / 4}, maxPrefetchedBytes: 2 * int64(options.CacheBytes),
 		table: &dataFileTable{
 			files: files, maxFileBytes: options.dataFileBytes,
 			usage: map[uint64]*dataFileUsage{}, coldFiles: map[string]uint64{},
@@ -118,9 +126,16 @@ func (s *fileState) Get(key []byte) []byte {
 	if value, isFound := s.frozenPairs.Get(string(key)); isFound {
 		return value
 	}
+	s.collectPairs()
+	if value := s.pairCache.values[string(key)]; value != nil {
+		return value
+	}
 	s.key = append(append(s.key[:0], prefixPair), key...)
 	value, err := s.db.getValue(s.key)
 	raiseFault(err)
+	if value != nil {
+		s.pairCache.addPair(string(key), value)
+	}
 	return value
 }
 
@@ -139,15 +154,19 @@ func (s *fileState) setDirty(key, value []byte) {
 	}
 }
 
-func (s *fileState) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	if !isBefore(string(start), end) {
-		return
-	}
+func getPairBounds(start, end []byte) *pebble.IterOptions {
 	bounds := pebble.IterOptions{LowerBound: append([]byte{prefixPair}, start...), UpperBound: []byte{prefixPair + 1}}
 	if end != nil {
 		bounds.UpperBound = append([]byte{prefixPair}, end...)
 	}
-	stored, err := s.db.NewIter(&bounds)
+	return &bounds
+}
+
+func (s *fileState) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if !isBefore(string(start), end) {
+		return
+	}
+	stored, err := s.db.NewIter(getPairBounds(start, end))
 	raiseFault(s.db.wrapError(err))
 	defer stored.Close()
 	merged := mergedIterator{stored: stored, overlays: [...]btree.MapIter[string, []byte]{s.dirtyPairs.Iter(), s.frozenPairs.Iter()}}
@@ -172,7 +191,7 @@ func (s *fileState) getQueue(name string) *fileQueue {
 		bounds, err = decodeQueueBounds(value)
 		raiseFault(err)
 	}
-	queue := &fileQueue{state: s, name: name, queueBounds: bounds, frozen: bounds}
+	queue := &fileQueue{state: s, name: name, queueBounds: bounds, frozen: bounds, recentFirst: bounds.next}
 	s.queues[name] = queue
 	return queue
 }

@@ -54,6 +54,8 @@ func (s *memoryStore) Scan(start, end []byte, visit func(key, value []byte) bool
 	})
 }
 
+func (*memoryStore) Prefetch(_, _ []byte, _ int) {}
+
 func (s *memoryStore) Queue(name string) statemachine.Queue { return s.getQueue(name) }
 
 func (s *memoryStore) getQueue(name string) *memoryQueue {
@@ -95,6 +97,8 @@ func (q *memoryQueue) Read(index uint64) []byte {
 func (q *memoryQueue) Locate(index uint64) statemachine.RecordRange {
 	return statemachine.NewLoadedRange(q.Read(index))
 }
+
+func (*memoryQueue) Prefetch(_, _ uint64) {}
 
 func (q *memoryQueue) First() uint64 { return q.first }
 func (q *memoryQueue) Next() uint64  { return q.first + uint64(len(q.records)) }

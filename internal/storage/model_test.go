@@ -62,6 +62,8 @@ func (m *modelTest) readStore(t *rapid.T) {
 	start, end, limit := keys.Draw(t, "start"), keys.Draw(t, "end"), rapid.IntRange(1, 20).Draw(t, "limit")
 	name := rapid.SampledFrom(testQueueNames).Draw(t, "queue")
 	index := rapid.Uint64Range(0, m.model.State().Queue(name).Next()+1).Draw(t, "index")
+	m.disk.State().Prefetch(start, end, limit)
+	m.disk.State().Queue(name).Prefetch(index, uint64(limit))
 	m.runOnBoth(t, "reads", func(disk Disk) string {
 		results := [][]byte{disk.State().Get(start), disk.State().Queue(name).Read(index)}
 		disk.State().Scan(start, end, func(key, value []byte) bool {

@@ -93,6 +93,8 @@ func (Protocol) AcceptDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *i
 	current.deliveryCount++
 	if current.deliveryCount%sweepInterval == 0 {
 		current.sweepClaims()
+	} else if current.deliveryCount == 1 || current.deliveryCount%sweepInterval == sweepInterval-prefetchLead {
+		current.prefetchClaims()
 	}
 	current.save()
 	return nil

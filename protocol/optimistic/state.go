@@ -22,6 +22,11 @@ const (
 const (
 	// sweepInterval is the number of delivered checkpoints between scans for obsolete claims.
 	sweepInterval = 64
+	// prefetchCount covers the claims of the deliveries up to the next prefetch, and those that a
+	// relayer asks for ahead of them.
+	prefetchCount = 4 * sweepInterval
+	// prefetchLead is the number of deliveries by which a prefetch precedes each sweep.
+	prefetchLead = 8
 	// maxSweepCount bounds the claims that one scan visits.
 	maxSweepCount = 4096
 	// maxPruneCount bounds the log entries that one delivery deletes.
@@ -190,6 +195,11 @@ func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
 	// would refuse the packets of a batch that was accepted one window after postedAt.
 	windowStart := max(stored.postedAt, checkpoint.Time)
 	return Status{State: stored.state, Proposer: stored.proposer, MaturesAt: windowStart.Add(s.link.Profile.Link.ChallengeWindow)}
+}
+
+// prefetchClaims starts to load the oldest claims, for the next sweep and the next deliveries.
+func (s *state) prefetchClaims() {
+	protocol.PrefetchPairs(s.link.Store, getIndexKey(prefixClaim, s.sweptHeight), []byte{prefixClaim + 1}, prefetchCount)
 }
 
 // sweepClaims deletes the false, void and unused claims that the deliveries have passed.
