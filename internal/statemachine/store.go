@@ -18,7 +18,8 @@ type Store interface {
 	// Prefetch starts to load the first count pairs in [start, end) in the background. It changes no result.
 	Prefetch(start, end []byte, count int)
 	// Queue returns the queue called name, which is empty with First() == Next() == 1 if it was
-	// never appended to. The handle stays valid for the life of the Store.
+	// never appended to. The handle stays valid for the life of the Store. Long-lived queues whose
+	// names are equal up to the first "/" share files, so their records should have similar lifetimes.
 	Queue(name string) Queue
 }
 

@@ -6,21 +6,24 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
+// maxOldestCount bounds queueChange.oldest.
+const maxOldestCount = 1024
+
 // commit writes frozen changes: first chunks to data files, then one atomic database batch.
 type commit struct {
-	state    *fileState
-	position Position
-	pairs    *overlay
-	changes  []queueChange
+	state      *fileState
+	position   Position
+	pairs      *overlay
+	changes    []queueChange
+	groupSizes map[string]int64
 
 	batch  *pebble.Batch
 	reader chunkReader
@@ -38,9 +41,11 @@ func (s *fileState) BeginCommit(position Position) (write func() error, finish f
 	}
 	position.Metadata = bytes.Clone(position.Metadata)
 	c := &commit{state: s, position: position, pairs: s.dirtyPairs, changes: make([]queueChange, len(s.dirtyQueues))}
+	s.commitCount++
 	for position, queue := range s.dirtyQueues {
 		c.changes[position] = queue.freeze()
 	}
+	c.groupSizes = s.sumGroupSizes()
 	s.frozenPairs, s.dirtyPairs = s.dirtyPairs, new(overlay)
 	s.dirtyQueues = s.dirtyQueues[:0]
 	s.dirtyBytes = 0
@@ -101,7 +106,8 @@ func (c *commit) writeQueues() error {
 	c.releasedBefore = map[string]uint64{}
 	c.movedExtents = map[extent]extent{}
 	var appendedBytes int64
-	for _, change := range c.changes {
+	for position := range c.changes {
+		change := &c.changes[position]
 		appendedBytes += int64(change.current.nextByte - max(change.previous.nextByte, change.current.firstByte))
 		if err := c.deleteReleased(change); err != nil {
 			return err
@@ -116,48 +122,37 @@ func (c *commit) writeQueues() error {
 			return err
 		}
 	}
-	if err := c.writeOrdinaryQueues(); err != nil {
-		return err
-	}
-	return c.writeColdQueues()
+	return c.writeGroups()
 }
 
-func (q *fileQueue) isCold() bool { return strings.HasPrefix(q.name, statemachine.ColdPrefix) }
-
-func (c *commit) writeOrdinaryQueues() error {
-	if err := c.state.table.selectClass(classAppended); err != nil {
-		return err
-	}
+// writeGroups writes the appended records: those of small long-lived groups beside the moved chunks,
+// which saves a sync for each, and those of every other group to its own file.
+func (c *commit) writeGroups() error {
+	table, groups := c.state.table, map[string][]queueChange{}
 	for _, change := range c.changes {
-		if change.queue.isCold() {
-			continue
-		}
-		if err := c.writeAppended(change); err != nil {
+		if group := change.group; group == "" || isCold(group) || c.groupSizes[group] >= table.maxFileBytes/8 {
+			groups[group] = append(groups[group], change)
+		} else if err := c.writeAppended(change); err != nil {
 			return err
 		}
+	}
+	for _, group := range slices.Sorted(maps.Keys(groups)) {
+		if err := table.selectGroup(group, c.groupSizes[group]); err != nil {
+			return err
+		}
+		for _, change := range groups[group] {
+			if err := c.writeAppended(change); err != nil {
+				return err
+			}
+		}
+		table.groupFiles[group] = table.outputNumber
 	}
 	return nil
 }
 
-func (c *commit) writeColdQueues() error {
-	table := c.state.table
-	for _, change := range c.changes {
-		if !change.queue.isCold() {
-			continue
-		}
-		if err := table.selectColdQueue(change.queue.name, int64(change.current.nextByte-change.current.firstByte)); err != nil {
-			return err
-		}
-		if err := c.writeAppended(change); err != nil {
-			return err
-		}
-		table.coldFiles[change.queue.name] = table.outputNumber
-	}
-	return nil
-}
-
-// deleteReleased deletes the committed chunks that have no retained record left.
-func (c *commit) deleteReleased(change queueChange) error {
+// deleteReleased deletes the committed chunks that have no retained record left. For a queue in a
+// group, it also reads the index entries that the releases up to the next commit are expected to need.
+func (c *commit) deleteReleased(change *queueChange) error {
 	before := min(change.current.first, change.previous.next)
 	if before <= change.previous.first {
 		return nil
@@ -170,7 +165,12 @@ func (c *commit) deleteReleased(change queueChange) error {
 	c.releasedBefore[string(queuePrefix)] = before
 	for iterator := c.reader.iterator; isFound; isFound = iterator.Next() && bytes.HasPrefix(iterator.Key(), queuePrefix) {
 		if _, last := splitChunkKey(iterator.Key()); last >= before {
-			break
+			retained, err := decodeChunk(iterator.Value())
+			if err != nil || change.group == "" || len(change.oldest) == maxOldestCount || retained.first > before+3*(before-change.previous.first) {
+				return err
+			}
+			change.oldest = append(change.oldest, retained)
+			continue
 		}
 		err := errors.Join(c.state.table.releaseExtent(readExtent(wire.NewReader(iterator.Value()))), c.batch.Delete(iterator.Key(), nil))
 		if err != nil {
@@ -299,8 +299,10 @@ func (c *commit) finish() {
 	s := c.state
 	for _, change := range c.changes {
 		change.queue.dropTail(change.current.next)
-		for _, written := range change.chunks[change.chunks.searchIndex(change.queue.first):] {
-			s.indexCache.addChunk(&change.queue.located, written)
+		for _, entry := range slices.Concat(change.oldest, change.chunks) {
+			if entry.getNext() > change.queue.first && change.queue.located.findChunk(entry.first) == nil {
+				s.indexCache.addChunk(&change.queue.located, entry)
+			}
 		}
 	}
 	s.indexCache.relocateChunks(c.movedExtents)

@@ -21,16 +21,20 @@ const (
 )
 
 // The classes of chunk. Moved chunks have outlived their neighbours, so they get their own files
-// and are seldom moved again. So does each cold queue, whose files empty in order.
+// and are seldom moved again. So does each group of queues, whose files empty in order.
 const (
 	classAppended = iota
 	classMoved
-	classCold
+	classGrouped
 	classCount
 )
 
 // dataFileUsage is a data file's committed length and the part of it that chunks refer to.
-type dataFileUsage struct{ size, liveBytes int64 }
+type dataFileUsage struct {
+	size, liveBytes int64
+	// idleCount is the number of commits since a chunk was written or released. It is not stored.
+	idleCount int
+}
 
 // dataFileTable appends chunks to data files and accounts for their space.
 type dataFileTable struct {
@@ -39,13 +43,14 @@ type dataFileTable struct {
 	usage        map[uint64]*dataFileUsage
 	// newest holds the file that receives each class of chunk, if it is in usage and not full.
 	newest [classCount]uint64
-	// coldFiles holds that file for each cold queue. It is not stored, so a restart starts new files.
-	coldFiles map[string]uint64
+	// groupFiles holds that file for each group. It is not stored, so a restart starts new files.
+	groupFiles map[string]uint64
 
 	// output is open during a commit that appends.
 	output       vfs.File
 	outputNumber uint64
 	outputClass  int
+	isOutputCold bool
 	buffer       *bufio.Writer
 }
 
@@ -96,15 +101,18 @@ func (t *dataFileTable) getLastNumber() uint64 { return slices.Max(t.newest[:]) 
 // selectClass makes writeChunk continue the newest file of class.
 func (t *dataFileTable) selectClass(class int) error {
 	err := t.closeOutput()
-	t.outputClass, t.outputNumber = class, t.newest[class]
+	t.outputClass, t.outputNumber, t.isOutputCold = class, t.newest[class], false
 	return err
 }
 
-// selectColdQueue makes writeChunk continue a cold queue's newest file, unless that holds a quarter
-// of its retainedBytes. A short queue would otherwise leave mostly garbage, and be copied.
-func (t *dataFileTable) selectColdQueue(name string, retainedBytes int64) error {
+// selectGroup makes writeChunk continue a group's newest file, unless that holds a quarter of its
+// retainedBytes. A small group would otherwise leave mostly garbage, and be copied.
+func (t *dataFileTable) selectGroup(name string, retainedBytes int64) error {
+	if name == "" {
+		return t.selectClass(classAppended)
+	}
 	err := t.closeOutput()
-	t.outputClass, t.outputNumber = classCold, t.coldFiles[name]
+	t.outputClass, t.outputNumber, t.isOutputCold = classGrouped, t.groupFiles[name], isCold(name)
 	if usage := t.usage[t.outputNumber]; usage != nil && usage.size >= max(retainedBytes/4, t.maxFileBytes/32) {
 		t.outputNumber = 0
 	}
@@ -140,6 +148,7 @@ func (t *dataFileTable) writeChunk(key []byte, c *chunk) error {
 	c.extent = extent{file: t.outputNumber, offset: usage.size, length: int64(len(header) + len(c.data))}
 	usage.size += c.extent.length
 	usage.liveBytes += c.extent.length
+	usage.idleCount = 0
 	_, headerErr := t.buffer.Write(header)
 	_, err := t.buffer.Write(c.data)
 	return errors.Join(headerErr, err)
@@ -151,7 +160,7 @@ func (t *dataFileTable) closeOutput() error {
 		return nil
 	}
 	err := errors.Join(t.buffer.Flush(), t.output.SyncData())
-	if err == nil && t.outputClass == classCold {
+	if err == nil && t.isOutputCold {
 		dropCachedPages(t.output)
 	}
 	err = errors.Join(err, t.output.Close())
@@ -165,18 +174,23 @@ func (t *dataFileTable) releaseExtent(released extent) error {
 		return newCorruptionError("%s has no live chunk at offset %d", t.files.getPath(released.file), released.offset)
 	}
 	usage.liveBytes -= released.length
+	usage.idleCount = 0
 	return nil
 }
 
-// evictFiles removes files from the table and returns them: those without a live chunk, and then
-// the emptiest while the garbage exceeds half of the live data plus the commit's appendedBytes. The
-// caller must copy their live chunks, which exceed appendedBytes by less than two files.
+// evictFiles removes files from the table and returns them: those without a live chunk, idle ones
+// that are mostly garbage, and then the emptiest while the garbage exceeds half of the live data plus
+// the commit's appendedBytes. The caller must copy their live chunks, which exceed appendedBytes by
+// less than two files.
 func (t *dataFileTable) evictFiles(appendedBytes int64) map[uint64]dataFileUsage {
 	evicted := map[uint64]dataFileUsage{}
 	copyBudget := t.maxFileBytes + appendedBytes
 	excessGarbage := -t.maxFileBytes/16 - appendedBytes
 	for number, usage := range t.usage {
-		if usage.liveBytes == 0 && number != t.newest[classAppended] {
+		usage.idleCount++
+		isIdleGarbage := usage.idleCount > longLifetime && usage.liveBytes < usage.size/2 && copyBudget > 0
+		if isIdleGarbage || usage.liveBytes == 0 && number != t.newest[classAppended] {
+			copyBudget -= usage.liveBytes
 			evicted[number] = *usage
 			delete(t.usage, number)
 		} else {

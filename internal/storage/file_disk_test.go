@@ -168,3 +168,30 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		requireNoError(t, disk.Close())
 	}
 }
+
+func TestLongLivedQueuesAreNotCopiedAndLeaveLittleGarbage(t *testing.T) {
+	t.Parallel()
+	disk := openSmallDisk(t, vfs.NewMem())
+	defer disk.Close()
+	state := disk.State().(*fileState)
+	var movedFile uint64
+	for index := uint64(1); index <= 300; index++ {
+		for name, retainedCount := range map[string]uint64{"a/1": 1, "a/2": 2, "a/3": 30, "b/1": 60} {
+			queue := state.Queue(name)
+			queue.Release(max(queue.Append(make([]byte, 200)), retainedCount) - retainedCount)
+		}
+		requireNoError(t, commitState(state, Position{Index: index}))
+		if index == 100 {
+			movedFile = state.table.newest[classMoved]
+		}
+	}
+	requireEqual(t, "the newest file of moved chunks", state.table.newest[classMoved], movedFile)
+	requireEqual(t, "the usage of that file", state.table.usage[movedFile], nil)
+	var size, liveBytes int64
+	for _, usage := range state.table.usage {
+		size, liveBytes = size+usage.size, liveBytes+usage.liveBytes
+	}
+	if size > liveBytes*4/3 {
+		t.Fatalf("data files hold %d bytes, expected at most a third more than the %d live bytes", size, liveBytes)
+	}
+}

@@ -44,6 +44,7 @@ type fileQueue struct {
 	recentFirst uint64
 	// recentChunkSize is the length of the newest chunk, which predicts that of the next.
 	recentChunkSize int
+	lifetime        lifetimeProbe
 }
 
 func (q *fileQueue) First() uint64 { return q.first }
@@ -179,13 +180,17 @@ type queueChange struct {
 	previous, current queueBounds
 	// chunks holds the frozen chunks, which the commit replaces with their index entries.
 	chunks chunkList
+	// oldest receives the index entries of the first retained chunks.
+	oldest chunkList
+	group  string
 }
 
 func (q *fileQueue) freeze() queueChange {
 	for _, c := range q.tail {
 		c.isFrozen = true
 	}
-	change := queueChange{queue: q, previous: q.frozen, current: q.queueBounds, chunks: slices.Clone(q.tail)}
+	q.lifetime.observeCommit(q.state.commitCount, q.queueBounds)
+	change := queueChange{queue: q, previous: q.frozen, current: q.queueBounds, chunks: slices.Clone(q.tail), group: q.getGroup()}
 	q.recentFirst = q.frozen.next
 	q.frozen, q.isDirty = q.queueBounds, false
 	return change

@@ -35,6 +35,7 @@ type fileState struct {
 	queues                  map[string]*fileQueue
 	dirtyQueues             []*fileQueue
 	dirtyBytes              int
+	commitCount             uint64
 	isCommitting            bool
 	reader                  chunkReader
 	dataCache, indexCache   chunkCache
@@ -73,7 +74,7 @@ func newFileState(generationDirectory string, options Options, mustExist bool) (
 		pairCache: pairCache{capacity: options.CacheBytes / 4}, maxPrefetchedBytes: 2 * int64(options.CacheBytes),
 		table: &dataFileTable{
 			files: files, maxFileBytes: options.dataFileBytes,
-			usage: map[uint64]*dataFileUsage{}, coldFiles: map[string]uint64{},
+			usage: map[uint64]*dataFileUsage{}, groupFiles: map[string]uint64{},
 		},
 		snapshots: map[*io.PipeWriter]uint64{},
 	}, nil
