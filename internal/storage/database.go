@@ -69,6 +69,8 @@ func openDatabase(directory string, options Options, mustExist bool) (*database,
 		},
 	}
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Every flush has runs of deletions and spans all keys, so this rule would rewrite the database each time.
+	settings.Experimental.TombstoneDenseCompactionThreshold = -1
 	settings.Experimental.FileCacheShards = 1
 	// The default scheduler polls 10 times a second in case the concurrency limit changes. It is fixed.
 	settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
