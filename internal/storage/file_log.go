@@ -11,6 +11,8 @@ import (
 const (
 	// maxSegmentGrowth is the ratio of the largest segment to the smallest.
 	maxSegmentGrowth = 16
+	// pageSize is the multiple to which a write is padded with zeros, which the next record overwrites.
+	pageSize = 4 << 10
 	// maxRetainedBuffer bounds the encoding buffer that is kept between appends.
 	maxRetainedBuffer = 4 << 20
 	// maxEntryOverhead bounds the encoding of an entry's index, term and length.
@@ -120,7 +122,7 @@ func (l *fileLog) write(summary logSummary, entries []Entry, sync bool) error {
 }
 
 func (l *fileLog) writeRecord(summary logSummary, entries []Entry, size int64, sync bool) (err error) {
-	buffer := slices.Grow(l.buffer[:0], int(size))
+	buffer := slices.Grow(l.buffer[:0], int(size)+pageSize)
 	if !l.canAppend || l.getActive().length+size > l.getActive().capacity {
 		if buffer, err = l.startSegment(buffer); err != nil {
 			return err
@@ -128,7 +130,10 @@ func (l *fileLog) writeRecord(summary logSummary, entries []Entry, size int64, s
 	}
 	active := l.getActive()
 	buffer, locations := appendRecord(buffer, active, summary, entries)
-	if _, err := active.file.WriteAt(buffer, active.length); err != nil {
+	// A write that ends inside a page that is not cached makes the kernel read that page first.
+	end := active.length + int64(len(buffer))
+	paddingSize := max(min(-end&(pageSize-1), active.capacity-end), 0)
+	if _, err := active.file.WriteAt(append(buffer, make([]byte, paddingSize)...), active.length); err != nil {
 		return err
 	}
 	active.length += int64(len(buffer))

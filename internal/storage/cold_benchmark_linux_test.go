@@ -149,3 +149,21 @@ func measureChallengeWindow(b *testing.B, commitSeconds int, isPrefetching bool)
 	b.ReportMetric(float64(loopBlockCount)/blocksPerMegabyte, "loop-read-MB")
 	b.ReportMetric(float64(loopWaitCount), "loop-waits")
 }
+
+// BenchmarkColdLog compacts at random intervals, as a replica does, and then evicts the page cache.
+func BenchmarkColdLog(b *testing.B) {
+	directory, random := b.TempDir(), newRandom(1)
+	log, data := openBenchmarkDisk(b, directory).Log(), make([]byte, 100_000)
+	initial := getUsage(b, unix.RUSAGE_SELF)
+	for index, compactionIndex := uint64(1), uint64(100); b.Loop(); index++ {
+		requireNoError(b, log.Append(HardState{}, []Entry{{Index: index, Data: data}}, true))
+		if index == compactionIndex {
+			requireNoError(b, log.Compact(index-80))
+			evictDirectory(b, directory)
+			compactionIndex += 50 + random.Uint64N(100)
+		}
+	}
+	final := getUsage(b, unix.RUSAGE_SELF)
+	b.ReportMetric(float64(final.Inblock-initial.Inblock)*512/float64(b.N), "read-B/op")
+	b.ReportMetric(float64(final.Oublock-initial.Oublock)*512/float64(b.N), "written-B/op")
+}
