@@ -47,7 +47,7 @@ type Config struct {
 	// FinalityDelay leaves before Machine.Prepare, and at most 480 ms.
 	ReplicationInterval time.Duration
 	// CommitInterval is the mean time from an applied block to the state commit that includes it.
-	// The default is 10 s.
+	// The default is 20 s.
 	CommitInterval time.Duration
 	// CommitBytes is the amount of dirty state that starts a commit early. The default is 16 MiB.
 	CommitBytes uint64
@@ -68,7 +68,7 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.BlockInterval = cmp.Or(c.BlockInterval, 40)
 	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 480*time.Millisecond))
-	c.CommitInterval = cmp.Or(c.CommitInterval, 10*time.Second)
+	c.CommitInterval = cmp.Or(c.CommitInterval, 20*time.Second)
 	c.CommitBytes = cmp.Or(c.CommitBytes, 16<<20)
 	c.LogSlackBytes = cmp.Or(c.LogSlackBytes, 8<<20)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 1<<30)
