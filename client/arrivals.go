@@ -59,7 +59,8 @@ func (r *arrivalReader) prefetchLink(ctx context.Context, link ir.LinkID) {
 	r.lists[link] = list
 	go func() {
 		defer close(list.done)
-		list.response, list.err = readForStatus(ctx, r.client, profile.To.ID, nil, service.ListArrivals, &hopgatev1.ListArrivalsRequest{Link: uint32(link)})
+		hedge := r.client.selectClockHedge(&r.client.hedges.arrivalList)
+		list.response, list.err = readForStatus(ctx, r.client, profile.To.ID, hedge, service.ListArrivals, &hopgatev1.ListArrivalsRequest{Link: uint32(link)})
 		list.readAt = time.Now()
 	}()
 }

@@ -32,6 +32,11 @@ type Options struct {
 	// which message latency depends, and adds a round trip to the leader to each read. Set it for
 	// periodic polling; see journal/reads.md. Responses tell the client who leads.
 	PreferFollowers bool
+	// ClockReads lets any replica of a busy ledger confirm a read by its clock instead of by a Raft
+	// round, which shortens the latency tail of a pending status. It is off because a read can then be
+	// stale if the replica's monotonic clock stopped (a suspended virtual machine), by as much as the
+	// client's clock is behind the ledger's. Set it where hosts are not suspended; see journal/reads.md.
+	ClockReads bool
 }
 
 // Config is what Open reads from a network directory.
@@ -61,7 +66,7 @@ type Client struct {
 
 	verdicts verdictCache
 	// hedges has a delay for each method that a follower can answer without its leader.
-	hedges struct{ destinationStatus, proof, arrival hedgeDelay }
+	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint      // by process name

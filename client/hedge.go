@@ -39,3 +39,12 @@ func (h *hedgeDelay) recordLatency(latency time.Duration) {
 		h.offset -= step
 	}
 }
+
+// selectClockHedge returns hedge with ClockReads. Otherwise it returns nil, because a second replica
+// would wait for the same leader.
+func (c *Client) selectClockHedge(hedge *hedgeDelay) *hedgeDelay {
+	if c.config.ClockReads {
+		return hedge
+	}
+	return nil
+}

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
@@ -64,7 +62,7 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) {
 	for _, replica := range endpoints {
 		go func() {
 			errs <- c.applyRevisionPages(func(request *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
-				response, err := replica.service.ListRevisions(ctx, connect.NewRequest(request))
+				response, err := replica.service.ListRevisions(ctx, newReadRequest(c, request))
 				if err != nil {
 					return nil, err
 				}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,14 @@ type readResult[Response any] struct {
 	index    int
 	response *connect.Response[Response]
 	failure  *replicaError
+}
+
+func newReadRequest[Request any](c *Client, message *Request) *connect.Request[Request] {
+	request := connect.NewRequest(message)
+	if c.config.ClockReads {
+		request.Header().Set(hopgatev1.ClientTimeHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+	}
+	return request
 }
 
 // readByName is read for the ledger called ledgerName.
@@ -61,7 +70,7 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 			running[index] = true
 			go func() {
 				replica := replicas.endpoints[index]
-				if response, err := method(replica.service, ctx, connect.NewRequest(request)); err != nil {
+				if response, err := method(replica.service, ctx, newReadRequest(c, request)); err != nil {
 					results <- readResult[Response]{index: index, failure: convertError(replica, err)}
 				} else {
 					results <- readResult[Response]{index: index, response: response}

@@ -75,7 +75,7 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 			arrivals.prefetchPreferredPath(ctx, id)
 		}
 		var err error
-		source, err = readForStatus(ctx, c, id.Source, nil, service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
+		source, err = readForStatus(ctx, c, id.Source, c.selectClockHedge(&c.hedges.sourceStatus), service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
 		sourceDone <- err
 		if err == nil && locate {
 			located <- c.locate(ctx, source.Status, arrivals)

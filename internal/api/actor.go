@@ -46,13 +46,18 @@ func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish f
 
 // startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
 func (s *server) startRead(c caller, done func(inspect.Gateway, *ir.Error)) {
-	s.Replica.Read(func(machine statemachine.Machine, err *ir.Error) {
+	finish := func(machine statemachine.Machine, err *ir.Error) {
 		if err != nil {
 			done(nil, err)
 		} else {
 			done(c.authorize(machine))
 		}
-	})
+	}
+	if c.clientTime > 0 {
+		s.Replica.ReadByClock(c.clientTime, finish)
+	} else {
+		s.Replica.Read(finish)
+	}
 }
 
 // peek calls visit with the possibly stale gateway. It runs on the actor.

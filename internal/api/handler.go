@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 
 	"connectrpc.com/connect"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -33,6 +35,7 @@ const MetricsPath = "/metrics"
 type Replica interface {
 	Submit(transaction []byte, done func(response []byte, err *ir.Error))
 	Read(done func(machine statemachine.Machine, err *ir.Error))
+	ReadByClock(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error))
 	Inspect(visit func(machine statemachine.Machine)) (isComplete bool)
 	WatchBlocks(changed func()) (cancel func())
 	Certify(statement []byte, done func(certificate ir.Quorum, err *ir.Error))
@@ -96,6 +99,8 @@ type caller struct {
 	*quota
 	// body is the request's. Closing it interrupts a read.
 	body io.Closer
+	// clientTime is the value of hopgatev1.ClientTimeHeader, or 0.
+	clientTime ir.Time
 }
 
 func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
@@ -112,6 +117,13 @@ func (s *server) admit(request *http.Request) (admitted caller, release func(), 
 		return caller{}, nil, err
 	}
 	admitted = caller{Identity: identity, quota: s.limiter.getQuota(identity), body: request.Body}
+	if text := request.Header.Get(hopgatev1.ClientTimeHeader); text != "" && !isStream(request.URL.Path) {
+		milliseconds, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return caller{}, nil, ir.Errorf(ir.CodeInvalidArgument, "header %s is %.40q, expected a Unix time in milliseconds", hopgatev1.ClientTimeHeader, text)
+		}
+		admitted.clientTime = ir.Time(milliseconds)
+	}
 	release, refusal = admitted.acquire(request.URL.Path)
 	return admitted, release, refusal
 }

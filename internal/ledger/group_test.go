@@ -262,11 +262,14 @@ func (g *testGroup) repeat(interval time.Duration, action func()) (stop func()) 
 }
 
 // read fails the test if a successful Read misses a block that any replica had applied before it.
-func (g *testGroup) read(replica *testReplica) *outcome {
+func (g *testGroup) read(replica *testReplica) *outcome { return g.readWith(replica, (*Replica).Read) }
+
+// readWith is read with startRead instead of Read.
+func (g *testGroup) readWith(replica *testReplica, startRead func(*Replica, func(statemachine.Machine, *ir.Error))) *outcome {
 	result := &outcome{}
 	g.world.Post(replica.name, func() {
 		expectedHeight := uint64(len(g.blocks))
-		replica.Read(func(machine statemachine.Machine, err *ir.Error) {
+		startRead(replica.Replica, func(machine statemachine.Machine, err *ir.Error) {
 			g.finishOutcome(result, err)
 			if err == nil {
 				if result.height = machine.(*testMachine).height; result.height < expectedHeight {

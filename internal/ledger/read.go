@@ -30,13 +30,15 @@ type readBatch struct {
 	isConfirmed bool
 }
 
-// readBarriers holds, oldest first, confirmed batches, at most one that waits for its
-// confirmation, and at most one that is open.
 type readBarriers struct {
+	// batches holds, oldest first, confirmed batches, at most one that waits for its confirmation,
+	// and at most one that is open.
 	batches []*readBatch
-	count   int
-	retryAt time.Duration
-	timer   deadline
+	// clockBatches holds the reads of ReadByClock, which need no confirmation.
+	clockBatches []*readBatch
+	count        int
+	retryAt      time.Duration
+	timer        deadline
 }
 
 // Read calls done with the machine once it has applied every block that any replica had applied
@@ -61,6 +63,31 @@ func (r *Replica) Read(done func(machine statemachine.Machine, err *ir.Error)) {
 	}
 }
 
+// ReadByClock is Read without the Raft round if this replica has a committed block that is not final
+// yet: no replica has applied that block or a later one. That is wrong if this replica's monotonic
+// clock has stopped, as in a suspended virtual machine, so the round is also used if callerTime,
+// the caller's clock at the start of its request, is ahead.
+func (r *Replica) ReadByClock(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error)) {
+	b, blocks := &r.reads, r.pipeline.blocks
+	target := applyTarget{time: r.getReadTime()}
+	if !r.isServing() || r.leader == nil || !r.clock.isKnown || b.count >= maxReadCount ||
+		len(blocks) == 0 || blocks[len(blocks)-1].finalAt <= target.time || toClockValue(callerTime) > target.time {
+		r.Read(done)
+		return
+	}
+	target.index = blocks[len(blocks)-1].position.index
+	r.runEvent(func() {
+		batch := &readBatch{expiresAt: r.env.Elapsed() + readTimeout, target: target, isConfirmed: true}
+		batch.callbacks, b.clockBatches = append(batch.callbacks, done), append(b.clockBatches, batch)
+		b.count++
+	})
+}
+
+// getReadTime returns a time by which every block that any replica has applied is final.
+func (r *Replica) getReadTime() time.Duration {
+	return r.env.Elapsed() + r.clock.maxOffset + readClockMargin
+}
+
 // confirmRead sets a batch's target. A block that any replica has applied was committed and final
 // before the leader's confirmation, so the batch need not wait for blocks that are final later.
 func (r *Replica) confirmRead(state raft.ReadState) {
@@ -68,27 +95,36 @@ func (r *Replica) confirmRead(state raft.ReadState) {
 		if !batch.isConfirmed && bytes.Equal(batch.context, state.RequestCtx) {
 			r.updateQuorumClock()
 			batch.isConfirmed = true
-			batch.target = applyTarget{index: state.Index, time: r.env.Elapsed() + r.clock.maxOffset + readClockMargin}
+			batch.target = applyTarget{index: state.Index, time: r.getReadTime()}
+		}
+	}
+}
+
+// finishReads ends the oldest batches of queue that have reached their target or have expired.
+func (r *Replica) finishReads(queue *[]*readBatch, now time.Duration) {
+	for len(*queue) > 0 {
+		if batch := (*queue)[0]; batch.isConfirmed && r.hasReached(batch.target) {
+			r.reads.finishBatch(queue, r.machine, nil)
+		} else if now >= batch.expiresAt {
+			r.reads.finishBatch(queue, nil, r.newUnavailableError("has no quorum or is too far behind"))
+		} else {
+			break
 		}
 	}
 }
 
 func (r *Replica) advanceReads() {
 	b := &r.reads
-	if len(b.batches) == 0 {
+	if len(b.batches)+len(b.clockBatches) == 0 {
 		return
 	}
 	now := r.env.Elapsed()
-	for len(b.batches) > 0 {
-		if batch := b.batches[0]; batch.isConfirmed && r.hasReached(batch.target) {
-			b.finishBatch(r.machine, nil)
-		} else if now >= batch.expiresAt {
-			b.finishBatch(nil, r.newUnavailableError("has no quorum or is too far behind"))
-		} else {
-			break
-		}
-	}
+	r.finishReads(&b.clockBatches, now)
+	r.finishReads(&b.batches, now)
 	wake := never
+	if len(b.clockBatches) > 0 {
+		wake = b.clockBatches[0].expiresAt
+	}
 	for _, batch := range b.batches {
 		wake = min(wake, batch.expiresAt)
 		if batch.isConfirmed {
@@ -108,10 +144,10 @@ func (r *Replica) advanceReads() {
 	r.setDeadline(&b.timer, wake, nil)
 }
 
-// finishBatch ends the oldest batch. If a callback meets a storage fault, the others stay in the
+// finishBatch ends the oldest batch of queue. If a callback meets a storage fault, the others stay in the
 // batch, so that failAll ends them.
-func (b *readBarriers) finishBatch(machine statemachine.Machine, err *ir.Error) {
-	batch := b.batches[0]
+func (b *readBarriers) finishBatch(queue *[]*readBatch, machine statemachine.Machine, err *ir.Error) {
+	batch := (*queue)[0]
 	if batch.context == nil {
 		batch.context = []byte{} // Closes the batch to reads that the callbacks start.
 	}
@@ -121,11 +157,13 @@ func (b *readBarriers) finishBatch(machine statemachine.Machine, err *ir.Error) 
 		b.count--
 		done(machine, err)
 	}
-	b.batches[0], b.batches = nil, b.batches[1:]
+	(*queue)[0], *queue = nil, (*queue)[1:]
 }
 
 func (b *readBarriers) failAll(err *ir.Error) {
-	for len(b.batches) > 0 {
-		b.finishBatch(nil, err)
+	for _, queue := range []*[]*readBatch{&b.clockBatches, &b.batches} {
+		for len(*queue) > 0 {
+			b.finishBatch(queue, nil, err)
+		}
 	}
 }

@@ -40,8 +40,9 @@ func main() {
 	duration := flag.Duration("duration", 20*time.Second, "length of the measurement")
 	explorer := flag.String("explorer", "http://127.0.0.1:8480", "URL of a running `hopgate explorer`, or empty to measure no pages")
 	shouldConnect := flag.Bool("connect", false, "connect to all ledgers first, so that no sample includes a handshake")
+	clockReads := flag.Bool("clock-reads", false, "set client.Options.ClockReads")
 	flag.Parse()
-	network, err := client.Open(os.Getenv("HOPGATE_DIR"), client.Options{})
+	network, err := client.Open(os.Getenv("HOPGATE_DIR"), client.Options{ClockReads: *clockReads})
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "reads:", err)
 		os.Exit(1)
