@@ -46,8 +46,9 @@ type Environment interface {
 	ReleaseConnection(peer string)
 	// After runs callback as an event once delay has elapsed.
 	After(delay time.Duration, callback func()) Timer
-	// Offload runs work concurrently with the actor, then done as an event.
-	Offload(work, done func())
+	// Offload runs work concurrently with the actor, then done as an event. For the duration of slack,
+	// work may give way to everything else on the machine.
+	Offload(slack time.Duration, work, done func())
 	// Random returns the process's random source. It is not for keys.
 	Random() *rand.Rand
 	// Logger returns the process's structured logger.

@@ -1,12 +1,17 @@
 package ledger
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
 
 // maxDirtyFactor times Config.CommitBytes of dirty state pauses Apply until a commit has finished.
 const maxDirtyFactor = 4
+
+// stateCommitSlack is how long a state commit may wait for an idle CPU.
+const stateCommitSlack = 300 * time.Millisecond
 
 // committer makes the machine's state durable in the background and compacts the log behind it.
 type committer struct {
@@ -48,7 +53,7 @@ func (r *Replica) beginStateCommit() (write func() error, finish func()) {
 func (r *Replica) startStateCommit() {
 	generation := r.generation
 	write, finish := r.beginStateCommit()
-	r.offloadDiskJob(write, func(err error) {
+	r.offloadDiskJob(stateCommitSlack, write, func(err error) {
 		checkError(err)
 		finish()
 		if generation == r.generation {
@@ -69,7 +74,7 @@ func (r *Replica) compactLog() {
 	r.committer.compactableIndex = 0
 	if log.advanceBase(index, r.getNeededIndex(), r.config.LogSlackBytes, r.config.MaxLogBytes) {
 		baseIndex := log.baseIndex
-		r.offloadDiskJob(func() error { return log.compact(baseIndex) }, checkError)
+		r.offloadDiskJob(0, func() error { return log.compact(baseIndex) }, checkError)
 	}
 }
 

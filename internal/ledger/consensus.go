@@ -266,7 +266,7 @@ func (r *Replica) startLogWrite() {
 	}
 	c.isWriting = true
 	r.counters.LogSyncs++
-	r.offloadDiskJob(func() error { return log.write(state, write.entries) }, func(err error) {
+	r.offloadDiskJob(0, func() error { return log.write(state, write.entries) }, func(err error) {
 		checkError(err)
 		if generation != r.generation {
 			return

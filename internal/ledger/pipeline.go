@@ -162,7 +162,7 @@ func (r *Replica) startPrepares() {
 		}
 		p.preparingCount++
 		if transactionCount > 0 {
-			r.offload(prepare, finish)
+			r.offload(group[0].finalAt-r.config.getPrepareLead()/2-r.getQuorumTime(), prepare, finish)
 		} else {
 			prepare()
 			finish()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -265,9 +266,9 @@ func (r *Replica) discardSession() {
 }
 
 // offload runs work concurrently, then done unless the session was discarded in between.
-func (r *Replica) offload(work, done func()) {
+func (r *Replica) offload(slack time.Duration, work, done func()) {
 	generation := r.generation
-	r.env.Offload(work, func() {
+	r.env.Offload(slack, work, func() {
 		if generation == r.generation {
 			r.runEvent(done)
 		}
@@ -276,10 +277,10 @@ func (r *Replica) offload(work, done func()) {
 
 // offloadDiskJob runs work, which uses the disk, concurrently and then done. The disk is not
 // replaced in between, but the session may be discarded.
-func (r *Replica) offloadDiskJob(work func() error, done func(err error)) {
+func (r *Replica) offloadDiskJob(slack time.Duration, work func() error, done func(err error)) {
 	var err error
 	r.diskJobCount++
-	r.env.Offload(func() { err = work() }, func() {
+	r.env.Offload(slack, func() { err = work() }, func() {
 		r.diskJobCount--
 		r.runEvent(func() { done(err) })
 	})

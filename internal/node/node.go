@@ -47,6 +47,7 @@ type node struct {
 	credentials *keys.Credentials
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
+	jobs        jobRunner
 	signals     chan os.Signal
 	background  sync.WaitGroup
 	overhead    metrics.Overhead
@@ -116,6 +117,7 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
+	n.jobs = newJobRunner(limits.threadCount / 2)
 	n.background.Go(func() { limits.apply(ctx) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
@@ -141,7 +143,7 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err e
 	blocked := n.loadFaults()
 	n.runtime, err = transport.Start(transport.Config{
 		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
-		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,
+		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {
 		return linkFilter{Actor: create(offsetEnvironment{Environment: env, offset: &n.clockOffset}), env: env, haltedLinks: &n.haltedLinks}
 	})

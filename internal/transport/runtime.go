@@ -42,6 +42,8 @@ type Config struct {
 	// GetGeneration returns the lowest valid certificate generation of the peer called name. It is
 	// called from any goroutine, also before each read and write, so it must be fast. Nil is always 0.
 	GetGeneration func(name string) uint32
+	// RunJob calls the work of Environment.Offload on its goroutine. It is optional.
+	RunJob func(slack time.Duration, work func())
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no
@@ -106,6 +108,9 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	if config.RunJob == nil {
+		config.RunJob = func(_ time.Duration, work func()) { work() }
+	}
 	r := &Runtime{
 		config: config, startTime: time.Now(), incarnation: rand.Uint64(),
 		posts:  make(chan func(), postQueueSize),
@@ -224,10 +229,10 @@ func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }
 
-func (e environment) Offload(work, done func()) {
+func (e environment) Offload(slack time.Duration, work, done func()) {
 	if r := e.runtime; !r.isStopped {
 		r.startJob(func() {
-			work()
+			r.config.RunJob(slack, work)
 			r.runEvent(done)
 		})
 	}
