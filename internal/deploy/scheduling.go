@@ -9,29 +9,22 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const (
-	// maxSessionCount is the most processes on one host that each get a session of their own. Linux gives
-	// all sessions equal shares of the CPU, which among hundreds of them starves the hubs (journal/overload.md).
-	maxSessionCount = 128
-	// ordinaryNiceness is that of the replicas of other ledgers than hubs, where they share a session.
-	ordinaryNiceness = 8
-)
+// ordinaryNiceness is that of the replicas of other ledgers than hubs, where they share a session.
+const ordinaryNiceness = 8
 
 // scheduling is how a process competes for its host's CPU.
 type scheduling struct {
 	sharesSession, hasLowPriority bool
 }
 
-// planScheduling returns the scheduling of each process by its name.
+// planScheduling returns the scheduling of each process by its name. Linux gives all sessions equal
+// shares of the CPU, which among hundreds of them starves the hubs (journal/overload.md).
 func planScheduling(current *registry.Registry) map[string]scheduling {
-	processCounts := map[string]int{}
-	for _, process := range current.Records().Processes {
-		processCounts[process.Host]++
-	}
+	crowdedHosts := topology.FindCrowdedHosts(current)
 	hubProcesses := topology.FindHubProcesses(current)
 	plan := map[string]scheduling{}
 	for _, process := range current.Records().Processes {
-		if processCounts[process.Host] > maxSessionCount {
+		if crowdedHosts[process.Host] {
 			plan[process.Name] = scheduling{sharesSession: true, hasLowPriority: process.Role == registry.RoleReplica && !hubProcesses[process.Name]}
 		}
 	}

@@ -117,8 +117,8 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
-	n.jobs = newJobRunner(limits.threadCount / 2)
-	n.background.Go(func() { limits.apply(ctx) })
+	n.configureThreads(limits)
+	n.background.Go(func() { manageMemory(ctx, limits.heapFloorBytes) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"os"
 	"runtime"
 
@@ -13,6 +12,8 @@ import (
 type resources struct {
 	// threadCount is GOMAXPROCS. Idle threads spin before they sleep, so few of them cost less.
 	threadCount int
+	// jobThreadCount, if it is greater, is GOMAXPROCS while offloaded work runs.
+	jobThreadCount int
 	// heapFloorBytes is the least allocation between two garbage collections.
 	heapFloorBytes     int
 	signatureCacheSize int
@@ -23,7 +24,7 @@ var (
 	signerResources     = resources{threadCount: 1, heapFloorBytes: 16 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	relayerResources    = resources{threadCount: 1, heapFloorBytes: 48 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	hubRelayerResources = resources{threadCount: 2, heapFloorBytes: 96 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
-	replicaResources    = resources{threadCount: 2, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
+	replicaResources    = resources{threadCount: 1, jobThreadCount: 3, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
 	hubResources        = resources{threadCount: 8, heapFloorBytes: 64 << 20, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20}
 )
 
@@ -41,10 +42,24 @@ func chooseResources(current *registry.Registry, process *registry.Process) reso
 	return relayerResources
 }
 
-// apply configures the Go runtime, unless GOMAXPROCS or GOGC do, until ctx ends.
-func (r resources) apply(ctx context.Context) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(r.threadCount, runtime.GOMAXPROCS(0)))
+// configureThreads sets the number of threads, unless GOMAXPROCS does, and their scheduling.
+func (n *node) configureThreads(limits resources) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
 	}
-	manageMemory(ctx, r.heapFloorBytes)
+	cpuCount := runtime.GOMAXPROCS(0)
+	n.jobs.threadCount, n.jobs.jobThreadCount = min(limits.threadCount, cpuCount), min(limits.jobThreadCount, cpuCount)
+	runtime.GOMAXPROCS(n.jobs.threadCount)
+	if n.process.Role != registry.RoleReplica || !topology.FindCrowdedHosts(n.newest.Load())[n.process.Host] {
+		return
+	}
+	err := checkIdlePriority()
+	if err == nil {
+		// A hub's blocks have little slack, and most messages wait for them.
+		n.jobs.usesIdlePriority = limits != hubResources
+		err = slowMonitorThread()
+	}
+	if err != nil {
+		n.logger.Info("overhead on a busy host is lower with the capability CAP_SYS_NICE", "error", err)
+	}
 }
