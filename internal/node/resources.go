@@ -12,8 +12,6 @@ import (
 type resources struct {
 	// threadCount is GOMAXPROCS. Idle threads spin before they sleep, so few of them cost less.
 	threadCount int
-	// jobThreadCount, if it is greater, is GOMAXPROCS while offloaded work runs.
-	jobThreadCount int
 	// heapFloorBytes is the least allocation between two garbage collections.
 	heapFloorBytes     int
 	signatureCacheSize int
@@ -24,7 +22,7 @@ var (
 	signerResources     = resources{threadCount: 1, heapFloorBytes: 16 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	relayerResources    = resources{threadCount: 1, heapFloorBytes: 48 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
 	hubRelayerResources = resources{threadCount: 2, heapFloorBytes: 96 << 20, signatureCacheSize: 1 << 12, diskCacheBytes: 0}
-	replicaResources    = resources{threadCount: 1, jobThreadCount: 3, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
+	replicaResources    = resources{threadCount: 2, heapFloorBytes: 32 << 20, signatureCacheSize: 1 << 14, diskCacheBytes: 8 << 20}
 	hubResources        = resources{threadCount: 8, heapFloorBytes: 64 << 20, signatureCacheSize: 1 << 16, diskCacheBytes: 32 << 20}
 )
 
@@ -44,13 +42,11 @@ func chooseResources(current *registry.Registry, process *registry.Process) reso
 
 // configureThreads sets the number of threads, unless GOMAXPROCS does, and their scheduling.
 func (n *node) configureThreads(limits resources) {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(limits.threadCount, runtime.GOMAXPROCS(0)))
 	}
-	cpuCount := runtime.GOMAXPROCS(0)
-	n.jobs.threadCount, n.jobs.jobThreadCount = min(limits.threadCount, cpuCount), min(limits.jobThreadCount, cpuCount)
-	runtime.GOMAXPROCS(n.jobs.threadCount)
-	if n.process.Role != registry.RoleReplica || !topology.FindCrowdedHosts(n.newest.Load())[n.process.Host] {
+	// With one thread, the actor would wait for a preempted job, or for the monitor to end a system call's turn.
+	if n.process.Role != registry.RoleReplica || runtime.GOMAXPROCS(0) == 1 || !topology.FindCrowdedHosts(n.newest.Load())[n.process.Host] {
 		return
 	}
 	err := checkIdlePriority()
