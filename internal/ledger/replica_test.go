@@ -110,7 +110,7 @@ func TestFullBlocksAreSplit(t *testing.T) {
 
 func TestIdleLedgerOnlySendsHeartbeats(t *testing.T) {
 	t.Parallel()
-	g := newTestGroup(t, 1, 5, nil)
+	g := newTestGroup(t, 1, 5, func(config *Config) { config.CommitInterval = 10 * time.Second })
 	g.startAgent()
 	g.commitNext()
 	g.world.RunFor(20 * time.Second)
