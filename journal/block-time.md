@@ -99,7 +99,7 @@ What failed on the way:
 | A new ledger started at the median's lower bound | Seed 207: one delayed frame, then a step of 3.2 ms | The first second uses the upper bound |
 | The same second after a restart | Simulator seed 574, latency up to 30 ms: 12 ms ahead of the time before the restart | Only in a new ledger |
 
-What remains, and how the new tests allow for it:
+What remained, and how the tests allowed for it until "Restoring the checks" below:
 
 - After a restart of the whole group the median is known only to within the network delay. The simulator's check of windows adds the injected latency.
 - With clocks 60 s apart, a new ledger whose member started late stepped back by 21 s and waited that long, beyond the test's timeout (seed 573). The test's
@@ -114,10 +114,64 @@ while their entries were applied and compacted, and the next campaign failed an 
 ### Review of the relaxed tests
 
 The first three allowances above were added after failures. A model that did not write the change read the code and ran each test without its allowance.
-None hides a wrong outcome, a loss or an early finality. Each hides a smaller limit, which `docs/ledger.md` states.
+None hides a wrong outcome, a loss or an early finality. Each hid a smaller limit. All three are removed now.
 
 | Allowance | Run without it | Verdict |
 |---|---|---|
 | The window check adds the injected latency | 1 of 90 seeds fails: seed 52 gains 4 ms, against 3 ms | Accepted. A window really is that much shorter, but no protocol can measure a remote clock better than the network delay. The allowance is wider than its reason: up to 30 ms, on every ledger, for the rest of the run. The ledger's own test keeps 3 ms, and the check of finality since admission has no tolerance |
 | Clocks are at most 5 s apart | With 60 s in all of 200 seeds, every safety check holds. Seed 45 exceeds a timeout, and converges within 60 s more | It hides a real delay: a backward step stops finality for the step's size, and at 5 s no such wait can reach the test's timeouts of 10 and 20 s. A large step needs several wrong clocks, which is outside the trust model. Accepted, but the test is weaker against the delays in the table of failures |
 | The simulator's offsets are ±50 ms | With ±100 ms and a tolerance of 100 ms in `window_shortened`, seed 871 and nine other skewed seeds pass | It hides a false report of the audit, not a short window: the receiver measures the window on its own clock. `--clock-tolerance` does not apply to this rule. Untested: with ledgers more than 250 ms plus the finality delay apart, the destination refuses a genuine message with `window_open` until the clocks agree or it expires |
+
+## Restoring the checks
+
+A fault test that fails needs a fix of the system, so the three allowances went: the simulator's offsets are ±100 ms, its window check is 3 ms
+whatever the latency, and the ledger's test has clocks 60 s apart. With only that change, 7 of 1,000 simulator seeds failed (five gained 4 to 9 ms, two
+reported `window_shortened`), and so did ledger seeds 573 and 45. With the fixes below, simulator seeds 1 to 20,000 pass, and 3,000 seeds each of
+`TestRandomFaults`, `TestRandomFaultsWithSkewedClocks` and the new `TestRandomFaultsWithMaxClockSpread` (60 s in every seed). All 15 planted bugs are caught.
+
+### The time after a restart
+
+The review's "no protocol can measure a remote clock better than the network delay" was true but missed the point: the group had measured
+better before, and had forgotten it.
+
+| Option | Result |
+|---|---|
+| Resume from the median's lower bound and never step forward | Not built. Every restart loses up to one delay for good, and drift needs forward steps |
+| Close no block until the samples are precise | Not built. It halts a ledger on a slow network |
+| Each replica stores its own offset | Not built. A replica with an empty disk can lead next |
+| Every block stores block time minus each member's wall clock | Chosen. Raft and snapshots carry it. 1 byte plus 2 per member with clocks within 1.27 ms, and 3 within 163 ms |
+
+A correction changes only when a sample contradicts it. A new leader adds its own to its wall clock and clamps the sum to its measured or inherited
+bounds, so a stale one is no worse than none. Frames now also carry the offset of block times, because on a slow network the time for finality is below it, and
+the inherited upper bound was too. Blocks and the state's metadata have version 2; version 1 stays readable.
+
+`TestRestartsOnSlowNetworkShortenNoWindow` has unequal delays of up to 30 ms. Without the corrections all 16 seeds gain 5.9 to 30 ms; with them at most 3 ms.
+With those delays from the ledger's first start, they gain 3.1 to 18.6 ms: there is no precise sample to store, and unequal delays cannot be told from an offset.
+The simulator's ledgers start on a fast network, and its check has no allowance for this.
+
+### The start of a new ledger
+
+Seeds 573 and 45 both timed out on the first block: the first leader set the time without a sample of every member, and stepped back when one arrived. A leader
+without an inherited time now waits for absent members if their clocks could move the median by more than 250 ms. The wait ends after 3 s, or one dead
+member and one wrong clock would halt a new ledger. A member that starts later than that still causes the step. Slewing backward steps was not built.
+
+### The audit's window
+
+| Option | Result |
+|---|---|
+| A tolerance between the two ledgers | Not built. It hides a window that is short by that much |
+| Log the stored claim time with the acceptance | Not built. The audit would trust the value that it checks |
+| The receiver logs `Claimed` and `Accepted` per checkpoint, and the audit subtracts the receiver's block times | Chosen |
+
+The rule is stricter than before: the sender's finality delay no longer counts towards the window, and a hop without an accepted claim is a violation. The new
+planted bug, a window that starts at the sender's time, satisfies the old rule by construction; seed 7 catches it.
+
+### Ledgers that are far apart
+
+The untested case cost more than time. With the sender 10 s ahead, the receiver accepted the batch one window after its claim, and then refused the packet, and
+each retry, by the sender's time. A claim now matures one window after the later of the two times, so that message is only late. The protocol's unit tests had used
+the height as a checkpoint's time, up to 2^50; they now use the link's start time, and have a case for a later one.
+
+A destination further down the path that is far behind still refuses, which is its protection against a hub that skips the window. Holding the batch there was
+not built: one sender's wrong clock would block a hub's link for all sources. `distant_clocks_test.go` shows that the message then executes once when the clocks agree, or else expires
+and settles.
