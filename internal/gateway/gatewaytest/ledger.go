@@ -24,6 +24,8 @@ type Ledger struct {
 	IsDown bool
 	// OnEvent, if set, is called for each final event.
 	OnEvent func(*event.Event)
+	// OnBlock, if set, is called for each final block with the state digest after it.
+	OnBlock func(block statemachine.Block, digest ir.Hash)
 
 	network      *Network
 	shadowConfig gateway.Config
@@ -128,6 +130,9 @@ func (l *Ledger) applyFinalBlocks() {
 		result := l.Apply(proposed.block, proposed.prepared)
 		l.compareShadow(proposed.block, result)
 		l.auditEvents()
+		if l.OnBlock != nil {
+			l.OnBlock(proposed.block, result.Digest)
+		}
 		for index, done := range proposed.waiters {
 			response, err := ir.DecodeResponse(result.Responses[index])
 			n.check(err)
