@@ -3,6 +3,8 @@ package signature
 import (
 	"crypto/rand"
 	"crypto/sha512"
+	"math/big"
+	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -23,7 +25,8 @@ func decompressPoint(point *curve.EdwardsPoint, encoded [32]byte) (*curve.Edward
 //	[8]( sum z[i]*R[i] + sum (z[i]*k[i])*A[i] - (sum z[i]*s[i])*B ) = 0
 //
 // for random weights z. The library's batch verifier has one term per signature for its key A.
-// Here signatures of one key share a term, which saves about a fifth (journal/signatures.md).
+// Here signatures of one key share a term, which saves about a fifth (journal/signatures.md). The
+// products are summed as integers, and each sum is reduced once (journal/hot-path.md).
 func checkBatchEquation(checks []pendingCheck) bool {
 	randomBytes := make([]byte, weightSize*len(checks))
 	rand.Read(randomBytes)
@@ -34,40 +37,63 @@ func checkBatchEquation(checks []pendingCheck) bool {
 	terms := make([]term, len(checks))
 	points := make([]*curve.EdwardsPoint, len(checks))
 	weights := make([]*scalar.Scalar, len(checks))
-	baseWeight := scalar.New()
-	keyPoints := []*curve.ExpandedEdwardsPoint{expandedBasepoint()}
-	keyWeights := []*scalar.Scalar{baseWeight}
-	weightByKey := map[*expandedKey]*scalar.Scalar{}
+	sumByKey := map[*expandedKey]*big.Int{}
+	var baseSum, weight, factor, product big.Int
 	for index := range checks {
-		check, weight := &checks[index], &terms[index].weight
-		var response, challenge scalar.Scalar
+		check := &checks[index]
+		commitment, response := check.Signature[:32], check.Signature[32:]
+		points[index], weights[index] = &terms[index].point, &terms[index].weight
 		var weightBytes [scalar.ScalarSize]byte
 		copy(weightBytes[:], randomBytes[index*weightSize:][:weightSize])
-		var input [96]byte
-		copy(input[:], check.Signature[:32])
-		copy(input[32:], check.Key[:])
-		copy(input[64:], check.Digest[:])
-		hash := sha512.Sum512(input[:])
-
-		_, pointErr := decompressPoint(&terms[index].point, [32]byte(check.Signature[:32]))
-		_, responseErr := response.SetCanonicalBytes(check.Signature[32:])
-		_, challengeErr := challenge.SetBytesModOrderWide(hash[:])
-		_, weightErr := weight.SetBits(weightBytes[:])
-		if pointErr != nil || responseErr != nil || challengeErr != nil || weightErr != nil {
+		_, pointErr := decompressPoint(points[index], [32]byte(commitment))
+		_, weightErr := weights[index].SetBits(weightBytes[:])
+		if pointErr != nil || weightErr != nil || !scalar.ScMinimalVartime(response) {
 			return false
 		}
-		points[index], weights[index] = &terms[index].point, weight
-		keyWeight := weightByKey[check.key]
-		if keyWeight == nil {
-			keyWeight = scalar.New()
-			weightByKey[check.key], keyPoints, keyWeights = keyWeight, append(keyPoints, check.key.getPoint()), append(keyWeights, keyWeight)
+		var input [96]byte
+		copy(input[:], commitment)
+		copy(input[32:], check.Key[:])
+		copy(input[64:], check.Digest[:])
+		challenge := sha512.Sum512(input[:])
+
+		keySum := sumByKey[check.key]
+		if keySum == nil {
+			keySum = new(big.Int)
+			sumByKey[check.key] = keySum
 		}
-		keyWeight.Add(keyWeight, challenge.Mul(&challenge, weight))
-		baseWeight.Sub(baseWeight, response.Mul(&response, weight))
+		setLittleEndian(&weight, weightBytes[:weightSize])
+		keySum.Add(keySum, product.Mul(&weight, setLittleEndian(&factor, challenge[:])))
+		baseSum.Sub(&baseSum, product.Mul(&weight, setLittleEndian(&factor, response)))
+	}
+	keyPoints := append(make([]*curve.ExpandedEdwardsPoint, 0, len(sumByKey)+1), expandedBasepoint())
+	keyWeights := append(make([]*scalar.Scalar, 0, len(sumByKey)+1), reduceToScalar(&baseSum, &product, &factor))
+	for key, sum := range sumByKey {
+		keyPoints, keyWeights = append(keyPoints, key.getPoint()), append(keyWeights, reduceToScalar(sum, &product, &factor))
 	}
 	var sum curve.EdwardsPoint
 	return sum.ExpandedMultiscalarMulVartime(keyWeights, keyPoints, weights, points).IsSmallOrder()
 }
+
+// setLittleEndian sets value to encoded, which has at most sha512.Size bytes.
+func setLittleEndian(value *big.Int, encoded []byte) *big.Int {
+	reversed := append(make([]byte, 0, sha512.Size), encoded...)
+	slices.Reverse(reversed)
+	return value.SetBytes(reversed)
+}
+
+// reduceToScalar returns value modulo basepointOrder. It overwrites quotient and remainder.
+func reduceToScalar(value, quotient, remainder *big.Int) *scalar.Scalar {
+	quotient.DivMod(value, basepointOrder, remainder)
+	encoded := remainder.FillBytes(make([]byte, scalar.ScalarSize))
+	slices.Reverse(encoded)
+	reduced, _ := scalar.NewFromBits(encoded) // encoded has the required size
+	return reduced
+}
+
+var basepointOrder = func() *big.Int {
+	encoded, _ := scalar.BASEPOINT_ORDER.MarshalBinary() // never fails
+	return setLittleEndian(new(big.Int), encoded)
+}()
 
 var expandedBasepoint = sync.OnceValue(func() *curve.ExpandedEdwardsPoint {
 	return curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)

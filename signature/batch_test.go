@@ -64,8 +64,13 @@ func addToResponse(check Check, addend *big.Int) Check {
 	return check
 }
 
-func passesBatchEquation(checks ...Check) bool {
+func listPending(checks []Check) []pendingCheck {
 	pending, _ := NewVerifier(0).lookUp(checks, nil, make([]bool, len(checks)))
+	return pending
+}
+
+func passesBatchEquation(checks ...Check) bool {
+	pending := listPending(checks)
 	return len(pending) == len(checks) && checkBatchEquation(pending)
 }
 
@@ -111,5 +116,16 @@ func BenchmarkVerifyBatch(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(checks)), "us/signature")
 		})
+	}
+}
+
+func BenchmarkVerifyCertificate(b *testing.B) {
+	checks := []Check{createCheck(0), createCheck(1), createCheck(2), createCheck(3)}
+	pending := listPending(checks)
+	b.ReportAllocs()
+	for b.Loop() {
+		if !checkBatchEquation(pending) {
+			b.Fatal("valid checks fail")
+		}
 	}
 }

@@ -107,7 +107,7 @@ func TestBatchEquationHoldsExactlyForValidChecks(t *testing.T) {
 			key, digest := NewPrivateKey(Seed{byte(index % 7)}), [32]byte{byte(index), byte(index >> 8)}
 			checks[index] = Check{key.Public(), digest, key.Sign(digest)}
 		}
-		pending, _ := NewVerifier(0).lookUp(checks, nil, make([]bool, count))
+		pending := listPending(checks)
 		if !checkBatchEquation(pending) {
 			t.Errorf("%d valid checks fail", count)
 		}
