@@ -2,6 +2,7 @@ package signature
 
 import (
 	"crypto/ed25519"
+	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -57,6 +58,15 @@ func TestBatchAndCacheAgreeWithSingleVerification(t *testing.T) {
 	workers.Wait()
 	if size := len(shared.current) + len(shared.previous); size > 16 {
 		t.Errorf("cache has %d entries, expected at most 16", size)
+	}
+}
+
+func TestFingerprintCollisionIsNoCacheHit(t *testing.T) {
+	verifier, valid, invalid := NewVerifier(8), createCheck(1), createCheck(1)
+	invalid.Digest[31]++
+	verifier.remember(&pendingCheck{Check: &valid, fingerprint: maphash.Comparable(verifier.seed, invalid)})
+	if verifier.Verify(invalid) {
+		t.Error("an invalid check with the fingerprint of a cached one passes")
 	}
 }
 

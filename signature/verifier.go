@@ -2,6 +2,7 @@ package signature
 
 import (
 	"crypto/sha256"
+	"hash/maphash"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -29,7 +30,7 @@ type Check struct {
 	Signature ir.Signature
 }
 
-func (c *Check) computeCacheKey() ir.Hash {
+func (c *Check) computeHash() ir.Hash {
 	var input [128]byte
 	copy(input[:], c.Key[:])
 	copy(input[32:], c.Digest[:])
@@ -46,8 +47,8 @@ type expandedKey struct {
 // pendingCheck is a check that is not in the cache, with a key that is a curve point.
 type pendingCheck struct {
 	*Check
-	key      *expandedKey
-	cacheKey ir.Hash
+	key         *expandedKey
+	fingerprint uint64
 	// group is the index of the check's group. isRepeated is set if the check occurs more than once.
 	group               int
 	isRepeated, isValid bool
@@ -56,9 +57,12 @@ type pendingCheck struct {
 // Verifier verifies signatures and remembers the valid ones. Its results never depend on the
 // contents of its caches. It is safe for concurrent use.
 type Verifier struct {
-	mutex             sync.Mutex
-	cacheSize         int
-	current, previous map[ir.Hash]struct{}
+	mutex     sync.Mutex
+	cacheSize int
+	// current and previous map the fingerprints of valid checks to their hashes. A fingerprint is a
+	// fast hash under seed. It only finds a candidate, which is then compared in full.
+	current, previous map[uint64]ir.Hash
+	seed              maphash.Seed
 	keys              map[ir.PublicKey]*expandedKey
 }
 
@@ -66,8 +70,9 @@ type Verifier struct {
 func NewVerifier(cacheSize int) *Verifier {
 	return &Verifier{
 		cacheSize: cacheSize,
-		current:   map[ir.Hash]struct{}{},
-		previous:  map[ir.Hash]struct{}{},
+		current:   map[uint64]ir.Hash{},
+		previous:  map[uint64]ir.Hash{},
+		seed:      maphash.MakeSeed(),
 		keys:      map[ir.PublicKey]*expandedKey{},
 	}
 }
@@ -101,7 +106,7 @@ func (v *Verifier) VerifyGroups(checks []Check, groupEnds []int) []bool {
 	defer v.mutex.Unlock()
 	for index := range pending {
 		if pending[index].isValid {
-			v.remember(pending[index].cacheKey)
+			v.remember(&pending[index])
 		}
 	}
 	return valid
@@ -112,7 +117,7 @@ func (v *Verifier) VerifyGroups(checks []Check, groupEnds []int) []bool {
 func (v *Verifier) lookUp(checks []Check, groupEnds []int, valid []bool) (pending []pendingCheck, pendingIndices []int) {
 	pending = make([]pendingCheck, 0, len(checks))
 	pendingIndices = make([]int, len(checks))
-	indexByCacheKey := make(map[ir.Hash]int, len(checks))
+	indexByFingerprint := make(map[uint64]int, len(checks))
 	group := 0
 	for index := range checks {
 		for group < len(groupEnds) && groupEnds[group] <= index {
@@ -121,19 +126,19 @@ func (v *Verifier) lookUp(checks []Check, groupEnds []int, valid []bool) (pendin
 		if group >= len(groupEnds) {
 			group++
 		}
-		cacheKey := checks[index].computeCacheKey()
-		pendingIndex, isRepeat := indexByCacheKey[cacheKey]
-		if isRepeat {
+		fingerprint := maphash.Comparable(v.seed, checks[index])
+		pendingIndex, ok := indexByFingerprint[fingerprint]
+		if ok && *pending[pendingIndex].Check == checks[index] {
 			pending[pendingIndex].isRepeated = true
 		} else {
 			var key *expandedKey
 			pendingIndex = -1
-			if v.isCached(cacheKey) {
+			if v.isCached(&checks[index], fingerprint) {
 				valid[index] = true
 			} else if key = v.expandKey(checks[index].Key); key != nil {
 				pendingIndex = len(pending)
-				indexByCacheKey[cacheKey] = len(pending)
-				pending = append(pending, pendingCheck{Check: &checks[index], key: key, cacheKey: cacheKey, group: group})
+				indexByFingerprint[fingerprint] = len(pending)
+				pending = append(pending, pendingCheck{Check: &checks[index], key: key, fingerprint: fingerprint, group: group})
 			}
 		}
 		pendingIndices[index] = pendingIndex
@@ -141,22 +146,22 @@ func (v *Verifier) lookUp(checks []Check, groupEnds []int, valid []bool) (pendin
 	return pending, pendingIndices
 }
 
-func (v *Verifier) isCached(cacheKey ir.Hash) bool {
+func (v *Verifier) isCached(check *Check, fingerprint uint64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	_, ok := v.current[cacheKey]
+	hash, ok := v.current[fingerprint]
 	if !ok {
-		_, ok = v.previous[cacheKey]
+		hash, ok = v.previous[fingerprint]
 	}
-	return ok
+	return ok && hash == check.computeHash()
 }
 
-func (v *Verifier) remember(cacheKey ir.Hash) {
+func (v *Verifier) remember(check *pendingCheck) {
 	if len(v.current) >= v.cacheSize {
 		v.previous, v.current = v.current, v.previous
 		clear(v.current)
 	}
-	v.current[cacheKey] = struct{}{}
+	v.current[check.fingerprint] = check.computeHash()
 }
 
 // expandKey returns nil if key is not a curve point.
