@@ -65,7 +65,7 @@ func addToResponse(check Check, addend *big.Int) Check {
 }
 
 func listPending(checks []Check) []pendingCheck {
-	pending, _ := NewVerifier(0).lookUp(checks, nil, make([]bool, len(checks)))
+	pending, _ := NewVerifier(0).lookUp([][]Check{checks}, make([]bool, len(checks)))
 	return pending
 }
 

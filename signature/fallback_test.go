@@ -8,6 +8,14 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+func splitGroups(checks []Check, groupEnds []int) (groups [][]Check) {
+	first := 0
+	for _, end := range groupEnds {
+		groups, first = append(groups, checks[first:end]), end
+	}
+	return append(groups, checks[first:])
+}
+
 func TestFirstInvalidCheckOfEachGroupIsExact(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, invalidPercent := range []int{1, 20, 90} {
@@ -30,7 +38,7 @@ func TestFirstInvalidCheckOfEachGroupIsExact(t *testing.T) {
 		if !slices.Equal(NewVerifier(0).VerifyBatch(checks), expected) {
 			t.Errorf("%d%% invalid: VerifyBatch differs from the expected validity", invalidPercent)
 		}
-		valid, first := NewVerifier(0).VerifyGroups(checks, groupEnds), 0
+		valid, first := NewVerifier(0).VerifyGroups(splitGroups(checks, groupEnds)), 0
 		for _, end := range groupEnds {
 			if index, expectedIndex := slices.Index(valid[first:end], false), slices.Index(expected[first:end], false); index != expectedIndex {
 				t.Errorf("%d%% invalid: the first invalid check of [%d, %d) has index %d, expected %d", invalidPercent, first, end, index, expectedIndex)

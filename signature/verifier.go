@@ -3,6 +3,7 @@ package signature
 import (
 	"crypto/sha256"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -82,14 +83,19 @@ func (v *Verifier) Verify(check Check) bool { return v.VerifyBatch([]Check{check
 
 // VerifyBatch reports for each of checks whether it is valid. The cost per check falls with their
 // number, and with the number of them that share a key.
-func (v *Verifier) VerifyBatch(checks []Check) []bool { return v.VerifyGroups(checks, nil) }
+func (v *Verifier) VerifyBatch(checks []Check) []bool {
+	return v.VerifyGroups(slices.Collect(slices.Chunk(checks, 1)))
+}
 
-// VerifyGroups is VerifyBatch for a caller that needs only the first invalid check of each group: the
-// later ones of that group may be reported as invalid without being verified. groupEnds has the
-// ascending end indices of consecutive groups. Each check after the last group is its own group.
-func (v *Verifier) VerifyGroups(checks []Check, groupEnds []int) []bool {
-	valid := make([]bool, len(checks))
-	pending, pendingIndices := v.lookUp(checks, groupEnds, valid)
+// VerifyGroups is VerifyBatch of the concatenated groups, for a caller that needs only the first
+// invalid check of each group: the later ones may be reported as invalid without being verified.
+func (v *Verifier) VerifyGroups(groups [][]Check) []bool {
+	checkCount := 0
+	for _, checks := range groups {
+		checkCount += len(checks)
+	}
+	valid := make([]bool, checkCount)
+	pending, pendingIndices := v.lookUp(groups, valid)
 	if len(pending) == 0 {
 		return valid
 	}
@@ -112,36 +118,26 @@ func (v *Verifier) VerifyGroups(checks []Check, groupEnds []int) []bool {
 	return valid
 }
 
-// lookUp sets valid for the cached checks. It returns the distinct other checks, and for each of
-// checks its index among them, or -1.
-func (v *Verifier) lookUp(checks []Check, groupEnds []int, valid []bool) (pending []pendingCheck, pendingIndices []int) {
-	pending = make([]pendingCheck, 0, len(checks))
-	pendingIndices = make([]int, len(checks))
-	indexByFingerprint := make(map[uint64]int, len(checks))
-	group := 0
-	for index := range checks {
-		for group < len(groupEnds) && groupEnds[group] <= index {
-			group++
-		}
-		if group >= len(groupEnds) {
-			group++
-		}
-		fingerprint := maphash.Comparable(v.seed, checks[index])
-		pendingIndex, ok := indexByFingerprint[fingerprint]
-		if ok && *pending[pendingIndex].Check == checks[index] {
-			pending[pendingIndex].isRepeated = true
-		} else {
-			var key *expandedKey
-			pendingIndex = -1
-			if v.isCached(&checks[index], fingerprint) {
-				valid[index] = true
-			} else if key = v.expandKey(checks[index].Key); key != nil {
-				pendingIndex = len(pending)
-				indexByFingerprint[fingerprint] = len(pending)
-				pending = append(pending, pendingCheck{Check: &checks[index], key: key, fingerprint: fingerprint, group: group})
+// lookUp sets valid for the cached checks. It returns the distinct other checks, and for each check
+// its index among them, or -1.
+func (v *Verifier) lookUp(groups [][]Check, valid []bool) (pending []pendingCheck, pendingIndices []int) {
+	pending = make([]pendingCheck, 0, len(valid))
+	pendingIndices = make([]int, 0, len(valid))
+	indexByFingerprint := make(map[uint64]int, len(valid))
+	for group, checks := range groups {
+		for index := range checks {
+			check, pendingIndex := &checks[index], -1
+			fingerprint := maphash.Comparable(v.seed, *check)
+			if earlier, ok := indexByFingerprint[fingerprint]; ok && *pending[earlier].Check == *check {
+				pendingIndex, pending[earlier].isRepeated = earlier, true
+			} else if v.isCached(check, fingerprint) {
+				valid[len(pendingIndices)] = true
+			} else if key := v.expandKey(check.Key); key != nil {
+				pendingIndex, indexByFingerprint[fingerprint] = len(pending), len(pending)
+				pending = append(pending, pendingCheck{Check: check, key: key, fingerprint: fingerprint, group: group})
 			}
+			pendingIndices = append(pendingIndices, pendingIndex)
 		}
-		pendingIndices[index] = pendingIndex
 	}
 	return pending, pendingIndices
 }

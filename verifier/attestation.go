@@ -25,14 +25,13 @@ type Result struct {
 	// Profile is set for a hop on a known link.
 	Profile *registry.Profile
 
-	firstCheck, endCheck int
+	checks []signature.Check // until Batch.Verify
 }
 
 // Batch collects checks at one time, so that their signatures are verified together.
 type Batch struct {
 	Verifier
 	now     ir.Time
-	checks  []signature.Check
 	pending []*Result
 	hops    map[*ir.Hop]*Result
 }
@@ -40,12 +39,6 @@ type Batch struct {
 // NewBatch returns an empty batch that judges epochs and windows at now.
 func (v Verifier) NewBatch(now ir.Time) *Batch {
 	return &Batch{Verifier: v, now: now, hops: map[*ir.Hop]*Result{}}
-}
-
-// Grow reserves space for about attestationCount more attestations.
-func (b *Batch) Grow(attestationCount int) {
-	const typicalThreshold = 5
-	b.checks, b.pending = slices.Grow(b.checks, typicalThreshold*attestationCount), slices.Grow(b.pending, attestationCount)
 }
 
 // CheckAttestations verifies attestations at now.
@@ -67,26 +60,23 @@ func NewCertificate(current *registry.Registry, ledger ir.LedgerID, statement ir
 
 // AddSignature adds the check of a single signature.
 func (b *Batch) AddSignature(check signature.Check) *Result {
-	b.checks = append(b.checks, check)
-	result := &Result{Threshold: 1, firstCheck: len(b.checks) - 1, endCheck: len(b.checks)}
+	result := &Result{Threshold: 1, checks: []signature.Check{check}}
 	b.pending = append(b.pending, result)
 	return result
 }
 
 // AddAttestations adds the check that there is at least one attestation and that all are valid.
 func (b *Batch) AddAttestations(attestations ...protocol.Attestation) *Result {
-	result := &Result{firstCheck: len(b.checks)}
+	result := &Result{}
 	if len(attestations) == 0 {
 		result.Err = ir.Errorf(ir.CodeBelowThreshold, "no attestation")
 	}
 	for index := 0; index < len(attestations) && result.Err == nil; index++ {
 		result.Err = b.addAttestation(result, &attestations[index])
 	}
-	if result.Err != nil {
-		b.checks = b.checks[:result.firstCheck]
-		return result
+	if result.Err == nil {
+		b.pending = append(b.pending, result)
 	}
-	result.endCheck, b.pending = len(b.checks), append(b.pending, result)
 	return result
 }
 
@@ -108,46 +98,29 @@ func (b *Batch) addAttestation(result *Result, attestation *protocol.Attestation
 			number, keySet.Name, epoch.ValidUntil, b.now)
 	}
 	result.Threshold = max(result.Threshold, epoch.Threshold)
-	b.checks, err = epoch.AppendChecks(b.checks, attestation.Digest, attestation.Quorum)
+	result.checks, err = epoch.AppendChecks(result.checks, attestation.Digest, attestation.Quorum)
 	return err
 }
 
 // Verify verifies the signatures of the checks added since its last call.
-func (b *Batch) Verify() { b.finish(b.Signatures.VerifyGroups(b.checks, b.appendGroupEnds(nil, 0))) }
-
-// appendGroupEnds appends the end of each pending result's checks, plus offset.
-func (b *Batch) appendGroupEnds(groupEnds []int, offset int) []int {
-	groupEnds = slices.Grow(groupEnds, len(b.pending))
-	for _, result := range b.pending {
-		groupEnds = append(groupEnds, offset+result.endCheck)
-	}
-	return groupEnds
-}
+func (b *Batch) Verify() { VerifyBatches(b.Signatures, b) }
 
 // VerifyBatches has the effect of Verify on each of batches, at a lower cost per signature.
 func VerifyBatches(signatures *signature.Verifier, batches ...*Batch) {
-	checks := make([][]signature.Check, len(batches))
-	checkCount := 0
-	var groupEnds []int
-	for index, batch := range batches {
-		checks[index], groupEnds = batch.checks, batch.appendGroupEnds(groupEnds, checkCount)
-		checkCount += len(batch.checks)
+	var results []*Result
+	for _, batch := range batches {
+		results, batch.pending = append(results, batch.pending...), nil
 	}
-	valid := signatures.VerifyGroups(slices.Concat(checks...), groupEnds)
-	for index, batch := range batches {
-		batch.finish(valid[:len(checks[index])])
-		valid = valid[len(checks[index]):]
+	groups := make([][]signature.Check, len(results))
+	for index, result := range results {
+		groups[index], result.checks = result.checks, nil
 	}
-}
-
-// finish completes the pending results with the validity of each check.
-func (b *Batch) finish(valid []bool) {
-	for _, result := range b.pending {
-		if index := slices.Index(valid[result.firstCheck:result.endCheck], false); index >= 0 {
-			check := &b.checks[result.firstCheck+index]
-			result.Err = ir.Errorf(ir.CodeInvalidSignature, "key %.16s did not sign digest %.16s: the signed data or the signature was altered",
-				check.Key, check.Digest)
+	valid := signatures.VerifyGroups(groups)
+	for group, checks := range groups {
+		if index := slices.Index(valid[:len(checks)], false); index >= 0 {
+			results[group].Err = ir.Errorf(ir.CodeInvalidSignature, "key %.16s did not sign digest %.16s: the signed data or the signature was altered",
+				checks[index].Key, checks[index].Digest)
 		}
+		valid = valid[len(checks):]
 	}
-	b.checks, b.pending = nil, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 )
 
 // ClockTolerance is how far the clocks of two ledgers may differ before a later ledger takes a
@@ -12,26 +13,31 @@ const ClockTolerance ir.Duration = 250
 
 // AddEvidence adds the check that evidence authenticates checkpoint on link.
 func (b *Batch) AddEvidence(link ir.LinkID, checkpoint ir.Checkpoint, evidence []byte) *Result {
+	return b.addEvidence(link, checkpoint, checkpoint.Hash(b.Registry.Network()), evidence)
+}
+
+func (b *Batch) addEvidence(link ir.LinkID, checkpoint ir.Checkpoint, checkpointDigest ir.Hash, evidence []byte) *Result {
 	profile := b.Registry.GetProfile(link)
 	if profile == nil || b.Protocols[profile.Link.Protocol] == nil {
 		return &Result{Err: ir.Errorf(ir.CodeUnknownLink, "link %d is unknown at registry revision %d", link, b.Registry.Revision())}
 	}
-	result := &Result{}
+	var attestations []protocol.Attestation
+	var err *ir.Error
 	switch {
 	case profile.Link.Removed:
-		result.Err = ir.Errorf(ir.CodeInactiveProfile, "%s is removed", b.Registry.FormatLink(link))
+		err = ir.Errorf(ir.CodeInactiveProfile, "%s is removed", b.Registry.FormatLink(link))
 	case checkpoint.Ledger != profile.From.ID:
-		result.Err = ir.Errorf(ir.CodeWrongEndpoint, "the checkpoint is of %s, which is not the sender of %s",
+		err = ir.Errorf(ir.CodeWrongEndpoint, "the checkpoint is of %s, which is not the sender of %s",
 			b.Registry.GetLedgerName(checkpoint.Ledger), b.Registry.FormatLink(link))
 	case checkpoint.Height == 0 || checkpoint.Time == 0 || checkpoint.Root == ir.Hash{}:
-		result.Err = ir.Errorf(ir.CodeMalformed, "the checkpoint's height, time or root is zero")
+		err = ir.Errorf(ir.CodeMalformed, "the checkpoint's height, time or root is zero")
 	default:
-		attestations, err := b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, checkpoint.Hash(b.Registry.Network()), evidence)
-		result.Err = err
-		if err == nil {
-			result = b.AddAttestations(attestations...)
-		}
+		attestations, err = b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, checkpointDigest, evidence)
 	}
+	if err != nil {
+		return &Result{Err: err, Profile: profile}
+	}
+	result := b.AddAttestations(attestations...)
 	result.Profile = profile
 	return result
 }
@@ -40,7 +46,7 @@ func (b *Batch) AddEvidence(link ir.LinkID, checkpoint ir.Checkpoint, evidence [
 func (b *Batch) AddHop(hop *ir.Hop) *Result {
 	result := b.hops[hop]
 	if result == nil {
-		result = b.AddEvidence(hop.Link, hop.Checkpoint, hop.Evidence)
+		result = b.addEvidence(hop.Link, hop.Checkpoint, hop.CheckpointDigest, hop.Evidence)
 		b.hops[hop] = result
 	}
 	return result

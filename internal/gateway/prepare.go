@@ -56,7 +56,6 @@ func (g *Gateway) Prepare(blocks ...statemachine.Block) []any {
 
 func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *preparedBlock {
 	prepared := &preparedBlock{batch: batch, transactions: make([]preparedTransaction, len(block.Transactions))}
-	batch.Grow(2 * len(block.Transactions))
 	for index, encoded := range block.Transactions {
 		transaction := &prepared.transactions[index]
 		*transaction = g.decodeTransaction(batch, encoded)
