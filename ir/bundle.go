@@ -2,6 +2,8 @@ package ir
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/merkle"
@@ -65,11 +67,21 @@ const minHopSize, minPacketSize = 8, 7
 
 // DecodeRawBundle decodes a bundle without hashing it.
 func DecodeRawBundle(encoded []byte) (RawBundle, error) {
+	var linker bundleLinker
+	err := linker.decodeRaw(encoded)
+	return linker.raw, err
+}
+
+// resizeSlice returns a slice of length elements with unspecified values, in the memory of slice if they fit.
+func resizeSlice[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }
+
+func (l *bundleLinker) decodeRaw(encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	readCount := func(elementSize, limit int) int {
 		return int(reader.Bounded(uint64(min(limit, reader.Remaining()/elementSize))))
 	}
-	bundle := RawBundle{Hops: make([]RawHop, readCount(minHopSize, MaxHops*MaxBatchPackets))}
+	bundle := &l.raw
+	bundle.Hops = resizeSlice(bundle.Hops, readCount(minHopSize, MaxHops*MaxBatchPackets))
 	for index := range bundle.Hops {
 		bundle.Hops[index] = RawHop{
 			Link:       ReadLinkID(reader),
@@ -80,8 +92,8 @@ func DecodeRawBundle(encoded []byte) (RawBundle, error) {
 			Proof:      reader.Blob(),
 		}
 	}
-	bundle.Packets = make([]RawPacket, readCount(minPacketSize, MaxBatchPackets))
-	hopIndices := make([]int, 0, 2*len(bundle.Packets))
+	bundle.Packets = resizeSlice(bundle.Packets, readCount(minPacketSize, MaxBatchPackets))
+	hopIndices := slices.Grow(l.hopIndices[:0], 2*len(bundle.Packets))
 	for index := range bundle.Packets {
 		packet := RawPacket{Header: reader.Bytes(MaxHeaderSize), Payload: reader.Bytes(MaxPayloadSize), Attempt: ReadAttempt(reader)}
 		start := len(hopIndices)
@@ -91,7 +103,8 @@ func DecodeRawBundle(encoded []byte) (RawBundle, error) {
 		packet.HopIndices = hopIndices[start:len(hopIndices):len(hopIndices)]
 		bundle.Packets[index] = packet
 	}
-	return bundle, reader.Finish()
+	l.hopIndices = hopIndices
+	return reader.Finish()
 }
 
 // DecodeBundle decodes packets and recomputes every receipt and checkpoint root from them. It
@@ -101,11 +114,15 @@ func DecodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
 }
 
 func decodeBundle(network Hash, encoded []byte, forest *merkle.Forest) ([]*Packet, error) {
-	raw, err := DecodeRawBundle(encoded)
-	if err != nil {
+	linker := bundleLinkers.Get().(*bundleLinker)
+	defer bundleLinkers.Put(linker)
+	defer linker.reset()
+	if err := linker.decodeRaw(encoded); err != nil {
 		return nil, err
 	}
-	linker := bundleLinker{raw: raw, forest: forest, hops: make([]Hop, len(raw.Hops)), usages: make([]hopUsage, len(raw.Hops))}
+	linker.forest = forest
+	linker.hops = make([]Hop, len(linker.raw.Hops))
+	linker.usages = resizeSlice(linker.usages, len(linker.hops))
 	packets, err := linker.linkPackets(network)
 	for position := 0; position < MaxHops && err == nil; position++ {
 		err = linker.extendChains(network, packets, position)
@@ -120,11 +137,24 @@ type hopUsage struct {
 	leaves    []merkle.Node
 }
 
+// bundleLinker converts the wire form of a bundle to packets. It keeps its temporary memory between bundles.
 type bundleLinker struct {
 	raw    RawBundle
 	forest *merkle.Forest
 	hops   []Hop
 	usages []hopUsage
+	// hopIndices and leaves are the memory of the slices in raw.Packets and in usages.
+	hopIndices []int
+	leaves     []merkle.Node
+}
+
+var bundleLinkers = sync.Pool{New: func() any { return &bundleLinker{} }}
+
+// reset drops the linker's references to its input and its result.
+func (l *bundleLinker) reset() {
+	clear(l.raw.Hops)
+	clear(l.raw.Packets)
+	l.forest, l.hops = nil, nil
 }
 
 // linkPackets resolves the references. Hops are numbered in the order of their first use.
@@ -141,7 +171,7 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		packet.hopCount = len(raw.HopIndices)
 		for position, index := range raw.HopIndices {
 			if index == usedCount && index < len(l.hops) {
-				l.usages[index].position = position
+				l.usages[index] = hopUsage{position: position}
 				usedCount++
 			}
 			if index >= usedCount || l.usages[index].position != position {
@@ -161,12 +191,14 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 	if len(packets) == 0 || usedCount < len(l.hops) {
 		return nil, fmt.Errorf("%w: %d packets use %d of %d hop records", wire.ErrMalformed, len(packets), usedCount, len(l.hops))
 	}
-	leaves := make([]merkle.Node, referenceCount)
+	l.leaves = resizeSlice(l.leaves, referenceCount)
+	leaves, proofSize := l.leaves, 0
 	for index := range l.usages {
 		usage := &l.usages[index]
 		usage.leaves, leaves = leaves[:0:usage.leafCount], leaves[usage.leafCount:]
+		proofSize += len(l.raw.Hops[index].Proof)
 	}
-	l.forest.Grow(2*(referenceCount+len(packets)) + 16*(len(l.hops)+1))
+	l.forest.Grow(referenceCount+len(packets)+1, proofSize+typicalProofSize) // includes the tree of Delivery.Open
 	return packets, nil
 }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/fallowmere/hopgate/merkle"
 )
 
+// typicalProofSize is the size of a Delivery's Proof in a checkpoint of 64 batches, rounded up.
+const typicalProofSize = 208
+
 // Delivery is one batch with the evidence that its sender put it on Link. In an outbox its
 // Evidence is empty; the relayer adds it.
 type Delivery struct {
@@ -83,13 +86,14 @@ type Arrival struct {
 // Open decodes the body and makes each packet's receipt for a block at receivedAt. It fails only if
 // Proof is malformed.
 func (d *Delivery) Open(network Hash, receivedAt Time) (Arrival, error) {
+	descriptor := d.hashDescriptor() // first, because a sequential read loads Body into the CPU cache fastest
 	forest := new(merkle.Forest)
 	hop := &Hop{Link: d.Link, Sequence: d.Sequence, Checkpoint: d.Checkpoint, ReceivedAt: receivedAt, Evidence: d.Evidence}
 	packets, packetsNode, bodyErr := d.openBody(network, forest)
 	if bodyErr != nil {
 		packets, packetsNode = nil, forest.AddLeaf(d.PacketsRoot)
 	}
-	root, err := forest.AddProof(d.Proof, []merkle.Node{forest.Join(forest.AddPruned(d.hashDescriptor()), packetsNode)}, MaxCheckpointDepth)
+	root, err := forest.AddProof(d.Proof, []merkle.Node{forest.Join(forest.AddPruned(descriptor), packetsNode)}, MaxCheckpointDepth)
 	if err != nil {
 		return Arrival{}, err
 	}
@@ -152,7 +156,7 @@ func NewDeliveries(link LinkID, firstSequence uint64, packets []*Packet) []*Deli
 // deliveries nor outcomes the root is zero, which no proof leads to.
 func SealCheckpoint(checkpoint *Checkpoint, deliveries []*Delivery, outcomeLeaves []Hash) (outcomesProof []byte) {
 	var forest merkle.Forest
-	forest.Grow(2*len(deliveries) + 2)
+	forest.Grow(len(deliveries)+1, 0)
 	subtrees := make([]merkle.Node, 0, len(deliveries)+1)
 	for _, delivery := range deliveries {
 		subtrees = append(subtrees, forest.AddLeaf(merkle.HashInner(delivery.hashDescriptor(), delivery.PacketsRoot)))
@@ -167,7 +171,7 @@ func SealCheckpoint(checkpoint *Checkpoint, deliveries []*Delivery, outcomeLeave
 	root := forest.JoinBalanced(subtrees)
 	checkpoint.Root = forest.Hash(root)
 	for index, delivery := range deliveries {
-		delivery.Checkpoint, delivery.Proof = *checkpoint, forest.AppendProof(make([]byte, 0, 208), root, []int32{int32(index)})
+		delivery.Checkpoint, delivery.Proof = *checkpoint, forest.AppendProof(make([]byte, 0, typicalProofSize), root, []int32{int32(index)})
 	}
 	if len(outcomeLeaves) == 0 {
 		return nil

@@ -76,8 +76,10 @@ type node struct {
 // Forest stores partial trees in one allocation. The zero value is empty.
 type Forest struct{ nodes []node }
 
-// Grow reserves space for nodeCount more nodes.
-func (f *Forest) Grow(nodeCount int) { f.nodes = slices.Grow(f.nodes, nodeCount) }
+// Grow reserves space for trees over leafCount leaves and the pruned subtrees in proofSize bytes of proofs.
+func (f *Forest) Grow(leafCount, proofSize int) {
+	f.nodes = slices.Grow(f.nodes, 2*(leafCount+proofSize/(1+sha256.Size)))
+}
 
 func (f *Forest) add(added node) Node {
 	f.nodes = append(f.nodes, added)
@@ -182,7 +184,7 @@ func (d *proofDecoder) readSubtree(remainingDepth int) Node {
 // ComputeProofRoot returns the root that proof gives to a single leaf.
 func ComputeProofRoot(proof []byte, leaf Hash, maxDepth int) (Hash, error) {
 	var forest Forest
-	forest.Grow(16)
+	forest.Grow(1, len(proof))
 	root, err := forest.AddProof(proof, []Node{forest.AddLeaf(leaf)}, maxDepth)
 	return forest.Hash(root), err
 }

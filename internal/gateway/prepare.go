@@ -149,12 +149,13 @@ func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransact
 	}
 	prepared.arrival, prepared.check, prepared.packets = arrival, batch.AddHop(arrival.Hop), make([]preparedPacket, len(arrival.Packets))
 	for index, packet := range arrival.Packets {
-		id := readClaimedID(packet.Header)
-		prepared.packets[index] = preparedPacket{
-			header:     ir.Header{ID: id},
-			isTerminal: packet.GetNextLink() == 0 || id.Destination == g.config.Ledger,
+		checked := &prepared.packets[index]
+		checked.isTerminal = packet.GetNextLink() == 0
+		if !checked.isTerminal {
+			checked.header.ID = readClaimedID(packet.Header)
+			checked.isTerminal = checked.header.ID.Destination == g.config.Ledger
 		}
-		if prepared.packets[index].isTerminal {
+		if checked.isTerminal {
 			batch.AddPacket(packet)
 		}
 	}
