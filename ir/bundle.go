@@ -224,6 +224,8 @@ func (l *bundleLinker) extendChains(network Hash, packets []*Packet, position in
 				Checkpoint: raw.Checkpoint,
 				ReceivedAt: raw.ReceivedAt,
 				Evidence:   raw.Evidence,
+				fullProof:  raw.Proof,
+				leafCount:  len(l.usages[index].leaves),
 			}
 			l.hops[index].sizePerPacket = shareHopSize(len(raw.Evidence)+len(raw.Proof), len(l.usages[index].leaves))
 			l.hops[index].seal(network, l.forest, root)

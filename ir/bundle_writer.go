@@ -63,7 +63,7 @@ func (w *bundleWriter) convertPackets(packets []*Packet) {
 	}
 	for _, record := range w.records {
 		hop, start := record.hop, len(w.proofs)
-		w.proofs = hop.forest.AppendProof(w.proofs, hop.root, record.leafIndices)
+		w.proofs = hop.appendProof(w.proofs, record.leafIndices)
 		w.bundle.Hops = append(w.bundle.Hops, RawHop{
 			Link:       hop.Link,
 			Sequence:   hop.Sequence,

@@ -27,6 +27,18 @@ type Hop struct {
 	evidenceDigest Hash
 	forest         *merkle.Forest
 	root           merkle.Node
+	// fullProof proves all leafCount provable leaves. Only DecodeBundle sets them.
+	fullProof []byte
+	leafCount int
+}
+
+// appendProof appends the proof of the leaves at leafIndices, which are strictly increasing. A set
+// of leaves has exactly one proof, so the decoded one serves again without a read of the tree.
+func (h *Hop) appendProof(buffer []byte, leafIndices []int32) []byte {
+	if len(leafIndices) == h.leafCount {
+		return append(buffer, h.fullProof...)
+	}
+	return h.forest.AppendProof(buffer, h.root, leafIndices)
 }
 
 // seal sets the checkpoint's root and the digests that depend on it.
@@ -117,8 +129,7 @@ func (p *Packet) ComputeReceipts() []Hash {
 
 // AppendHopProof appends the Merkle proof of the packet's leaf in the hop at hopIndex.
 func (p *Packet) AppendHopProof(buffer []byte, hopIndex int) []byte {
-	hop := p.hops[hopIndex]
-	return hop.forest.AppendProof(buffer, hop.root, p.leafIndices[hopIndex:hopIndex+1])
+	return p.hops[hopIndex].appendProof(buffer, p.leafIndices[hopIndex:hopIndex+1])
 }
 
 // comparePackets orders packets by the rest of their path. Packets that stay together are then
