@@ -36,7 +36,10 @@ type RawPacket struct {
 }
 
 // Encode returns the canonical encoding.
-func (b *RawBundle) Encode() []byte {
+func (b *RawBundle) Encode() []byte { return b.Append(nil) }
+
+// Append appends what Encode returns.
+func (b *RawBundle) Append(buffer []byte) []byte {
 	size := 8
 	for index := range b.Hops {
 		size += 40 + len(b.Hops[index].Evidence) + len(b.Hops[index].Proof)
@@ -44,7 +47,7 @@ func (b *RawBundle) Encode() []byte {
 	for index := range b.Packets {
 		size += 32 + len(b.Packets[index].Header) + len(b.Packets[index].Payload)
 	}
-	buffer := wire.AppendUint(make([]byte, 0, size), len(b.Hops))
+	buffer = wire.AppendUint(slices.Grow(buffer, size), len(b.Hops))
 	for index := range b.Hops {
 		hop := &b.Hops[index]
 		buffer = hop.Checkpoint.appendPosition(wire.AppendUint(wire.AppendUint(buffer, hop.Link), hop.Sequence))

@@ -38,13 +38,15 @@ func NewRawBundle(packets []*Packet) RawBundle {
 }
 
 // EncodeBundle encodes NewRawBundle(packets).
-func EncodeBundle(packets []*Packet) []byte {
+func EncodeBundle(packets []*Packet) []byte { return appendBundle(nil, packets) }
+
+func appendBundle(buffer []byte, packets []*Packet) []byte {
 	writer := bundleWriters.Get().(*bundleWriter)
 	writer.convertPackets(packets)
-	encoded := writer.bundle.Encode()
+	buffer = writer.bundle.Append(buffer)
 	writer.reset()
 	bundleWriters.Put(writer)
-	return encoded
+	return buffer
 }
 
 func (w *bundleWriter) convertPackets(packets []*Packet) {
@@ -104,14 +106,28 @@ func (w *bundleWriter) reset() {
 	w.proofs = w.proofs[:0]
 }
 
-// Bundle is a list of packets with its encoding.
-type Bundle struct {
+// encodedBundle is a list of packets with its encoding.
+type encodedBundle struct {
 	Packets []*Packet
 	Encoded []byte
 }
 
-// SplitBundles encodes packets, in their order, into bundles within MaxBatchPackets and MaxBatchSize.
-func SplitBundles(packets []*Packet) []Bundle {
+// maxRetainedEncoderSize bounds the memory that an Encoder keeps after Reset.
+const maxRetainedEncoderSize = 2 * MaxBatchSize
+
+// Encoder encodes bundles into one buffer, which it reuses after Reset. The zero value is ready for use.
+type Encoder struct{ buffer []byte }
+
+// Reset invalidates the Body of every Delivery that the encoder has made.
+func (e *Encoder) Reset() {
+	e.buffer = e.buffer[:0]
+	if cap(e.buffer) > maxRetainedEncoderSize {
+		e.buffer = nil
+	}
+}
+
+// splitBundles encodes packets, in their order, into bundles within MaxBatchPackets and MaxBatchSize.
+func (e *Encoder) splitBundles(packets []*Packet) []encodedBundle {
 	if len(packets) == 0 {
 		return nil
 	}
@@ -121,9 +137,11 @@ func SplitBundles(packets []*Packet) []Bundle {
 	}
 	if len(packets) <= MaxBatchPackets && payloadSize <= MaxBatchSize {
 		// One packet always fits: its payload, header and hops have limits far below MaxBatchSize.
-		if encoded := EncodeBundle(packets); len(encoded) <= MaxBatchSize {
-			return []Bundle{{packets, encoded}}
+		extended := appendBundle(e.buffer, packets)
+		if encoded := slices.Clip(extended[len(e.buffer):]); len(encoded) <= MaxBatchSize {
+			e.buffer = extended
+			return []encodedBundle{{packets, encoded}}
 		}
 	}
-	return append(SplitBundles(packets[:len(packets)/2]), SplitBundles(packets[len(packets)/2:])...)
+	return append(e.splitBundles(packets[:len(packets)/2]), e.splitBundles(packets[len(packets)/2:])...)
 }

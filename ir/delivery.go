@@ -133,9 +133,13 @@ func (d *Delivery) openBody(network Hash, forest *merkle.Forest) ([]*Packet, mer
 // NewDeliveries sorts packets in place and puts them on link as batches from firstSequence on.
 // SealCheckpoint completes them.
 func NewDeliveries(link LinkID, firstSequence uint64, packets []*Packet) []*Delivery {
+	return new(Encoder).AppendDeliveries(nil, link, firstSequence, packets)
+}
+
+// AppendDeliveries appends what NewDeliveries returns. Each Body is valid until Reset.
+func (e *Encoder) AppendDeliveries(deliveries []*Delivery, link LinkID, firstSequence uint64, packets []*Packet) []*Delivery {
 	slices.SortStableFunc(packets, comparePackets)
-	var deliveries []*Delivery
-	for index, bundle := range SplitBundles(packets) {
+	for index, bundle := range e.splitBundles(packets) {
 		sequence := firstSequence + uint64(index)
 		leaves := make([]Hash, len(bundle.Packets))
 		for leafIndex, packet := range bundle.Packets {

@@ -26,15 +26,15 @@ type History struct {
 }
 
 // Encode returns the canonical encoding. There must be at least one decision.
-func (h *History) Encode() []byte { return h.Append(nil) }
+func (h *History) Encode() []byte { return new(Encoder).AppendHistory(nil, h) }
 
-// Append appends what Encode returns.
-func (h *History) Append(buffer []byte) []byte {
+// AppendHistory appends what h.Encode returns.
+func (e *Encoder) AppendHistory(buffer []byte, h *History) []byte {
 	packets := make([]*Packet, len(h.Decisions))
 	for index, decision := range h.Decisions {
 		packets[index] = decision.Packet
 	}
-	bundles := SplitBundles(packets)
+	bundles := e.splitBundles(packets)
 	buffer = append(slices.Grow(buffer, 80+len(h.OutcomesProof)+len(bundles[0].Encoded)+2*len(packets)), Version)
 	buffer = wire.AppendBytes(wire.AppendUint(h.Checkpoint.Append(buffer), h.Revision), h.OutcomesProof)
 	buffer = wire.AppendUint(buffer, len(bundles))

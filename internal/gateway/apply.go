@@ -102,7 +102,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 	var deliveries []*ir.Delivery
 	for _, link := range g.state.Outbound {
 		if len(link.packets) > 0 {
-			deliveries = append(deliveries, ir.NewDeliveries(link.Link, link.batches.Next(), link.packets)...)
+			deliveries = g.encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
 			link.Packets += uint64(len(link.packets))
 			link.packets = nil
 		}
@@ -117,6 +117,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 	for _, delivery := range deliveries {
 		g.appendBatch(delivery)
 	}
+	g.encoder.Reset()
 	if len(history.Decisions) > 0 {
 		g.recordHistory(&history)
 	}

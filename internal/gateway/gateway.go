@@ -51,8 +51,9 @@ type Gateway struct {
 
 	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
 
-	// record is reused to encode what a queue copies at once.
+	// record and encoder are reused to encode what a queue copies at once.
 	record    []byte
+	encoder   ir.Encoder
 	block     block
 	admission admission
 }

@@ -37,7 +37,8 @@ func (g *Gateway) recordHistory(history *ir.History) {
 	if g.config.ObserveHistory != nil {
 		g.config.ObserveHistory(g.registry, history)
 	}
-	g.record = history.Append(g.record[:0])
+	g.record = g.encoder.AppendHistory(g.record[:0], history)
+	g.encoder.Reset()
 	historyIndex := g.history.Append(g.record)
 	for _, stream := range g.state.InStreams {
 		if span := stream.span; span.high > 0 {

@@ -80,6 +80,7 @@ func (g *Gateway) openInbound(id ir.LinkID) *inboundLink {
 	return g.inbound[id]
 }
 
+// appendBatch stores delivery, and points its Body to the stored copy, which outlives the block.
 func (g *Gateway) appendBatch(delivery *ir.Delivery) {
 	g.record = delivery.Append(g.record[:0])
 	l := g.outbound[delivery.Link]
@@ -88,6 +89,7 @@ func (g *Gateway) appendBatch(delivery *ir.Delivery) {
 		l.OldestHeight = delivery.Checkpoint.Height
 		l.OldestTime = delivery.Checkpoint.Time
 	}
+	delivery.Body = l.batches.Read(delivery.Sequence)[len(g.record)-len(delivery.Body):]
 }
 
 // release drops the batches with a sequence below before.
