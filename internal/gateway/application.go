@@ -43,16 +43,23 @@ func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
 
 // handlerContext implements app.Context. It stages every effect until the handler has succeeded.
 type handlerContext struct {
-	gateway       *Gateway
-	application   *application
-	store         overlayStore
+	gateway     *Gateway
+	application *application
+	store       overlayStore
+	// appended has the staged records, whose bytes are in appendedBytes.
 	appended      [][]byte
+	appendedBytes []byte
 	releaseBefore uint64
 	sends         sendPlan
 }
 
-func (g *Gateway) newHandlerContext(application *application) *handlerContext {
-	return &handlerContext{gateway: g, application: application, store: overlayStore{base: &application.store}}
+// resetHandlerContext returns an empty context in the memory of the last one. Handlers never nest.
+func (g *Gateway) resetHandlerContext(application *application) *handlerContext {
+	g.handler = handlerContext{
+		gateway: g, application: application, store: overlayStore{base: &application.store},
+		appended: g.handler.appended[:0], appendedBytes: g.handler.appendedBytes[:0],
+	}
+	return &g.handler
 }
 
 // callHandler turns a panic of handler into an error, unless it is a storage fault.
@@ -73,7 +80,7 @@ func callHandler(ctx *handlerContext, handler func(app.Context) ([]byte, error))
 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
 func (g *Gateway) runHandler(application *application, maxOutputSize int, handler func(app.Context) ([]byte, error)) ([]byte, []ir.MessageID, error) {
-	ctx := g.newHandlerContext(application)
+	ctx := g.resetHandlerContext(application)
 	output, err := callHandler(ctx, handler)
 	if err != nil {
 		return nil, nil, err
@@ -106,7 +113,7 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 	if err != nil {
 		return nil, err
 	}
-	response, queryErr := callHandler(g.newHandlerContext(application), func(ctx app.Context) ([]byte, error) {
+	response, queryErr := callHandler(g.resetHandlerContext(application), func(ctx app.Context) ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})
 	return response, ir.AsError(queryErr, ir.CodeApplicationError)
@@ -161,7 +168,8 @@ func (c *handlerContext) Append(record []byte) uint64 {
 	if len(record) == 0 {
 		panic("a queue record must not be empty")
 	}
-	c.appended = append(c.appended, bytes.Clone(record))
+	c.appendedBytes = append(c.appendedBytes, record...)
+	c.appended = append(c.appended, c.appendedBytes[len(c.appendedBytes)-len(record):])
 	return c.Queue().Next() - 1
 }
 

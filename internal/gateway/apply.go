@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 	"hash"
+	"slices"
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/linkquery"
@@ -35,7 +36,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	g.state.Height, g.state.Time = input.Height, input.Time
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
-		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time),
+		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time), decisions: g.block.decisions,
 	}
 	responses := make([][]byte, len(prepared.transactions))
 	for index := range prepared.transactions {
@@ -49,9 +50,12 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	result.Responses = responses
 	g.prune()
 	g.activateRegistry()
-	g.block = block{events: g.block.events}
+	g.block = block{events: g.block.events, decisions: resetSlice(g.block.decisions)}
 	return result
 }
+
+// resetSlice empties slice for reuse, and drops the references in its elements.
+func resetSlice[T any](slice []T) []T { return slices.Delete(slice, 0, len(slice)) }
 
 func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []byte) {
 	err := prepared.check.Err
@@ -104,7 +108,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 		if len(link.packets) > 0 {
 			deliveries = g.encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
 			link.Packets += uint64(len(link.packets))
-			link.packets = nil
+			link.packets = resetSlice(link.packets)
 		}
 	}
 	history := ir.History{

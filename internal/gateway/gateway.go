@@ -52,10 +52,13 @@ type Gateway struct {
 	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
 
 	// record and encoder are reused to encode what a queue copies at once.
-	record    []byte
-	encoder   ir.Encoder
-	block     block
-	admission admission
+	record  []byte
+	encoder ir.Encoder
+	handler handlerContext
+	// clientSends is the memory of the plan of a client's send.
+	clientSends [1]plannedSend
+	block       block
+	admission   admission
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

@@ -67,7 +67,7 @@ func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send) ([]ir.Me
 	if _, ok := application.handlers.(app.ClientSendable); !ok {
 		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
 	}
-	var plan sendPlan
+	plan := sendPlan{sends: g.clientSends[:0]}
 	if _, err := g.planSend(&plan, client.Name, send); err != nil {
 		return nil, err
 	}
