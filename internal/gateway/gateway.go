@@ -67,7 +67,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
 		config:           config,
 		network:          config.Genesis.Network(),
-		store:            store,
+		store:            newCachedStore(store),
 		applications:     map[string]*application{},
 		outbound:         map[ir.LinkID]*outboundLink{},
 		inbound:          map[ir.LinkID]*inboundLink{},
