@@ -1,6 +1,7 @@
 package ir
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -170,6 +171,7 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		packet := &storage[packetIndex]
 		packet.Header = raw.Header
 		packet.Payload = raw.Payload
+		packet.PayloadHash = sha256.Sum256(raw.Payload)
 		packet.Attempt = raw.Attempt
 		packet.hopCount = len(raw.HopIndices)
 		for position, index := range raw.HopIndices {

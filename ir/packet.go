@@ -80,13 +80,17 @@ type Packet struct {
 
 // NewPacket returns an attempt at its source.
 func NewPacket(network Hash, encodedHeader, payload []byte, attempt Attempt) *Packet {
-	packet := &Packet{Header: encodedHeader, Payload: payload, Attempt: attempt}
+	return NewHashedPacket(network, encodedHeader, payload, sha256.Sum256(payload), attempt)
+}
+
+// NewHashedPacket is NewPacket for a caller that has payloadHash, the SHA-256 of payload.
+func NewHashedPacket(network Hash, encodedHeader, payload []byte, payloadHash Hash, attempt Attempt) *Packet {
+	packet := &Packet{Header: encodedHeader, Payload: payload, PayloadHash: payloadHash, Attempt: attempt}
 	packet.startChain(network)
 	return packet
 }
 
 func (p *Packet) startChain(network Hash) {
-	p.PayloadHash = sha256.Sum256(p.Payload)
 	p.Digest = HashMessage(network, p.Header, p.PayloadHash)
 	p.LastReceipt = p.Attempt.Hash(p.Digest)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -204,7 +205,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 			MaxHops:         policy.MaxHops,
 			ExcludedLedgers: ledgers[1:],
 		},
-	})
+	}, sha256.Sum256(send.Payload))
 	if refusal != nil {
 		return app.MessageID{}, refusal
 	}

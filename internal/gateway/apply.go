@@ -62,7 +62,7 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 	switch transaction := prepared.decoded.(type) {
 	case *ir.ClientTransaction:
 		if err == nil {
-			response, err = g.applyClientTransaction(transaction, prepared.operationsHash)
+			response, err = g.applyClientTransaction(transaction, prepared.operationsHash, prepared.payloadHashes)
 		}
 		g.admission.finishClientTransaction(transaction, err)
 	case *ir.Delivery:

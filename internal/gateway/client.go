@@ -56,7 +56,7 @@ func checkClientTransaction(transaction *ir.ClientTransaction, last uint64, now 
 }
 
 // applyClientTransaction runs a transaction's operations once, and answers a repeat from the store.
-func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, operationsHash ir.Hash) ([]byte, *ir.Error) {
+func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, operationsHash ir.Hash, payloadHashes []ir.Hash) ([]byte, *ir.Error) {
 	key := encodeProducer(transaction)
 	p := g.loadProducer(key, transaction)
 	if err := checkClientTransaction(transaction, p.last, g.state.Time); err != nil {
@@ -68,7 +68,7 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	if !p.isKnown && g.state.ProducerCount >= maxProducers {
 		return nil, ir.Errorf(ir.CodeBacklogFull, "the ledger remembers %d producers already; send through an existing one", maxProducers)
 	}
-	response := ir.Response{Results: g.applyOperations(g.registry.GetClient(transaction.Sender), transaction.Operations)}
+	response := ir.Response{Results: g.applyOperations(g.registry.GetClient(transaction.Sender), transaction.Operations, payloadHashes)}
 	encoded := response.Encode()
 	g.store.Set(getResponseKey(key, transaction.Sequence), append(operationsHash[:], encoded...))
 	for ; p.acknowledged < transaction.Acknowledged; p.acknowledged++ {

@@ -15,7 +15,7 @@ const messageIDOverhead = 20
 var errResponseBudget = ir.Errorf(ir.CodeTooLarge, "not run: earlier results of the transaction exceed %d bytes; submit it again", ir.ResponseBudget)
 
 // applyOperations runs operations in order until their results exceed ir.ResponseBudget.
-func (g *Gateway) applyOperations(client *registry.Client, operations []ir.Operation) []ir.OperationResult {
+func (g *Gateway) applyOperations(client *registry.Client, operations []ir.Operation, payloadHashes []ir.Hash) []ir.OperationResult {
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
 	for index, operation := range operations {
@@ -23,7 +23,7 @@ func (g *Gateway) applyOperations(client *registry.Client, operations []ir.Opera
 			results[index].Err = errResponseBudget
 			continue
 		}
-		results[index] = g.applyOperation(client, operation)
+		results[index] = g.applyOperation(client, operation, payloadHashes[index])
 		size += getResultSize(&results[index])
 	}
 	return results
@@ -41,10 +41,10 @@ func getResultSize(result *ir.OperationResult) int {
 	return size
 }
 
-func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation) (result ir.OperationResult) {
+func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation, payloadHash ir.Hash) (result ir.OperationResult) {
 	switch operation := operation.(type) {
 	case *ir.Send:
-		result.Sent, result.Err = g.sendForClient(client, operation)
+		result.Sent, result.Err = g.sendForClient(client, operation, payloadHash)
 	case *ir.Call:
 		result = g.callApplication(client, operation)
 	case *ir.Cancel:
@@ -59,7 +59,7 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 	return result
 }
 
-func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send) ([]ir.MessageID, *ir.Error) {
+func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send, payloadHash ir.Hash) ([]ir.MessageID, *ir.Error) {
 	application, err := g.getApplication(send.Application)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send) ([]ir.Me
 		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
 	}
 	plan := sendPlan{sends: g.clientSends[:0]}
-	if _, err := g.planSend(&plan, client.Name, send); err != nil {
+	if _, err := g.planSend(&plan, client.Name, send, payloadHash); err != nil {
 		return nil, err
 	}
 	return g.commitSends(&plan), nil

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/sha256"
+
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -22,6 +24,7 @@ type preparedTransaction struct {
 	check *verifier.Result
 
 	operationsHash ir.Hash              // of a client transaction
+	payloadHashes  []ir.Hash            // one per operation of a client transaction
 	linkChange     protocol.Transaction // of a protocol transaction
 	arrival        ir.Arrival           // of a delivery
 	packets        []preparedPacket     // one per packet of arrival
@@ -61,9 +64,22 @@ func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *
 		*transaction = g.decodeTransaction(batch, encoded)
 		if delivery, ok := transaction.decoded.(*ir.Delivery); ok && transaction.check.Err == nil {
 			g.openDelivery(batch, transaction, delivery, block.Time)
+		} else if client, ok := transaction.decoded.(*ir.ClientTransaction); ok {
+			transaction.payloadHashes = hashPayloads(client.Operations)
 		}
 	}
 	return prepared
+}
+
+// hashPayloads returns the SHA-256 of the payload of each send, and zero for the other operations.
+func hashPayloads(operations []ir.Operation) []ir.Hash {
+	hashes := make([]ir.Hash, len(operations))
+	for index, operation := range operations {
+		if send, ok := operation.(*ir.Send); ok {
+			hashes[index] = sha256.Sum256(send.Payload)
+		}
+	}
+	return hashes
 }
 
 func (g *Gateway) checkChains(prepared *preparedBlock) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -18,14 +19,15 @@ type sendPlan struct {
 }
 
 type plannedSend struct {
-	stream  *outStream
-	lane    *lane
-	header  ir.Header
-	payload []byte
+	stream      *outStream
+	lane        *lane
+	header      ir.Header
+	payload     []byte
+	payloadHash ir.Hash
 }
 
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
-func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send) (ir.MessageID, *ir.Error) {
+func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
 	if err := g.checkSendLimits(plan, send, timeout); err != nil {
 		return ir.MessageID{}, err
@@ -64,7 +66,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send) (ir.Mes
 	if predecessorLane != nil && predecessorLane != lane {
 		lane = stream.openChannelLane(lane, sender+"/"+send.Channel)
 	}
-	plan.sends = append(plan.sends, plannedSend{stream: stream, lane: lane, header: header, payload: send.Payload})
+	plan.sends = append(plan.sends, plannedSend{stream: stream, lane: lane, header: header, payload: send.Payload, payloadHash: payloadHash})
 	plan.bytes += uint64(len(send.Payload))
 	return header.ID, nil
 }
@@ -144,7 +146,7 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	}
 	g.state.BacklogBytes += message.getSize()
 	g.state.Totals.Saved++
-	packet := g.enqueueAttempt(stream, message, message.first)
+	packet := g.enqueueAttempt(stream, message, send.payloadHash, message.first)
 	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
 	g.addToLane(stream, lane, message, header.Deadline)
 	g.testPreferredPath(stream, lane)
@@ -180,7 +182,7 @@ func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attemp
 	if err := g.checkOutbound(attempt.Path[0], attempt.Kind); err != nil {
 		return err
 	}
-	packet := g.enqueueAttempt(stream, message, attempt)
+	packet := g.enqueueAttempt(stream, message, sha256.Sum256(message.payload), attempt)
 	g.state.Totals.Retried++
 	g.emit(&event.Event{
 		Kind:    event.Attempted,
@@ -190,8 +192,8 @@ func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attemp
 	return nil
 }
 
-func (g *Gateway) enqueueAttempt(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) *ir.Packet {
-	packet := ir.NewPacket(g.network, message.header, message.payload, ir.Attempt{
+func (g *Gateway) enqueueAttempt(stream *outStream, message *savedMessage, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
+	packet := ir.NewHashedPacket(g.network, message.header, message.payload, payloadHash, ir.Attempt{
 		Number:  attempt.Number,
 		Kind:    attempt.Kind,
 		Path:    attempt.Path,
