@@ -41,6 +41,7 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, sequence uint64, att
 		pending.DueAt = min(pending.DueAt, g.scheduleAt(g.state.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
+	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
 }
 
 // getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
@@ -51,10 +52,16 @@ func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
 // flushAcknowledgements sends the acknowledgements that are due. They have no retention: if one is
 // lost, or its link is gone or full, the source's next attempt causes another.
 func (g *Gateway) flushAcknowledgements() {
+	if g.acknowledgementsDueAt > g.state.Time {
+		return
+	}
+	g.acknowledgementsDueAt = ir.Never
 	for _, stream := range g.state.InStreams {
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
 			isDue := pending.DueAt <= g.state.Time
-			if isDue && g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) == nil {
+			if !isDue {
+				g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
+			} else if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) == nil {
 				g.sendAcknowledgements(stream, pending)
 			}
 			return isDue

@@ -48,6 +48,8 @@ type Gateway struct {
 	inbound    map[ir.LinkID]*inboundLink
 	outStreams map[ir.Stream]*outStream
 	inStreams  map[ir.Stream]*inStream
+	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
+	acknowledgementsDueAt ir.Time
 
 	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
 
