@@ -27,12 +27,15 @@ import (
 	"github.com/fallowmere/hopgate/signature"
 )
 
-var recordingPath = flag.String("recording", "", "file that keeps the blocks of BenchmarkReplay, so that several builds replay the same ones")
+var (
+	replayGroupSize = flag.Int("group-size", 16, "blocks per Prepare in BenchmarkReplay")
+	recordingPath   = flag.String("recording", "", "file that keeps the blocks of BenchmarkReplay, so that several builds replay the same ones")
+)
 
 const (
 	replayTickCount, replayMessagesPerTick = 60, 1500
-	// replayGroupSize is the number of blocks per Prepare.
-	replayGroupSize = 16
+	// replayCommitInterval is the number of blocks per state commit, which is not timed.
+	replayCommitInterval = 32
 )
 
 // recordedLedger has a ledger's blocks and the state digest after the last one.
@@ -117,6 +120,16 @@ func measureCPU(b *testing.B, run func()) int64 {
 	return end.Nano() - start.Nano()
 }
 
+func commitStates(b *testing.B, states []storage.State, position storage.Position) {
+	b.StopTimer()
+	defer b.StartTimer()
+	for _, state := range states {
+		write, finish := state.BeginCommit(position)
+		requireNoError(b, write())
+		finish()
+	}
+}
+
 // BenchmarkReplay runs three seconds of 30,000 messages/s through one follower of each of 60 ledgers.
 // The followers take turns by block, so their caches are cold. Run it with -cpu 1 (journal/hot-path.md).
 func BenchmarkReplay(b *testing.B) {
@@ -128,27 +141,32 @@ func BenchmarkReplay(b *testing.B) {
 	var prepareTime, applyTime int64
 	for range b.N {
 		followers, prepared, maxBlockCount := make([]*gateway.Gateway, len(recording)), make([][]any, len(recording)), 0
+		states := make([]storage.State, len(recording))
 		for index := range followers {
 			disk, err := storage.Open(b.TempDir(), storage.Options{})
 			requireNoError(b, err)
 			b.Cleanup(func() { requireNoError(b, disk.Close()) })
+			states[index] = disk.State()
 			followers[index], err = gateway.Open(gateway.Config{
 				Ledger: ir.LedgerID(index + 1), Genesis: network.Registry, Protocols: standard.NewSet(), Applications: applications,
 				Signatures: signature.NewVerifier(signature.DefaultCacheSize),
-			}, disk.State())
+			}, states[index])
 			requireNoError(b, err)
 			maxBlockCount = max(maxBlockCount, len(recording[index].Blocks))
 		}
 		runtime.GC()
 		b.StartTimer()
 		for blockIndex := range maxBlockCount {
+			if blockIndex%replayCommitInterval == 0 {
+				commitStates(b, states, storage.Position{Index: uint64(blockIndex) + 1})
+			}
 			for index, follower := range followers {
 				if blockIndex >= len(recording[index].Blocks) {
 					continue
 				}
 				blocks := recording[index].Blocks[blockIndex:]
 				if len(prepared[index]) == 0 {
-					prepareTime += measureCPU(b, func() { prepared[index] = follower.Prepare(blocks[:min(replayGroupSize, len(blocks))]...) })
+					prepareTime += measureCPU(b, func() { prepared[index] = follower.Prepare(blocks[:min(*replayGroupSize, len(blocks))]...) })
 				}
 				var digest ir.Hash
 				applyTime += measureCPU(b, func() { digest = follower.Apply(blocks[0], prepared[index][0]).Digest })
