@@ -69,7 +69,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
 		config:           config,
 		network:          config.Genesis.Network(),
-		store:            newCachedStore(store),
+		store:            store,
 		applications:     map[string]*application{},
 		outbound:         map[ir.LinkID]*outboundLink{},
 		inbound:          map[ir.LinkID]*inboundLink{},
