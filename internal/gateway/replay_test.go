@@ -69,8 +69,8 @@ func newReplayNetwork(b *testing.B, applications []app.Application) (*gatewaytes
 func recordLoad(network *gatewaytest.Network, flows []topology.Flow) []recordedLedger {
 	recording := make([]recordedLedger, len(network.Ledgers))
 	for index, ledger := range network.Ledgers {
-		ledger.OnBlock = func(block statemachine.Block, digest ir.Hash) {
-			recording[index] = recordedLedger{Blocks: append(recording[index].Blocks, block), Digest: digest}
+		ledger.OnBlock = func(block statemachine.Block, result statemachine.Result) {
+			recording[index] = recordedLedger{Blocks: append(recording[index].Blocks, block), Digest: result.Digest}
 		}
 	}
 	payloadSizes := slices.Concat(slices.Repeat([]int{128}, 14), slices.Repeat([]int{256}, 5), []int{1024})

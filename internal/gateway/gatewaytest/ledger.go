@@ -24,8 +24,8 @@ type Ledger struct {
 	IsDown bool
 	// OnEvent, if set, is called for each final event.
 	OnEvent func(*event.Event)
-	// OnBlock, if set, is called for each final block with the state digest after it.
-	OnBlock func(block statemachine.Block, digest ir.Hash)
+	// OnBlock, if set, is called for each final block with its result.
+	OnBlock func(statemachine.Block, statemachine.Result)
 
 	network      *Network
 	shadowConfig gateway.Config
@@ -131,7 +131,7 @@ func (l *Ledger) applyFinalBlocks() {
 		l.compareShadow(proposed.block, result)
 		l.auditEvents()
 		if l.OnBlock != nil {
-			l.OnBlock(proposed.block, result.Digest)
+			l.OnBlock(proposed.block, result)
 		}
 		for index, done := range proposed.waiters {
 			response, err := ir.DecodeResponse(result.Responses[index])
