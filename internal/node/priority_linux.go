@@ -1,7 +1,7 @@
 package node
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"runtime"
 	"strconv"
@@ -37,29 +37,43 @@ func checkIdlePriority() error {
 	return <-result
 }
 
-// runAtIdlePriority calls work on a thread that every other one preempts, until timeout has elapsed.
+// runAtIdlePriority calls work on a thread that every other one preempts, until deadline.
 // checkIdlePriority must have succeeded.
-func runAtIdlePriority(timeout time.Duration, work func()) {
+func runAtIdlePriority(deadline time.Time, work func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	threadID := unix.Gettid()
-	restore := func() { _ = setPolicy(threadID, unix.SCHED_NORMAL) }
-	defer time.AfterFunc(timeout, restore).Stop()
-	defer restore()
-	_ = setPolicy(threadID, unix.SCHED_IDLE)
+	if original, err := unix.SchedGetAttr(0, 0); err == nil {
+		threadID := unix.Gettid()
+		restore := func() { _ = setPolicy(threadID, original.Policy) }
+		defer time.AfterFunc(time.Until(deadline), restore).Stop()
+		defer restore()
+		_ = setPolicy(threadID, unix.SCHED_IDLE)
+		// The timer may have fired before the policy changed.
+		if !time.Now().Before(deadline) {
+			restore()
+		}
+	}
 	work()
 }
 
-// slowMonitorThread sets monitorTimerSlack on the first thread that the runtime has created. It needs CAP_SYS_NICE.
-func slowMonitorThread() error {
+// slowMonitorThread sets monitorTimerSlack on the first thread that the runtime has created, and the
+// main thread's timer slack on all later ones. It returns the number of threads.
+// It needs CAP_SYS_NICE.
+func slowMonitorThread() (threadCount int, err error) {
 	directory, err := os.Open("/proc/self/task")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer directory.Close()
-	threadIDs, err := directory.Readdirnames(2) // in the order of creation
-	if err != nil {
-		return err
+	threadIDs, listErr := directory.Readdirnames(0) // in the order of creation
+	mainSlack, readErr := os.ReadFile(getTimerSlackPath("self"))
+	if err := errors.Join(listErr, readErr); err != nil {
+		return 0, err
 	}
-	return os.WriteFile(fmt.Sprintf("/proc/%s/timerslack_ns", threadIDs[1]), strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10), 0)
+	for _, threadID := range threadIDs[2:] {
+		_ = os.WriteFile(getTimerSlackPath(threadID), mainSlack, 0) // The thread may have ended.
+	}
+	return len(threadIDs), os.WriteFile(getTimerSlackPath(threadIDs[1]), strconv.AppendInt(nil, monitorTimerSlack.Nanoseconds(), 10), 0)
 }
+
+func getTimerSlackPath(threadID string) string { return "/proc/" + threadID + "/timerslack_ns" }

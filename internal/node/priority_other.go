@@ -9,6 +9,6 @@ import (
 
 func checkIdlePriority() error { return errors.ErrUnsupported }
 
-func runAtIdlePriority(_ time.Duration, work func()) { work() }
+func runAtIdlePriority(_ time.Time, work func()) { work() }
 
-func slowMonitorThread() error { return errors.ErrUnsupported }
+func slowMonitorThread() (threadCount int, err error) { return 0, errors.ErrUnsupported }

@@ -53,7 +53,7 @@ func (n *node) configureThreads(limits resources) {
 	if err == nil {
 		// A hub's blocks have little slack, and most messages wait for them.
 		n.jobs.usesIdlePriority = limits != hubResources
-		err = slowMonitorThread()
+		err = n.jobs.updateTimerSlacks()
 	}
 	if err != nil {
 		n.logger.Info("overhead on a busy host is lower with the capability CAP_SYS_NICE", "error", err)
