@@ -27,7 +27,7 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			decision := s.findDecision(130)
 			decision.time, s.observations[129].ObservedAt = decision.Message.Deadline+1, decision.Message.Deadline+401
 		},
-		"receiver's clock is behind": func(s *scenario) { s.shiftClock(rollup, -ir.Minute) },
+		"receiver's clock is behind": func(s *scenario) { s.shiftClock(rollup, -1000) },
 		"exact challenge window":     func(s *scenario) { s.findEntry(event.Claimed, rollup, 2).time += 1000 },
 		"later claim with another root": func(s *scenario) {
 			_, second := s.repeatClaim(2, 1001)
@@ -117,6 +117,11 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleWindowShortened, func(s *scenario) { s.findEntry(event.Claimed, rollup, 2).time += 1001 }},
 		{audit.RuleWindowShortened, func(s *scenario) {
 			s.shiftClock(rollup, ir.Minute)
+			s.findDecision(2).time -= 1001
+		}},
+		{audit.RuleWindowShortened, func(s *scenario) { s.shiftClock(rollup, -1001) }},
+		{audit.RuleWindowShortened, func(s *scenario) {
+			s.findEntry(event.Claimed, rollup, 2).pruned = true
 			s.findDecision(2).time -= 1001
 		}},
 		{audit.RuleWindowShortened, func(s *scenario) { s.repeatClaim(2, 1001) }},

@@ -24,11 +24,14 @@ func (log *ledgerLog) recordClaim(time ir.Time, e *event.Event) {
 	delete(log.claimTimes, *e.Claim)
 }
 
-// checkWindow requires a hop's challenge window to have passed on the receiver's clock. The claim
-// precedes the hop's event in the receiver's log, so it is recorded unless that part was not read.
+// checkWindow requires receivedAt to be one challenge window after sentAt, and one after the claim. The
+// claim precedes the hop's event in the receiver's log, so it is recorded unless that part was not read.
 func (a *Auditor) checkWindow(m message, attempt *event.Attempt, path *pathRecord, hop int, sentAt, receivedAt ir.Time) {
 	link, window, log := attempt.Path[hop], path.windows[hop], a.getLog(path.ledgers[hop+1])
 	switch claimedAt := log.windowStarts[windowKey{link: link, sentAt: sentAt}]; {
+	case receivedAt.Sub(sentAt) < window:
+		a.addViolation(RuleWindowShortened, m.id, "hop %d of attempt %d, %s, arrived %d ms after its checkpoint's time with a challenge window of %d ms",
+			hop+1, attempt.Number, a.registry.FormatLink(link), receivedAt.Sub(sentAt), window)
 	case claimedAt != 0:
 		if elapsed := receivedAt.Sub(claimedAt); elapsed < window {
 			a.addViolation(RuleWindowShortened, m.id, "hop %d of attempt %d, %s, arrived %d ms after its claim with a challenge window of %d ms",

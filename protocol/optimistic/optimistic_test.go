@@ -11,12 +11,22 @@ import (
 
 type step = protocoltest.Step
 
-const window = 10 * ir.Minute
+const (
+	window = 10 * ir.Minute
+	// startTime is at or after the time of every result of newCheckpoint.
+	startTime ir.Time = 1 << 50
+)
 
 var deliver, advance, unfreeze = protocoltest.Deliver, protocoltest.Advance, protocoltest.Unfreeze()
 
 func newCheckpoint(height uint64, root byte) ir.Checkpoint {
-	return ir.Checkpoint{Ledger: protocoltest.Sender, Height: height, Time: 1, Root: ir.Hash{root}}
+	return ir.Checkpoint{Ledger: protocoltest.Sender, Height: height, Time: ir.Time(height), Root: ir.Hash{root}}
+}
+
+func newLink() *protocoltest.Link {
+	link := protocoltest.NewLink(optimistic.Protocol{})
+	link.Now = startTime
+	return link
 }
 
 func newSigner(memberIndex int) ir.Quorum {
@@ -39,7 +49,7 @@ func TestLinkState(t *testing.T) {
 	first, second, forged, foreign := newCheckpoint(5, 1), newCheckpoint(6, 1), newCheckpoint(5, 2), newCheckpoint(5, 1)
 	foreign.Ledger++
 	future := first
-	future.Time += 5000
+	future.Time = startTime + 5000
 	for _, test := range []struct {
 		name        string
 		steps       []step
@@ -93,7 +103,7 @@ func TestLinkState(t *testing.T) {
 			protocoltest.Execute([]byte{1, 9}, ir.CodeMalformed), protocoltest.Execute(nil, ir.CodeMalformed),
 		}},
 	} {
-		link := protocoltest.NewLink(optimistic.Protocol{})
+		link := newLink()
 		if err := link.Run(test.steps...); err != nil {
 			t.Errorf("%s: %v", test.name, err)
 		}
@@ -104,7 +114,7 @@ func TestLinkState(t *testing.T) {
 }
 
 func TestDeliveriesPruneTheStore(t *testing.T) {
-	link := protocoltest.NewLink(optimistic.Protocol{})
+	link := newLink()
 	for height := uint64(1); height <= 640; height++ {
 		genuine := newCheckpoint(height, 1)
 		if err := link.Run(claim(0, 0, "", genuine), claim(1, 0, "", newCheckpoint(height, 2)), advance(window), deliver(genuine, "")); err != nil {
@@ -118,7 +128,7 @@ func TestDeliveriesPruneTheStore(t *testing.T) {
 }
 
 func TestLogListsEveryClaimOnceInPages(t *testing.T) {
-	link := protocoltest.NewLink(optimistic.Protocol{})
+	link := newLink()
 	var expected, listed []ir.Checkpoint
 	for height := uint64(1200); height > 0; height-- {
 		expected = append(expected, newCheckpoint(height, 1))
@@ -141,7 +151,7 @@ func TestLogListsEveryClaimOnceInPages(t *testing.T) {
 }
 
 func TestSignedTransactionBindsNetworkLinkAndRole(t *testing.T) {
-	link, checkpoints := protocoltest.NewLink(optimistic.Protocol{}), []ir.Checkpoint{newCheckpoint(1, 1)}
+	link, checkpoints := newLink(), []ir.Checkpoint{newCheckpoint(1, 1)}
 	for role, unsigned := range map[string]optimistic.Unsigned{
 		optimistic.RoleProposer: optimistic.NewClaim(0, checkpoints), optimistic.RoleWatcher: optimistic.NewChallenge(checkpoints),
 	} {
