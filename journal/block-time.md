@@ -163,7 +163,7 @@ member and one wrong clock would halt a new ledger. A member that starts later t
 | Log the stored claim time with the acceptance | Not built. The audit would trust the value that it checks |
 | The receiver logs `Claimed` and `Accepted` per checkpoint, and the audit subtracts the receiver's block times | Chosen |
 
-The rule is stricter than before: the sender's finality delay no longer counts towards the window, and a hop without an accepted claim is a violation. The new
+The sender's finality delay no longer counts towards the window, and a hop without an accepted claim is a violation. The new
 planted bug, a window that starts at the sender's time, satisfies the old rule by construction; seed 7 catches it.
 
 ### Ledgers that are far apart
@@ -175,3 +175,19 @@ the height as a checkpoint's time, up to 2^50; they now use the link's start tim
 A destination further down the path that is far behind still refuses, which is its protection against a hub that skips the window. Holding the batch there was
 not built: one sender's wrong clock would block a hub's link for all sources. `distant_clocks_test.go` shows that the message then executes once when the clocks agree, or else expires
 and settles.
+
+### Review of the restored checks
+
+A reviewer who wrote none of it read bac755b, 9da0407, a47b2ab, 7bf259d and df20978. Verdict: accepted, after two corrections. No seed, timeout, limit or
+workload of a fault test changed. The values from before the relaxation were never committed, so they were compared with this file.
+
+| Change | Verdict |
+|---|---|
+| The simulator's 3 ms and ±100 ms; the ledger test's 60 s | As strict as before, with the same seeds. `TestRandomFaultsWithMaxClockSpread` is stricter |
+| `window_shortened` from the claim | **Not as strict.** It passed a batch within one window of its checkpoint's time if the claim was older, and called a short hop unverifiable if the claim was pruned. The old rule reported both. Since a47b2ab the receiver meets the old rule at any clock offset, so the audit now applies both. The valid history with a receiver 60 s behind is now 1,000 ms behind, the fixture's margin, and 1,001 ms is a violation |
+| Checkpoint time 1 in the tests of `protocol/optimistic` | **Weaker.** With equal times they could not notice a claim that is stored or listed with another one's time. The times are the heights again, and the link's clock starts at 2^50 |
+| `StartLog(rollup, 3)` instead of 1 | Equivalent. The fixture has one block per event, and `Claimed` and `Accepted` now precede message 1's decision |
+| Clock corrections | No fault found. A stored correction is clamped to the inherited or measured bounds and then to the median, and moves finality by at most 2 ms. A leader that waits for samples is not current, so it serves no read without a clock |
+
+With both rules, simulator seeds 1 to 60 and 871 pass. So do ledger seeds 45 and 573 of both skewed tests. The 20,000 and 3,000 seeds and the planted bugs
+were not run again. One limit remains: checkpoints with equal times are all audited against the first one's claim.

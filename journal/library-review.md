@@ -36,3 +36,33 @@ old heights bisects the history 2,048 times on the leader's actor.
 - **Roaring v2.37.0.** `sequenceSet` agrees with a map across container and 2^32 boundaries, run conversion and JSON.
 - **The chain checker** has rules A1 to A5, C1 to C8, H1 to H11, P1 to P11 and S1 to S3 in the specification's order. No way was found to forge,
   replay, re-path or fail a message early with a hub's keys or a relayer, or to make replicas diverge or panic. The JSON form and the revision rules were not reviewed.
+
+## Second review: the changes after `baseline`
+
+Another reviewer, who wrote none of the code, read mainly the commits after 28472e8. None of the faults loses data or gives a wrong answer.
+
+| Fault | Evidence before the fix | Fix |
+|---|---|---|
+| The Go runtime's monitor creates threads when system calls block (`retake`), and Linux gives a new thread its creator's timer slack. Any goroutine's timers, the actor's included, could then fire 10 ms late | `TestOnlyTheMonitorKeepsItsTimerSlack`: 11 to 13 threads inherited it. None had in 334 replicas after 100 s, so it needs a burst of blocked calls | The first job after the number of threads changes resets the other threads' slack |
+| The timer that ends a job's idle priority could fire before the priority was set, and the job then kept it to its end. A collection before the job did not count towards its slack | By reading | One deadline, checked again after the change of policy |
+| A job left its thread with `SCHED_NORMAL`, whatever policy the operator had set | By reading | Restore the original; `TestIdlePriorityEndsWithTheOriginalPolicy` |
+
+**Open, by reading only.** No timer runs while the runtime stops the world. If a collection starts during a job at idle priority, the actor waits until the kernel
+runs that thread, beyond the job's deadline. `isCollectionNear` makes that rare but does not foresee the job's own allocations. It costs time, on a saturated host only.
+
+Checked without a finding, by reading:
+
+- **curve25519-voi.** `ScMinimalVartime` is exactly S < L. `big.Int.DivMod` is Euclidean, so the negative base sum reduces correctly, and the cofactor
+  removes what the reduction changes for a mixed-order key. A fingerprint only finds a candidate: a repeat is compared in full and a cached check by SHA-256.
+  A skipped check always follows an invalid one of its own group and belongs to no other group.
+- **The chain checker** keeps the order of A1 to A5 and H1 to H11. `Hop.CheckpointDigest` has one writer, and offline verification decodes under the trusted
+  network ID. A set of leaves has one Merkle proof, so a decoded proof can be reused.
+- **Reused memory.** Decoded packets refer to nothing in the pooled linker. A published body is the queue's copy, which a `Store` lets callers keep.
+  Handlers never nest.
+- **Pebble.** The option's documentation says that 0 disables tombstone compactions, but `EnsureDefaults` replaces 0; the code's -1 is right. Each prefetch has
+  its own iterator, `close` waits for it, and pairs from a job that outlasts a commit are dropped.
+- **Padded log writes** put zeros only after the last record. A recovered segment is never appended to, so they cannot erase the records by which `wasSynced`
+  tells damage from a torn write.
+- **Reads without a barrier** return only a verdict or an accepted batch, from a current replica; every other answer and every error takes the barrier. A
+  stale replica's proof has the epoch and the revisions of its own state. `ReadByClock` is off unless a client asks for it.
+- **etcd raft and Connect.** No call to Raft changed its order. Each hedged request has its own `connect.Request`.
