@@ -52,6 +52,11 @@ func (r namedReplica) FollowQuery(_ context.Context, _ *connect.Request[hopgatev
 	return stream.Send(&hopgatev1.FollowQueryResponse{Response: []byte(r.name)})
 }
 
+// GetOverview returns the request's ClientTimeHeader as the ledger's name.
+func (r namedReplica) GetOverview(_ context.Context, request *connect.Request[hopgatev1.GetOverviewRequest]) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
+	return connect.NewResponse(&hopgatev1.GetOverviewResponse{Ledger: request.Header().Get(hopgatev1.ClientTimeHeader)}), nil
+}
+
 // GetDestinationStatus blocks on B-r1.
 func (r namedReplica) GetDestinationStatus(ctx context.Context, _ *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
 	if r.name == "B-r1" {
@@ -62,9 +67,10 @@ func (r namedReplica) GetDestinationStatus(ctx context.Context, _ *connect.Reque
 }
 
 // startNamedReplicas returns a client that never fails over after a timeout.
-func startNamedReplicas(t *testing.T, preferFollowers bool) (*replicaGroup, *client.Client) {
+func startNamedReplicas(t *testing.T, options client.Options) (*replicaGroup, *client.Client) {
+	options.FailoverTimeout = time.Hour
 	group := &replicaGroup{leaderName: "B-r1"}
-	return group, startFakeNetwork(t, newTopology("AB"), client.Options{FailoverTimeout: time.Hour, PreferFollowers: preferFollowers},
+	return group, startFakeNetwork(t, newTopology("AB"), options,
 		func(name string) hopgatev1connect.LedgerServiceHandler {
 			return namedReplica{replicaGroup: group, name: name}
 		})
@@ -96,7 +102,7 @@ func expectReaders(t *testing.T, sdk *client.Client, expectedNames ...string) {
 }
 
 func TestReadsMoveToNewLeader(t *testing.T) {
-	group, sdk := startNamedReplicas(t, false)
+	group, sdk := startNamedReplicas(t, client.Options{})
 	group.setState("B-r3")
 	expectReaders(t, sdk, "B-r1", "B-r3")
 	group.setState("B-r3", "B-r3")
@@ -106,7 +112,7 @@ func TestReadsMoveToNewLeader(t *testing.T) {
 }
 
 func TestPreferFollowers(t *testing.T) {
-	group, sdk := startNamedReplicas(t, true)
+	group, sdk := startNamedReplicas(t, client.Options{PreferFollowers: true})
 	expectReaders(t, sdk, "B-r2", "B-r2")
 	group.setState("B-r2")
 	expectReaders(t, sdk, "B-r2", "B-r3")
@@ -123,9 +129,18 @@ func TestPreferFollowers(t *testing.T) {
 }
 
 func TestStatusIsHedgedToSecondReplica(t *testing.T) {
-	_, sdk := startNamedReplicas(t, false)
+	_, sdk := startNamedReplicas(t, client.Options{})
 	if status := getStatus(t, sdk, "A/B/inbox/1"); string(status.Result) != "B-r2" {
 		t.Errorf("the status is %+v, expected the result B-r2", status)
 	}
 	expectReaders(t, sdk, "B-r1")
+}
+
+func TestOnlyClockReadsSendTheClientTime(t *testing.T) {
+	for _, clockReads := range []bool{false, true} {
+		_, sdk := startNamedReplicas(t, client.Options{ClockReads: clockReads})
+		if overview, err := sdk.GetOverview(t.Context(), "B"); err != nil || (overview.Ledger != "") != clockReads {
+			t.Errorf("with ClockReads %v the header is %q and the error is %v", clockReads, overview.GetLedger(), err)
+		}
+	}
 }

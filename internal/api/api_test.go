@@ -112,6 +112,14 @@ clients: [{name: alice}]
 		t.Errorf("%s is %q, expected %q", hopgatev1.LeaderHeader, actual, leaderName)
 	}
 
+	for text, isValid := range map[string]bool{"1700000000000": true, "-1": false, "now": false} {
+		request := connect.NewRequest(&hopgatev1.GetOverviewRequest{})
+		request.Header().Set(hopgatev1.ClientTimeHeader, text)
+		if _, err := service.GetOverview(t.Context(), request); (err == nil) != isValid || !isValid && connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("%s: %s gives the error %v", hopgatev1.ClientTimeHeader, text, err)
+		}
+	}
+
 	authority, err := network.Directory.LoadAuthority()
 	mustSucceed(t, err)
 	mustSucceed(t, network.Directory.SaveClient(authority, "unregistered", signature.NewPrivateKey(signature.Seed{1})))

@@ -25,6 +25,8 @@ type barrierReplica struct {
 	leaderName   string
 	barrierErr   *ir.Error
 	barrierCount int
+	// callerTime is that of the last ReadByClock.
+	callerTime ir.Time
 	// catchUp runs in each barrier.
 	catchUp func()
 }
@@ -42,6 +44,11 @@ func (r *barrierReplica) Read(done func(statemachine.Machine, *ir.Error)) {
 		return
 	}
 	r.catchUp()
+	done(r.machine, nil)
+}
+
+func (r *barrierReplica) ReadByClock(callerTime ir.Time, done func(statemachine.Machine, *ir.Error)) {
+	r.callerTime = callerTime
 	done(r.machine, nil)
 }
 
@@ -115,6 +122,17 @@ func TestOnlyTerminalAnswersOmitTheBarrier(t *testing.T) {
 					t.Errorf("barrierCount is %d, expected %d", f.replica.barrierCount, test.expectedBarrierCount)
 				}
 			})
+		}
+	}
+}
+
+func TestClientTimeSelectsReadByClock(t *testing.T) {
+	for _, clientTime := range []ir.Time{0, 1234} {
+		f, c := newReadFixture(t), getCaller(newClientContext(t, "admin"))
+		c.clientTime = clientTime
+		_, err := f.ListArrivals(context.WithValue(t.Context(), callerKey{}, c), connect.NewRequest(&hopgatev1.ListArrivalsRequest{Link: f.arrivals[0].Link}))
+		if err != nil || f.replica.callerTime != clientTime || (f.replica.barrierCount == 1) != (clientTime == 0) {
+			t.Errorf("clientTime %d: callerTime is %d and barrierCount is %d, with the error %v", clientTime, f.replica.callerTime, f.replica.barrierCount, err)
 		}
 	}
 }
