@@ -1,6 +1,7 @@
 package agents_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -141,5 +142,22 @@ func TestSignersSignOnlyCertifiedCheckpointsOfTheirLedgers(t *testing.T) {
 				t.Errorf("%s: signed is %t for %+v", test.role, isSigned, request.Checkpoint)
 			}
 		}
+	}
+}
+
+func TestProposersDoNotScanTheOutboxOfALinkThatDelivers(t *testing.T) {
+	// A page of a scan has over 8 KiB, and every other frame for a proposer is far smaller.
+	const maxFrameSize = 4 << 10
+	f := newFixture(t, optimistic.Name, 12*ir.Second)
+	proposers, scanFrameCount := f.profile.KeySets[optimistic.RoleProposer].Members, 0
+	f.World.Filter = func(_, to string, frame []byte) bool {
+		if slices.Contains(proposers, to) && len(frame) > maxFrameSize {
+			scanFrameCount++
+		}
+		return true
+	}
+	f.send(40 * time.Second)
+	if executed := f.getOverview(destination).Totals.Executed; executed == 0 || scanFrameCount > 0 {
+		t.Errorf("%d messages executed with %d pages of scans, expected no scan", executed, scanFrameCount)
 	}
 }

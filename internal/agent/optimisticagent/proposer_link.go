@@ -156,10 +156,25 @@ func (l *proposerLink) probeHead() {
 			return
 		}
 		l.sender.ReadPositions(l.id, head, 1, func(checkpoints []ir.Checkpoint, _ *ir.Error) {
-			if len(checkpoints) == 1 && !slices.ContainsFunc(l.candidates, func(other *candidate) bool {
-				return other.checkpoint == checkpoints[0]
-			}) {
-				l.addCandidate(&candidate{checkpoint: checkpoints[0], isProbe: true})
+			if len(checkpoints) == 1 {
+				l.checkHeadClaim(head, checkpoints[0])
+			}
+		})
+	})
+}
+
+// checkHeadClaim adds a probe if the claim of the batch head is missing and the receiver still waits
+// for that batch. A leader's speculative view can also report a claim that was just delivered as
+// missing, which must not cause a scan of the whole outbox.
+func (l *proposerLink) checkHeadClaim(head uint64, checkpoint ir.Checkpoint) {
+	l.queryStatuses([]ir.Checkpoint{checkpoint}, func(response optimistic.StatusResponse, err *ir.Error) {
+		if err != nil || response.Claims[0].State != optimistic.StateMissing {
+			return
+		}
+		l.getHead(func(current uint64, err *ir.Error) {
+			isCandidate := slices.ContainsFunc(l.candidates, func(other *candidate) bool { return other.checkpoint == checkpoint })
+			if err == nil && current == head && !isCandidate {
+				l.addCandidate(&candidate{checkpoint: checkpoint, isProbe: true})
 			}
 		})
 	})
