@@ -64,6 +64,69 @@ cost 3.7 ms of CPU, so an idle replica should not commit on a timer when nothing
 
 Short cold queues were copied repeatedly until each got its own files (`overload.md`).
 
+## The real challenge window
+
+With 5 million messages waiting, the tail was much worse than with a 15 s window (`cpu.md`). This kernel evicts cold pages within minutes,
+so the event loop read them from the disk.
+
+### Proposers scanned whole outboxes
+
+I first took the outbox reads for the relayers'. Then the logs of a real-window run showed a standby proposer taking over about 130 times a minute,
+from the moment that the first windows ended. After 16 minutes one rollup's replica had read 7.8 GB, and each of its peers 0.25 GB.
+
+A proposer checks periodically that the receiver's next batch is claimed, but asked for the claim one tick after it had learned the batch. On a receiver with
+short finality the batch was delivered by then. The leader's speculative overlay combines an older link record with the final state, in which the claim is deleted, so it answered
+"missing" instead of "passed". The proposer then read the whole outbox on the sender's event loop, and looked up each claim on the receiver's.
+
+It now scans only if the receiver still waits for that batch after the answer. In a simulated 40 s with a 12 s window, the pages of scans fell from 9 to 0. The overlay's
+answer is unchanged: rebuilding it for each query would execute every pending claim again.
+
+### Storage
+
+`BenchmarkChallengeWindow` simulates 50 minutes of an ordinary replica with three optimistic links, and evicts the page cache every minute. One run per row, on four
+busy cores. Each row includes those above it, except the ones in parentheses.
+
+| Change | CPU s | Written MB | Read MB | Read on the loop, MB | Disk MB at 25; 43; 50 min |
+|---|---|---|---|---|---|
+| Start, with the cache of pairs | 45.8 | 5,274 | 2,508 | 879 | 219; 233; 219 |
+| Prefetching | 44.5 | 5,271 | 2,526 | 121 | 213; 231; 224 |
+| A commit every 20 s instead of 10 | 29.8 | 3,123 | 2,645 | 144 | 211; 229; 211 |
+| Files by lifetime, idle files collected, index entries read ahead by the commit | 23.6 | 2,672 | 1,119 | 104 | 204; 202; 208 |
+| (`L0CompactionThreshold` 24 instead of 8) | 22.9 | 2,660 | 1,135 | 106 | 202; 202; 206 |
+| (No compression) | 23.2 | 2,779 | 1,170 | 104 | 204; 204; 209 |
+| (`LBaseMaxBytes` 64 MiB instead of 8) | 25.1 | 2,671 | 1,139 | 106 | 203; 201; 205 |
+| **No compactions for tombstone density** | 16.7 | 2,238 | 1,126 | 105 | 205; 202; 208 |
+| (`L0CompactionThreshold` 16; 32) | 15.5; 15.3 | 2,155; 2,116 | 1,057; 1,025 | 105 | |
+
+The threshold had no effect at first, which led to the cause: each flush is dense in tombstones and spans all keys, so Pebble compacted after every one. Without that rule
+compactions took 2.2 s instead of 7.4. Higher thresholds then moved work onto the loop (`Get` 1.7, 2.2 and 3.1 s), so I kept 8.
+
+The reads that remain on the loop follow each eviction by seconds. They fit the last commit's short-lived records, which are not prefetched. The benchmark does not cover the
+queue of batch timestamps, with which a follower reads no batch at all.
+
+Two ledgers with one optimistic link and a 7-minute window ran side by side at 1,500 messages/s for 18 minutes, before and after the storage changes. Neither had the proposers' fix, and the
+builds differed in a few other commits. Both audits were clean.
+
+| | Written GB | Read MB | Replica CPU s | Disk MiB at 18 min | Largest RSS MiB | Overhead p99 ms |
+|---|---|---|---|---|---|---|
+| Before | 13.6 | 344 | 341 | 3,250 | 148 | 217 |
+| After | 10.6 | 76 | 315 | 2,800 | 161 | 216 |
+
+So the tail did not change at this size.
+
+### The log
+
+An append that ends inside an evicted page of a reused segment reads that page first. Padding it with zeros took the reads of `BenchmarkColdLog` from 3,994 to 40 bytes per append.
+In the same run I kept spare segments for a decaying peak, expecting fewer zero-filled ones. The writes did not fall (113 and 116 KB per 100 KB append), so I removed that.
+
+The 20 s commit interval costs log space: the reference network's logs took 8.1 to 9.6 GiB, against 6.3 GiB in an earlier, shorter run. The busiest ledgers reach 16 MiB of changes first and gain nothing
+from it. A higher `CommitBytes` was not tried; it costs memory and makes larger bursts of writes.
+
+### Why the disk still grew after 25 minutes
+
+From the code, every queue is bounded. A message that crosses two optimistic links stays unsettled for 40 minutes, a link's arrivals take at least 22 minutes to reach their
+limit, and quiet ledgers fill their event quota slowly. The benchmark has the first two and is level. The reference network needs a run of about 45 minutes to show it, which I did not make.
+
 ## What Pebble needed
 
 - Its compaction scheduler wakes every 100 ms. The constructor without the timer has "ForTest" in its name, but is correct for a
