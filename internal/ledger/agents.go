@@ -22,6 +22,7 @@ type subscriber struct {
 	name              string
 	topics            []byte
 	expiresAt, sentAt time.Duration
+	deferredFrames    [][]byte
 }
 
 type topicData struct {
@@ -96,11 +97,15 @@ func (r *Replica) sendToSubscriber(receiver *subscriber, frame []byte) {
 	r.env.Send(receiver.name, frame)
 }
 
-// keepSubscribersAlive drops the expired subscribers and sends the status to the quiet ones.
+// keepSubscribersAlive drops the expired subscribers and sends the deferred publications, or the status to a quiet one.
 func (r *Replica) keepSubscribersAlive() {
 	now := r.env.Elapsed()
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool { return now >= s.expiresAt })
 	for _, receiver := range r.subscribers {
+		for _, frame := range receiver.deferredFrames {
+			r.sendToSubscriber(receiver, frame)
+		}
+		receiver.deferredFrames = nil
 		if now-receiver.sentAt >= heartbeatInterval {
 			r.sendToSubscriber(receiver, r.encodeStatus())
 		}
@@ -145,7 +150,11 @@ func (r *Replica) publish(ended *publication) {
 			Height: ended.height, Topic: output.topic, Certificate: ended.certificate, Statement: ended.statement, Data: output.data,
 		}.Encode()
 		for _, receiver := range r.subscribers {
-			if len(frame) <= actor.MaxFrameSize && slices.Contains(receiver.topics, byte(output.topic)) {
+			switch {
+			case len(frame) > actor.MaxFrameSize || !slices.Contains(receiver.topics, byte(output.topic)):
+			case output.topic >= statemachine.FirstDeferredTopic:
+				receiver.deferredFrames = append(receiver.deferredFrames, frame)
+			default:
 				r.sendToSubscriber(receiver, frame)
 			}
 		}

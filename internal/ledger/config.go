@@ -83,7 +83,7 @@ func (c *Config) setDefaults() {
 // getPrepareLead returns how long before its finality a block's Prepare starts. A longer finality
 // delay gives larger groups of blocks, which need more time.
 func (c *Config) getPrepareLead() time.Duration {
-	return min(max(c.FinalityDelay.Std()/3, minPrepareLead), maxGroupSpan)
+	return min(max(c.FinalityDelay.Std()/3, minPrepareLead), maxPrepareLead)
 }
 
 func (c *Config) validate(name string) error {

@@ -353,10 +353,12 @@ func (g *testGroup) startAgent() *testAgent {
 }
 
 // subscribe collects the heights of valid publications, and fails the test if they are out of order.
-func (g *testGroup) subscribe(agent *testAgent) *[]uint64 {
+func (g *testGroup) subscribe(agent *testAgent) *[]uint64 { return g.subscribeToTopic(agent, testTopic) }
+
+func (g *testGroup) subscribeToTopic(agent *testAgent, topic statemachine.Topic) *[]uint64 {
 	var heights []uint64
 	g.world.Post(agent.env.Name(), func() {
-		agent.Subscribe(testTopic, func(publication ledgerclient.Publication) {
+		agent.Subscribe(topic, func(publication ledgerclient.Publication) {
 			g.checkCertificate(publication.Statement, publication.Certificate)
 			height := binary.BigEndian.Uint64(publication.Statement)
 			if height > uint64(len(g.blocks)) || len(heights) > 0 && height <= heights[len(heights)-1] || len(publication.Data) == 0 {

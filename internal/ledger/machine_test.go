@@ -110,7 +110,7 @@ func (m *testMachine) Apply(block statemachine.Block, prepared any) statemachine
 	if len(block.Transactions) > 0 {
 		result.Statement = encodeStatement(block.Height)
 		result.Publish = func(topic statemachine.Topic) []byte {
-			if topic != testTopic {
+			if topic != testTopic && topic != statemachine.FirstDeferredTopic {
 				return nil
 			}
 			return block.Transactions[0]

@@ -10,15 +10,16 @@ import (
 )
 
 const (
-	// minPrepareLead is the least time from the start of a block's Prepare to its finality.
+	// Bounds of the time from the start of a block's Prepare to its finality.
 	minPrepareLead = 170 * time.Millisecond
+	maxPrepareLead = time.Second
 	// A block is prepared at the first event within prepareSlack of its lead. A timer fires only if
 	// there is none, which saves that wake-up under load.
 	prepareSlack = 60 * time.Millisecond
 	// maxApplyDelay is how long after finality a replica may apply a block that nobody waits for.
 	maxApplyDelay = 300 * time.Millisecond
 	// One Prepare takes the committed blocks that follow its first one within these bounds.
-	maxGroupSpan  = time.Second
+	maxGroupSpan  = 2500 * time.Millisecond
 	maxGroupBytes = 2 << 20
 	// Bounds of the groups that are being prepared, and of the blocks prepared but not applied.
 	maxPreparingCount = 8

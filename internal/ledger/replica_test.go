@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -349,6 +350,26 @@ func TestPublicationsSurviveBadSigners(t *testing.T) {
 	g.world.RunFor(time.Second)
 	if len(*heights) != len(g.blocks) || leader.counters.SignatureTimeouts == 0 {
 		t.Fatalf("%d publications of %d blocks, with %d timeouts", len(*heights), len(g.blocks), leader.counters.SignatureTimeouts)
+	}
+}
+
+func TestDeferredPublicationsArriveTogether(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	g.waitForLeader()
+	heights := g.subscribeToTopic(g.startAgent(), statemachine.FirstDeferredTopic)
+	g.world.RunFor(time.Second)
+	stopLoad, arrivalCount := g.startLoad(10*time.Millisecond), 0
+	for range 200 {
+		previousCount := len(*heights)
+		if g.world.RunFor(20 * time.Millisecond); len(*heights) > previousCount {
+			arrivalCount++
+		}
+	}
+	stopLoad()
+	g.world.RunFor(2 * time.Second)
+	if len(*heights) != len(g.blocks) || arrivalCount == 0 || arrivalCount > len(g.blocks)/4 {
+		t.Fatalf("%d publications of %d blocks arrived at %d times", len(*heights), len(g.blocks), arrivalCount)
 	}
 }
 

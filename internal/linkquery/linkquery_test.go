@@ -111,7 +111,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 
 func TestPublicationsOmitWaitingAndExcessBodies(t *testing.T) {
 	server, client := newStubServer(t, ir.MaxBatchSize, optimisticLink, committeeLink, committeeLink, committeeLink, committeeLink)
-	for topic, expected := range map[statemachine.Topic][]bool{TopicBatches: {false, true, true, true, false}, TopicWindowed: {false}} {
+	for topic, expected := range map[statemachine.Topic][]bool{TopicBatches: {false, true, true, true, false}, TopicWindowed: {false}, TopicWindowedDeferred: {false}} {
 		publication, err := client.DecodePublication(server.checkpoint.Encode(), ir.Quorum{}, Publish(server.registry, topic, server.deliveries))
 		var hasBody []bool
 		for _, batch := range publication.Batches {

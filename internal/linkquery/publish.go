@@ -13,6 +13,8 @@ const (
 	TopicBatches statemachine.Topic = 1 + iota
 	// TopicWindowed lists, without bodies, the batches on links that have a challenge window.
 	TopicWindowed
+	// TopicWindowedDeferred has the data of TopicWindowed.
+	TopicWindowedDeferred = statemachine.FirstDeferredTopic
 )
 
 // maxPublishedBytes bounds the bodies in a publication. Subscribers read the others from the outbox.
@@ -46,7 +48,7 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 	for _, delivery := range deliveries {
 		profile := current.GetProfile(delivery.Link)
 		hasWindow := profile != nil && profile.Link.ChallengeWindow > 0
-		if topic != TopicBatches && (topic != TopicWindowed || !hasWindow) {
+		if topic != TopicBatches && (topic != TopicWindowed && topic != TopicWindowedDeferred || !hasWindow) {
 			continue
 		}
 		encoded = encoded[:0]

@@ -17,6 +17,10 @@ type Block struct {
 // Topic names a feed of certified publications.
 type Topic uint8
 
+// FirstDeferredTopic and the topics above it are for subscribers that do not wait for a publication.
+// They get several at once with the leader's keep-alive, which saves their wake-ups.
+const FirstDeferredTopic Topic = 128
+
 // Result is the effect of one block.
 type Result struct {
 	// Responses has one element per transaction, for the client that submitted it.

@@ -47,7 +47,7 @@ func installWatcher(host *agent.Host) {
 		isServed[link.id] = true
 		if !isSubscribed[link.sender.ID] {
 			isSubscribed[link.sender.ID] = true
-			link.sender.Subscribe(linkquery.TopicWindowed, observe)
+			link.sender.Subscribe(linkquery.TopicWindowedDeferred, observe)
 		}
 		link.receiver.WatchLeader(func() { link.needsRewind = true })
 		host.Repeat(min(max(assignment.Profile.Link.ChallengeWindow.Std()/3, minWatchInterval), maxWatchInterval), link.readLog)
