@@ -40,8 +40,8 @@ type fixture struct {
 func newFixture(t *testing.T, protocolName string, window ir.Duration) *fixture {
 	t.Helper()
 	description, err := topology.Parse(fmt.Appendf(nil, `
-ledgers: [{name: a, replicas: 4, finality_delay_ms: %[1]d}, {name: b, replicas: 4, finality_delay_ms: %[1]d}]
-links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), protocolName))
+ledgers: [{name: a, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}, {name: b, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}]
+links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), protocolName, sendInterval.Milliseconds()))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,7 @@ type Config struct {
 	// Replicas names the members' processes, in the order of their validator keys.
 	Replicas      []string
 	FinalityDelay ir.Duration
-	// BlockInterval is the least time between two blocks that are neither full nor due earlier. The default is 40 ms.
+	// BlockInterval is the least time between two blocks that are neither full nor due earlier. The default is 50 ms.
 	// A leader that is short of CPU adds up to 110 ms.
 	BlockInterval ir.Duration
 	// Disk stays owned by the caller, who closes it once offloaded work has ended. One Log.Append
@@ -66,7 +66,7 @@ type Config struct {
 }
 
 func (c *Config) setDefaults() {
-	c.BlockInterval = cmp.Or(c.BlockInterval, 40)
+	c.BlockInterval = cmp.Or(c.BlockInterval, 50)
 	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 480*time.Millisecond))
 	c.CommitInterval = cmp.Or(c.CommitInterval, 20*time.Second)
 	c.CommitBytes = cmp.Or(c.CommitBytes, 16<<20)

@@ -21,6 +21,7 @@ import (
 const (
 	testLedger        ir.LedgerID = 3
 	testFinalityDelay ir.Duration = 400
+	testBlockInterval ir.Duration = 40
 )
 
 type testReplica struct {
@@ -72,7 +73,7 @@ type testGroup struct {
 func newStoppedGroup(t testing.TB, size int, configure func(*Config)) *testGroup {
 	g := &testGroup{t: t, getTime: time.Now, admissions: map[string]admissionRecord{}}
 	keyring := signature.Keyring{}
-	g.config = Config{Ledger: testLedger, FinalityDelay: testFinalityDelay, Keyring: keyring}
+	g.config = Config{Ledger: testLedger, FinalityDelay: testFinalityDelay, BlockInterval: testBlockInterval, Keyring: keyring}
 	for index := range size {
 		name := fmt.Sprintf("replica%d", index)
 		g.config.Replicas = append(g.config.Replicas, name)

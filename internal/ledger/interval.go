@@ -32,10 +32,10 @@ func (r *Replica) getBlockInterval() time.Duration {
 	return r.config.BlockInterval.Std() + r.getStretch()
 }
 
-// advanceNextBlock closes the open block at dueAt, but leaves a quarter of the configured interval and
+// advanceNextBlock closes the open block at dueAt, but leaves 2/5 of the configured interval and
 // twice the stretch, so that late transactions add no blocks to a machine without spare CPU.
 func (r *Replica) advanceNextBlock(dueAt ir.Time) {
 	p := &r.proposer
-	earliest := p.lastBlockAt + r.config.BlockInterval.Std()/4 + 2*r.getStretch()
+	earliest := p.lastBlockAt + r.config.BlockInterval.Std()*2/5 + 2*r.getStretch()
 	p.nextBlockAt = min(p.nextBlockAt, max(earliest, r.toDeadline(toClockValue(dueAt))))
 }

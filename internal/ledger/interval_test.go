@@ -9,8 +9,8 @@ import (
 
 func TestDueTransactionClosesItsBlockEarly(t *testing.T) {
 	t.Parallel()
-	for transaction, expected := range map[string]ir.Duration{"not due": 40, "due in 90": 40, "due in 20": 22, "due in -50": 10} {
-		g := newTestGroup(t, 1, 4, nil)
+	for transaction, expected := range map[string]ir.Duration{"not due": 50, "due in 90": 50, "due in 30": 32, "due in -50": 20} {
+		g := newTestGroup(t, 1, 4, func(config *Config) { config.BlockInterval = 0 })
 		leader := g.waitForLeader()
 		g.world.RunFor(time.Second)
 		g.submitNext(leader)

@@ -8,15 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func getPolicy(t *testing.T) uint32 {
-	attributes, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		t.Error(err)
-		return 0
-	}
-	return attributes.Policy
-}
-
 func TestOneJobHasIdlePriorityWithinItsSlack(t *testing.T) {
 	if err := checkIdlePriority(); err != nil || getPolicy(t) != unix.SCHED_NORMAL {
 		t.Skipf("the test needs CAP_SYS_NICE and the normal policy: %v", err)

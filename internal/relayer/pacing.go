@@ -11,7 +11,7 @@ import (
 // sender made the batches, or minCatchUpBytesPerSecond if that is more, after a burst of pacingBurst.
 const (
 	catchUpSpeed             = 2.25
-	minCatchUpBytesPerSecond = 128 << 10
+	minCatchUpBytesPerSecond = 32 << 10
 	pacingBurst              = time.Second
 )
 
