@@ -38,6 +38,8 @@ type quorumClock struct {
 	// Until warmupEnd, block times have at least warmupOffset, which is close to the median's upper
 	// bound. Better samples then shorten no window.
 	warmupOffset, warmupEnd time.Duration
+	// steppedTo is the quorum's time after a leader's last forward step by more than maxClockLead.
+	steppedTo time.Duration
 	// corrections is set on a leader.
 	corrections clockCorrections
 	isKnown     bool
@@ -112,10 +114,14 @@ func (r *Replica) updateLeaderClock() {
 		c.clampToMedian(clocks.lows[rank-unknownCount], clocks.highs[rank])
 	}
 	r.updateClockCorrections(minSampledAt)
+	previousOffset := c.offset
 	c.applyPendingOffsets(now, r.config.FinalityDelay.Std())
 	if r.log.last.index <= max(r.applied.index, 1) && len(r.proposer.proposals) == 0 {
 		// No block is pending (entry 1 is never a block), so a forward step makes none final early.
 		c.offset, c.nextOffset.value = c.ledgerOffset, c.ledgerOffset
+	}
+	if c.offset > previousOffset+maxClockLead {
+		c.steppedTo = now + c.offset
 	}
 }
 

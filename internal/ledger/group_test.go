@@ -21,7 +21,6 @@ import (
 const (
 	testLedger        ir.LedgerID = 3
 	testFinalityDelay ir.Duration = 400
-	testBlockInterval ir.Duration = 40
 )
 
 type testReplica struct {
@@ -73,7 +72,7 @@ type testGroup struct {
 func newStoppedGroup(t testing.TB, size int, configure func(*Config)) *testGroup {
 	g := &testGroup{t: t, getTime: time.Now, admissions: map[string]admissionRecord{}}
 	keyring := signature.Keyring{}
-	g.config = Config{Ledger: testLedger, FinalityDelay: testFinalityDelay, BlockInterval: testBlockInterval, Keyring: keyring}
+	g.config = Config{Ledger: testLedger, FinalityDelay: testFinalityDelay, Keyring: keyring}
 	for index := range size {
 		name := fmt.Sprintf("replica%d", index)
 		g.config.Replicas = append(g.config.Replicas, name)
@@ -354,7 +353,9 @@ func (g *testGroup) startAgent() *testAgent {
 }
 
 // subscribe collects the heights of valid publications, and fails the test if they are out of order.
-func (g *testGroup) subscribe(agent *testAgent) *[]uint64 { return g.subscribeToTopic(agent, testTopic) }
+func (g *testGroup) subscribe(agent *testAgent) *[]uint64 {
+	return g.subscribeToTopic(agent, testTopic)
+}
 
 func (g *testGroup) subscribeToTopic(agent *testAgent, topic statemachine.Topic) *[]uint64 {
 	var heights []uint64

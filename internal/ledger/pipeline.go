@@ -194,8 +194,8 @@ func (r *Replica) applyBlock() {
 	pending := p.blocks[0]
 	var result statemachine.Result
 	if pending.block.Height > 0 {
-		// The lag of an earlier leader's block measures the failover, not the CPU.
-		if r.proposer.isActive && pending.position.term == r.hardState.Term {
+		// The lag of an earlier leader's block, or of one that a clock step made final, does not measure the CPU.
+		if r.proposer.isActive && pending.position.term == r.hardState.Term && pending.finalAt > r.clock.steppedTo {
 			r.recordApplyLag(r.getQuorumTime() - pending.finalAt)
 		}
 		// The block stays in the pipeline during Apply, so that a fault ends its waiters.

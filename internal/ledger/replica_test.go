@@ -111,10 +111,16 @@ func TestFullBlocksAreSplit(t *testing.T) {
 
 func TestIdleLedgerOnlySendsHeartbeats(t *testing.T) {
 	t.Parallel()
-	g := newTestGroup(t, 1, 5, func(config *Config) { config.CommitInterval = 10 * time.Second })
+	t.Run("10 s", func(t *testing.T) { checkIdleLedger(t, 10*time.Second, 20*time.Second) })
+	t.Run("default", func(t *testing.T) { checkIdleLedger(t, 0, 31*time.Second) })
+}
+
+// checkIdleLedger expects only heartbeats from commitTimeout after the last block on.
+func checkIdleLedger(t *testing.T, commitInterval, commitTimeout time.Duration) {
+	g := newTestGroup(t, 1, 5, func(config *Config) { config.CommitInterval = commitInterval })
 	g.startAgent()
 	g.commitNext()
-	g.world.RunFor(20 * time.Second)
+	g.world.RunFor(commitTimeout)
 	writeCount, frames := g.replicas[0].disk.GetWriteCount(), g.countFrames()
 	g.world.RunFor(10 * time.Second)
 	if expected := 2 * 4 * int(10*time.Second/heartbeatInterval); len(frames) != 1 || frames[frameRaft] != expected {
@@ -127,7 +133,13 @@ func TestIdleLedgerOnlySendsHeartbeats(t *testing.T) {
 
 func TestFramesAndSignaturesPerBlock(t *testing.T) {
 	t.Parallel()
-	g := newTestGroup(t, 1, 7, nil)
+	t.Run("40 ms", func(t *testing.T) { checkCostOf100Blocks(t, 40, 100/3+2, 0) })
+	// With a replication interval of 115 ms, 8 blocks of 50 ms take 3 appends and 2 announcements of the commit index.
+	t.Run("default", func(t *testing.T) { checkCostOf100Blocks(t, 0, 100*3/8+2, 100*2/8) })
+}
+
+func checkCostOf100Blocks(t *testing.T, blockInterval ir.Duration, maxAppendCount, maxAnnouncementCount int) {
+	g := newTestGroup(t, 1, 7, func(config *Config) { config.BlockInterval = blockInterval })
 	leader, heights := g.waitForLeader(), g.subscribe(g.startAgent())
 	g.startLoad(10 * time.Millisecond)
 	g.world.RunFor(2 * time.Second)
@@ -140,10 +152,10 @@ func TestFramesAndSignaturesPerBlock(t *testing.T) {
 	const blockCount = 100
 	signatureCount, syncCount, frames, expectedCount := countSignatures(), leader.counters.LogSyncs, g.countFrames(), len(*heights)+blockCount
 	g.waitUntil("publications", 5*time.Second, func() bool { return len(*heights) == expectedCount })
-	if frames[frameRaft] > 12*(blockCount/3+2) || frames[frameSignature] > 3*(blockCount+1) || frames[frameSignRequest] != 0 {
+	if frames[frameRaft] > 12*(maxAppendCount+maxAnnouncementCount) || frames[frameSignature] > 3*(blockCount+1) || frames[frameSignRequest] != 0 {
 		t.Fatalf("frames by kind for %d blocks are %v", blockCount, frames)
 	}
-	if count := countSignatures() - signatureCount; count > 4*(blockCount+1) || leader.counters.LogSyncs-syncCount > blockCount/3+2 {
+	if count := countSignatures() - signatureCount; count > 4*(blockCount+1) || leader.counters.LogSyncs-syncCount > uint64(maxAppendCount) {
 		t.Fatalf("%d signatures and %d fsyncs for %d blocks", count, leader.counters.LogSyncs-syncCount, blockCount)
 	}
 	if last := (*heights)[len(*heights)-1]; last != uint64(len(*heights)) {
