@@ -46,17 +46,21 @@ func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish f
 
 // startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
 func (s *server) startRead(c caller, done func(inspect.Gateway, *ir.Error)) {
-	finish := func(machine statemachine.Machine, err *ir.Error) {
+	if c.clientTime > 0 {
+		s.Replica.ReadByClock(c.clientTime, c.addAuthorization(done))
+	} else {
+		s.Replica.Read(c.addAuthorization(done))
+	}
+}
+
+// addAuthorization returns the callback of a read that calls done with the result of authorize.
+func (c caller) addAuthorization(done func(inspect.Gateway, *ir.Error)) func(statemachine.Machine, *ir.Error) {
+	return func(machine statemachine.Machine, err *ir.Error) {
 		if err != nil {
 			done(nil, err)
 		} else {
 			done(c.authorize(machine))
 		}
-	}
-	if c.clientTime > 0 {
-		s.Replica.ReadByClock(c.clientTime, finish)
-	} else {
-		s.Replica.Read(finish)
 	}
 }
 
@@ -85,7 +89,7 @@ func read[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T,
 	return readMonotonic(ctx, s, visit, nil)
 }
 
-// readMonotonic is read, but omits the barrier if isTerminal accepts the value of the local state.
+// readMonotonic is read, but uses ReadByClock if isTerminal accepts the value of the local state.
 // isTerminal, unless nil, must accept only values that no later block changes. The barrier confirms
 // every other value and every error.
 func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), isTerminal func(T) bool) (T, *registry.Registry, *ir.Error) {
@@ -97,12 +101,12 @@ func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gat
 			taken.value, err = visit(gateway)
 			return err
 		}
-		// A replica without a leader may have missed the caller's revocation.
-		if isTerminal != nil && s.Replica.GetStatus().LeaderName != "" {
+		if isTerminal != nil {
 			// The end of this event applies the final blocks that a follower has deferred.
 			s.Replica.Inspect(func(statemachine.Machine) {})
 			if s.peek(c, takeSnapshot) == nil && isTerminal(taken.value) {
-				finish(taken, nil)
+				// The value cannot be stale, but the local state may lack the caller's revocation.
+				s.Replica.ReadByClock(c.clientTime, c.addAuthorization(func(_ inspect.Gateway, err *ir.Error) { finish(taken, err) }))
 				return
 			}
 		}

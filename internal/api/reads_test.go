@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // barrierReplica counts its read barriers, which end with barrierErr.
@@ -27,6 +28,8 @@ type barrierReplica struct {
 	barrierCount int
 	// callerTime is that of the last ReadByClock.
 	callerTime ir.Time
+	// isLagging means that every committed block of the replica is final, so ReadByClock needs a barrier.
+	isLagging bool
 	// catchUp runs in each barrier.
 	catchUp func()
 }
@@ -48,13 +51,17 @@ func (r *barrierReplica) Read(done func(statemachine.Machine, *ir.Error)) {
 }
 
 func (r *barrierReplica) ReadByClock(callerTime ir.Time, done func(statemachine.Machine, *ir.Error)) {
-	r.callerTime = callerTime
+	if r.callerTime = callerTime; r.leaderName == "" || r.isLagging {
+		r.Read(done)
+		return
+	}
 	done(r.machine, nil)
 }
 
 // readFixture is a replica of B that has decided A/B/inbox/1, and decides A/B/inbox/2 in its first barrier.
 type readFixture struct {
 	*server
+	network *gatewaytest.Network
 	replica *barrierReplica
 	// arrivals has the request for each message's batch.
 	arrivals []*hopgatev1.FindArrivalRequest
@@ -66,7 +73,7 @@ ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}]
 links: [{between: [A, B], protocol: light_client}]
 `, inbox.Application{})
 	source, destination := network.GetLedger("A"), network.GetLedger("B")
-	f := &readFixture{replica: &barrierReplica{machine: destination.Gateway, leaderName: "B-r1", catchUp: func() { network.Settle(ir.Minute) }}}
+	f := &readFixture{network: network, replica: &barrierReplica{machine: destination.Gateway, leaderName: "B-r1", catchUp: func() { network.Settle(ir.Minute) }}}
 	f.server = &server{Config: Config{Ledger: destination.ID, Replica: f.replica, Post: func(callback func()) bool {
 		callback()
 		return true
@@ -123,6 +130,18 @@ func TestOnlyTerminalAnswersOmitTheBarrier(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestLaggingReplicaServesNoOutcomeToRevokedClient(t *testing.T) {
+	f := newReadFixture(t)
+	record := *f.network.Registry.GetClient("admin")
+	record.Revoked = true
+	f.replica.isLagging = true
+	f.replica.catchUp = func() { f.network.Revise(registry.Records{Clients: []registry.Client{record}}) }
+	request := connect.NewRequest(&hopgatev1.GetDestinationStatusRequest{Id: "A/B/inbox/1"})
+	if _, err := f.GetDestinationStatus(newClientContext(t, "admin"), request); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("the error is %v, expected permission_denied", err)
 	}
 }
 
