@@ -39,9 +39,15 @@ type fixture struct {
 
 func newFixture(t *testing.T, protocolName string, window ir.Duration) *fixture {
 	t.Helper()
+	return newFixtureWithBlockInterval(t, protocolName, window, 0)
+}
+
+// newFixtureWithBlockInterval is newFixture with blockInterval on both ledgers. 0 selects the default.
+func newFixtureWithBlockInterval(t *testing.T, protocolName string, window ir.Duration, blockInterval time.Duration) *fixture {
+	t.Helper()
 	description, err := topology.Parse(fmt.Appendf(nil, `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}, {name: b, replicas: 4, finality_delay_ms: %[1]d, block_interval_ms: %[3]d}]
-links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), protocolName, sendInterval.Milliseconds()))
+links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), protocolName, blockInterval.Milliseconds()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +105,7 @@ func (f *fixture) waitUntil(timeout time.Duration, description string, isReached
 	}
 }
 
-// send offers one message per block for duration, and waits until the last is saved.
+// send offers one message per sendInterval for duration, and waits until the last is saved.
 func (f *fixture) send(duration time.Duration) {
 	for range duration / sendInterval {
 		f.sendWithTimeout(0)

@@ -68,15 +68,24 @@ func TestStandbyProposerTakesOverAndYields(t *testing.T) {
 }
 
 func TestFalseClaimRemovesItsProposerAndTheStandbyClaimsAgain(t *testing.T) {
-	f := newFixture(t, optimistic.Name, 5*ir.Second)
+	runFalseClaim(newFixture(t, optimistic.Name, 5*ir.Second))
+	f := newFixtureWithBlockInterval(t, optimistic.Name, 5*ir.Second, sendInterval)
+	runFalseClaim(f)
+	if claims := f.getCounter("claims"); claims < 2*f.savedCount {
+		t.Errorf("%d claims for %d messages in separate blocks, expected each to be claimed twice", claims, f.savedCount)
+	}
+}
+
+func runFalseClaim(f *fixture) {
 	f.send(2 * time.Second)
 	forged := f.getFirstCheckpoint()
 	forged.Root[0]++
 	f.submitAsFirstMember(optimistic.RoleProposer, optimistic.NewClaim(0, []ir.Checkpoint{forged}))
 	f.waitUntil(3*time.Second, "the lie is proven", func() bool { return f.getCounter("lies") == 1 })
 	f.waitForExecution(2 * time.Second)
-	if claims := f.getCounter("claims"); claims < 2*f.savedCount {
-		t.Errorf("%d claims for %d messages, expected each to be claimed twice", claims, f.savedCount)
+	batchCount := uint64(len(f.GetGateway(destination).ListArrivals(linkID, int(f.savedCount)).Batches))
+	if claims := f.getCounter("claims"); batchCount == 0 || claims < 2*batchCount+1 {
+		f.t.Errorf("%d claims for %d batches, expected the false claim and two for each batch", claims, batchCount)
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 const (
 	// speculationMargin is added to the time of an admitted transaction, to stay at or after the
 	// time of its block. A window then never ends earlier in the leader's view than in Apply.
-	speculationMargin ir.Duration = 150
+	// It covers the default block interval, 50 ms, which is 0 in the registry, and the largest stretch, 110 ms.
+	speculationMargin ir.Duration = 160
 	// speculationLifetime bounds how long an overlay hides later changes of the final state.
 	speculationLifetime = ir.Second
 )
