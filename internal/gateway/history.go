@@ -49,18 +49,6 @@ func (g *Gateway) recordHistory(history *ir.History) {
 	}
 }
 
-// searchQueueFromEnd is searchQueue as an exponential search. If the result is near next, it reads
-// only the newest records, which are in memory.
-func searchQueueFromEnd(first, next uint64, isReached func(index uint64) bool) uint64 {
-	for step := uint64(1); step <= next-first; step *= 2 {
-		if !isReached(next - step) {
-			return searchQueue(next-step+1, next, isReached)
-		}
-		next -= step
-	}
-	return searchQueue(first, next, isReached)
-}
-
 // findSpan returns the first retained history record, of a span at or after minIndex, that may hold the
 // decision of sequence, or 0. The search continues at the span nextIndex, unless that is 0.
 func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {

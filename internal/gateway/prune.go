@@ -55,18 +55,6 @@ func releaseAndPrefetch(queue statemachine.Queue, before uint64) {
 	}
 }
 
-// searchQueueFromStart is searchQueue as an exponential search. If the result is near first, it
-// reads only the oldest records.
-func searchQueueFromStart(first, next uint64, isReached func(index uint64) bool) uint64 {
-	for step := uint64(1); step <= next-first; step *= 2 {
-		if isReached(first + step - 1) {
-			return searchQueue(first, first+step-1, isReached)
-		}
-		first += step
-	}
-	return searchQueue(first, next, isReached)
-}
-
 // trimQueue releases the oldest records below limit until queue holds at most maxBytes. It
 // estimates their number from the mean size, so it reads none of them.
 func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/binary"
-	"sort"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -104,10 +103,4 @@ func decodeFields(value []byte, fields ...*uint64) bool {
 	}
 	checkStored(reader.Finish())
 	return true
-}
-
-// searchQueue returns the first index in [first, next) at which isReached holds, or next. isReached
-// must be monotonic.
-func searchQueue(first, next uint64, isReached func(index uint64) bool) uint64 {
-	return first + uint64(sort.Search(int(next-first), func(offset int) bool { return isReached(first + uint64(offset)) }))
 }
