@@ -14,6 +14,7 @@ const (
 	MinReplicas        = 4
 	MaxReplicas        = 7
 	MaxFinalityDelay   = 10 * ir.Minute
+	MaxBlockInterval   = 10 * ir.Second
 	MaxSpreadTolerance = 10 * ir.Second
 	MaxWindow          = 7 * 24 * ir.Hour
 )
@@ -123,8 +124,8 @@ func (r *Registry) addLedger(ledger *Ledger) error {
 		return fmt.Errorf("ID %d is repeated or outside 1 to %d", ledger.ID, ir.MaxLedgerID)
 	case ledger.FinalityDelay < 0 || ledger.FinalityDelay > MaxFinalityDelay:
 		return fmt.Errorf("finality_delay_ms %d is outside 0 to %d", ledger.FinalityDelay, MaxFinalityDelay)
-	case ledger.BlockInterval < 0 || ledger.BlockInterval > 10*ir.Second:
-		return fmt.Errorf("block_interval_ms %d is outside 0 to %d", ledger.BlockInterval, 10*ir.Second)
+	case ledger.BlockInterval < 0 || ledger.BlockInterval > MaxBlockInterval:
+		return fmt.Errorf("block_interval_ms %d is outside 0 to %d", ledger.BlockInterval, MaxBlockInterval)
 	case ledger.SpreadTolerance < 0 || ledger.SpreadTolerance > MaxSpreadTolerance:
 		return fmt.Errorf("spread_tolerance_ms %d is outside 0 to %d", ledger.SpreadTolerance, MaxSpreadTolerance)
 	case ledger.Limits.PayloadBytes > ir.MaxPayloadSize:

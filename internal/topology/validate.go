@@ -11,12 +11,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const (
-	// maxLedgerNameSize leaves space for the suffixes of process and key set names.
-	maxLedgerNameSize = 48
-	// MaxBlockInterval bounds Ledger.BlockInterval.
-	MaxBlockInterval = 10 * ir.Second
-)
+// maxLedgerNameSize leaves space for the suffixes of process and key set names.
+const maxLedgerNameSize = 48
 
 func (b *builder) checkLedger(ledger *Ledger) error {
 	if err := registry.CheckName(ledger.Name); err != nil {
@@ -33,8 +29,8 @@ func (b *builder) checkLedger(ledger *Ledger) error {
 		return fmt.Errorf("replicas is %d, expected %d to %d", ledger.Replicas, registry.MinReplicas, registry.MaxReplicas)
 	case ledger.FinalityDelay < 0 || ledger.FinalityDelay > registry.MaxFinalityDelay:
 		return fmt.Errorf("finality_delay_ms is %d, expected 0 to %d", ledger.FinalityDelay, registry.MaxFinalityDelay)
-	case ledger.BlockInterval < 0 || ledger.BlockInterval > MaxBlockInterval:
-		return fmt.Errorf("block_interval_ms is %d, expected 0 to %d", ledger.BlockInterval, MaxBlockInterval)
+	case ledger.BlockInterval < 0 || ledger.BlockInterval > registry.MaxBlockInterval:
+		return fmt.Errorf("block_interval_ms is %d, expected 0 to %d", ledger.BlockInterval, registry.MaxBlockInterval)
 	case ledger.SpreadTolerance < 0 || ledger.SpreadTolerance > registry.MaxSpreadTolerance:
 		return fmt.Errorf("spread_tolerance_ms is %d, expected 0 to %d", ledger.SpreadTolerance, registry.MaxSpreadTolerance)
 	case ledger.Limits.PayloadBytes > ir.MaxPayloadSize:

@@ -71,7 +71,7 @@ func convertDuration(flag string, value time.Duration, limit ir.Duration) (ir.Du
 }
 
 func (f *initFlags) loadTopology() (description *topology.Topology, err error) {
-	blockInterval, err := convertDuration("block-interval", f.blockInterval, topology.MaxBlockInterval)
+	blockInterval, err := convertDuration("block-interval", f.blockInterval, registry.MaxBlockInterval)
 	if err != nil {
 		return nil, err
 	}
