@@ -78,8 +78,8 @@ func (s *server) peek(c caller, visit func(inspect.Gateway) *ir.Error) (err *ir.
 	return err
 }
 
-// snapshot is the result of a read, with the registry of the same state.
-type snapshot[T any] struct {
+// readResult is the value of a read, with the registry of the same state.
+type readResult[T any] struct {
 	value    T
 	registry *registry.Registry
 }
@@ -94,9 +94,9 @@ func read[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T,
 // every other value and every error.
 func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), isTerminal func(T) bool) (T, *registry.Registry, *ir.Error) {
 	c := getCaller(ctx)
-	taken, err := awaitWithTimeout(ctx, s, func(finish func(snapshot[T], *ir.Error)) {
-		var taken snapshot[T]
-		takeSnapshot := func(gateway inspect.Gateway) (err *ir.Error) {
+	taken, err := awaitWithTimeout(ctx, s, func(finish func(readResult[T], *ir.Error)) {
+		var taken readResult[T]
+		readGateway := func(gateway inspect.Gateway) (err *ir.Error) {
 			taken.registry = gateway.GetRegistry()
 			taken.value, err = visit(gateway)
 			return err
@@ -104,7 +104,7 @@ func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gat
 		if isTerminal != nil {
 			// The end of this event applies the final blocks that a follower has deferred.
 			s.Replica.Inspect(func(statemachine.Machine) {})
-			if s.peek(c, takeSnapshot) == nil && isTerminal(taken.value) {
+			if s.peek(c, readGateway) == nil && isTerminal(taken.value) {
 				// The value cannot be stale, but the local state may lack the caller's revocation.
 				s.Replica.ReadByClock(c.clientTime, c.addAuthorization(func(_ inspect.Gateway, err *ir.Error) { finish(taken, err) }))
 				return
@@ -112,10 +112,10 @@ func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gat
 		}
 		s.startRead(c, func(gateway inspect.Gateway, err *ir.Error) {
 			if err != nil {
-				finish(snapshot[T]{}, err)
+				finish(readResult[T]{}, err)
 				return
 			}
-			err = takeSnapshot(gateway)
+			err = readGateway(gateway)
 			finish(taken, err)
 		})
 	})
