@@ -38,6 +38,7 @@ takes the height that the previous ledger returned. The changes:
 - **One round for the path.** `ListArrivals` returns a link's newest 64 batches and needs no height. The client predicts the path with the
   router, asks all its ledgers together with both ends, and joins the lists. It waits only for those up to the message's location.
 - **No barrier for a terminal answer.** An outcome or an accepted batch never changes, so any replica that has it and knows a leader serves it.
+  That also served revoked clients, so it now takes `ReadByClock` ([design-review.md](design-review.md)). The figures below are from before.
 - **Hedges** for those reads, after the 90th percentile of the method's latency. A fixed delay would double the requests on a slow network.
 - **A leader hint** in responses, so that barrier reads stop going through a follower. Not measured separately.
 - **A bounded search.** The search for a delayed message's decision scans at most 256 spans per event. Not measured.
