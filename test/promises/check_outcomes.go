@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -9,7 +10,8 @@ import (
 // checkStatuses also collects each message's first verdict.
 func (c *checker) checkStatuses() {
 	c.report.Counts["statuses"] = len(c.Statuses)
-	for _, status := range c.Statuses {
+	c.report.Counts["entry_statuses"] = len(c.EntryStatuses)
+	for _, status := range slices.Concat(c.Statuses, c.EntryStatuses) {
 		switch {
 		case status.IsUnknown:
 			c.failSend("saved_yet_unknown", status.Reference, "a status at %v returned unknown_message", status.AnsweredAt)
@@ -80,8 +82,9 @@ func (c *checker) checkProof(proof ProofAnswer) {
 		return
 	}
 	c.checkHops(proof)
-	// The deadline is the time of the send's block plus the timeout.
-	if savedAt := proof.Deadline.Add(-send.Timeout).Sub(c.Start); savedAt < send.SentAt-c.tolerance || savedAt > send.AnsweredAt+c.tolerance {
+	// The deadline is the time of the send's block plus the timeout. That block may follow the answer "unknown fate".
+	savedAt := proof.Deadline.Add(-send.Timeout).Sub(c.Start)
+	if savedAt < send.SentAt-c.tolerance || send.Result != ResultUnknownFate && savedAt > send.AnsweredAt+c.tolerance {
 		c.failSend("wrong_deadline", proof.Reference, "its deadline implies a block at %v, outside [%v, %v]", savedAt, send.SentAt, send.AnsweredAt)
 	}
 	switch lateness := proof.DecidedAt.Sub(proof.Deadline); {

@@ -112,6 +112,9 @@ var mutations = []struct {
 	{"status_malformed", func(r *Record, _ []Send, _ []Entry) { r.Statuses[2].State = "executed" }},
 	{"status_regressed", func(r *Record, _ []Send, _ []Entry) { r.Statuses[5].IsDestinationUnreachable = false }},
 	{"status_regressed", func(r *Record, _ []Send, _ []Entry) { r.Statuses[0].AskedAt = 4 * second }},
+	{"status_regressed", func(r *Record, _ []Send, e []Entry) {
+		r.EntryStatuses = []StatusAnswer{{Reference: e[2].Reference, AskedAt: e[2].SeenAt, State: "pending", IsExplained: true}}
+	}},
 	{"verdict_changed", func(r *Record, _ []Send, _ []Entry) { addStatus(r, cancelled, "failed", verdictChannelClosed) }},
 	{"expired_before_deadline", func(_ *Record, s []Send, _ []Entry) { s[orderedExpired].Timeout = 5 * second }},
 	{"expired_before_deadline", func(r *Record, _ []Send, _ []Entry) { r.Proofs[0].Verdict = verdictExpired }},

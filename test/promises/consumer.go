@@ -63,8 +63,14 @@ func (c *consumer) addEntry(read client.InboxEntry) error {
 	return nil
 }
 
-func (c *consumer) followInbox(ctx context.Context) {
-	if err := c.client.FollowInbox(ctx, c.ledger, 0, c.addEntry); ctx.Err() == nil {
+// followInbox records entries until ctx ends. readContext bounds the reads of the sampled entries.
+func (c *consumer) followInbox(ctx, readContext context.Context) {
+	handleEntry := func(read client.InboxEntry) error {
+		err := c.addEntry(read)
+		c.sampleEntry(readContext, c.inbox.Entries[len(c.inbox.Entries)-1])
+		return err
+	}
+	if err := c.client.FollowInbox(ctx, c.ledger, 0, handleEntry); ctx.Err() == nil {
 		c.addError("follow the inbox of %s: %v", c.ledger, err)
 	}
 }

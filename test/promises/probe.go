@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -95,9 +96,30 @@ func (r *recorder) followMessage(ctx context.Context, reference Reference, id ir
 	}
 }
 
+// sampleEntry starts, for EntryReadRate entries per second, a status on every reader and a proof. Some
+// replicas have not applied the entry's block yet, so a read that is not linearizable misses the outcome.
+func (r *recorder) sampleEntry(ctx context.Context, entry Entry) {
+	if entry.IsForeign || entry.HasForeignID || rand.Float64()*r.options.Rate >= r.options.EntryReadRate {
+		return
+	}
+	id := ir.MessageID{Stream: r.flows[entry.FlowIndex].stream, Sequence: entry.Sequence}
+	for _, reader := range r.readers {
+		r.entryReads.Go(func() {
+			_, _ = r.appendStatus(ctx, reader, &r.record.EntryStatuses, entry.Reference, id) // An error is no answer, so it cannot be stale.
+		})
+	}
+	r.entryReads.Go(func() { r.recordProof(ctx, entry.Reference, id) })
+}
+
+func (r *recorder) chooseReader() *client.Client { return r.readers[rand.IntN(len(r.readers))] }
+
 func (r *recorder) recordStatus(ctx context.Context, reference Reference, id ir.MessageID) (isTerminal bool, err error) {
+	return r.appendStatus(ctx, r.chooseReader(), &r.record.Statuses, reference, id)
+}
+
+func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answers *[]StatusAnswer, reference Reference, id ir.MessageID) (isTerminal bool, err error) {
 	answer := StatusAnswer{Reference: reference, AskedAt: r.getElapsed()}
-	status, err := r.client.GetStatus(ctx, id)
+	status, err := reader.GetStatus(ctx, id)
 	answer.AnsweredAt, answer.IsUnknown = r.getElapsed(), ir.GetCode(err) == ir.CodeUnknownMessage
 	if err != nil && !answer.IsUnknown {
 		return false, err
@@ -108,14 +130,14 @@ func (r *recorder) recordStatus(ctx context.Context, reference Reference, id ir.
 		answer.IsExplained = status.At != "" && status.BlockedBy != "" && status.Reason != ""
 		answer.IsDestinationUnreachable = status.OutcomeUnknown && slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Destination)
 	}
-	appendLocked(r, &r.record.Statuses, answer)
+	appendLocked(r, answers, answer)
 	return answer.Verdict != "", nil
 }
 
 func (r *recorder) recordProof(ctx context.Context, reference Reference, id ir.MessageID) {
 	var proof *ir.Proof
 	err := retryRead(ctx, func() (err error) {
-		proof, err = r.client.GetProof(ctx, id)
+		proof, err = r.chooseReader().GetProof(ctx, id)
 		return err
 	})
 	if err != nil && ctx.Err() != nil {

@@ -16,8 +16,10 @@ type Record struct {
 	// Inboxes maps destination names to what their consumer read.
 	Inboxes  map[string]*Inbox
 	Statuses []StatusAnswer
-	Proofs   []ProofAnswer
-	Repeats  []Repeat
+	// EntryStatuses were requested concurrently, as soon as their message was in the inbox.
+	EntryStatuses []StatusAnswer
+	Proofs        []ProofAnswer
+	Repeats       []Repeat
 	// Unsettled lists sends that their source still listed as unsettled after the drain.
 	Unsettled []Reference
 	// UnsavedAnswers lists the IDs that were never saved, but for which a status was returned.
@@ -105,7 +107,7 @@ type Entry struct {
 	HasForeignID bool
 }
 
-// StatusAnswer is one answer of GetStatus about a saved message. Those of one message are in order.
+// StatusAnswer is one answer of GetStatus about a saved message. In Record.Statuses, those of one message are in order.
 type StatusAnswer struct {
 	Reference
 	AskedAt, AnsweredAt time.Duration

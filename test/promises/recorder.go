@@ -32,7 +32,9 @@ type Options struct {
 	// Rate is the messages per second. ProbeRate of them are cancelled, repeated, given a short
 	// timeout or only sampled, and followed by status and proof.
 	Rate, ProbeRate float64
-	Duration        time.Duration
+	// EntryReadRate is the inbox entries per second whose status and proof are read as soon as they arrive.
+	EntryReadRate float64
+	Duration      time.Duration
 	// DrainTimeout bounds the wait for settlement after the load; 0 is twice the largest floor plus 2 minutes.
 	DrainTimeout time.Duration
 	Seed         uint64
@@ -42,12 +44,16 @@ type recorder struct {
 	options Options
 	// repeatClient shares no connection or producer with client.
 	client, repeatClient *client.Client
-	genesis              *registry.Registry
+	// readers are client, one with PreferFollowers, and one with PreferFollowers and ClockReads.
+	readers []*client.Client
+	genesis *registry.Registry
 	// runID starts every payload.
 	runID string
 	flows []*flowState
 	// probes are the goroutines that follow single messages.
 	probes sync.WaitGroup
+	// entryReads are the goroutines that read the status and proof of inbox entries.
+	entryReads sync.WaitGroup
 
 	// mutex guards the lists of record, except the flows' sends and the inboxes.
 	mutex  sync.Mutex
@@ -56,21 +62,26 @@ type recorder struct {
 
 // Run puts load on a running network, waits until its messages are settled, and returns what it observed.
 func Run(ctx context.Context, options Options) (*Record, error) {
-	if !(options.Rate > 0 && options.Rate <= maxRate && options.ProbeRate >= 0) || options.Duration <= 0 || options.Rate*options.Duration.Seconds() > maxSendCount {
-		return nil, fmt.Errorf("rate %v, probe rate %v, duration %v: expected positive values, and at most %d messages/s and %d messages",
-			options.Rate, options.ProbeRate, options.Duration, maxRate, maxSendCount)
+	if !(options.Rate > 0 && options.Rate <= maxRate && options.ProbeRate >= 0 && options.EntryReadRate >= 0) || options.Duration <= 0 || options.Rate*options.Duration.Seconds() > maxSendCount {
+		return nil, fmt.Errorf("rate %v, probe rate %v, entry read rate %v, duration %v: expected positive values, and at most %d messages/s and %d messages",
+			options.Rate, options.ProbeRate, options.EntryReadRate, options.Duration, maxRate, maxSendCount)
 	}
 	r := &recorder{options: options, runID: rand.Text()[:runIDSize]}
 	var err error
 	if r.genesis, err = loadGenesis(options.Directory); err != nil {
 		return nil, err
 	}
-	for _, opened := range []**client.Client{&r.client, &r.repeatClient} {
-		if *opened, err = client.Open(options.Directory, client.Options{Name: options.Client}); err != nil {
+	var clients []*client.Client
+	for _, clientOptions := range []client.Options{{}, {}, {PreferFollowers: true}, {PreferFollowers: true, ClockReads: true}} {
+		clientOptions.Name = options.Client
+		opened, err := client.Open(options.Directory, clientOptions)
+		if err != nil {
 			return nil, err
 		}
-		defer (*opened).Close()
+		defer opened.Close()
+		clients = append(clients, opened)
 	}
+	r.repeatClient, r.client, r.readers = clients[0], clients[1], clients[1:]
 	if err := r.prepareFlows(r.client.RefreshRegistry(ctx)); err != nil {
 		return nil, err
 	}
@@ -122,16 +133,16 @@ func (r *recorder) prepareFlows(current *registry.Registry) (err error) {
 func (r *recorder) recordRun(ctx context.Context) error {
 	followContext, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
+	runContext, stopRun := context.WithTimeout(ctx, r.options.Duration+r.options.DrainTimeout)
+	defer stopRun()
 	var followers, sources sync.WaitGroup
 	var consumers []*consumer
 	for name, inbox := range r.record.Inboxes {
 		added := &consumer{recorder: r, ledger: name, inbox: inbox}
 		consumers = append(consumers, added)
-		followers.Go(func() { added.followInbox(followContext) })
+		followers.Go(func() { added.followInbox(followContext, runContext) })
 		followers.Go(func() { added.commitPeriodically(followContext) })
 	}
-	runContext, stopRun := context.WithTimeout(ctx, r.options.Duration+r.options.DrainTimeout)
-	defer stopRun()
 	bySource, totalWeight := map[string][]*flowState{}, 0.0
 	for _, flow := range r.flows {
 		bySource[flow.Source] = append(bySource[flow.Source], flow)
@@ -148,6 +159,7 @@ func (r *recorder) recordRun(ctx context.Context) error {
 	sources.Wait()
 	stopFollowing()
 	followers.Wait()
+	r.entryReads.Wait()
 
 	finalContext, stopFinal := context.WithTimeout(ctx, finalReadTimeout)
 	defer stopFinal()

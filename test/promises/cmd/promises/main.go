@@ -21,6 +21,7 @@ func main() {
 	flag.StringVar(&options.FlowsPath, "flows", "", "CSV file of flows; by default all pairs have equal weights")
 	flag.Float64Var(&options.Rate, "rate", 1000, "messages per second")
 	flag.Float64Var(&options.ProbeRate, "probe-rate", 40, "messages per second that are followed by status and proof")
+	flag.Float64Var(&options.EntryReadRate, "entry-read-rate", 100, "inbox entries per second whose status and proof are read as soon as they arrive")
 	flag.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the load")
 	flag.DurationVar(&options.DrainTimeout, "drain-timeout", 0, "longest wait after the load; by default twice the largest floor plus 2 minutes")
 	flag.Uint64Var(&options.Seed, "seed", 1, "seed of the load")
