@@ -39,7 +39,7 @@ old heights bisects the history 2,048 times on the leader's actor.
 
 ## Second review: the changes after `baseline`
 
-Another reviewer, who wrote none of the code, read mainly the commits after 28472e8. None of the faults loses data or gives a wrong answer.
+Another reviewer, who wrote none of the code, read mainly the commits from 28472e8 to 5b6898b. None of the faults loses data or gives a wrong answer.
 
 | Fault | Evidence before the fix | Fix |
 |---|---|---|
@@ -64,5 +64,5 @@ Checked without a finding, by reading:
 - **Padded log writes** put zeros only after the last record. A recovered segment is never appended to, so they cannot erase the records by which `wasSynced`
   tells damage from a torn write.
 - **Reads without a barrier** return only a verdict or an accepted batch, from a current replica; every other answer and every error takes the barrier. A
-  stale replica's proof has the epoch and the revisions of its own state. `ReadByClock` is off unless a client asks for it.
+  stale replica's proof has the epoch and the revisions of its own state. Unless a client asks for it, `ReadByClock` confirms only that the caller is not revoked.
 - **etcd raft and Connect.** No call to Raft changed its order. Each hedged request has its own `connect.Request`.
