@@ -148,7 +148,7 @@ With all of the above, 25 minutes with the real window had a p99 of 446 ms at 91
 
 I tuned with a 15 s window on a quiet host. In the sustained run the machine went from 18 to 21 busy cores in the first five minutes, at a constant load, and to 25 once windows matured. The share of signature checks rose from 21 to 27%,
 which suggests that other tenants used the cores' second threads. A full backlog adds Pebble compactions (2.7% of the CPU), reads of claims (1.5%) and about 1,000 disk reads per second. Outbox reads run on the leader's event loop,
-64 batches at a time. Tune with the real window next.
+64 batches at a time. `scheduling.md`, `storage.md` and `hot-path.md` continue from here.
 
 ## Not tried
 

@@ -93,6 +93,12 @@ throughput fell to 20,000/s with no idle CPU. The profile was as flat as ever, s
 The changes were not separated in this scenario. The same code took `busy-source` from 3.5 to 16 s down to 279 ms, `large-payloads` from 12 to 21 s down to 921 ms, and `four-hops` from 11 to 23 s down to 299 ms, all
 without a retry. I had blamed those on unfair links. They were a saturated disk and CPU.
 
+### Quiet links
+
+The pacing allowed every link 128 KiB/s, which over a hub's 50 links is about 20,000 messages/s. With 32 KiB/s and the changes of `scheduling.md`, the unaffected p99 was 398 ms; the two were not separated.
+A speed of 2.05 with 16 KiB/s gave 391 ms, so I kept 2.25. The machine has 1 to 2 idle cores for the 25 s of the catch-up, with the usual flat profile. Detours have already delivered much of the backlog
+(266,000 retries), and a destination verifies the late originals before it finds that they are repeats.
+
 ## Not tried
 
 - A signal from a late hub to its sources, to refuse sends.
