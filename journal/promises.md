@@ -19,9 +19,32 @@ Times are differences on the recorder's monotonic clock, so an offset of its clo
 | fallowmere on ten 8-core machines, commit 03ee690, 15 faults of machines and disks | 1 | 30,000 | 4,505,673 | clean |
 | The same machines' size, commit 2b3419d, eight faults, started seconds after `bench` ended | 1 | 30,000 | 3,603,860 | 5 `inbox_changed` |
 | The same seed and faults on a new network | 1 | 30,000 | 3,603,860 | clean |
+| The same machines' size, commit 19ba897, 15 faults with a one-way partition and a clock jump; 113,456 statuses, 21,308 proofs | 1 | 30,000 | 4,505,673 | clean |
 
 The run with `inbox_changed` broke the checker's condition that nobody else commits the inboxes. It saw 2,250 entries of `bench`, whose last commits were not final yet. All five ledgers
 have a finality delay of 6 or 12 s. Afterwards three of their inboxes began with a flow's first message of the checker, and two still with one of `bench`. Neither the checker nor the system changed.
+
+**Reads without a Raft round.** The checker used one default client and polled at intervals of up to 30 s, so it seldom read an outcome while a
+replica could lack it. It now reads 100 inbox entries per second at once, through a default client, `PreferFollowers` and `ClockReads`. Such an entry's send
+may have an unknown fate, and its block then has no upper bound for `wrong_deadline`. We planted a bug that serves "no outcome" from the local state, and ran
+`demo` on five machines at 1,000 messages/s:
+
+| Fault | With the bug | Without it |
+|---|---|---|
+| None | clean, twice | clean |
+| One machine paused for 1 s, eight times | clean | Not run |
+| One machine partitioned from its peers, not from the client | 295 `status_regressed`, 143 `proof_invalid` | clean |
+
+The guess that a prompt read alone would expose the bug was wrong. One run with the bug and no fault counted 62 `pending_without_destination`; its logs were
+not kept, and the cause is unknown. One more rehearsal is void: a mistake in its script deleted a machine's data and never restarted those replicas, so a ledger of
+four with one more rolled back stayed without a quorum. Its verdict was `violated`, and the rules were not recorded.
+
+**The 30-minute run of 19ba897** ([figures](../docs/scaling.md#faults)) had a clean audit and 160,169 retries. Sampled disk use reached 4.8 GB per machine. Its logs showed:
+
+| Observation | Cause | Change |
+|---|---|---|
+| Two replicas found `MANIFEST` corrupt after a power loss, erased their data and recovered | The test had rolled back both with `cp` and no `sync`, 5 and 8 minutes earlier, and those kernels delay writeback for 10 minutes. `Open` does not sync a manifest that it only reads | None. Run `sync` after restoring a data directory |
+| Two watchers challenged 101 claims of honest proposers, just after their machine was paused for 5 s | Probably a deposed leader on that machine answered that the heights do not exist: for 97, it logged its successor within 60 ms before the challenge | None. Relayers answer false challenges, and every message settled |
 
 **Faults found or confirmed.**
 
