@@ -93,16 +93,17 @@ func (f *Follower) FollowLog(ledger *registry.Ledger, after uint64) {
 	p := &position{ledger: ledger.ID, name: ledger.Name, stopReader: cancel}
 	p.last.Store(after)
 	f.positions[ledger.ID] = p
+	// visit must not end with f.lifetime, which is cancelled just before ctx: that would count as a failure.
 	visit := func(index uint64, encoded []byte) error {
 		record := receivedRecord{position: p, index: index, encoded: encoded, seenAt: time.Now()}
-		if err := f.queuedBytes.Acquire(f.lifetime, int64(len(encoded))); err != nil {
+		if err := f.queuedBytes.Acquire(ctx, int64(len(encoded))); err != nil {
 			return err
 		}
 		select {
 		case f.records <- record:
 			return nil
-		case <-f.lifetime.Done():
-			return f.lifetime.Err()
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	f.running.Go(func() {
