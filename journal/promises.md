@@ -20,6 +20,7 @@ Times are differences on the recorder's monotonic clock, so an offset of its clo
 | The same machines' size, commit 2b3419d, eight faults, started seconds after `bench` ended | 1 | 30,000 | 3,603,860 | 5 `inbox_changed` |
 | The same seed and faults on a new network | 1 | 30,000 | 3,603,860 | clean |
 | The same machines' size, commit 19ba897, 15 faults with a one-way partition and a clock jump; 113,456 statuses, 21,308 proofs | 1 | 30,000 | 4,505,673 | clean |
+| One machine, commit 3ca4d98, 19 faults; 18,964 statuses, 5,814 proofs | 1 | 30,000 | 1,201,190 | clean |
 
 The run with `inbox_changed` broke the checker's condition that nobody else commits the inboxes. It saw 2,250 entries of `bench`, whose last commits were not final yet. All five ledgers
 have a finality delay of 6 or 12 s. Afterwards three of their inboxes began with a flow's first message of the checker, and two still with one of `bench`. Neither the checker nor the system changed.

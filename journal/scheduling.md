@@ -68,6 +68,17 @@ Due times for sends and claims by hop count, with an interval of 70 or 100 ms, d
 - Watchers get their publications with the leader's keep-alive, every 400 ms. I estimate 0.6% of the CPU.
 - One `Prepare` takes up to 2.5 s of blocks instead of 1 s, an estimated 0.8% (`hot-path.md`).
 
+## Result
+
+Together with `storage.md` and `hot-path.md`, the sustained run (fdda51c) went from a p99 of 446 ms to 212 ms, and from 22.5 cores to 20.1. I made it 45 minutes long to see the disk level off. That also spreads the
+drain's 6,600 core-seconds over more messages: 751 µs each, where 25 minutes would give 806.
+
+**On a machine with a slower disk there is no gain.** Alternating 60 s runs had a p99 of 38.8, 28.4 and 15.2 s at 28472e8, and 20.7, 26.2 and 12.9 s at 236f048, with 13 to 24% of I/O wait. CPU per message fell from 1,030, 923 and 898 µs
+to 796, 816 and 819. Against `baseline` on another such machine, two of three runs were worse (`docs/performance.md`); they stayed at 214 to 250 ms until the disk saturated. The 20 s commit interval makes the logs, and so their
+zero-filled segments, grow for longer. I did not test whether that is the cause.
+
+Two of those machines' audits were incomplete, with "context canceled" for one log. By reading, the audit's own shutdown could count as a failed read. I fixed that race without reproducing it.
+
 ## Not built
 
 Replicas check about 500,000 signatures per second: 321,000 of upstream hops, 125,000 of the last hop, 32,000 that only acknowledgements need, 17,000 of clients and 3,000 of claims.
