@@ -103,7 +103,10 @@ func hasValidShape(message *pb.Message) bool {
 	switch message.GetType() {
 	case pb.MsgApp:
 		for _, entry := range message.GetEntries() {
-			if _, err := scanBlock(entry.GetData(), nil); err != nil && len(entry.GetData()) > 0 {
+			if len(entry.GetData()) == 0 {
+				continue
+			}
+			if _, err := scanBlock(entry.GetData(), nil); err != nil {
 				return false
 			}
 		}
