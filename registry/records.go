@@ -12,7 +12,10 @@ import (
 const Version = 1
 
 // RulesVersion is the newest version of the state machine's rules that this binary implements.
-const RulesVersion = 1
+const RulesVersion = 2
+
+// MinRulesVersion is the version that applies to every new block without a revision that activates it.
+const MinRulesVersion = 2
 
 // Manifest is the public description of a new network and the root of trust for its proofs.
 type Manifest struct {
@@ -58,7 +61,7 @@ type Ledger struct {
 	SpreadTolerance ir.Duration `json:"spread_tolerance_ms,omitempty"`
 	// RateLimit bounds the messages per second that the ledger saves; 0 is no limit.
 	RateLimit uint32 `json:"rate_limit,omitempty"`
-	// RulesVersion is the active version of the rules; 0 means 1. An older binary stops at it.
+	// RulesVersion is the active version of the rules, if it exceeds MinRulesVersion. An older binary stops at it.
 	RulesVersion uint32 `json:"rules_version,omitempty"`
 	Limits       Limits `json:"limits,omitzero"`
 }

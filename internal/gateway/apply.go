@@ -34,6 +34,9 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		prepared = g.Prepare(input)[0].(*preparedBlock)
 	}
 	g.state.Height, g.state.Time = input.Height, input.Time
+	if g.hasRulesV1() && !input.HasRulesV1 {
+		g.migrateState()
+	}
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
 		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time), decisions: g.block.decisions,
@@ -142,7 +145,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 
 // GetNextWake implements statemachine.Machine.
 func (g *Gateway) GetNextWake() ir.Time {
-	if len(g.state.Draining) > 0 {
+	if len(g.state.Draining) > 0 || g.needsMigration() {
 		return g.state.Time
 	}
 	wake := ir.Never

@@ -9,7 +9,7 @@ import (
 )
 
 // stateVersion is the format version of state and of every key, value and queue record.
-const stateVersion = 1
+const stateVersion = 2
 
 // state is the part of the replicated state that lives in memory. Its size depends on the number
 // of links and streams, not on the backlog. Save stores it as JSON, so the names of the exported

@@ -11,7 +11,9 @@ import (
 
 const (
 	// formatVersion is the first byte of a block and of the state's metadata. Version 1 has no clockCorrections.
-	formatVersion = 2
+	formatVersion = 3
+	// lastRulesV1Format is the newest format whose blocks are applied under rules version 1.
+	lastRulesV1Format = 2
 	// maxBlockSize bounds the total of getEncodedSize over a block's transactions.
 	maxBlockSize = 4 << 20
 )
@@ -22,7 +24,7 @@ func getEncodedSize(transaction []byte) int { return len(transaction) + 4 }
 func readFormatHeader(reader *wire.Reader) clockCorrections {
 	switch version := reader.Byte(); version {
 	case 1:
-	case formatVersion:
+	case lastRulesV1Format, formatVersion:
 		return readClockCorrections(reader)
 	default:
 		reader.Fail("format version %d, expected 1 to %d", version, formatVersion)
@@ -46,8 +48,8 @@ func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error)
 	reader := wire.NewReader(data)
 	corrections := readFormatHeader(reader)
 	blockTime, count := ir.ReadTime(reader), reader.Count(1)
-	if block != nil {
-		block.Time = blockTime
+	if block != nil && reader.Err() == nil {
+		block.Time, block.HasRulesV1 = blockTime, data[0] <= lastRulesV1Format
 		block.Transactions = make([][]byte, count)
 	}
 	for index := range count {

@@ -121,7 +121,7 @@ func (o *Operator) SetApplication(ctx context.Context, application registry.Appl
 func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 	var changes registry.Records
 	for _, ledger := range o.current.Records().Ledgers {
-		if active := max(ledger.RulesVersion, 1); active > version {
+		if active := max(ledger.RulesVersion, registry.MinRulesVersion); active > version {
 			return ir.Errorf(ir.CodeInvalidArgument, "ledger %s has rules version %d, which cannot go back to %d",
 				ledger.Name, active, version)
 		} else if active < version {

@@ -12,6 +12,10 @@ type Block struct {
 	Height       uint64
 	Time         ir.Time
 	Transactions [][]byte
+	// HasRulesV1 is set for a block that a release with rules version 1 wrote. Another replica may have
+	// applied and signed it under those rules, so it must have exactly that effect. All such blocks
+	// precede the others in a log.
+	HasRulesV1 bool
 }
 
 // Topic names a feed of certified publications.

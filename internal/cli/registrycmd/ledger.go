@@ -45,7 +45,7 @@ func listLedgers(current *registry.Registry) (rows []ledgerRow, err error) {
 	linkCounts := topology.CountLinks(current.Records().Links)
 	for _, ledger := range current.Records().Ledgers {
 		ledger.Limits = ledger.Limits.WithDefaults()
-		ledger.RulesVersion = max(ledger.RulesVersion, 1)
+		ledger.RulesVersion = max(ledger.RulesVersion, registry.MinRulesVersion)
 		rows = append(rows, ledgerRow{Ledger: ledger, Replicas: current.GetValidators(ledger.ID).Members, LinkCount: linkCounts[ledger.ID]})
 	}
 	return rows, nil
