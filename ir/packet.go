@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/merkle"
 )
 
-// Hop is the record of one batch's passage over one link. All packets of that batch share it. A
+// Hop is the record of one batch's traversal of one link. All packets of that batch share it. A
 // Hop comes from Delivery.Open or DecodeBundle, which compute Checkpoint.Root from the packets, so
 // authentic Evidence for Checkpoint proves that the sender put those packets on Link.
 type Hop struct {

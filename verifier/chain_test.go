@@ -100,12 +100,12 @@ func TestEveryAttackIsRefused(t *testing.T) {
 
 func TestWindowIsCheckedAtTheCheckersTime(t *testing.T) {
 	n := forgetest.New(t)
-	passage := n.Send(forgetest.NewMessage(4))
-	earliest := passage.Deliveries[2].Checkpoint.Time.Add(forgetest.Window - verifier.ClockTolerance)
-	if err := checkDelivery(newChecker(n.Registry), passage.Deliveries[3], 5, earliest-1); err == nil || err.Code != ir.CodeWindowOpen || err.Hop != 3 {
+	traversal := n.Send(forgetest.NewMessage(4))
+	earliest := traversal.Deliveries[2].Checkpoint.Time.Add(forgetest.Window - verifier.ClockTolerance)
+	if err := checkDelivery(newChecker(n.Registry), traversal.Deliveries[3], 5, earliest-1); err == nil || err.Code != ir.CodeWindowOpen || err.Hop != 3 {
 		t.Errorf("before the window's end: got %v", err)
 	}
-	if err := checkDelivery(newChecker(n.Registry), passage.Deliveries[3], 5, earliest); err != nil {
+	if err := checkDelivery(newChecker(n.Registry), traversal.Deliveries[3], 5, earliest); err != nil {
 		t.Errorf("at the window's end: got %v", err)
 	}
 }

@@ -33,8 +33,8 @@ func (f Forge) Deliver(link ir.LinkID, position Position, packets ...*ir.Packet)
 	return deliveries[0], err
 }
 
-// Passage is a batch's passage over its whole path.
-type Passage struct {
+// Traversal is a batch's traversal of its whole path.
+type Traversal struct {
 	// Deliveries has one element per link.
 	Deliveries []*ir.Delivery
 	// Packets are as the destination holds them.
@@ -45,29 +45,29 @@ type Passage struct {
 
 // Carry passes packets, which have the same remaining path, to the end of that path. Every batch
 // has the sequence and height of start, and every challenge window is observed.
-func (f Forge) Carry(start Position, packets ...*ir.Packet) (*Passage, error) {
-	passage := &Passage{Packets: packets, ReceivedAt: start.Time}
-	for link := packets[0].GetNextLink(); link != 0; link = passage.Packets[0].GetNextLink() {
+func (f Forge) Carry(start Position, packets ...*ir.Packet) (*Traversal, error) {
+	traversal := &Traversal{Packets: packets, ReceivedAt: start.Time}
+	for link := packets[0].GetNextLink(); link != 0; link = traversal.Packets[0].GetNextLink() {
 		delivery, err := f.Deliver(link, Position{
 			Sequence: start.Sequence,
 			Height:   start.Height,
-			Time:     passage.ReceivedAt,
-		}, passage.Packets...)
+			Time:     traversal.ReceivedAt,
+		}, traversal.Packets...)
 		if err != nil {
 			return nil, err
 		}
-		passage.ReceivedAt = passage.ReceivedAt.Add(transitTime + f.Registry.GetProfile(link).Link.ChallengeWindow)
-		arrival, err := delivery.Open(f.Registry.Network(), passage.ReceivedAt)
+		traversal.ReceivedAt = traversal.ReceivedAt.Add(transitTime + f.Registry.GetProfile(link).Link.ChallengeWindow)
+		arrival, err := delivery.Open(f.Registry.Network(), traversal.ReceivedAt)
 		if err != nil {
 			return nil, err
 		}
 		if arrival.BodyErr != nil {
 			return nil, arrival.BodyErr
 		}
-		passage.Deliveries = append(passage.Deliveries, delivery)
-		passage.Packets = arrival.Packets
+		traversal.Deliveries = append(traversal.Deliveries, delivery)
+		traversal.Packets = arrival.Packets
 	}
-	return passage, nil
+	return traversal, nil
 }
 
 // ProveJourney returns the proof of the first of decisions, which are the decisions of the block

@@ -47,7 +47,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		g.block.effects.Write(responses[index])
 	}
 	g.drainChannels()
-	g.serviceLanes()
+	g.serviceGroups()
 	g.flushAcknowledgements()
 	result := g.sealBlock()
 	result.Responses = responses
@@ -150,8 +150,8 @@ func (g *Gateway) GetNextWake() ir.Time {
 	}
 	wake := ir.Never
 	for _, stream := range g.state.OutStreams {
-		for _, lane := range stream.Lanes {
-			wake = min(wake, lane.CheckAt, lane.Expiry.At)
+		for _, group := range stream.Groups {
+			wake = min(wake, group.CheckAt, group.Expiry.At)
 		}
 	}
 	for _, stream := range g.state.InStreams {

@@ -21,7 +21,7 @@ func TestGapStallsOnlyItsChannelAndHeals(t *testing.T) {
 	f.Verify(f.Prove(stalled[99]))
 }
 
-// The gap's message has other send options than its successor, which is then the oldest of its lane.
+// The gap's message has other send options than its successor, which is then the oldest of its group.
 func TestGapDoesNotBlockRetriesOfOtherMessages(t *testing.T) {
 	f, head := newFixture(t), newOrderedSend("c")
 	head.Via = []ir.LedgerID{alpha, bypass, beta}

@@ -2,15 +2,15 @@ package gateway
 
 import "github.com/fallowmere/hopgate/ir"
 
-// maxSweepLength bounds the messages of one lane that one block examines for expiry.
+// maxSweepLength bounds the messages of one group that one block examines for expiry.
 const maxSweepLength = 1024
 
-// expiryState finds a lane's messages that are past their deadline without an index by deadline.
-// A lane's timeouts differ by less than a factor of two, so a sweep from the oldest message ends early.
+// expiryState finds a group's messages that are past their deadline without an index by deadline.
+// A group's timeouts differ by less than a factor of two, so a sweep from the oldest message ends early.
 type expiryState struct {
 	// At is no later than the first deadline's timer, or ir.Never.
 	At ir.Time
-	// MinTimeout is the shortest timeout since the lane was last empty.
+	// MinTimeout is the shortest timeout since the group was last empty.
 	MinTimeout ir.Duration
 	// A sweep that spans blocks resumes at sequence Next. Earliest is the first deadline that it passed over.
 	Next     uint64
@@ -21,11 +21,11 @@ func newExpiryState() expiryState {
 	return expiryState{At: ir.Never, MinTimeout: ir.MaxTimeout, Earliest: ir.Never}
 }
 
-// sweepExpired moves expired messages to the settlement lane, with an expire attempt each. The
+// sweepExpired moves expired messages to the settlement group, with an expire attempt each. The
 // destination answers with the outcome that it has, or decides that they expired.
-func (g *Gateway) sweepExpired(stream *outStream, l *lane) {
-	now, expiry := g.state.Time, &l.Expiry
-	sequences := l.Unsettled.list(expiry.Next, maxSweepLength)
+func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
+	now, expiry := g.state.Time, &group.Expiry
+	sequences := group.Unsettled.list(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
 		message := g.loadMessage(stream, sequence)
@@ -41,11 +41,11 @@ func (g *Gateway) sweepExpired(stream *outStream, l *lane) {
 		case g.getRetryTokens() <= 0:
 			return
 		default:
-			settlement := g.openSettlementLane(stream)
+			settlement := g.openSettlementGroup(stream)
 			g.retryFromBudget(stream, message, g.startAttempt(stream, settlement.Route.Path))
-			g.addToLane(stream, settlement, message, deadline)
-			l.remove(sequence)
-			if l.Unsettled.IsEmpty() {
+			g.addToGroup(stream, settlement, message, deadline)
+			group.remove(sequence)
+			if group.Unsettled.IsEmpty() {
 				return
 			}
 		}

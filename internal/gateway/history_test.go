@@ -9,18 +9,18 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-func TestStragglerSettlesAfterLaterMessages(t *testing.T) {
+func TestSpilledMessageSettlesAfterLaterMessages(t *testing.T) {
 	f := newFixture(t)
 	f.hub.IsDown = true
-	straggler, send := f.alpha.Send(1, newPinnedSend(0))[0], newSend(beta)
+	spilled, send := f.alpha.Send(1, newPinnedSend(0))[0], newSend(beta)
 	send.Via = []ir.LedgerID{alpha, bypass, beta}
 	later := f.alpha.Send(3000, send)
 	f.Run(10 * ir.Second)
 	f.expectVerdict(ir.VerdictExecuted, later...)
-	expectEqual(t, "the unsettled message", f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 10, true, f.Now)[0].Header.ID, straggler)
-	expectCode(t, f.alpha.Execute(&ir.Retry{ID: straggler, Via: send.Via})[0].Err, "")
+	expectEqual(t, "the unsettled message", f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 10, true, f.Now)[0].Header.ID, spilled)
+	expectCode(t, f.alpha.Execute(&ir.Retry{ID: spilled, Via: send.Via})[0].Err, "")
 	f.Finish(10 * ir.Second)
-	for _, id := range []ir.MessageID{straggler, later[0], later[2999]} {
+	for _, id := range []ir.MessageID{spilled, later[0], later[2999]} {
 		expectEqual(t, "the proof's hop count", len(f.Verify(f.Prove(id)).Hops), 2)
 	}
 }

@@ -89,7 +89,7 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 }
 
 // findOwnMessage returns an unsettled message that client may cancel or retry.
-func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *lane, *savedMessage, *ir.Error) {
+func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *savedMessage, *ir.Error) {
 	stream, err := g.findOutStream(id)
 	if err != nil {
 		return nil, nil, nil, err
@@ -102,26 +102,26 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 		return nil, nil, nil, ir.Errorf(ir.CodeUnauthorized, "only the sender of %s or an administrator may cancel or retry it",
 			g.registry.FormatMessageID(id))
 	}
-	return stream, stream.findLane(id.Sequence), message, nil
+	return stream, stream.findGroup(id.Sequence), message, nil
 }
 
 // cancelMessage turns this and every later attempt of a message into a cancel attempt.
 func (g *Gateway) cancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
-	stream, lane, message, err := g.findOwnMessage(client, id)
-	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && lane.NoPath == nil {
-		_ = g.attemptForClient(stream, message, lane.Route.Path) // the lane's retry repeats an attempt that does not fit
+	stream, group, message, err := g.findOwnMessage(client, id)
+	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && group.NoPath == nil {
+		_ = g.attemptForClient(stream, message, group.Route.Path) // the group's retry repeats an attempt that does not fit
 	}
 	return err
 }
 
 func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Error {
-	stream, lane, message, err := g.findOwnMessage(client, retry.ID)
+	stream, group, message, err := g.findOwnMessage(client, retry.ID)
 	if err != nil {
 		return err
 	}
-	route, err := lane.Route, lane.NoPath
-	if len(retry.Via) > 0 && !lane.IsSettlement {
-		request := g.newRouteRequest(stream, lane)
+	route, err := group.Route, group.NoPath
+	if len(retry.Via) > 0 && !group.IsSettlement {
+		request := g.newRouteRequest(stream, group)
 		request.Via = retry.Via
 		route, err = routing.Find(g.registry, request)
 	}
@@ -131,7 +131,7 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 	return g.attemptForClient(stream, message, route.Path)
 }
 
-// attemptForClient makes one attempt outside the lane's schedule and records it for the status.
+// attemptForClient makes one attempt outside the group's schedule and records it for the status.
 func (g *Gateway) attemptForClient(stream *outStream, message *savedMessage, path ir.Path) *ir.Error {
 	attempt := g.startAttempt(stream, path)
 	if err := g.repeatMessage(stream, message, attempt); err != nil {

@@ -10,16 +10,16 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// stragglerSlack is how many settled messages may stay behind an unsettled one in a stream's queue,
+// spillThreshold is how many settled messages may stay behind an unsettled one in a stream's queue,
 // besides one per unsettled message.
-const stragglerSlack = 1024
+const spillThreshold = 1024
 
 // outStream is the source's side of a stream.
 type outStream struct {
 	Stream  ir.Stream
 	Settled verdictSet
-	// Every unsettled message is in exactly one lane.
-	Lanes []*lane
+	// Every unsettled message is in exactly one group.
+	Groups []*routeGroup `json:"Lanes"`
 	// LastAttemptNumber is shared by the stream's messages, so no message needs a counter of its own.
 	LastAttemptNumber uint64
 	// Cancelled and Requested hold the unsettled messages that a client cancelled, or made an attempt of.
@@ -52,10 +52,10 @@ func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 	return stream, nil
 }
 
-// findLane returns the lane of sequence, or nil if it is not unsettled.
-func (s *outStream) findLane(sequence uint64) *lane {
-	if index := slices.IndexFunc(s.Lanes, func(l *lane) bool { return l.Unsettled.Contains(sequence) }); index >= 0 {
-		return s.Lanes[index]
+// findGroup returns the group of sequence, or nil if it is not unsettled.
+func (s *outStream) findGroup(sequence uint64) *routeGroup {
+	if index := slices.IndexFunc(s.Groups, func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }); index >= 0 {
+		return s.Groups[index]
 	}
 	return nil
 }
@@ -89,7 +89,7 @@ func (m *savedMessage) decodeHeader() ir.Header {
 func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage {
 	record := stream.messages.Read(sequence)
 	if record == nil {
-		record = g.store.Get(getMessageKey(prefixStraggler, stream.Stream, sequence))
+		record = g.store.Get(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
 	reader := wire.NewReader(record)
 	first := inspect.AttemptStatus{
@@ -109,9 +109,9 @@ func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage 
 func (g *Gateway) releaseSettled(stream *outStream) {
 	first := max(stream.messages.First(), stream.Settled.Watermark+1)
 	next := stream.messages.Next()
-	for maxLength := 2*stream.countUnsettled() + stragglerSlack; next-first > maxLength; first++ {
+	for maxLength := 2*stream.countUnsettled() + spillThreshold; next-first > maxLength; first++ {
 		if stream.Settled.get(first) == 0 {
-			g.store.Set(getMessageKey(prefixStraggler, stream.Stream, first), stream.messages.Read(first))
+			g.store.Set(getMessageKey(prefixSpilled, stream.Stream, first), stream.messages.Read(first))
 		}
 	}
 	releaseAndPrefetch(stream.messages, first)

@@ -69,12 +69,12 @@ func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 		Unsettled:  stream.countUnsettled(),
 		OldestTime: g.loadMessage(stream, stream.Settled.Watermark+1).first.Time,
 	}
-	for _, l := range stream.Lanes {
-		if since := l.Retry.OverdueSince; since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
+	for _, group := range stream.Groups {
+		if since := group.Retry.OverdueSince; since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since
 		}
-		if l.NoPath != nil && !l.Unsettled.IsEmpty() {
-			described.NoPath = l.NoPath.Detail
+		if group.NoPath != nil && !group.Unsettled.IsEmpty() {
+			described.NoPath = group.NoPath.Detail
 		}
 	}
 	return described

@@ -95,8 +95,8 @@ func (g *Gateway) activateRegistry() {
 		}
 	}
 	for _, stream := range g.state.OutStreams {
-		for _, lane := range stream.Lanes {
-			g.refreshRoute(stream, lane)
+		for _, group := range stream.Groups {
+			g.refreshRoute(stream, group)
 		}
 	}
 }

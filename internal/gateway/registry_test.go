@@ -16,9 +16,9 @@ func TestUnacceptedProfileNeitherExecutesNorFails(t *testing.T) {
 	path := ir.NewPath(f.GetLink("alpha", "hub").ID, f.GetLink("hub", "beta").ID)
 	inject := func(receiver ir.LedgerID, sequence uint64, header ir.Header, payload []byte, attempt ir.Attempt) {
 		packet := ir.NewPacket(f.Registry.Network(), header.Append(nil), payload, attempt)
-		passage, err := f.Carry(forge.Position{Sequence: sequence, Height: sequence, Time: f.Now}, packet)
+		traversal, err := f.Carry(forge.Position{Sequence: sequence, Height: sequence, Time: f.Now}, packet)
 		expectEqual(t, "the forging error", err, nil)
-		expectCode(t, f.Ledgers[receiver-1].Submit(passage.Deliveries[1].Encode(), nil), "")
+		expectCode(t, f.Ledgers[receiver-1].Submit(traversal.Deliveries[1].Encode(), nil), "")
 	}
 	inject(beta, 1, ir.Header{ID: id, Deadline: ir.Never}, nil, ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: path})
 	inject(beta, 2, ir.Header{ID: id, Deadline: ir.Never}, nil, ir.Attempt{Number: 2, Kind: ir.KindCancel, Path: path})

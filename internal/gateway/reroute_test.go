@@ -56,8 +56,8 @@ func TestDeadHubIsBypassedAndUsedAgain(t *testing.T) {
 	})
 }
 
-// The detour delivers in bursts, so a new message on the preferred path would wait for its predecessor.
-func TestOrderedStreamLeavesBurstyDetour(t *testing.T) {
+// The alternate path delivers in bursts, so a new message on the preferred path would wait for its predecessor.
+func TestOrderedStreamLeavesBurstyAlternatePath(t *testing.T) {
 	f, send := newFixture(t), newOrderedSend("c")
 	f.hub.IsDown = true
 	f.runLoad(8*ir.Second, 1, send)
@@ -146,13 +146,13 @@ func (f *fixture) addSlowLink() {
 	f.Revise(registry.Records{Links: []registry.Link{slow}})
 }
 
-func TestSlowDetourEndsWhenFastPathReturns(t *testing.T) {
+func TestFailoverToSlowPathEndsWhenFastPathReturns(t *testing.T) {
 	forEachOrdering(t, func(f *fixture, send *ir.Send) {
 		f.addSlowLink()
 		f.GetLedger("bypass").IsDown = true
 		f.GetLink("hub", "beta").Filter = func(*ir.Packet) bool { return false }
 		first := f.alpha.Send(100, send)[0]
-		f.RunUntil(5*ir.Minute, "the slow detour", func() bool { return f.alpha.ReadBatch(100, 1) != nil })
+		f.RunUntil(5*ir.Minute, "the slow alternate path", func() bool { return f.alpha.ReadBatch(100, 1) != nil })
 		f.runLoad(ir.Second, 1, send)
 		f.GetLink("hub", "beta").Filter = nil
 		f.runLoad(20*ir.Second, 1, send)

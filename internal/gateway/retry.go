@@ -16,7 +16,7 @@ const (
 	maxCongestionDelay = 8 * ir.Second
 
 	// The first probe after a failure has maxProbeSize messages, and a later one has one per probeMessageTime
-	// of its round trip. Ordered messages in several lanes would otherwise need a long round trip each.
+	// of its round trip. Ordered messages in several route groups would otherwise need a long round trip each.
 	maxProbeSize     = 64
 	probeMessageTime = 15 * ir.Second
 
@@ -26,11 +26,11 @@ const (
 	retriesPerSecond, retryBurst = 250, 1000
 	retryGain, maxRetryTokens    = 3, 32000
 	retryBytesPerToken           = 2048
-	// maxRetriesPerBlock bounds one lane's share of a block.
+	// maxRetriesPerBlock bounds one group's share of a block.
 	maxRetriesPerBlock = 512
 )
 
-// retryState is a lane's recovery from overdue messages. The lane probes a path with its oldest
+// retryState is a group's recovery from overdue messages. The group probes a path with its oldest
 // messages, with backoff. Once the probe is acknowledged it resends the rest at a bounded rate.
 // Links are FIFO, so by then whatever was only delayed on that path has settled and is not resent.
 type retryState struct {
@@ -39,13 +39,13 @@ type retryState struct {
 	// FailureCount counts the timeouts since OverdueSince.
 	FailureCount int
 	OverdueSince ir.Time
-	// HighestAcknowledged is the highest sequence acknowledged over the lane's current path,
+	// HighestAcknowledged is the highest sequence acknowledged over the group's current path,
 	// and AcknowledgedAt the time of the last such acknowledgement.
 	HighestAcknowledged uint64
 	AcknowledgedAt      ir.Time
 }
 
-// retryPass is one attempt of a range of a lane's messages.
+// retryPass is one attempt of a range of a group's messages.
 type retryPass struct {
 	Attempt inspect.AttemptStatus
 	// Next is the first sequence that has not made the attempt. Through is the last to be resent.
@@ -60,11 +60,11 @@ func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 }
 
 // getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures,
-// so a lane searches its untried paths without delay.
-func (l *lane) getBackoff(path ir.Path) ir.Duration {
-	failureCount := l.Retry.FailureCount
-	if !l.IsSettlement {
-		failureCount = min(failureCount, l.Detour.getFailureCount(path))
+// so a group searches its untried paths without delay.
+func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
+	failureCount := group.Retry.FailureCount
+	if !group.IsSettlement {
+		failureCount = min(failureCount, group.Failover.getFailureCount(path))
 	}
 	if failureCount <= 2 {
 		return 0
@@ -72,96 +72,96 @@ func (l *lane) getBackoff(path ir.Path) ir.Duration {
 	return min(ir.Second<<min(failureCount-3, 16), maxBackoff)
 }
 
-// getLastAttempt returns the last attempt that the lane's schedule made of message. For a completed
+// getLastAttempt returns the last attempt that the group's schedule made of message. For a completed
 // resend, the height and time are those of its end.
-func (l *lane) getLastAttempt(message *savedMessage) inspect.AttemptStatus {
-	for _, pass := range []*retryPass{l.Retry.Resend, l.Retry.Probe, l.Retry.Resent} {
+func (group *routeGroup) getLastAttempt(message *savedMessage) inspect.AttemptStatus {
+	for _, pass := range []*retryPass{group.Retry.Resend, group.Retry.Probe, group.Retry.Resent} {
 		if pass != nil && message.sequence < pass.Next {
 			return pass.Attempt
 		}
 	}
-	if l.IsSettlement { // the first expire attempt follows the deadline
-		return inspect.AttemptStatus{Number: message.first.Number + 1, Path: l.Route.Path, Time: message.decodeHeader().Deadline}
+	if group.IsSettlement { // the first expire attempt follows the deadline
+		return inspect.AttemptStatus{Number: message.first.Number + 1, Path: group.Route.Path, Time: message.decodeHeader().Deadline}
 	}
 	return message.first
 }
 
-func (g *Gateway) getDueTime(stream *outStream, l *lane, attempt inspect.AttemptStatus) ir.Time {
-	return attempt.Time.Add(g.getRoundTrip(stream, attempt.Path) + l.getBackoff(attempt.Path))
+func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspect.AttemptStatus) ir.Time {
+	return attempt.Time.Add(g.getRoundTrip(stream, attempt.Path) + group.getBackoff(attempt.Path))
 }
 
-// checkLane continues a resend, or probes if the lane's oldest message is overdue.
-func (g *Gateway) checkLane(stream *outStream, l *lane) {
-	retry, now := &l.Retry, g.state.Time
+// checkGroup continues a resend, or probes if the group's oldest message is overdue.
+func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
+	retry, now := &group.Retry, g.state.Time
 	if retry.Resend != nil {
-		g.continueResend(stream, l)
+		g.continueResend(stream, group)
 		return
 	}
-	oldest := g.loadMessage(stream, l.Unsettled.Minimum())
-	attempt := l.getLastAttempt(oldest)
+	oldest := g.loadMessage(stream, group.Unsettled.Minimum())
+	attempt := group.getLastAttempt(oldest)
 	if retry.Probe != nil && oldest.sequence > retry.Probe.Through ||
-		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, l, attempt) > now {
+		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, group, attempt) > now {
 		// Everything overdue has settled.
 		*retry = retryState{HighestAcknowledged: retry.HighestAcknowledged, AcknowledgedAt: retry.AcknowledgedAt}
 	}
 	if retry.Probe != nil {
 		attempt = retry.Probe.Attempt
 	}
-	due := g.getDueTime(stream, l, attempt)
+	due := g.getDueTime(stream, group, attempt)
 	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.sequence {
 		due = max(due, min(retry.AcknowledgedAt.Add(g.getAcknowledgementInterval(attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
-		l.CheckAt = g.scheduleAt(due)
+		group.CheckAt = g.scheduleAt(due)
 		return
 	}
 	retry.FailureCount++
 	if retry.OverdueSince == 0 {
 		retry.OverdueSince = now
 	}
-	if l.NoPath != nil {
-		retry.Probe, l.CheckAt = nil, ir.Never // refreshRoute restarts the timer
+	if group.NoPath != nil {
+		retry.Probe, group.CheckAt = nil, ir.Never // refreshRoute restarts the timer
 		return
 	}
 	// If a later message came through, the path works and the oldest was lost on the way.
-	if isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence; !isLoss && !l.IsSettlement {
-		g.avoidPath(stream, l, attempt.Path, oldest)
+	if isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence; !isLoss && !group.IsSettlement {
+		g.avoidPath(stream, group, attempt.Path, oldest)
 	}
-	g.startProbe(stream, l)
+	g.startProbe(stream, group)
 }
 
-func (g *Gateway) startProbe(stream *outStream, l *lane) {
-	probe := &retryPass{Attempt: g.startAttempt(stream, l.Route.Path), Through: l.Unsettled.Maximum()}
+func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
+	probe := &retryPass{Attempt: g.startAttempt(stream, group.Route.Path), Through: group.Unsettled.Maximum()}
 	size := maxProbeSize
-	if l.Retry.FailureCount != 1 {
-		size = int(min(max(g.getRoundTrip(stream, l.Route.Path)/probeMessageTime, 1), maxProbeSize))
+	if group.Retry.FailureCount != 1 {
+		size = int(min(max(g.getRoundTrip(stream, group.Route.Path)/probeMessageTime, 1), maxProbeSize))
 	}
-	for index, sequence := range l.Unsettled.list(0, size) {
+	for index, sequence := range group.Unsettled.list(0, size) {
 		if index > 0 && g.getRetryTokens() <= 0 {
 			break
 		}
 		g.retryFromBudget(stream, g.loadMessage(stream, sequence), probe.Attempt)
 		probe.Next = sequence + 1
 	}
-	l.Retry.Probe, l.CheckAt = probe, g.scheduleAt(g.getDueTime(stream, l, probe.Attempt))
+	group.Retry.Probe, group.CheckAt = probe, g.scheduleAt(g.getDueTime(stream, group, probe.Attempt))
 }
 
 // confirmPath handles an acknowledgement of attempts up to number that took path.
-func (g *Gateway) confirmPath(stream *outStream, l *lane, path ir.Path, number uint64) {
-	g.confirmPreferredPath(stream, l, path, number)
-	if probe := l.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
-		g.startResend(stream, l, path, probe.Through)
+func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
+	g.confirmPreferredPath(stream, group, path, number)
+	if probe := group.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
+		g.startResend(stream, group, path, probe.Through)
 	}
 }
 
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
-func (g *Gateway) startResend(stream *outStream, l *lane, path ir.Path, through uint64) {
-	l.Retry.Probe, l.Retry.Resend, l.CheckAt = nil, &retryPass{Attempt: g.startAttempt(stream, path), Through: through}, g.state.Time
+func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
+	group.Retry.Probe, group.Retry.Resend, group.CheckAt = nil, &retryPass{Attempt: g.startAttempt(stream, path), Through: through}, g.state.Time
 }
 
-func (g *Gateway) continueResend(stream *outStream, l *lane) {
-	resend := l.Retry.Resend
-	sequences := l.Unsettled.list(resend.Next, maxRetriesPerBlock)
+func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
+	resend := group.Retry.Resend
+	sequences := group.Unsettled.list(resend.Next, maxRetriesPerBlock)
 	isComplete := len(sequences) < maxRetriesPerBlock
 	for _, sequence := range sequences {
 		if sequence > resend.Through || g.getRetryTokens() <= 0 {
@@ -171,10 +171,10 @@ func (g *Gateway) continueResend(stream *outStream, l *lane) {
 		g.retryFromBudget(stream, g.loadMessage(stream, sequence), resend.Attempt)
 		resend.Next = sequence + 1
 	}
-	resend.Attempt.Height, resend.Attempt.Time, l.CheckAt = g.state.Height, g.state.Time, g.state.Time
+	resend.Attempt.Height, resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
 	if isComplete {
-		l.Retry.Resend, l.Retry.Resent = nil, resend
-		g.checkLane(stream, l)
+		group.Retry.Resend, group.Retry.Resent = nil, resend
+		g.checkGroup(stream, group)
 	}
 }
 

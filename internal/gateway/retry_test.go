@@ -70,7 +70,7 @@ func TestProbesOfAFailedPathDoNotStarveOtherResends(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.PayloadBytes = ir.MaxPayloadSize })
 	f.GetLink("alpha", "hub").IsCut = true
-	// Each send opens a lane. The probes of 32 lanes cost more than the base rate at the longest backoff.
+	// Each send opens a group. The probes of 32 groups cost more than the base rate at the longest backoff.
 	for index := range 32 {
 		send := newPinnedSend(ir.Hour << (index % 8))
 		send.Payload, send.Policy.MaxHops = make([]byte, ir.MaxPayloadSize), []uint8{0, 2, 3, 4}[index/8]

@@ -20,7 +20,7 @@ type sendPlan struct {
 
 type plannedSend struct {
 	stream      *outStream
-	lane        *lane
+	group       *routeGroup
 	header      ir.Header
 	payload     []byte
 	payloadHash ir.Hash
@@ -33,24 +33,24 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, err
 	}
 	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application})
-	lane, err := g.openLane(stream, send, timeout)
+	group, err := g.openGroup(stream, send, timeout)
 	if err != nil {
 		return ir.MessageID{}, err
 	}
-	if timeout < lane.Preferred.Floor {
+	if timeout < group.Preferred.Floor {
 		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
-			timeout, lane.Preferred.Floor)
+			timeout, group.Preferred.Floor)
 	}
-	if err := g.checkOutbound(lane.Route.Path[0], ir.KindDeliver); err != nil {
+	if err := g.checkOutbound(group.Route.Path[0], ir.KindDeliver); err != nil {
 		return ir.MessageID{}, err
 	}
 	header := ir.Header{
 		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.messages.Next()}, Sender: sender, Channel: send.Channel,
 		Deadline: g.state.Time.Add(timeout), Policy: send.Policy,
 	}
-	predecessorLane := lane
+	predecessorGroup := group
 	if send.Ordered {
-		if header.ChannelSequence, predecessorLane, err = g.findChannelEnd(stream, &header); err != nil {
+		if header.ChannelSequence, predecessorGroup, err = g.findChannelEnd(stream, &header); err != nil {
 			return ir.MessageID{}, err
 		}
 	}
@@ -59,14 +59,14 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 			header.ID.Sequence++
 			if send.Ordered && earlier.header.ChannelSequence > 0 && earlier.header.Channel == send.Channel {
 				header.ChannelSequence++
-				predecessorLane = earlier.lane
+				predecessorGroup = earlier.group
 			}
 		}
 	}
-	if predecessorLane != nil && predecessorLane != lane {
-		lane = stream.openChannelLane(lane, sender+"/"+send.Channel)
+	if predecessorGroup != nil && predecessorGroup != group {
+		group = stream.openChannelGroup(group, sender+"/"+send.Channel)
 	}
-	plan.sends = append(plan.sends, plannedSend{stream: stream, lane: lane, header: header, payload: send.Payload, payloadHash: payloadHash})
+	plan.sends = append(plan.sends, plannedSend{stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash})
 	plan.bytes += uint64(len(send.Payload))
 	return header.ID, nil
 }
@@ -100,9 +100,9 @@ func getOutChannelKey(header *ir.Header) []byte {
 // closedChannel is the next channel sequence of a channel that the source knows to be closed.
 const closedChannel = 0
 
-// findChannelEnd returns the next sequence of header's channel, and the lane of the channel's last
+// findChannelEnd returns the next sequence of header's channel, and the group of the channel's last
 // message, or nil if that is settled.
-func (g *Gateway) findChannelEnd(stream *outStream, header *ir.Header) (uint64, *lane, *ir.Error) {
+func (g *Gateway) findChannelEnd(stream *outStream, header *ir.Header) (uint64, *routeGroup, *ir.Error) {
 	next, lastSequence := uint64(1), uint64(0)
 	switch isKnown := decodeFields(g.store.Get(getOutChannelKey(header)), &next, &lastSequence); {
 	case next == closedChannel:
@@ -111,7 +111,7 @@ func (g *Gateway) findChannelEnd(stream *outStream, header *ir.Header) (uint64, 
 		return 0, nil, ir.Errorf(ir.CodeBacklogFull, "%s has opened %d ordered channels, which is the limit; use an existing channel",
 			g.ledger.Name, maxChannels)
 	}
-	return next, stream.findLane(lastSequence), nil
+	return next, stream.findGroup(lastSequence), nil
 }
 
 // commitSends saves the planned messages and makes their first attempts.
@@ -124,10 +124,10 @@ func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
 }
 
 func (g *Gateway) saveMessage(send *plannedSend) {
-	stream, lane, header := send.stream, send.lane, &send.header
-	route := lane.Route
-	if header.Deadline.Sub(g.state.Time) < route.Floor { // a detour that is too slow cannot help
-		route = lane.Preferred
+	stream, group, header := send.stream, send.group, &send.header
+	route := group.Route
+	if header.Deadline.Sub(g.state.Time) < route.Floor { // an alternate path that is too slow cannot help
+		route = group.Preferred
 	}
 	message := &savedMessage{
 		sequence: header.ID.Sequence, header: header.Append(make([]byte, 0, 64)), payload: send.payload,
@@ -148,8 +148,8 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	g.state.Totals.Saved++
 	packet := g.enqueueAttempt(stream, message, send.payloadHash, message.first)
 	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
-	g.addToLane(stream, lane, message, header.Deadline)
-	g.testPreferredPath(stream, lane)
+	g.addToGroup(stream, group, message, header.Deadline)
+	g.testPreferredPath(stream, group)
 }
 
 func describeMessage(header *ir.Header, packet *ir.Packet) event.Message {

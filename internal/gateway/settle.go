@@ -20,38 +20,38 @@ func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (
 		return ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved", g.ledger.Name)
 	}
 	// The work must not grow with the ranges' lengths, because a hub can repeat an acknowledgement:
-	// settled sequences are skipped, and so is a lane after its policy has refused the path.
+	// settled sequences are skipped, and so is a group after its policy has refused the path.
 	path := packet.Attempt.Path.Reverse()
-	lanes := slices.Clone(stream.Lanes)
+	groups := slices.Clone(stream.Groups)
 	for _, outcomes := range ranges {
 		for sequence, end := max(outcomes.First, stream.Settled.Watermark+1), outcomes.First+outcomes.Count; sequence < end; {
-			index := slices.IndexFunc(lanes, func(l *lane) bool { return l.Unsettled.Contains(sequence) })
+			index := slices.IndexFunc(groups, func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) })
 			if index < 0 {
-				sequence = findUnsettled(lanes, sequence, end)
+				sequence = findUnsettled(groups, sequence, end)
 				continue
 			}
-			l := lanes[index]
-			if err := g.settleMessage(stream, l, sequence, outcomes.Outcome, packet); err != nil {
-				refusal, lanes = err, slices.Delete(lanes, index, index+1)
+			group := groups[index]
+			if err := g.settleMessage(stream, group, sequence, outcomes.Outcome, packet); err != nil {
+				refusal, groups = err, slices.Delete(groups, index, index+1)
 			}
-			if path == l.Route.Path {
-				l.Retry.HighestAcknowledged = max(l.Retry.HighestAcknowledged, sequence)
-				l.Retry.AcknowledgedAt = g.state.Time
+			if path == group.Route.Path {
+				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)
+				group.Retry.AcknowledgedAt = g.state.Time
 			}
 			sequence++
 		}
 	}
-	for _, l := range stream.Lanes {
-		g.confirmPath(stream, l, path, packet.Attempt.Number)
+	for _, group := range stream.Groups {
+		g.confirmPath(stream, group, path, packet.Attempt.Number)
 	}
 	g.releaseSettled(stream)
 	return refusal
 }
 
-// findUnsettled returns the lowest sequence of lanes in [first, end), or end.
-func findUnsettled(lanes []*lane, first, end uint64) uint64 {
-	for _, l := range lanes {
-		if next := l.Unsettled.list(first, 1); len(next) > 0 {
+// findUnsettled returns the lowest sequence of groups in [first, end), or end.
+func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
+	for _, group := range groups {
+		if next := group.Unsettled.list(first, 1); len(next) > 0 {
 			end = min(end, next[0])
 		}
 	}
@@ -60,23 +60,23 @@ func findUnsettled(lanes []*lane, first, end uint64) uint64 {
 
 // settleMessage releases a message and calls its outcome callback, unless the message's own policy
 // does not accept the path of the acknowledgement.
-func (g *Gateway) settleMessage(stream *outStream, l *lane, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet) *ir.Error {
+func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet) *ir.Error {
 	message := g.loadMessage(stream, sequence)
 	header := message.decodeHeader()
 	if err := g.block.batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
 		return err
 	}
-	if number := l.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
+	if number := group.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
 		g.state.RetryBudget.add(retryGain * message.getRetryCost())
 	}
 	stream.Settled.add(sequence, outcome.Verdict)
 	stream.Cancelled.Remove(sequence)
-	l.remove(sequence)
+	group.remove(sequence)
 	if stream.Requested.CheckedRemove(sequence) {
 		g.store.Delete(getMessageKey(prefixLastAttempt, stream.Stream, sequence))
 	}
 	if sequence < stream.messages.First() {
-		g.store.Delete(getMessageKey(prefixStraggler, stream.Stream, sequence))
+		g.store.Delete(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
 	if header.ChannelSequence > 0 && !outcome.Verdict.IsExecuted() {
 		g.store.Set(getOutChannelKey(&header), encodeFields(closedChannel, 0))

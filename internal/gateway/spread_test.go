@@ -28,7 +28,7 @@ func TestSpreadToleranceMovesAStreamWithoutRetries(t *testing.T) {
 	})
 }
 
-func TestSpreadStreamReturnsFromAFasterDetour(t *testing.T) {
+func TestSpreadStreamReturnsFromAFasterAlternatePath(t *testing.T) {
 	forEachOrdering(t, func(f *fixture, send *ir.Send) {
 		send.Destination = gamma
 		f.setSpreadTolerance(500)

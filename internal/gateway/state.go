@@ -48,7 +48,7 @@ const (
 	prefixProducer    = 'p' // sender, producer
 	prefixResponse    = 'q' // sender, producer, sequence
 	prefixOutChannel  = 'o' // channel
-	prefixStraggler   = 'u' // message: an unsettled message that was moved out of its queue
+	prefixSpilled     = 'u' // message: an unsettled message that was moved out of its queue
 	prefixLastAttempt = 'm' // message: an attempt that a client asked for
 	prefixInChannel   = 'c' // channel
 	prefixStalled     = 'g' // channel: it has waiting messages

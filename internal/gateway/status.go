@@ -18,17 +18,17 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
 		return inspect.SourceStatus{Header: ir.Header{ID: id}, Verdict: verdict}, nil
 	}
-	return g.describeUnsettled(stream, stream.findLane(id.Sequence), id.Sequence), nil
+	return g.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil
 }
 
-func (g *Gateway) describeUnsettled(stream *outStream, l *lane, sequence uint64) inspect.SourceStatus {
+func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequence uint64) inspect.SourceStatus {
 	message := g.loadMessage(stream, sequence)
 	status := inspect.SourceStatus{
 		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{message.first},
 		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
-	last := l.getLastAttempt(message)
+	last := group.getLastAttempt(message)
 	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
 		last = requested
 	}
@@ -38,8 +38,8 @@ func (g *Gateway) describeUnsettled(stream *outStream, l *lane, sequence uint64)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.registry, last.Path))
 	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
-	if l.NoPath != nil {
-		status.NoPath = l.NoPath.Detail
+	if group.NoPath != nil {
+		status.NoPath = group.NoPath.Detail
 	}
 	return status
 }
@@ -48,36 +48,36 @@ func compareCursors(a, b inspect.UnsettledCursor) int {
 	return cmp.Or(cmp.Compare(a.Height, b.Height), a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
 }
 
-// ListUnsettled implements inspect.Gateway. It merges the lanes, each of which is in cursor order.
+// ListUnsettled implements inspect.Gateway. It merges the groups, each of which is in cursor order.
 func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdueOnly bool, now ir.Time) (statuses []inspect.SourceStatus) {
 	type head struct {
 		status inspect.SourceStatus
 		stream *outStream
-		lane   *lane
+		group  *routeGroup
 	}
 	var heads []head
-	insertHead := func(stream *outStream, l *lane, sequence uint64) {
-		status := g.describeUnsettled(stream, l, sequence)
+	insertHead := func(stream *outStream, group *routeGroup, sequence uint64) {
+		status := g.describeUnsettled(stream, group, sequence)
 		if overdueOnly {
 			// The first attempt decides, so that a message stays overdue while it is retried.
 			first := status.Attempts[0]
-			if !l.IsSettlement && first.Time.Add(g.getRoundTrip(stream, first.Path)+g.ledger.FinalityDelay) >= now {
+			if !group.IsSettlement && first.Time.Add(g.getRoundTrip(stream, first.Path)+g.ledger.FinalityDelay) >= now {
 				return
 			}
 		}
 		index, _ := slices.BinarySearchFunc(heads, status.Cursor, func(h head, cursor inspect.UnsettledCursor) int {
 			return compareCursors(h.status.Cursor, cursor)
 		})
-		heads = slices.Insert(heads, index, head{status: status, stream: stream, lane: l})
+		heads = slices.Insert(heads, index, head{status: status, stream: stream, group: group})
 	}
 	for _, stream := range g.state.OutStreams {
-		for _, l := range stream.Lanes {
+		for _, group := range stream.Groups {
 			getSequence := func(rank uint64) uint64 {
-				sequence, err := l.Unsettled.Select(rank)
+				sequence, err := group.Unsettled.Select(rank)
 				checkStored(err)
 				return sequence
 			}
-			count := l.Unsettled.GetCardinality()
+			count := group.Unsettled.GetCardinality()
 			if rank := searchQueue(0, count, func(rank uint64) bool {
 				id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
 				return after.Height == 0 || compareCursors(inspect.UnsettledCursor{
@@ -85,15 +85,15 @@ func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdu
 					ID:     id,
 				}, after) > 0
 			}); rank < count {
-				insertHead(stream, l, getSequence(rank))
+				insertHead(stream, group, getSequence(rank))
 			}
 		}
 	}
 	for len(heads) > 0 && len(statuses) < limit {
 		oldest := heads[0]
 		statuses, heads = append(statuses, oldest.status), heads[1:]
-		for _, sequence := range oldest.lane.Unsettled.list(oldest.status.Header.ID.Sequence+1, 1) {
-			insertHead(oldest.stream, oldest.lane, sequence)
+		for _, sequence := range oldest.group.Unsettled.list(oldest.status.Header.ID.Sequence+1, 1) {
+			insertHead(oldest.stream, oldest.group, sequence)
 		}
 	}
 	return statuses
@@ -142,9 +142,9 @@ func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return g.findDecision(id).BuildProof()
 }
 
-func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
+func (group *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
 	var time uint64
-	decodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
+	decodeFields(group.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
 	batch.Time = ir.Time(time)
 	return batch
 }

@@ -60,7 +60,7 @@ func TestSequenceFarAheadOfItsStreamIsRefused(t *testing.T) {
 	expectEqual(t, "the decided count", f.beta.GetOverview(f.Now).Totals.Failed, 2)
 }
 
-func TestAcknowledgementSkipsSettledMessagesAndLanesThatRefuseItsPath(t *testing.T) {
+func TestAcknowledgementSkipsSettledMessagesAndGroupsThatRefuseItsPath(t *testing.T) {
 	f := newFixture(t)
 	f.GetLink("alpha", "hub").IsCut, f.GetLink("alpha", "bypass").IsCut = true, true
 	plain, brief, strict := newSend(hub), newSend(hub), newSend(hub)

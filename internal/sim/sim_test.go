@@ -77,7 +77,7 @@ func TestSeeds(t *testing.T) {
 func TestRegressionSeeds(t *testing.T) {
 	for seed, bug := range map[uint64]string{
 		542:   "a recovered path was not tried until dead paths had failed as often",
-		880:   "ordered messages in several lanes took one round trip of a slow path each",
+		880:   "ordered messages in several route groups took one round trip of a slow path each",
 		21783: "a relayer resubmitted a vanishing batch without backoff",
 	} {
 		if result := sim.Run(seed, nil); len(result.Failures) > 0 {

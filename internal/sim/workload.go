@@ -95,7 +95,7 @@ func (s *simulation) sendMessages() {
 	s.submitOperations(p, operations...)
 }
 
-// sendBurst sends many small messages or a few of the largest size, which share one lane and channel.
+// sendBurst sends many small messages or a few of the largest size, which share one group and channel.
 func (s *simulation) sendBurst() {
 	source, destination := s.drawFlow()
 	template := s.generateSend(source.id, destination.id)

@@ -68,9 +68,9 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	add("channel_closed", n.proveChanged(1, ir.VerdictChannelClosed, 0, func(m *Message) { m.Header.ChannelSequence = 2 }))
 	add("status", n.proveStatus(ir.VerdictExecuted))
 
-	passage := n.Send(NewMessage(1))
+	traversal := n.Send(NewMessage(1))
 	n.Rotate(Deadline, "a-attestor")
-	proof := n.Prove(passage, ir.VerdictExecuted, 0)
+	proof := n.Prove(traversal, ir.VerdictExecuted, 0)
 	add("epoch_in_grace_period", proof)
 	n.Rotate(0, "b-validator")
 	certificate, err := n.Certify(2, proof.Journey.Checkpoint)
@@ -118,12 +118,12 @@ func ListInvalidCases(tb testing.TB) []Case {
 		{"policy_hop_count", n.proveChanged(2, ir.VerdictExecuted, 0, setPolicy(ir.Policy{MaxHops: 1})), ir.CodePolicyViolation, 0},
 		{"policy_excluded_ledger", n.proveChanged(3, ir.VerdictExecuted, 0, setPolicy(ir.Policy{ExcludedLedgers: []ir.LedgerID{3}})), ir.CodePolicyViolation, 3},
 	}
-	passage := n.Send(NewMessage(2))
+	traversal := n.Send(NewMessage(2))
 	foreign, err := n.ProveJourney(ir.Checkpoint{
 		Ledger: 2,
 		Height: 1,
-		Time:   passage.ReceivedAt,
-	}, ir.Decision{Packet: passage.Packets[0], Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})
+		Time:   traversal.ReceivedAt,
+	}, ir.Decision{Packet: traversal.Packets[0], Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})
 	n.Check(err)
 	downgraded := n.proveStatus(ir.VerdictExecuted)
 	flipped := n.proveStatus(ir.VerdictExecuted)
@@ -142,9 +142,9 @@ func ListInvalidCases(tb testing.TB) []Case {
 func listRevisedCases(tb testing.TB) []Case {
 	proveAfter := func(revise func(*Network)) *ir.Proof {
 		n := New(tb)
-		passage := n.Send(NewMessage(2))
+		traversal := n.Send(NewMessage(2))
 		revise(n)
-		return n.Prove(passage, ir.VerdictExecuted, 0)
+		return n.Prove(traversal, ir.VerdictExecuted, 0)
 	}
 	addApplication := func(n *Network) { n.Revise(registry.Records{Applications: []registry.Application{{Name: "other"}}}) }
 	missing := proveAfter(addApplication)
@@ -185,7 +185,7 @@ func listAttackCases(n *Network) (cases []Case) {
 		receivedAt := material.Genuine.Checkpoint.Time + 100
 		arrival, err := delivery.Open(n.Registry.Network(), receivedAt)
 		n.Check(err)
-		proof := n.Prove(&forge.Passage{
+		proof := n.Prove(&forge.Traversal{
 			Deliveries: []*ir.Delivery{delivery},
 			Packets:    arrival.Packets,
 			ReceivedAt: receivedAt,

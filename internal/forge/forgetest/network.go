@@ -151,32 +151,32 @@ func NewMessage(hopCount int) Message {
 }
 
 // Send carries message over its path from Start on, in batches that also hold its next two sequences.
-func (n *Network) Send(message Message) *forge.Passage {
+func (n *Network) Send(message Message) *forge.Traversal {
 	n.tb.Helper()
 	var packets []*ir.Packet
 	for range 3 {
 		packets = append(packets, ir.NewPacket(n.Registry.Network(), message.Header.Append(nil), []byte("hello"), message.Attempt))
 		message.Header.ID.Sequence++
 	}
-	passage, err := n.Carry(forge.Position{Sequence: message.Attempt.Number, Height: 300 + message.Attempt.Number, Time: Start}, packets...)
+	traversal, err := n.Carry(forge.Position{Sequence: message.Attempt.Number, Height: 300 + message.Attempt.Number, Time: Start}, packets...)
 	n.Check(err)
-	return passage
+	return traversal
 }
 
-// Prove returns the proof that the destination gave the passage's first packet verdict, delay after
+// Prove returns the proof that the destination gave the traversal's first packet verdict, delay after
 // it arrived.
-func (n *Network) Prove(passage *forge.Passage, verdict ir.Verdict, delay ir.Duration) *ir.Proof {
+func (n *Network) Prove(traversal *forge.Traversal, verdict ir.Verdict, delay ir.Duration) *ir.Proof {
 	n.tb.Helper()
 	outcome := ir.Outcome{Verdict: verdict}
 	if verdict.IsExecuted() {
 		outcome.Result = []byte("result")
 	}
 	var decisions []ir.Decision
-	for _, packet := range passage.Packets {
+	for _, packet := range traversal.Packets {
 		decisions = append(decisions, ir.Decision{Packet: packet, Outcome: outcome})
 	}
-	destination := n.Registry.GetProfile(passage.Deliveries[len(passage.Deliveries)-1].Link).To.ID
-	proof, err := n.ProveJourney(ir.Checkpoint{Ledger: destination, Height: 900, Time: passage.ReceivedAt.Add(delay)}, decisions...)
+	destination := n.Registry.GetProfile(traversal.Deliveries[len(traversal.Deliveries)-1].Link).To.ID
+	proof, err := n.ProveJourney(ir.Checkpoint{Ledger: destination, Height: 900, Time: traversal.ReceivedAt.Add(delay)}, decisions...)
 	n.Check(err)
 	return proof
 }

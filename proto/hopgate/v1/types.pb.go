@@ -171,7 +171,7 @@ func (x *Link) GetSettlement() bool {
 	return false
 }
 
-// Hop is a verified passage over a link.
+// Hop is a verified traversal of a link.
 type Hop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Link  *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// failureMemory is how long a group remembers the paths that failed, beyond their round trips.
+	failureMemory  = 10 * ir.Minute
+	maxFailedPaths = 32
+	// A group on an alternate path tests its preferred path after minTestInterval. The interval doubles with
+	// each return, so a hub that passes only tests causes ever fewer stalls.
+	minTestInterval, maxTestInterval = 4 * ir.Second, 10 * ir.Minute
+)
+
+// failoverState is a group's memory of failed paths and its way back to the preferred one.
+type failoverState struct {
+	Failures []pathFailure
+	ForgetAt ir.Time
+	// Count is how often a test has brought the group back to its preferred path.
+	Count int
+	// TestAt is when the next send causes a test of the preferred path. TestNumber is the attempt
+	// number of the failover's first test, or 0.
+	TestAt     ir.Time
+	TestNumber uint64
+}
+
+type pathFailure struct {
+	Path  ir.Path
+	Count int
+}
+
+func (d *failoverState) getTestInterval() ir.Duration {
+	return min(minTestInterval<<min(d.Count, 16), maxTestInterval)
+}
+
+func (d *failoverState) getFailureCount(path ir.Path) int {
+	if index := slices.IndexFunc(d.Failures, func(f pathFailure) bool { return f.Path == path }); index >= 0 {
+		return d.Failures[index].Count
+	}
+	return 0
+}
+
+func (d *failoverState) addFailure(path ir.Path) {
+	failure := pathFailure{Path: path, Count: 1}
+	if index := slices.IndexFunc(d.Failures, func(f pathFailure) bool { return f.Path == path }); index >= 0 {
+		failure.Count += d.Failures[index].Count
+		d.Failures = slices.Delete(d.Failures, index, index+1)
+	}
+	d.Failures = append(d.Failures[max(len(d.Failures)+1-maxFailedPaths, 0):], failure)
+}
+
+// limitFailures leaves no path more than one failure ahead of next. A path that failed for long
+// while it had no alternative would otherwise not be tried until the others had failed as often.
+func (d *failoverState) limitFailures(next ir.Path) {
+	limit := d.getFailureCount(next) + 1
+	for index := range d.Failures {
+		d.Failures[index].Count = min(d.Failures[index].Count, limit)
+	}
+}
+
+// newPenalty scores a path by the failures of its links and intermediate ledgers. The source cannot
+// tell which part of a path failed, but the faulty part is in every failed path and so scores highest.
+// A path's own failures count quadratically, so in the end every allowed path is tried.
+func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
+	paths := map[ir.Path]int{}
+	links := map[ir.LinkID]int{}
+	ledgers := map[ir.LedgerID]int{}
+	for _, failure := range failures {
+		paths[failure.Path] = 4 * failure.Count * failure.Count
+		for index, link := range failure.Path.Links() {
+			links[link] += failure.Count
+			if index > 0 {
+				ledgers[g.registry.GetProfile(link).From.ID] += failure.Count
+			}
+		}
+	}
+	return func(route routing.Route) int {
+		penalty := paths[route.Path]
+		for _, link := range route.Path.Links() {
+			penalty += links[link] + ledgers[g.registry.GetProfile(link).From.ID]
+		}
+		return penalty
+	}
+}
+
+// avoidPath records that an attempt over failed timed out, and chooses the group's next path. A slower
+// path is allowed once the stall has lasted as long as its extra floor, or if the oldest message's
+// deadline leaves no time for another try.
+func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) {
+	failover, now := &group.Failover, g.state.Time
+	if now > failover.ForgetAt {
+		failover.Failures, failover.Count = nil, 0
+	}
+	failover.addFailure(failed)
+	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
+	remaining := oldest.decodeHeader().Deadline.Sub(now)
+	request := g.newRouteRequest(stream, group)
+	getPenalty := g.newPenalty(failover.Failures)
+	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
+	route, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
+	slow, found := routing.FindAlternate(g.registry, request, remaining, getPenalty)
+	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
+		route, ok = slow, true
+	}
+	if !ok {
+		route = group.Preferred
+	}
+	failover.limitFailures(route.Path)
+	if group.Route == group.Preferred && route != group.Preferred {
+		failover.TestAt = now.Add(failover.getTestInterval())
+		failover.TestNumber = 0
+	}
+	if route != group.Route {
+		group.Route, group.Retry.HighestAcknowledged = route, 0
+	}
+	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
+}
+
+// testPreferredPath periodically repeats the oldest message of a group on an alternate path over the preferred
+// path. A newer ordered message would wait for its predecessors, and not be acknowledged.
+func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
+	failover := &group.Failover
+	if group.Route == group.Preferred || failover.TestAt > g.state.Time {
+		return
+	}
+	attempt := g.startAttempt(stream, group.Preferred.Path)
+	g.retryFromBudget(stream, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+	failover.TestAt = g.state.Time.Add(failover.getTestInterval())
+	failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
+}
+
+// confirmPreferredPath ends a failover once a test is acknowledged. The test was behind the path's
+// backlog, so that has drained too. What is on a much slower path is resent: it would otherwise
+// delay its successors on ordered channels, and the detection of the group's next failure.
+func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
+	if group.Route == group.Preferred || path != group.Preferred.Path || group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
+		return
+	}
+	if group.Route.Floor > group.Preferred.Floor+g.getRoundTrip(stream, path) && !group.Unsettled.IsEmpty() {
+		g.startResend(stream, group, path, group.Unsettled.Maximum())
+	}
+	group.Route = group.Preferred
+	group.Failover.TestNumber = 0
+	group.Failover.Count++
+}
