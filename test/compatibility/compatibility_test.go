@@ -68,16 +68,20 @@ func checkProofs(t *testing.T, genesis *registry.Registry, directory string) {
 	}
 }
 
+func newOpener(genesis *registry.Registry, id ir.LedgerID) statemachine.Open {
+	return func(store statemachine.Store) (statemachine.Machine, error) {
+		return gateway.Open(gateway.Config{
+			Ledger: id, Genesis: genesis, Protocols: standard.NewSet(), Signatures: signature.NewVerifier(signature.DefaultCacheSize),
+			Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
+		}, store)
+	}
+}
+
 // startLedger runs alpha's replicas on the recorded disks until they have replayed their logs.
 func startLedger(t *testing.T, genesis *registry.Registry, directory string) (states []inspect.Gateway) {
 	world, record := actortest.NewWorld(1, actortest.Options{}), genesis.GetLedgerByName("alpha")
 	members := genesis.GetValidators(record.ID).Members
-	open := func(store statemachine.Store) (statemachine.Machine, error) {
-		return gateway.Open(gateway.Config{
-			Ledger: record.ID, Genesis: genesis, Protocols: standard.NewSet(), Signatures: signature.NewVerifier(signature.DefaultCacheSize),
-			Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
-		}, store)
-	}
+	open := newOpener(genesis, record.ID)
 	replicas := make([]*ledger.Replica, len(members))
 	for index, name := range members {
 		disk := must(storage.Open(filepath.Join(directory, name), storage.Options{}))

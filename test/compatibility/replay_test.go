@@ -1,0 +1,64 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"fmt"
+	"io/fs"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// reopenInterval is the number of blocks between two restarts of a replayed gateway.
+const reopenInterval = 7
+
+// TestBlocksOfRulesV1KeepTheirEffect replays whole logs, and compares each block's state digest with the one
+// that the release computed. The digest covers checkpoints, responses, events and the applications' writes.
+//
+// The logs are those of the simulator's seeds at commit 2c549c8, with testdata/blocks/record.patch applied.
+func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
+	archive := must(zip.OpenReader("testdata/blocks/rules-1.zip"))
+	t.Cleanup(func() { archive.Close() })
+	for _, run := range must(fs.ReadDir(archive, ".")) {
+		t.Run(run.Name(), func(t *testing.T) {
+			t.Parallel()
+			files := must(fs.Sub(archive, run.Name()))
+			genesis := must(registry.New(must(registry.DecodeManifest(must(fs.ReadFile(files, "manifest.json"))))))
+			for _, record := range genesis.Records().Ledgers {
+				log := must(fs.ReadFile(files, fmt.Sprint(record.ID, ".blocks")))
+				if err := replayLog(newOpener(genesis, record.ID), log); err != nil {
+					t.Errorf("ledger %s: %v", record.Name, err)
+				}
+			}
+		})
+	}
+}
+
+func replayLog(open statemachine.Open, log []byte) error {
+	store := storage.NewMemoryStore()
+	machine := must(open(store))
+	for height := uint64(1); len(log) > 0; height++ {
+		reader := wire.NewReader(log)
+		expected := reader.Hash()
+		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: true}
+		for range reader.Count(1) {
+			block.Transactions = append(block.Transactions, reader.Blob())
+		}
+		if log = reader.Rest(); reader.Err() != nil {
+			return reader.Err()
+		}
+		if result := machine.Apply(block, machine.Prepare(block)[0]); result.Digest != expected {
+			return fmt.Errorf("height %d has the digest %s, expected %s; its responses are %q",
+				height, result.Digest, expected, result.Responses)
+		}
+		if height%reopenInterval == 0 {
+			machine.Save()
+			machine = must(open(store))
+		}
+	}
+	return nil
+}
