@@ -52,6 +52,7 @@ const (
 	CodeIdempotencyConflict Code = "idempotency_conflict"
 	CodeTransactionExpired  Code = "transaction_expired"
 	CodePruned              Code = "pruned"
+	CodeCursorAhead         Code = "cursor_ahead"
 	CodeNotLeader           Code = "not_leader"
 	CodeUnavailable         Code = "unavailable"
 	CodeOverloaded          Code = "overloaded"

@@ -156,13 +156,15 @@ type Application struct {
 	AllowedSenders []string `json:"allowed_senders,omitempty"`
 }
 
-// Client is a key that may sign transactions.
+// Client is a user of the API. Key signs its transactions.
 type Client struct {
 	Name string       `json:"name"`
 	Key  ir.PublicKey `json:"key"`
 	// Administrator may cancel and retry any message, and move the archive cursor.
 	Administrator bool `json:"administrator,omitempty"`
 	Revoked       bool `json:"revoked,omitempty"`
+	// Role is ClientMonitor or ClientReader, or empty for a client that may write. GetRole interprets it.
+	Role ClientRole `json:"role,omitempty"`
 }
 
 // Process roles that do not come from a protocol. Other processes have a protocol's role name.

@@ -75,6 +75,9 @@ func build(network ir.Hash, records Records, revisions [][]byte) (*Registry, err
 		if !signature.IsStrongKey(client.Key) {
 			return nil, fmt.Errorf("client %q: key %s is not a usable Ed25519 key", client.Name, client.Key)
 		}
+		if err := client.validateRole(); err != nil {
+			return nil, err
+		}
 	}
 	return r, nil
 }
