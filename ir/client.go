@@ -3,6 +3,7 @@ package ir
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 )
@@ -94,6 +95,8 @@ type OperationResult struct {
 	Err *Error
 	// Sent lists the messages that the operation saved: one for a Send, any number for a Call.
 	Sent []MessageID
+	// Digests has the digest of each message in Sent. It is nil in a response under rules version 1.
+	Digests []Hash
 	// Output is the output of a Call.
 	Output []byte
 }
@@ -106,13 +109,28 @@ type Response struct {
 	Results []OperationResult
 }
 
+// responseVersionDigests is the version of a response that has digests. Any other has version 1.
+const responseVersionDigests = 2
+
+func (r *Response) getVersion() byte {
+	if slices.ContainsFunc(r.Results, func(result OperationResult) bool { return len(result.Digests) > 0 }) {
+		return responseVersionDigests
+	}
+	return Version
+}
+
 // Encode returns the canonical encoding.
 func (r *Response) Encode() []byte {
-	buffer := wire.AppendUint(appendError(append(make([]byte, 0, 8+16*len(r.Results)), Version), r.Err), len(r.Results))
+	version := r.getVersion()
+	buffer := append(make([]byte, 0, 8+48*len(r.Results)), version)
+	buffer = wire.AppendUint(appendError(buffer, r.Err), len(r.Results))
 	for _, result := range r.Results {
 		buffer = wire.AppendUint(wire.AppendBytes(appendError(buffer, result.Err), result.Output), len(result.Sent))
-		for _, id := range result.Sent {
+		for index, id := range result.Sent {
 			buffer = id.Append(buffer)
+			if version == responseVersionDigests {
+				buffer = append(buffer, result.Digests[index][:]...)
+			}
 		}
 	}
 	return buffer
@@ -124,14 +142,20 @@ func DecodeResponse(encoded []byte) (Response, error) {
 		return Response{}, nil
 	}
 	reader := wire.NewReader(encoded)
-	reader.Version(Version)
+	version := reader.Byte()
 	response := Response{Err: readError(reader), Results: make([]OperationResult, reader.Count(3))}
 	for index := range response.Results {
 		result := OperationResult{Err: readError(reader), Output: reader.Bytes(MaxCallOutputSize)}
 		for range reader.Count(4) {
 			result.Sent = append(result.Sent, ReadMessageID(reader))
+			if version == responseVersionDigests {
+				result.Digests = append(result.Digests, reader.Hash())
+			}
 		}
 		response.Results[index] = result
+	}
+	if expected := response.getVersion(); version != expected {
+		reader.Fail("format version %d, expected %d", version, expected)
 	}
 	return response, reader.Finish()
 }

@@ -24,6 +24,8 @@ func newClientTransaction() *ir.ClientTransaction {
 	return &ir.ClientTransaction{Ledger: 1, Sender: "admin", Producer: ir.ProducerID{1}, Sequence: 5, Acknowledged: 4, ValidUntil: ir.MaxTime, Signature: ir.Signature{9}, Operations: []ir.Operation{
 		&ir.Send{Destination: 2, Application: "inbox", Channel: "c", Ordered: true, Timeout: ir.Hour, Policy: samplePolicy, Via: []ir.LedgerID{1, 2}, Payload: []byte("p")},
 		&ir.Call{Application: "inbox", Input: []byte("i")}, &ir.Cancel{ID: sampleID}, &ir.Retry{ID: sampleID, Via: []ir.LedgerID{1, 3, 2}}, &ir.Archive{Index: 8}, &ir.DetachArchive{},
+		&ir.AdvanceStream{Destination: 2, Application: "inbox", Next: 9},
+		&ir.Resolve{ID: sampleID, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("r")}},
 	}}
 }
 
@@ -115,14 +117,14 @@ func TestQuorumKeepsSignaturesInMemberOrder(t *testing.T) {
 func TestAcknowledgementBounds(t *testing.T) {
 	failed := ir.Outcome{Verdict: ir.VerdictExpired, Result: []byte{}}
 	ranges := []ir.OutcomeRange{{First: 1, Count: ir.MaxAcknowledged - 1, Outcome: failed}, {First: 1 << 60, Count: 1, Outcome: failed}}
-	if decoded, err := ir.DecodeAcknowledgement(ir.EncodeAcknowledgement(ranges)); err != nil || !reflect.DeepEqual(decoded, ranges) {
+	if decoded, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1(ranges)); err != nil || !reflect.DeepEqual(decoded, ranges) {
 		t.Fatalf("decoded %v, %v", decoded, err)
 	}
 	for name, second := range map[string]ir.OutcomeRange{
 		"too many": {First: 1 << 60, Count: 2}, "overlap": {First: 5, Count: 1}, "overflow": {First: math.MaxUint64, Count: 1},
 	} {
 		second.Outcome = failed
-		if _, err := ir.DecodeAcknowledgement(ir.EncodeAcknowledgement([]ir.OutcomeRange{ranges[0], second})); err == nil {
+		if _, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1([]ir.OutcomeRange{ranges[0], second})); err == nil {
 			t.Errorf("%s: the acknowledgement decodes", name)
 		}
 	}
@@ -198,8 +200,8 @@ func FuzzDecodeQuorum(f *testing.F) {
 
 func FuzzDecodeAcknowledgement(f *testing.F) {
 	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("r")}
-	fuzzCodec(f, newCodec(ir.DecodeAcknowledgement, ir.EncodeAcknowledgement),
-		ir.EncodeAcknowledgement([]ir.OutcomeRange{{First: 1, Count: 3, Outcome: outcome}, {First: 1 << 40, Count: 1, Outcome: outcome}}))
+	fuzzCodec(f, newCodec(ir.DecodeAcknowledgementV1, ir.EncodeAcknowledgementV1),
+		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 3, Outcome: outcome}, {First: 1 << 40, Count: 1, Outcome: outcome}}))
 }
 
 func FuzzDecodeResponse(f *testing.F) {

@@ -8,7 +8,7 @@ const (
 	MaxTimeout     = 30 * 24 * Hour
 )
 
-// Operation is a *Send, *Call, *Cancel, *Retry, *Archive or *DetachArchive.
+// Operation is a *Send, *Call, *Cancel, *Retry, *Archive, *DetachArchive, *AdvanceStream or *Resolve.
 type Operation interface{ appendOperation(buffer []byte) []byte }
 
 type operationKind uint8
@@ -20,6 +20,8 @@ const (
 	operationRetry
 	operationArchive
 	operationDetachArchive
+	operationAdvanceStream
+	operationResolve
 )
 
 // Send saves a message for an application that accepts sends from clients.
@@ -86,6 +88,29 @@ func (*DetachArchive) appendOperation(buffer []byte) []byte {
 	return append(buffer, byte(operationDetachArchive))
 }
 
+// AdvanceStream raises the sequence of a stream's next message to Next. No message gets a skipped
+// sequence. Only an administrator may send it.
+type AdvanceStream struct {
+	Destination LedgerID
+	Application string
+	Next        uint64
+}
+
+func (a *AdvanceStream) appendOperation(buffer []byte) []byte {
+	buffer = wire.AppendUint(append(buffer, byte(operationAdvanceStream)), a.Destination)
+	return wire.AppendUint(wire.AppendBytes(buffer, a.Application), a.Next)
+}
+
+// Resolve settles a message whose outcome is unknown with Outcome. Only an administrator may send it.
+type Resolve struct {
+	ID      MessageID
+	Outcome Outcome
+}
+
+func (r *Resolve) appendOperation(buffer []byte) []byte {
+	return r.Outcome.Append(r.ID.Append(append(buffer, byte(operationResolve))))
+}
+
 // AppendLedgers appends the ledgers of a path.
 func AppendLedgers(buffer []byte, ledgers []LedgerID) []byte {
 	buffer = wire.AppendUint(buffer, len(ledgers))
@@ -104,7 +129,7 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 }
 
 func readOperation(reader *wire.Reader) Operation {
-	switch readEnum(reader, operationDetachArchive) {
+	switch readEnum(reader, operationResolve) {
 	case operationSend:
 		return &Send{
 			Destination: ReadLedgerID(reader),
@@ -124,6 +149,10 @@ func readOperation(reader *wire.Reader) Operation {
 		return &Retry{ID: ReadMessageID(reader), Via: ReadLedgers(reader)}
 	case operationArchive:
 		return &Archive{Index: reader.Uint()}
+	case operationAdvanceStream:
+		return &AdvanceStream{Destination: ReadLedgerID(reader), Application: ReadName(reader), Next: reader.Uint()}
+	case operationResolve:
+		return &Resolve{ID: ReadMessageID(reader), Outcome: ReadOutcome(reader)}
 	default:
 		return &DetachArchive{}
 	}

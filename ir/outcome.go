@@ -1,10 +1,6 @@
 package ir
 
-import (
-	"math"
-
-	"github.com/fallowmere/hopgate/internal/wire"
-)
+import "github.com/fallowmere/hopgate/internal/wire"
 
 // Verdict is a destination's one decision about a message. Zero means no decision yet.
 type Verdict uint8
@@ -18,11 +14,18 @@ const (
 	VerdictCancelled
 	VerdictPolicyRefused
 	VerdictChannelClosed
+	// VerdictIDConflict is the failure of a message whose ID the destination decided for another
+	// digest. It follows from comparing the two digests, so no destination stores it.
+	VerdictIDConflict
+	// VerdictUnknown is not an outcome: the destination will never execute the ID again, and cannot
+	// tell whether this message executed. No callback and no statement has it.
+	VerdictUnknown
 )
 
 // String returns the verdict's name in the API.
 func (v Verdict) String() string {
-	return getEnumName(v, "executed", "application_error", "expired", "cancelled", "policy_refused", "channel_closed")
+	return getEnumName(v, "executed", "application_error", "expired", "cancelled", "policy_refused", "channel_closed",
+		"id_conflict", "outcome_unknown")
 }
 
 // IsExecuted reports whether the application ran.
@@ -36,7 +39,20 @@ func (v Verdict) GetStatus() string {
 	return "failed"
 }
 
-// ReadVerdict reads a non-zero verdict.
+// ParseVerdict returns the verdict whose String is name, or 0.
+func ParseVerdict(name string) Verdict {
+	for verdict := VerdictExecuted; verdict <= VerdictUnknown; verdict++ {
+		if verdict.String() == name {
+			return verdict
+		}
+	}
+	return 0
+}
+
+// ReadAnyVerdict reads a non-zero verdict.
+func ReadAnyVerdict(reader *wire.Reader) Verdict { return readEnum(reader, VerdictUnknown) }
+
+// ReadVerdict reads a verdict that a destination can decide.
 func ReadVerdict(reader *wire.Reader) Verdict { return readEnum(reader, VerdictChannelClosed) }
 
 // Outcome is a verdict with the application's result.
@@ -60,42 +76,4 @@ func ReadOutcome(reader *wire.Reader) Outcome {
 func (o Outcome) Hash(packet *Packet, revision uint64) Hash {
 	var storage [64]byte
 	return hashTagged(tagOutcome, packet.Digest, packet.LastReceipt[:], o.Append(wire.AppendUint(storage[:0], revision)))
-}
-
-// MaxAcknowledged bounds the sequences in one acknowledgement.
-const MaxAcknowledged = 1 << 16
-
-// OutcomeRange is the common outcome of Count sequences from First on.
-type OutcomeRange struct {
-	First, Count uint64
-	Outcome
-}
-
-// EncodeAcknowledgement returns the payload of an acknowledgement. The ranges must be increasing
-// and disjoint.
-func EncodeAcknowledgement(ranges []OutcomeRange) []byte {
-	buffer := wire.AppendUint([]byte(nil), len(ranges))
-	end := uint64(0)
-	for _, outcomes := range ranges {
-		buffer = outcomes.Append(wire.AppendUint(wire.AppendUint(buffer, outcomes.First-end), outcomes.Count))
-		end = outcomes.First + outcomes.Count
-	}
-	return buffer
-}
-
-// DecodeAcknowledgement decodes the payload of an acknowledgement.
-func DecodeAcknowledgement(payload []byte) ([]OutcomeRange, error) {
-	reader := wire.NewReader(payload)
-	ranges := make([]OutcomeRange, reader.Count(4))
-	end, remaining := uint64(0), uint64(MaxAcknowledged)
-	for index := range ranges {
-		ranges[index] = OutcomeRange{
-			First:   end + reader.Bounded(math.MaxUint64-MaxAcknowledged-min(end, math.MaxUint64-MaxAcknowledged)),
-			Count:   reader.Bounded(remaining),
-			Outcome: ReadOutcome(reader),
-		}
-		end = ranges[index].First + ranges[index].Count
-		remaining -= ranges[index].Count
-	}
-	return ranges, reader.Finish()
 }

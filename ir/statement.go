@@ -16,6 +16,8 @@ const (
 	statementCursor
 	statementStatus
 	statementOutboxStart
+	statementBoundStatus
+	statementSourceStatus
 )
 
 // HashStatement returns the digest that validators sign for an encoded statement.
@@ -82,19 +84,8 @@ func (s OutboxStart) Encode() []byte {
 	return wire.AppendUint(wire.AppendUint([]byte{byte(statementOutboxStart)}, s.Link), s.Sequence)
 }
 
-// Status states that the destination of ID decided Verdict. It outlives the message's history.
-type Status struct {
-	ID      MessageID
-	Verdict Verdict
-}
-
-// Encode implements Statement.
-func (s Status) Encode() []byte {
-	return append(s.ID.Append([]byte{byte(statementStatus)}), byte(s.Verdict))
-}
-
 func readStatement(reader *wire.Reader) Statement {
-	switch readEnum(reader, statementOutboxStart) {
+	switch kind := readEnum(reader, statementSourceStatus); kind {
 	case statementCheckpoint:
 		return ReadCheckpoint(reader)
 	case statementCursor:
@@ -102,7 +93,7 @@ func readStatement(reader *wire.Reader) Statement {
 	case statementOutboxStart:
 		return OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()}
 	default:
-		return Status{ID: ReadMessageID(reader), Verdict: ReadVerdict(reader)}
+		return readStatus(reader, kind)
 	}
 }
 

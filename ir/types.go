@@ -39,6 +39,15 @@ const (
 // Hash is a SHA-256 digest.
 type Hash = merkle.Hash
 
+// readDigest reads a hash that must not be zero, because zero stands for no digest.
+func readDigest(reader *wire.Reader) Hash {
+	digest := Hash(reader.Hash())
+	if digest == (Hash{}) {
+		reader.Fail("zero digest")
+	}
+	return digest
+}
+
 // Time is a block time in milliseconds since the Unix epoch.
 type Time int64
 
@@ -120,6 +129,7 @@ const (
 	tagStatement   = 0x09
 	tagTransaction = 0x0a
 	tagRole        = 0x0b
+	tagCommitment  = 0x0c
 )
 
 // hashTagged returns SHA-256 of tag, prefix and the concatenated parts.

@@ -93,6 +93,6 @@ func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowl
 		if !sequences.HasNext() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), ir.EncodeAcknowledgement(ranges), attempt))
+		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), ir.EncodeAcknowledgementV1(ranges), attempt))
 	}
 }

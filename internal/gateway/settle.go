@@ -12,7 +12,7 @@ import (
 // receiveAcknowledgement settles the messages of a verified acknowledgement. It is idempotent.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
 	stream := g.outStreams[ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}]
-	ranges, err := ir.DecodeAcknowledgement(packet.Payload)
+	ranges, err := ir.DecodeAcknowledgementV1(packet.Payload)
 	if err != nil {
 		return ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
 	}

@@ -68,7 +68,7 @@ func TestAcknowledgementSkipsSettledMessagesAndGroupsThatRefuseItsPath(t *testin
 	f.alpha.Execute(slices.Repeat([]ir.Operation{plain, strict, brief}, 100)...)
 	link := f.GetLink("hub", "alpha").ID
 	acknowledge := func(first, count uint64) {
-		payload := ir.EncodeAcknowledgement([]ir.OutcomeRange{{First: first, Count: count, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
+		payload := ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: first, Count: count, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
 		f.deliverForged(link, slices.Repeat([]*ir.Packet{f.newForgedPacket(link, ir.KindAcknowledge, "script", 0, payload)}, 3)...)
 	}
 	acknowledge(31, 30)

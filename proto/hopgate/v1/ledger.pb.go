@@ -378,8 +378,11 @@ func (x *GetSourceStatusResponse) GetStatus() *SourceStatus {
 }
 
 type GetDestinationStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The message digest in hexadecimal, from the send's result or from the source. Without it the
+	// response describes whichever message the destination has under id, and names it in digest.
+	Digest        string `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,9 +424,17 @@ func (x *GetDestinationStatusRequest) GetId() string {
 	return ""
 }
 
+func (x *GetDestinationStatusRequest) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
 type GetDestinationStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty while there is no decision.
+	// Empty while there is no decision. It is id_conflict if the destination decided another digest
+	// than the requested one, and outcome_unknown if it cannot tell which message it decided.
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Result  []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// The deciding block. Like header, attempt and hops, it is unset after pruning.
@@ -433,9 +444,15 @@ type GetDestinationStatusResponse struct {
 	Attempt *Attempt               `protobuf:"bytes,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Hops    []*Hop                 `protobuf:"bytes,7,rep,name=hops,proto3" json:"hops,omitempty"`
 	// The channel sequence that an early ordered message waits for, or 0.
-	WaitsFor      uint64 `protobuf:"varint,8,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitsFor uint64 `protobuf:"varint,8,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// The digest of the message that the response describes, in hexadecimal.
+	Digest string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Set if verdict is from rules version 1 and has no digest. Only the source can confirm it.
+	Unbound bool `protobuf:"varint,10,opt,name=unbound,proto3" json:"unbound,omitempty"`
+	// The highest sequence of the stream that the destination will never execute again.
+	HighestDecided uint64 `protobuf:"varint,11,opt,name=highest_decided,json=highestDecided,proto3" json:"highest_decided,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDestinationStatusResponse) Reset() {
@@ -520,6 +537,27 @@ func (x *GetDestinationStatusResponse) GetHops() []*Hop {
 func (x *GetDestinationStatusResponse) GetWaitsFor() uint64 {
 	if x != nil {
 		return x.WaitsFor
+	}
+	return 0
+}
+
+func (x *GetDestinationStatusResponse) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *GetDestinationStatusResponse) GetUnbound() bool {
+	if x != nil {
+		return x.Unbound
+	}
+	return false
+}
+
+func (x *GetDestinationStatusResponse) GetHighestDecided() uint64 {
+	if x != nil {
+		return x.HighestDecided
 	}
 	return 0
 }
@@ -820,10 +858,12 @@ type ListUnsettledRequest struct {
 	// The previous response's next_page_token, or empty.
 	PageToken []byte `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// 0 or more than 1,000 means 1,000.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	OverdueOnly   bool   `protobuf:"varint,3,opt,name=overdue_only,json=overdueOnly,proto3" json:"overdue_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit       uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	OverdueOnly bool   `protobuf:"varint,3,opt,name=overdue_only,json=overdueOnly,proto3" json:"overdue_only,omitempty"`
+	// Lists only the messages whose outcome is unknown.
+	NeedsResolutionOnly bool `protobuf:"varint,4,opt,name=needs_resolution_only,json=needsResolutionOnly,proto3" json:"needs_resolution_only,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListUnsettledRequest) Reset() {
@@ -873,6 +913,13 @@ func (x *ListUnsettledRequest) GetLimit() uint32 {
 func (x *ListUnsettledRequest) GetOverdueOnly() bool {
 	if x != nil {
 		return x.OverdueOnly
+	}
+	return false
+}
+
+func (x *ListUnsettledRequest) GetNeedsResolutionOnly() bool {
+	if x != nil {
+		return x.NeedsResolutionOnly
 	}
 	return false
 }
@@ -931,8 +978,10 @@ func (x *ListUnsettledResponse) GetNextPageToken() []byte {
 }
 
 type GetProofRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in GetDestinationStatusRequest.
+	Digest        string `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +1019,13 @@ func (*GetProofRequest) Descriptor() ([]byte, []int) {
 func (x *GetProofRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *GetProofRequest) GetDigest() string {
+	if x != nil {
+		return x.Digest
 	}
 	return ""
 }
@@ -2211,9 +2267,10 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
-	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\"-\n" +
+	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\"E\n" +
 	"\x1bGetDestinationStatusRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xb5\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\x90\x03\n" +
 	"\x1cGetDestinationStatusResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
@@ -2222,7 +2279,11 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x06header\x18\x05 \x01(\v2\x12.hopgate.v1.HeaderR\x06header\x12-\n" +
 	"\aattempt\x18\x06 \x01(\v2\x13.hopgate.v1.AttemptR\aattempt\x12#\n" +
 	"\x04hops\x18\a \x03(\v2\x0f.hopgate.v1.HopR\x04hops\x12\x1b\n" +
-	"\twaits_for\x18\b \x01(\x04R\bwaitsFor\"M\n" +
+	"\twaits_for\x18\b \x01(\x04R\bwaitsFor\x12\x16\n" +
+	"\x06digest\x18\t \x01(\tR\x06digest\x12\x18\n" +
+	"\aunbound\x18\n" +
+	" \x01(\bR\aunbound\x12'\n" +
+	"\x0fhighest_decided\x18\v \x01(\x04R\x0ehighestDecided\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
 	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\x93\x01\n" +
@@ -2240,17 +2301,19 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x14ListArrivalsResponse\x12/\n" +
 	"\barrivals\x18\x01 \x03(\v2\x13.hopgate.v1.ArrivalR\barrivals\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\tR\ablocked\"n\n" +
+	"\ablocked\x18\x03 \x01(\tR\ablocked\"\xa2\x01\n" +
 	"\x14ListUnsettledRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
-	"\foverdue_only\x18\x03 \x01(\bR\voverdueOnly\"u\n" +
+	"\foverdue_only\x18\x03 \x01(\bR\voverdueOnly\x122\n" +
+	"\x15needs_resolution_only\x18\x04 \x01(\bR\x13needsResolutionOnly\"u\n" +
 	"\x15ListUnsettledResponse\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.hopgate.v1.SourceStatusR\bmessages\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"!\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"9\n" +
 	"\x0fGetProofRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"(\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"(\n" +
 	"\x10GetProofResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"-\n" +
 	"\x15CertifyHistoryRequest\x12\x14\n" +

@@ -398,7 +398,7 @@ func (x *Header) GetPayloadSize() uint32 {
 	return 0
 }
 
-// SourceStatus is a saved message. Once it is settled, only id and verdict are set.
+// SourceStatus is a saved message. Once it is settled, only id, verdict, digest and resolved are set.
 type SourceStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -413,7 +413,13 @@ type SourceStatus struct {
 	// When the source takes the last attempt to be lost.
 	SettleBy *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=settle_by,json=settleBy,proto3" json:"settle_by,omitempty"`
 	// Why the source has no allowed path for another attempt.
-	NoPath        string `protobuf:"bytes,8,opt,name=no_path,json=noPath,proto3" json:"no_path,omitempty"`
+	NoPath string `protobuf:"bytes,8,opt,name=no_path,json=noPath,proto3" json:"no_path,omitempty"`
+	// The message digest in hexadecimal. It is empty once it is pruned, some time after the settlement.
+	Digest string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Set while the outcome is unknown: the destination cannot tell whether this message executed.
+	NeedsResolution bool `protobuf:"varint,10,opt,name=needs_resolution,json=needsResolution,proto3" json:"needs_resolution,omitempty"`
+	// Set if verdict is an administrator's resolution of an unknown outcome.
+	Resolved      bool `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,13 +510,36 @@ func (x *SourceStatus) GetNoPath() string {
 	return ""
 }
 
+func (x *SourceStatus) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *SourceStatus) GetNeedsResolution() bool {
+	if x != nil {
+		return x.NeedsResolution
+	}
+	return false
+}
+
+func (x *SourceStatus) GetResolved() bool {
+	if x != nil {
+		return x.Resolved
+	}
+	return false
+}
+
 // OperationResult is the result of one operation of a transaction.
 type OperationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The IDs of the messages that the operation saved.
-	Sent          []string `protobuf:"bytes,2,rep,name=sent,proto3" json:"sent,omitempty"`
-	Output        []byte   `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	Sent   []string `protobuf:"bytes,2,rep,name=sent,proto3" json:"sent,omitempty"`
+	Output []byte   `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	// The digest of each message in sent, in hexadecimal.
+	Digests       []string `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +591,13 @@ func (x *OperationResult) GetSent() []string {
 func (x *OperationResult) GetOutput() []byte {
 	if x != nil {
 		return x.Output
+	}
+	return nil
+}
+
+func (x *OperationResult) GetDigests() []string {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -758,8 +794,10 @@ type Totals struct {
 	Settled          uint64                 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	RepeatedAttempts uint64                 `protobuf:"varint,7,opt,name=repeated_attempts,json=repeatedAttempts,proto3" json:"repeated_attempts,omitempty"`
 	CallbackErrors   uint64                 `protobuf:"varint,8,opt,name=callback_errors,json=callbackErrors,proto3" json:"callback_errors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The messages that settled with id_conflict.
+	IdConflicts   uint64 `protobuf:"varint,9,opt,name=id_conflicts,json=idConflicts,proto3" json:"id_conflicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -844,6 +882,13 @@ func (x *Totals) GetRepeatedAttempts() uint64 {
 func (x *Totals) GetCallbackErrors() uint64 {
 	if x != nil {
 		return x.CallbackErrors
+	}
+	return 0
+}
+
+func (x *Totals) GetIdConflicts() uint64 {
+	if x != nil {
+		return x.IdConflicts
 	}
 	return 0
 }
@@ -1037,17 +1082,22 @@ func (x *InboundLink) GetCounters() map[string]uint64 {
 	return nil
 }
 
-// Stream is an outbound stream with unsettled messages.
+// Stream is an outbound stream with unsettled messages or with a conflict.
 type Stream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	Application   string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
-	Unsettled     uint64                 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	OldestTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=oldest_time,json=oldestTime,proto3" json:"oldest_time,omitempty"`
-	OverdueSince  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=overdue_since,json=overdueSince,proto3" json:"overdue_since,omitempty"`
-	NoPath        string                 `protobuf:"bytes,6,opt,name=no_path,json=noPath,proto3" json:"no_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Destination  string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application  string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	Unsettled    uint64                 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	OldestTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=oldest_time,json=oldestTime,proto3" json:"oldest_time,omitempty"`
+	OverdueSince *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=overdue_since,json=overdueSince,proto3" json:"overdue_since,omitempty"`
+	NoPath       string                 `protobuf:"bytes,6,opt,name=no_path,json=noPath,proto3" json:"no_path,omitempty"`
+	// The unsettled messages whose outcome is unknown.
+	NeedsResolution uint64 `protobuf:"varint,7,opt,name=needs_resolution,json=needsResolution,proto3" json:"needs_resolution,omitempty"`
+	// The highest sequence that failed with id_conflict. It is 0 once a later message has settled
+	// otherwise, or the stream was advanced.
+	ConflictSequence uint64 `protobuf:"varint,8,opt,name=conflict_sequence,json=conflictSequence,proto3" json:"conflict_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1120,6 +1170,20 @@ func (x *Stream) GetNoPath() string {
 		return x.NoPath
 	}
 	return ""
+}
+
+func (x *Stream) GetNeedsResolution() uint64 {
+	if x != nil {
+		return x.NeedsResolution
+	}
+	return 0
+}
+
+func (x *Stream) GetConflictSequence() uint64 {
+	if x != nil {
+		return x.ConflictSequence
+	}
+	return 0
 }
 
 // StalledChannel is an ordered channel with a gap.
@@ -1251,7 +1315,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xc4\x02\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xa3\x03\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1263,11 +1327,16 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\vexpected_by\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expectedBy\x127\n" +
 	"\tsettle_by\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bsettleBy\x12\x17\n" +
-	"\ano_path\x18\b \x01(\tR\x06noPath\"f\n" +
+	"\ano_path\x18\b \x01(\tR\x06noPath\x12\x16\n" +
+	"\x06digest\x18\t \x01(\tR\x06digest\x12)\n" +
+	"\x10needs_resolution\x18\n" +
+	" \x01(\bR\x0fneedsResolution\x12\x1a\n" +
+	"\bresolved\x18\v \x01(\bR\bresolved\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
-	"\x06output\x18\x03 \x01(\fR\x06output\"\xeb\x01\n" +
+	"\x06output\x18\x03 \x01(\fR\x06output\x12\x18\n" +
+	"\adigests\x18\x04 \x03(\tR\adigests\"\xeb\x01\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -1284,7 +1353,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\tR\x06sender\x12\x18\n" +
 	"\achannel\x18\x04 \x01(\tR\achannel\x12\x18\n" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\xfa\x01\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\"\x9d\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x18\n" +
 	"\aretried\x18\x02 \x01(\x04R\aretried\x12\x1c\n" +
@@ -1293,7 +1362,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12+\n" +
 	"\x11repeated_attempts\x18\a \x01(\x04R\x10repeatedAttempts\x12'\n" +
-	"\x0fcallback_errors\x18\b \x01(\x04R\x0ecallbackErrors\"\xe5\x01\n" +
+	"\x0fcallback_errors\x18\b \x01(\x04R\x0ecallbackErrors\x12!\n" +
+	"\fid_conflicts\x18\t \x01(\x04R\vidConflicts\"\xe5\x01\n" +
 	"\fOutboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -1314,7 +1384,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\bcounters\x18\a \x03(\v2%.hopgate.v1.InboundLink.CountersEntryR\bcounters\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd9\x02\n" +
 	"\x06Stream\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x1c\n" +
@@ -1322,7 +1392,9 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\voldest_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12?\n" +
 	"\roverdue_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\foverdueSince\x12\x17\n" +
-	"\ano_path\x18\x06 \x01(\tR\x06noPath\"\xe5\x01\n" +
+	"\ano_path\x18\x06 \x01(\tR\x06noPath\x12)\n" +
+	"\x10needs_resolution\x18\a \x01(\x04R\x0fneedsResolution\x12+\n" +
+	"\x11conflict_sequence\x18\b \x01(\x04R\x10conflictSequence\"\xe5\x01\n" +
 	"\x0eStalledChannel\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +

@@ -105,7 +105,8 @@ type LedgerServiceClient interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
-	// GetProof returns the proof of a message that this ledger decided.
+	// GetProof returns the proof of a message that this ledger decided. After the code pruned, the
+	// message's source certifies the verdict with which it settled.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
 	// CertifyHistory returns a certificate for the checkpoint of a retained history record.
 	CertifyHistory(context.Context, *connect.Request[v1.CertifyHistoryRequest]) (*connect.Response[v1.CertifyHistoryResponse], error)
@@ -395,7 +396,8 @@ type LedgerServiceHandler interface {
 	ListArrivals(context.Context, *connect.Request[v1.ListArrivalsRequest]) (*connect.Response[v1.ListArrivalsResponse], error)
 	// ListUnsettled lists the ledger's unsettled messages, oldest first.
 	ListUnsettled(context.Context, *connect.Request[v1.ListUnsettledRequest]) (*connect.Response[v1.ListUnsettledResponse], error)
-	// GetProof returns the proof of a message that this ledger decided.
+	// GetProof returns the proof of a message that this ledger decided. After the code pruned, the
+	// message's source certifies the verdict with which it settled.
 	GetProof(context.Context, *connect.Request[v1.GetProofRequest]) (*connect.Response[v1.GetProofResponse], error)
 	// CertifyHistory returns a certificate for the checkpoint of a retained history record.
 	CertifyHistory(context.Context, *connect.Request[v1.CertifyHistoryRequest]) (*connect.Response[v1.CertifyHistoryResponse], error)
