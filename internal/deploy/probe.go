@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/http"
 	"os"
@@ -20,6 +21,9 @@ import (
 )
 
 const (
+	// sufficientValidity is longer than any command probes.
+	sufficientValidity = time.Hour
+
 	probeTimeout    = 2 * time.Second
 	pollInterval    = 50 * time.Millisecond
 	maxResponseSize = 4096
@@ -28,22 +32,47 @@ const (
 // prober asks replicas for their state.
 type prober struct{ credentials *keys.Credentials }
 
-// newProber uses the first credentials in directory, since a bundle has only those of one host or
-// one client.
+// newProber uses any valid credentials in directory, since a bundle has only those of one host or one
+// client, and one expired certificate must not keep the other processes from being probed.
 func newProber(directory netdir.Directory) (*prober, error) {
-	if entries, _ := os.ReadDir(directory.GetProcessDirectory("")); len(entries) > 0 {
-		credentials, err := directory.LoadProcessCredentials(entries[0].Name())
-		return &prober{credentials}, err
+	var best *keys.Credentials
+	var lastErr error = ir.Errorf(ir.CodeUnauthorized, "%s has no credentials; get some with `hopgate bundle`", directory)
+	for credentials, err := range loadAllCredentials(directory) {
+		if err != nil {
+			lastErr = err
+		} else if best == nil || credentials.GetExpiry().After(best.GetExpiry()) {
+			if best = credentials; time.Until(best.GetExpiry()) > sufficientValidity {
+				break
+			}
+		}
 	}
-	entries, _ := os.ReadDir(directory.GetClientDirectory(""))
-	if len(entries) == 0 {
-		return nil, ir.Errorf(ir.CodeUnauthorized, "%s has no credentials; get some with `hopgate bundle`", directory)
+	if best == nil {
+		return nil, lastErr
 	}
-	client, err := directory.LoadClient(entries[0].Name())
-	if err != nil {
-		return nil, err
+	return &prober{best}, nil
+}
+
+// loadAllCredentials yields the credentials of directory's processes, and then those of its clients.
+func loadAllCredentials(directory netdir.Directory) iter.Seq2[*keys.Credentials, error] {
+	return func(yield func(*keys.Credentials, error) bool) {
+		processes, _ := os.ReadDir(directory.GetProcessDirectory(""))
+		for _, entry := range processes {
+			if !yield(directory.LoadProcessCredentials(entry.Name())) {
+				return
+			}
+		}
+		clients, _ := os.ReadDir(directory.GetClientDirectory(""))
+		for _, entry := range clients {
+			var credentials *keys.Credentials
+			client, err := directory.LoadClient(entry.Name())
+			if err == nil {
+				credentials = client.Credentials
+			}
+			if !yield(credentials, err) {
+				return
+			}
+		}
 	}
-	return &prober{client.Credentials}, nil
 }
 
 func (p *prober) get(ctx context.Context, replica *registry.Process, path string) ([]byte, error) {
