@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	byteOrderMark = "\ufeff"
 	// orderedShare is the share of ordered pairs among uniform flows.
 	orderedShare = 0.22
+	// maxFlowsSize bounds a flows file, in bytes. It exceeds the flows of the largest generated topology.
+	maxFlowsSize = 16 << 20
 )
 
 // flowColumns are the columns of a flows file. The first three are required.
@@ -49,7 +52,14 @@ func newLineError(file string, line int, err error) error {
 
 // parseFlows reads a flows CSV, and omits the rows with a weight of 0.
 func parseFlows(input io.Reader, routes *routeTable) (flows []flow, err error) {
-	reader := csv.NewReader(skipByteOrderMark(input))
+	contents, err := io.ReadAll(io.LimitReader(skipByteOrderMark(input), maxFlowsSize+1))
+	if err != nil {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "flows: %v", err)
+	}
+	if len(contents) > maxFlowsSize {
+		return nil, ir.Errorf(ir.CodeTooLarge, "flows: the file has more than %d bytes", maxFlowsSize)
+	}
+	reader := csv.NewReader(bytes.NewReader(contents))
 	reader.FieldsPerRecord = -1
 	var columns []string
 	for {

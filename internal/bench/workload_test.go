@@ -95,6 +95,13 @@ func TestParseFlows(t *testing.T) {
 	}
 }
 
+func TestEndlessFlowsFileIsRefused(t *testing.T) {
+	_, err := parseFlows(rand.NewChaCha8([32]byte{}), buildRoutes(t, topology.PresetDemo))
+	if err == nil || !strings.Contains(err.Error(), "too_large") {
+		t.Errorf("the error is %v, expected too_large", err)
+	}
+}
+
 func TestTrace(t *testing.T) {
 	routes := buildRoutes(t, topology.PresetDemo)
 	readTrace := func(text string) ([]arrival, error) {

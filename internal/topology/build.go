@@ -58,6 +58,7 @@ type builder struct {
 	added       registry.Records
 	processKeys map[string]signature.Keyring
 	randomError error
+	problems    problemList
 
 	ledgerIDs         map[string]ir.LedgerID
 	foldedLedgerNames map[string]bool
@@ -77,7 +78,10 @@ func newBuilder(options Options) *builder {
 // from 1, and link IDs the order of the links from 2.
 func Build(topology *Topology, options Options) (*Network, error) {
 	if len(topology.Ledgers) == 0 {
-		return nil, newLineError(0, "the topology has no ledgers")
+		return nil, newArgumentError("the topology has no ledgers")
+	}
+	if len(topology.Ledgers) > MaxLedgers {
+		return nil, newArgumentError("the topology has %d ledgers, the limit is %d", len(topology.Ledgers), MaxLedgers)
 	}
 	b := newBuilder(options)
 	network := &Network{
@@ -85,13 +89,10 @@ func Build(topology *Topology, options Options) (*Network, error) {
 		OperatorKeys: signature.Keyring{}, ClientKeys: map[string]signature.PrivateKey{}, ProcessKeys: b.processKeys,
 	}
 	b.added.Operators = &registry.Epoch{Keys: []ir.PublicKey{network.OperatorKeys.Add(b.newKey())}, Threshold: 1}
-	if err := b.addClients(topology.Clients, network.ClientKeys); err != nil {
-		return nil, err
-	}
-	if err := b.addLedgersAndLinks(topology); err != nil {
-		return nil, err
-	}
-	if err := b.addApplications(topology.Applications); err != nil {
+	b.addClients(topology.Clients, network.ClientKeys)
+	b.addLedgersAndLinks(topology)
+	b.addApplications(topology.Applications)
+	if err := b.assignAgents(topology); err != nil {
 		return nil, err
 	}
 	if err := placeProcesses(&b.added, options.Hosts, cmp.Or(options.BasePort, DefaultBasePort)); err != nil {
@@ -117,7 +118,9 @@ func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options 
 		b.lastLinkID = max(b.lastLinkID, link.ID)
 	}
 	b.loadAgents(current)
-	if err := b.addLedgersAndLinks(&Topology{Ledgers: ledgers, Links: links}); err != nil {
+	topology := &Topology{Ledgers: ledgers, Links: links}
+	b.addLedgersAndLinks(topology)
+	if err := b.assignAgents(topology); err != nil {
 		return nil, err
 	}
 	for index := range b.added.Links {
@@ -138,7 +141,7 @@ func ResolveApplication(current *registry.Registry, application Application, opt
 	b.added.Clients = current.Records().Clients
 	record, err := b.resolveApplication(&application)
 	if err != nil {
-		return record, newLineError(0, "application %q: %v", application.Name, err)
+		return record, newArgumentError("application %q: %v", application.Name, err)
 	}
 	return record, nil
 }
@@ -173,17 +176,19 @@ func (b *builder) addKeySet(name, memberPrefix, role string, signers Signers) {
 	b.added.KeySets = append(b.added.KeySets, keySet)
 }
 
-func (b *builder) addLedgersAndLinks(topology *Topology) error {
+func (b *builder) addLedgersAndLinks(topology *Topology) {
 	var roles []protocol.Role
 	for _, known := range b.options.Protocols {
 		roles = append(roles, known.Roles()...)
 	}
 	if err := checkSigners(topology.Signers, roles); err != nil {
-		return newLineError(topology.signersLine, "%v", err)
+		b.problems.add(topology.signersLine, "%v", err)
 	}
 	for _, ledger := range topology.Ledgers {
 		if err := b.checkLedger(&ledger); err != nil {
-			return newLineError(ledger.line, "ledger %q: %v", ledger.Name, err)
+			b.problems.add(ledger.line, "ledger %q: %v", ledger.Name, err)
+			b.registerLedger(ledger.Name, b.lastLedgerID+1) // so that its links are not reported too
+			continue
 		}
 		b.registerLedger(ledger.Name, b.lastLedgerID+1)
 		validators := ledger.Name + "-validators"
@@ -201,26 +206,34 @@ func (b *builder) addLedgersAndLinks(topology *Topology) error {
 			err = fmt.Errorf("duplicate link; links of one pair must differ in protocol, window or signers")
 		}
 		if err != nil {
-			return newLineError(link.line, "link %q: %v", link.Between, err)
+			b.problems.add(link.line, "link %q: %v", link.Between, err)
+			continue
 		}
 		linkKeys[getLinkKey(&link)] = true
 		b.lastLinkID += 2
 		record.ID = b.lastLinkID
 		b.added.Links = append(b.added.Links, record)
 	}
+}
+
+// assignAgents gives the added ledgers and links their agents, or returns every problem that was found.
+func (b *builder) assignAgents(topology *Topology) error {
+	if err := b.problems.toError(ir.CodeInvalidArgument); err != nil {
+		return err
+	}
 	b.assignRelayers()
 	b.assignSigners(topology)
 	return b.randomError
 }
 
-func (b *builder) addClients(clients []Client, clientKeys map[string]signature.PrivateKey) error {
+func (b *builder) addClients(clients []Client, clientKeys map[string]signature.PrivateKey) {
 	foldedNames := map[string]bool{}
 	for _, client := range slices.Concat([]Client{{Name: AdministratorClient, Administrator: true}}, clients) {
 		if err := registry.CheckName(client.Name); err != nil {
-			return newLineError(client.line, "client %v", err)
+			b.problems.add(client.line, "client %v", err)
 		}
 		if foldedNames[strings.ToLower(client.Name)] {
-			return newLineError(client.line, "client %q: duplicate name (%q always exists)", client.Name, AdministratorClient)
+			b.problems.add(client.line, "client %q: duplicate name (%q always exists)", client.Name, AdministratorClient)
 		}
 		key := b.newKey()
 		foldedNames[strings.ToLower(client.Name)] = true
@@ -231,10 +244,9 @@ func (b *builder) addClients(clients []Client, clientKeys map[string]signature.P
 			Administrator: client.Administrator,
 		})
 	}
-	return nil
 }
 
-func (b *builder) addApplications(applications []Application) error {
+func (b *builder) addApplications(applications []Application) {
 	records := map[string]registry.Application{}
 	for _, application := range applications {
 		record, err := b.resolveApplication(&application)
@@ -242,7 +254,7 @@ func (b *builder) addApplications(applications []Application) error {
 			err = fmt.Errorf("duplicate name")
 		}
 		if err != nil {
-			return newLineError(application.line, "application %q: %v", application.Name, err)
+			b.problems.add(application.line, "application %q: %v", application.Name, err)
 		}
 		records[application.Name] = record
 	}
@@ -251,5 +263,4 @@ func (b *builder) addApplications(applications []Application) error {
 		record.Name = name
 		b.added.Applications = append(b.added.Applications, record)
 	}
-	return nil
 }

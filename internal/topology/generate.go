@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// MaxGeneratedLedgers bounds GenerateOptions.LedgerCount.
-	MaxGeneratedLedgers = 2000
 	// maxHubs keeps the full mesh of the hubs small.
 	maxHubs = 64
 	// maxFlowsPerSource keeps the number of flows linear in the number of ledgers.
@@ -43,12 +41,12 @@ type Flow struct {
 // Every flow has a path of at most four hops. Only a hub's link count grows with the network.
 func Generate(options GenerateOptions) (*Topology, []Flow, error) {
 	switch {
-	case options.LedgerCount < 2 || options.LedgerCount > MaxGeneratedLedgers:
-		return nil, nil, newLineError(0, "the ledger count is %d, expected 2 to %d", options.LedgerCount, MaxGeneratedLedgers)
+	case options.LedgerCount < 2 || options.LedgerCount > MaxLedgers:
+		return nil, nil, newArgumentError("the ledger count is %d, expected 2 to %d", options.LedgerCount, MaxLedgers)
 	case options.HubCount < 1 || options.HubCount > min(maxHubs, options.LedgerCount):
-		return nil, nil, newLineError(0, "the hub count is %d, expected 1 to %d", options.HubCount, min(maxHubs, options.LedgerCount))
+		return nil, nil, newArgumentError("the hub count is %d, expected 1 to %d", options.HubCount, min(maxHubs, options.LedgerCount))
 	case !(options.Skew >= 0 && options.Skew <= 4):
-		return nil, nil, newLineError(0, "the skew is %v, expected 0 to 4", options.Skew)
+		return nil, nil, newArgumentError("the skew is %v, expected 0 to 4", options.Skew)
 	}
 	g := &generator{
 		random:       rand.New(rand.NewPCG(options.Seed, 0)),

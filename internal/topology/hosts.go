@@ -47,11 +47,12 @@ func ParseHosts(encoded []byte) ([]Host, error) {
 	}
 	sections, err := decodeDocument(encoded, &file)
 	if err != nil {
-		return nil, ir.Errorf(ir.CodeMalformed, "hosts: %v", err)
+		return nil, ir.Errorf(ir.CodeMalformed, "hosts: %s", ir.AsError(err, ir.CodeMalformed).Detail)
 	}
 	if len(file.Hosts) == 0 {
-		return nil, newLineError(0, "the hosts file lists no hosts")
+		return nil, newArgumentError("the hosts file lists no hosts")
 	}
+	var problems problemList
 	names, siteSpellings := map[string]bool{}, map[string]string{}
 	for index := range file.Hosts {
 		host := &file.Hosts[index]
@@ -72,11 +73,11 @@ func ParseHosts(encoded []byte) ([]Host, error) {
 			err = CheckHostAddress(host.Address)
 		}
 		if err != nil {
-			return nil, newLineError(getItemLine(sections["hosts"], index), "host %q: %v", host.Name, err)
+			problems.add(getItemLine(sections["hosts"], index), "host %q: %v", host.Name, err)
 		}
 		names[host.Name] = true
 	}
-	return file.Hosts, nil
+	return file.Hosts, problems.toError(ir.CodeInvalidArgument)
 }
 
 // CheckHostAddress fails unless address is a DNS name or an IP address.
@@ -109,7 +110,7 @@ func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) e
 		lastPort = maxPort
 	}
 	if a.basePort < 1 || a.nextPorts[host.Address]-1 > lastPort {
-		return newLineError(0, "the ports of host %s from base port %d do not fit in 1 to %d; change the base port", host.Name, a.basePort, lastPort)
+		return newArgumentError("the ports of host %s from base port %d do not fit in 1 to %d; change the base port", host.Name, a.basePort, lastPort)
 	}
 	return nil
 }
@@ -126,7 +127,7 @@ func placeAddedProcesses(existing []registry.Process, added *registry.Records) e
 			hostAddress, portText, _ := net.SplitHostPort(address)
 			port, err := strconv.Atoi(portText)
 			if err != nil {
-				return newLineError(0, "process %s has the address %q, expected host:port", process.Name, address)
+				return newArgumentError("process %s has the address %q, expected host:port", process.Name, address)
 			}
 			hosts[process.Host] = &Host{Name: process.Host, Address: hostAddress}
 			ports.nextPorts[hostAddress] = max(ports.nextPorts[hostAddress], port+1)

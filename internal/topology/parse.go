@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,12 +16,24 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// MaxFileSize bounds a topology or hosts file.
-const MaxFileSize = 8 << 20
+// Bounds of a topology or hosts file.
+const (
+	// MaxFileSize is in bytes.
+	MaxFileSize = 8 << 20
+	// MaxLedgers keeps the manifest within the number of values that verifiers accept.
+	MaxLedgers = 2000
+	// maxListLength bounds each list.
+	maxListLength = 16384
+	// maxMappingLength exceeds the keys of any valid mapping. The decoder compares all pairs of keys.
+	maxMappingLength = 32
+	// maxValueCount bounds the keys and values of a file.
+	maxValueCount = 1 << 18
+)
 
 var (
-	unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
-	wrongTypePattern  = regexp.MustCompile(`cannot unmarshal !!(\w+)(.*) into (\S+)`)
+	unknownKeyPattern  = regexp.MustCompile(`(?s)field (.*) not found in type .*`)
+	repeatedKeyPattern = regexp.MustCompile(`(?s)field (.*) already set in type .*`)
+	wrongTypePattern   = regexp.MustCompile("(?s)^(line \\d+): cannot unmarshal (\\S+)( `.*`)? into (.+)$")
 )
 
 // Parse decodes a YAML or JSON topology. Build checks what it means.
@@ -28,7 +41,7 @@ func Parse(encoded []byte) (*Topology, error) {
 	topology := &Topology{}
 	sections, err := decodeDocument(encoded, topology)
 	if err != nil {
-		return nil, ir.Errorf(ir.CodeMalformed, "topology: %v", err)
+		return nil, ir.Errorf(ir.CodeMalformed, "topology: %s", ir.AsError(err, ir.CodeMalformed).Detail)
 	}
 	for index := range topology.Ledgers {
 		topology.Ledgers[index].line = getItemLine(sections["ledgers"], index)
@@ -58,37 +71,94 @@ func decodeDocument(encoded []byte, value any) (sections map[string]yaml.Node, e
 	if len(encoded) > MaxFileSize {
 		return nil, fmt.Errorf("the file exceeds %d bytes", MaxFileSize)
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
-		return nil, errors.New("the file is empty")
-	} else if err != nil {
-		return nil, describeDecodeError(encoded, err)
-	}
 	var root yaml.Node
-	if err := decoder.Decode(&root); !errors.Is(err, io.EOF) {
-		return nil, errors.New("the file has data after its first document")
-	}
 	if err := yaml.Unmarshal(encoded, &root); err != nil {
+		return nil, describeSyntaxError(encoded, err)
+	}
+	if _, err := countValues(&root); err != nil {
 		return nil, err
 	}
-	if err := checkScalars(&root); err != nil {
+	var problems problemList
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder.KnownFields(true)
+	err = decoder.Decode(value)
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		for _, text := range typeError.Errors {
+			problems.add(0, "%s", describeTypeError(text))
+		}
+	} else if errors.Is(err, io.EOF) {
+		return nil, errors.New("the file is empty")
+	} else if err != nil {
+		return nil, describeSyntaxError(encoded, err)
+	}
+	if err := decoder.Decode(&yaml.Node{}); !errors.Is(err, io.EOF) {
+		problems.add(0, "the file has data after its first document")
+	}
+	checkScalars(&root, &problems)
+	if err := problems.toError(ir.CodeMalformed); err != nil {
 		return nil, err
 	}
 	return sections, root.Decode(&sections)
 }
 
-func describeDecodeError(encoded []byte, err error) error {
-	typeError, ok := errors.AsType[*yaml.TypeError](err)
-	if !ok {
-		text := strings.TrimPrefix(err.Error(), "yaml: ")
-		if strings.HasPrefix(text, "line ") {
-			return errors.New(text)
-		}
-		return fmt.Errorf("line %d: %s", findErrorLine(encoded, err), text)
+// countValues returns the number of nodes from node down, and fails if they exceed a bound of the file.
+func countValues(node *yaml.Node) (int, error) {
+	if keyCount := len(node.Content) / 2; node.Kind == yaml.MappingNode && keyCount > maxMappingLength {
+		return 0, fmt.Errorf("line %d: the mapping has %d keys, the limit is %d", node.Line, keyCount, maxMappingLength)
 	}
-	text := unknownKeyPattern.ReplaceAllString(typeError.Errors[0], `unknown key "$1"`)
-	return errors.New(wrongTypePattern.ReplaceAllString(text, "the $1 value$2 does not fit the type $3"))
+	if length := len(node.Content); length > maxListLength {
+		return 0, fmt.Errorf("line %d: the list has %d items, the limit is %d", node.Line, length, maxListLength)
+	}
+	total := 1
+	for _, child := range node.Content {
+		count, err := countValues(child)
+		if err != nil {
+			return 0, err
+		}
+		if total += count; total > maxValueCount {
+			return 0, fmt.Errorf("line %d: the file has more than %d keys and values", child.Line, maxValueCount)
+		}
+	}
+	return total, nil
+}
+
+func describeSyntaxError(encoded []byte, err error) error {
+	text := escapeControls(strings.TrimPrefix(err.Error(), "yaml: "))
+	if strings.HasPrefix(text, "line ") {
+		return errors.New(text)
+	}
+	return fmt.Errorf("line %d: %s", findErrorLine(encoded, err), text)
+}
+
+// describeTypeError rewrites one of the decoder's errors without the names of Go types.
+func describeTypeError(text string) string {
+	match := wrongTypePattern.FindStringSubmatch(text)
+	if match == nil {
+		text = repeatedKeyPattern.ReplaceAllString(text, `repeated key "$1"`)
+		return unknownKeyPattern.ReplaceAllString(text, `unknown key "$1"`)
+	}
+	line, tag, scalar, goType := match[1], match[2], strings.TrimSpace(match[3]), match[4]
+	actual := cmp.Or(map[string]string{"!!seq": "a list", "!!map": "a mapping"}[tag], scalar)
+	return fmt.Sprintf("%s: the value is %s, expected %s", line, actual, describeType(goType))
+}
+
+func describeType(goType string) string {
+	switch goType {
+	case "string":
+		return "text"
+	case "bool":
+		return "true or false"
+	case "int", "ir.Duration":
+		return "a whole number"
+	case "uint8":
+		return "a whole number from 0 to 255"
+	case "uint32", "uint64":
+		return "a whole number from 0 to 2^" + strings.TrimPrefix(goType, "uint") + " - 1"
+	}
+	if strings.HasPrefix(goType, "[]") {
+		return "a list"
+	}
+	return "a mapping"
 }
 
 // findErrorLine returns the line of an error for which the decoder names none: that of the first
@@ -106,29 +176,19 @@ func findErrorLine(encoded []byte, cause error) int {
 
 // checkScalars refuses what the decoder would accept with a loss: it truncates fractions, drops
 // empty list items, and cannot tell a zero window from the default.
-func checkScalars(parent *yaml.Node) error {
+func checkScalars(parent *yaml.Node, problems *problemList) {
 	for index, node := range parent.Content {
+		isValue := index%2 == 1 && parent.Kind == yaml.MappingNode
+		isWindow := isValue && parent.Content[index-1].Value == "challenge_window_ms"
 		var number float64
-		if index%2 == 1 && parent.Kind == yaml.MappingNode && parent.Content[index-1].Value == "challenge_window_ms" && node.Decode(&number) == nil && number == 0 {
-			return fmt.Errorf("line %d: challenge_window_ms is 0; omit the key for the protocol's default", node.Line)
+		switch {
+		case isWindow && node.Decode(&number) == nil && number == 0:
+			problems.add(node.Line, "challenge_window_ms is 0; omit the key for the protocol's default")
+		case node.Tag == "!!float" && node.Decode(&number) == nil && number != float64(int64(number)):
+			problems.add(node.Line, "%s is not a whole number", node.Value)
+		case node.Tag == "!!null" && parent.Kind == yaml.SequenceNode:
+			problems.add(node.Line, "the list item is empty")
 		}
-		if node.Tag == "!!float" && node.Decode(&number) == nil && number != float64(int64(number)) {
-			return fmt.Errorf("line %d: %s is not a whole number", node.Line, node.Value)
-		}
-		if node.Tag == "!!null" && parent.Kind == yaml.SequenceNode {
-			return fmt.Errorf("line %d: the list item is empty", node.Line)
-		}
-		if err := checkScalars(node); err != nil {
-			return err
-		}
+		checkScalars(node, problems)
 	}
-	return nil
-}
-
-// newLineError returns an error about the item at line, which is 0 if the item is not from a file.
-func newLineError(line int, format string, arguments ...any) error {
-	if line > 0 {
-		format = fmt.Sprintf("line %d: ", line) + format
-	}
-	return ir.Errorf(ir.CodeInvalidArgument, format, arguments...)
 }

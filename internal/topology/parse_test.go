@@ -1,6 +1,7 @@
 package topology_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +27,50 @@ func TestOneSiteHasOneSpelling(t *testing.T) {
 		_, err := topology.ParseHosts([]byte("hosts:\n  - {name: a, site: east}\n  - {name: b, site: " + site + "}\n"))
 		if err == nil || !strings.Contains(err.Error(), `line 3: host "b": site`) {
 			t.Errorf("the site %q has the error %v", site, err)
+		}
+	}
+}
+
+func TestOneRunReportsEveryError(t *testing.T) {
+	for text, expected := range map[string][]string{
+		"ledgers:\n  - {name: [a], replicas: four}\n  - 7\nlinks: none\n\"\\e[2Jkey\": 1.5\n": {
+			"line 2: the value is a list, expected text",
+			"line 2: the value is `four`, expected a whole number",
+			"line 3: the value is `7`, expected a mapping",
+			"line 4: the value is `none`, expected a list",
+			`line 5: unknown key "\x1b[2Jkey"`,
+			"line 5: 1.5 is not a whole number",
+		},
+		"ledgers:\n  - {name: a, replicas: 3}\n  - {name: b, replicas: 9}\nlinks:\n" +
+			"  - {between: [a, b], protocol: committee}\n  - {between: [a, c], protocol: committee}\n": {
+			`line 2: ledger "a": replicas is 3, expected 4 to 7`,
+			`line 3: ledger "b": replicas is 9, expected 4 to 7`,
+			`line 6: link ["a" "c"]: unknown ledger "c"`,
+		},
+	} {
+		parsed, err := topology.Parse([]byte(text))
+		if err == nil {
+			_, err = topology.Build(parsed, newOptions(1))
+		}
+		if err == nil || !slices.Equal(strings.Split(err.Error(), "\n  ")[1:], expected) {
+			t.Errorf("%q has the error %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestOversizedTopologiesAreRefused(t *testing.T) {
+	for expected, text := range map[string]string{
+		"the list has 20000 items":      "ledgers:\n" + strings.Repeat("- a\n", 20_000),
+		"the mapping has 20000 keys":    strings.Repeat("a: 1\n", 20_000),
+		"the topology has 2001 ledgers": "ledgers:\n" + strings.Repeat("- {name: a}\n", 2001),
+		"keys and values":               strings.Repeat("- ["+strings.Repeat("a,", 999)+"a]\n", 300),
+	} {
+		parsed, err := topology.Parse([]byte(text))
+		if err == nil {
+			_, err = topology.Build(parsed, newOptions(1))
+		}
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %.200v, expected %q", err, expected)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		"  - {name: A, replicas: 4}":                                              `line 4: ledger "A": duplicate`,
 		"  - {name: c, replicas: 3}":                                              "line 4: ledger \"c\": replicas is 3",
 		"  - {name: c, replicas: 4.5}":                                            "line 4: 4.5 is not a whole number",
-		"  - {name: c, replicas: many}":                                           "line 4: the str value `many`",
+		"  - {name: c, replicas: many}":                                           "line 4: the value is `many`, expected a whole number",
 		"  - {name: ../c, replicas: 4}":                                           `line 4: ledger "../c": name`,
 		"  - {name: c, replicas: 4, spread_tolerance_ms: -1}":                     "spread_tolerance_ms is -1",
 		"  - {name: c, replicas: 4, finality_delay_ms: -1}":                       "finality_delay_ms is -1",

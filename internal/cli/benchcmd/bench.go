@@ -115,6 +115,9 @@ func printReport(c *command.Context, measurements *bench.Measurements) error {
 	return checkReport(report.Audit, report.Audit.GapCount > 0)
 }
 
+// maxMeasurementsSize bounds the --measurements file of one shard.
+const maxMeasurementsSize = 256 << 20
+
 func newMergeCommand(c *command.Context) *cobra.Command {
 	return &cobra.Command{
 		Use:   "merge FILE...",
@@ -123,7 +126,7 @@ func newMergeCommand(c *command.Context) *cobra.Command {
 		RunE: func(_ *cobra.Command, paths []string) error {
 			var parts []*bench.Measurements
 			for _, path := range paths {
-				encoded, err := os.ReadFile(path)
+				encoded, err := c.ReadInput(path, maxMeasurementsSize)
 				if err != nil {
 					return err
 				}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // Context is the environment of a command. Directory, Client and JSON are set once the flags are
@@ -111,4 +112,18 @@ func (c *Context) OpenInput(path string) (io.ReadCloser, error) {
 		return io.NopCloser(c.Stdin), nil
 	}
 	return os.Open(path)
+}
+
+// ReadInput returns the contents of OpenInput(path), and refuses more than maxSize bytes without reading them.
+func (c *Context) ReadInput(path string, maxSize int) ([]byte, error) {
+	input, err := c.OpenInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	contents, err := io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
+	if len(contents) > maxSize {
+		return nil, ir.Errorf(ir.CodeTooLarge, "%s has more than %d bytes, which is the limit", path, maxSize)
+	}
+	return contents, err
 }

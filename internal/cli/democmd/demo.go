@@ -21,28 +21,36 @@ import (
 )
 
 const (
-	// A demo takes one block of ports, below those that the kernel assigns to outgoing connections.
-	firstPort, lastPort, portCount = 17000, 19559, 128
-	demoTimeout                    = 5 * time.Minute
+	// A demo takes the first free block of portCount ports in the searchRange from its base port. The default
+	// range is below the ports that the kernel assigns to outgoing connections.
+	defaultBasePort, searchRange, portCount = 17000, 15000, 128
+	minPort, maxPort                        = 1024, 65535
+	demoTimeout                             = 5 * time.Minute
 )
 
 // NewCommands returns the demo command.
 func NewCommands(c *command.Context) []*cobra.Command {
-	return []*cobra.Command{{
+	var basePort int
+	demo := &cobra.Command{
 		Use:   "demo",
 		Short: "Send over 1 to 4 hops on a temporary network, and show a splice being refused",
 		Args:  cobra.NoArgs,
-		RunE:  func(running *cobra.Command, _ []string) error { return runDemo(running.Context(), c) },
-	}}
+		RunE:  func(running *cobra.Command, _ []string) error { return runDemo(running.Context(), c, basePort) },
+	}
+	demo.Flags().IntVar(&basePort, "base-port", defaultBasePort, "search for free ports from this one on")
+	return []*cobra.Command{demo}
 }
 
-func runDemo(ctx context.Context, c *command.Context) (err error) {
+func runDemo(ctx context.Context, c *command.Context, basePort int) (err error) {
+	if basePort < minPort || basePort > maxPort {
+		return command.UsageErrorf("--base-port is %d, expected %d to %d", basePort, minPort, maxPort)
+	}
 	// A closed terminal or pipe must lead to the cleanup too.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	reservation, err := deploy.ReservePorts(firstPort, lastPort, portCount)
+	reservation, err := deploy.ReservePorts(basePort, min(basePort+searchRange, maxPort), portCount)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; choose another --base-port", err)
 	}
 	defer reservation.Release()
 	network, err := buildNetwork(c, reservation.BasePort)

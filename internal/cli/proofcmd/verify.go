@@ -3,8 +3,6 @@ package proofcmd
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -17,6 +15,9 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/verifier"
 )
+
+// maxManifestSize exceeds the size of a manifest with as many JSON values as verifiers accept.
+const maxManifestSize = 64 << 20
 
 // NewCommands returns the verify command.
 func NewCommands(c *command.Context) []*cobra.Command {
@@ -54,11 +55,13 @@ func runVerify(c *command.Context, proofPath, manifestPath string) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := readProof(c, proofPath)
-	if err != nil {
+	encoded, err := c.ReadInput(proofPath, proofjson.MaxSize)
+	var proof *ir.Proof
+	if err == nil {
+		proof, err = proofjson.Parse(trusted, encoded)
+	} else if ir.GetCode(err) != ir.CodeTooLarge { // an oversized proof is invalid, an unreadable one has no verdict
 		return err
 	}
-	proof, err := proofjson.Parse(trusted, encoded)
 	var report *verifier.Report
 	if err == nil {
 		report, err = verifier.VerifyProof(trusted, standard.NewSet(), proof)
@@ -81,7 +84,7 @@ func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, 
 		}
 		return c.Directory.LoadRegistry()
 	}
-	encoded, err := os.ReadFile(manifestPath)
+	encoded, err := c.ReadInput(manifestPath, maxManifestSize)
 	if err != nil {
 		return nil, err
 	}
@@ -90,20 +93,6 @@ func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, 
 		return nil, fmt.Errorf("%s: %w", manifestPath, err)
 	}
 	return registry.New(manifest)
-}
-
-// readProof reads at most one byte more than proofjson.Parse accepts.
-func readProof(c *command.Context, path string) ([]byte, error) {
-	input := c.Stdin
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
-	}
-	return io.ReadAll(io.LimitReader(input, proofjson.MaxSize+1))
 }
 
 func formatTime(value ir.Time) string { return value.Std().UTC().Format(time.RFC3339Nano) }
