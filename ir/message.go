@@ -62,15 +62,58 @@ type Header struct {
 	Sender  string
 	Channel string
 	// ChannelSequence is the 1-based position on an ordered channel, or 0 if the message is unordered.
+	// It starts at 1 again once the source has dropped the channel's record.
 	ChannelSequence uint64
 	Deadline        Time
 	Policy          Policy
+	// Extension is zero, and not encoded, in an unordered message of application version 1 and in every
+	// message that was saved under rules version 1.
+	Extension HeaderExtension
+}
+
+// HeaderExtension is the optional end of a Header.
+type HeaderExtension struct {
+	// ApplicationVersion is the version that was active on the source, from 1 on.
+	ApplicationVersion uint32
+	// Predecessor is the sequence of the stream's message that must execute before this one, or 0.
+	Predecessor uint64
+	// PredecessorDigest is that message's digest. It is encoded only with a Predecessor.
+	PredecessorDigest Hash
+}
+
+// GetApplicationVersion returns the version of the application that was active on the source.
+func (h *Header) GetApplicationVersion() uint32 { return max(h.Extension.ApplicationVersion, 1) }
+
+// Append appends the canonical encoding, which is empty without an ApplicationVersion.
+func (e *HeaderExtension) Append(buffer []byte) []byte {
+	if e.ApplicationVersion == 0 {
+		return buffer
+	}
+	buffer = wire.AppendUint(wire.AppendUint(buffer, e.ApplicationVersion), e.Predecessor)
+	if e.Predecessor == 0 {
+		return buffer
+	}
+	return append(buffer, e.PredecessorDigest[:]...)
+}
+
+func readHeaderExtension(reader *wire.Reader) (extension HeaderExtension) {
+	if reader.Remaining() == 0 {
+		return extension
+	}
+	extension.ApplicationVersion, extension.Predecessor = reader.Uint32(), reader.Uint()
+	if extension.ApplicationVersion == 0 {
+		reader.Fail("the header's application version is 0")
+	}
+	if extension.Predecessor != 0 {
+		extension.PredecessorDigest = reader.Hash()
+	}
+	return extension
 }
 
 // Append appends the canonical encoding.
 func (h *Header) Append(buffer []byte) []byte {
 	buffer = wire.AppendBytes(wire.AppendBytes(h.ID.Append(buffer), h.Sender), h.Channel)
-	return h.Policy.Append(wire.AppendUint(wire.AppendUint(buffer, h.ChannelSequence), h.Deadline))
+	return h.Extension.Append(h.Policy.Append(wire.AppendUint(wire.AppendUint(buffer, h.ChannelSequence), h.Deadline)))
 }
 
 // DecodeHeader decodes a buffer that holds exactly one header.
@@ -83,6 +126,7 @@ func DecodeHeader(encoded []byte) (Header, error) {
 		ChannelSequence: reader.Uint(),
 		Deadline:        ReadTime(reader),
 		Policy:          ReadPolicy(reader),
+		Extension:       readHeaderExtension(reader),
 	}
 	return header, reader.Finish()
 }

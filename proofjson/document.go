@@ -72,14 +72,21 @@ type identity struct {
 
 type message struct {
 	identity
-	Sender          string  `json:"sender"`
-	Channel         string  `json:"channel"`
-	ChannelSequence counter `json:"channel_sequence"`
-	Deadline        ir.Time `json:"deadline"`
-	Policy          policy  `json:"policy"`
-	Payload         []byte  `json:"payload"`
-	PayloadHash     hash    `json:"payload_hash"`
-	Digest          hash    `json:"digest"`
+	Sender          string          `json:"sender"`
+	Channel         string          `json:"channel"`
+	ChannelSequence counter         `json:"channel_sequence"`
+	Deadline        ir.Time         `json:"deadline"`
+	Policy          policy          `json:"policy"`
+	Extension       headerExtension `json:"extension,omitzero"`
+	Payload         []byte          `json:"payload"`
+	PayloadHash     hash            `json:"payload_hash"`
+	Digest          hash            `json:"digest"`
+}
+
+type headerExtension struct {
+	ApplicationVersion uint32  `json:"application_version"`
+	Predecessor        counter `json:"predecessor"`
+	PredecessorDigest  hash    `json:"predecessor_digest"`
 }
 
 // policy is ir.Policy with every key present.

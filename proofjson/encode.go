@@ -87,9 +87,14 @@ func buildMessage(names identity, header *ir.Header, packet *ir.Packet) message 
 		ChannelSequence: counter(header.ChannelSequence),
 		Deadline:        header.Deadline,
 		Policy:          rules,
-		Payload:         copyList(packet.Payload),
-		PayloadHash:     hash(packet.PayloadHash),
-		Digest:          hash(packet.Digest),
+		Extension: headerExtension{
+			ApplicationVersion: header.Extension.ApplicationVersion,
+			Predecessor:        counter(header.Extension.Predecessor),
+			PredecessorDigest:  hash(header.Extension.PredecessorDigest),
+		},
+		Payload:     copyList(packet.Payload),
+		PayloadHash: hash(packet.PayloadHash),
+		Digest:      hash(packet.Digest),
 	}
 }
 

@@ -122,6 +122,11 @@ func (d *journeyDocument) buildProof(embedded *registry.Registry) (*ir.Proof, *i
 		ChannelSequence: uint64(source.ChannelSequence),
 		Deadline:        source.Deadline,
 		Policy:          ir.Policy(source.Policy),
+		Extension: ir.HeaderExtension{
+			ApplicationVersion: source.Extension.ApplicationVersion,
+			Predecessor:        uint64(source.Extension.Predecessor),
+			PredecessorDigest:  ir.Hash(source.Extension.PredecessorDigest),
+		},
 	}
 	bundle := ir.RawBundle{Hops: hops, Packets: []ir.RawPacket{{
 		Header: header.Append(nil), Payload: source.Payload, HopIndices: []int{0, 1, 2, 3}[:len(hops)],

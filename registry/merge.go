@@ -39,7 +39,7 @@ func (r *Registry) merge(changes *Records) (Records, error) {
 	merged.KeySets, errs[2] = upsert("key set", current.KeySets, changes.KeySets,
 		func(k *KeySet) string { return k.Name }, isKeySetChangeAllowed)
 	merged.Applications, errs[3] = upsert("application", current.Applications, changes.Applications,
-		func(a *Application) string { return a.Name }, nil)
+		func(a *Application) string { return a.Name }, isApplicationChangeAllowed)
 	merged.Clients, errs[4] = upsert("client", current.Clients, changes.Clients,
 		func(c *Client) string { return c.Name }, nil)
 	merged.Processes, errs[5] = upsert("process", current.Processes, changes.Processes,
@@ -63,6 +63,10 @@ func isKeySetChangeAllowed(before, after *KeySet) bool {
 		slices.EqualFunc(before.Epochs, after.Epochs[:len(before.Epochs)], func(old, changed Epoch) bool {
 			return slices.Equal(old.Keys, changed.Keys) && old.Threshold == changed.Threshold && (!old.Revoked || changed.Revoked)
 		})
+}
+
+func isApplicationChangeAllowed(before, after *Application) bool {
+	return before.Version <= after.Version
 }
 
 func isProcessChangeAllowed(before, after *Process) bool {

@@ -147,6 +147,8 @@ type Epoch struct {
 // Application is an application's deployment on every ledger.
 type Application struct {
 	Name string `json:"name"`
+	// Version is the version that every ledger migrates to and then runs; 0 means 1. It never decreases.
+	Version uint32 `json:"version,omitempty"`
 	// Policy applies to all of the application's messages and acknowledgements.
 	Policy ir.Policy `json:"policy,omitzero"`
 	// AllowedSources, unless empty, lists the ledgers whose messages the destination executes.
@@ -155,6 +157,9 @@ type Application struct {
 	// Messages that the application itself sends have no client and pass.
 	AllowedSenders []string `json:"allowed_senders,omitempty"`
 }
+
+// GetVersion returns Version, or 1 if it is not set.
+func (a *Application) GetVersion() uint32 { return max(a.Version, 1) }
 
 // Client is a user of the API. Key signs its transactions.
 type Client struct {
