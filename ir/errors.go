@@ -53,6 +53,7 @@ const (
 	CodeTransactionExpired  Code = "transaction_expired"
 	CodePruned              Code = "pruned"
 	CodeCursorAhead         Code = "cursor_ahead"
+	CodeRolledBack          Code = "rolled_back"
 	CodeNotLeader           Code = "not_leader"
 	CodeUnavailable         Code = "unavailable"
 	CodeOverloaded          Code = "overloaded"

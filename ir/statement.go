@@ -3,7 +3,7 @@ package ir
 import "github.com/fallowmere/hopgate/internal/wire"
 
 // Statement is a fact about a ledger's final state that its validators sign. It is a Checkpoint,
-// a Cursor, a Status or an OutboxStart.
+// a Cursor, a Status, an OutboxStart or a StreamEnds.
 type Statement interface {
 	// Encode returns the canonical encoding, which starts with the statement's kind.
 	Encode() []byte
@@ -18,6 +18,7 @@ const (
 	statementOutboxStart
 	statementBoundStatus
 	statementSourceStatus
+	statementStreamEnds
 )
 
 // HashStatement returns the digest that validators sign for an encoded statement.
@@ -85,13 +86,15 @@ func (s OutboxStart) Encode() []byte {
 }
 
 func readStatement(reader *wire.Reader) Statement {
-	switch kind := readEnum(reader, statementSourceStatus); kind {
+	switch kind := readEnum(reader, statementStreamEnds); kind {
 	case statementCheckpoint:
 		return ReadCheckpoint(reader)
 	case statementCursor:
 		return Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}
 	case statementOutboxStart:
 		return OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()}
+	case statementStreamEnds:
+		return ReadStreamEnds(reader)
 	default:
 		return readStatus(reader, kind)
 	}

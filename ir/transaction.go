@@ -7,7 +7,7 @@ import (
 )
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
-// *RevisionTransaction, *RefusalReport or *SkipTransaction.
+// *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction or *StreamEndsTransaction.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -23,6 +23,8 @@ const (
 	transactionRevision
 	transactionRefusal
 	transactionSkip
+	transactionCheckpoint
+	transactionStreamEnds
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -36,7 +38,7 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch readEnum(reader, transactionSkip) {
+	switch readEnum(reader, transactionStreamEnds) {
 	case transactionClient:
 		transaction = readClientTransaction(reader)
 	case transactionDelivery:
@@ -49,6 +51,10 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 		transaction = &RevisionTransaction{reader.Bytes(MaxRevisionSize)}
 	case transactionRefusal:
 		transaction = &RefusalReport{ReadRefusal(reader)}
+	case transactionCheckpoint:
+		transaction = &CheckpointTransaction{Checkpoint: ReadCheckpoint(reader), Certificate: ReadQuorum(reader)}
+	case transactionStreamEnds:
+		transaction = &StreamEndsTransaction{StreamEnds: ReadStreamEnds(reader), Certificate: ReadQuorum(reader)}
 	case transactionSkip:
 		transaction = &SkipTransaction{
 			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},

@@ -49,7 +49,7 @@ func (r *Registry) merge(changes *Records) (Records, error) {
 
 func isLedgerChangeAllowed(before, after *Ledger) bool {
 	return before.Name == after.Name && before.FinalityDelay == after.FinalityDelay && before.Validators == after.Validators &&
-		before.RulesVersion <= after.RulesVersion
+		before.RulesVersion <= after.RulesVersion && before.Incarnation <= after.Incarnation
 }
 
 func isLinkChangeAllowed(before, after *Link) bool {

@@ -61,6 +61,8 @@ type Ledger struct {
 	SpreadTolerance ir.Duration `json:"spread_tolerance_ms,omitempty"`
 	// RateLimit bounds the messages per second that the ledger saves; 0 is no limit.
 	RateLimit uint32 `json:"rate_limit,omitempty"`
+	// Incarnation is increased to restore the ledger after a rollback. It never decreases.
+	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// RulesVersion is the active version of the rules, if it exceeds MinRulesVersion. An older binary stops at it.
 	RulesVersion uint32 `json:"rules_version,omitempty"`
 	Limits       Limits `json:"limits,omitzero"`

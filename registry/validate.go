@@ -133,6 +133,8 @@ func (r *Registry) addLedger(ledger *Ledger) error {
 		return fmt.Errorf("spread_tolerance_ms %d is outside 0 to %d", ledger.SpreadTolerance, MaxSpreadTolerance)
 	case ledger.Limits.PayloadBytes > ir.MaxPayloadSize:
 		return fmt.Errorf("payload_bytes %d exceeds %d", ledger.Limits.PayloadBytes, ir.MaxPayloadSize)
+	case ledger.Incarnation > ir.MaxIncarnation:
+		return fmt.Errorf("incarnation %d exceeds %d", ledger.Incarnation, ir.MaxIncarnation)
 	case validators == nil:
 		return fmt.Errorf("key set %q is unknown", ledger.Validators)
 	case len(validators.Members) < MinReplicas || len(validators.Members) > MaxReplicas:
