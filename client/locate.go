@@ -21,42 +21,76 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	if status.State != StatePending {
 		return status
 	}
-	if len(source.Attempts) == 0 {
-		status.explainOverdue(source, time.Now())
-		return status
-	}
-	attempt := source.Attempts[len(source.Attempts)-1]
-	c.walkPath(ctx, status, attempt, arrivals)
-	// A cause on the path is more useful than the retry that follows from it.
-	location, blocker := status.Reason, status.BlockedBy
-	if status.explainOverdue(source, time.Now()) {
-		if status.BlockedBy == BlockedByRetry && (blocker == BlockedByLink || blocker == BlockedByUnreachable) {
-			status.BlockedBy = blocker
+	now := time.Now()
+	if latest := getLatestAttempt(source); latest != nil {
+		c.walkPath(ctx, status, latest, arrivals)
+		first := source.Attempts[0]
+		isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
+		if status.BlockedBy == BlockedByFinality && first != latest && isSamePath {
+			// A new attempt looks punctual while it approaches the fault that holds up the first.
+			earlier := convertSourceStatus(source)
+			if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
+				status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
+			}
 		}
-		status.Reason += "; " + location
 	}
+	status.explainOverdue(source, now)
 	return status
 }
 
-// explainOverdue sets BlockedBy and Reason if the source itself knows why the message is late.
-func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) bool {
-	switch {
-	case !s.Deadline.IsZero() && now.After(s.Deadline):
-		s.BlockedBy = BlockedByDeadline
-		s.Reason = "the deadline has passed; the message expires unless the destination has executed it"
-	case source.NoPath != "":
-		s.BlockedBy = BlockedByNoPath
-		s.Reason = "the source has no path for another attempt: " + source.NoPath
-	case source.SettleBy != nil && now.After(source.SettleBy.AsTime()):
-		s.BlockedBy = BlockedByRetry
-		s.Reason = "the latest attempt is overdue and the source will retry"
-	default:
-		return false
+// getLatestAttempt returns nil if source has no attempt.
+func getLatestAttempt(source *hopgatev1.SourceStatus) *hopgatev1.Attempt {
+	if len(source.Attempts) == 0 {
+		return nil
 	}
-	return true
+	return source.Attempts[len(source.Attempts)-1]
 }
 
-func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev1.Attempt, arrivals *arrivalReader) {
+// isPathFault reports whether b holds up every attempt that reaches the same hop.
+func (b Blocker) isPathFault() bool {
+	return b == BlockedByRelay || b == BlockedByLink || b == BlockedByUnreachable
+}
+
+// markLate sets Late for a blocker that is no part of a path's delays. BlockedByRetry alone proves nothing,
+// because an attempt that is too old to trace has it too.
+func (s *Status) markLate() {
+	switch s.BlockedBy {
+	case "", BlockedByFinality, BlockedByChallengeWindow, BlockedByRetry:
+	default:
+		s.Late = true
+	}
+}
+
+// explainOverdue sets Late and BlockedBy, and prefixes Reason, if the source knows that the message is late.
+func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
+	hasPassed := func(at time.Time) bool { return !at.IsZero() && now.After(at) }
+	var cause string
+	switch {
+	case hasPassed(s.Deadline):
+		s.BlockedBy = BlockedByDeadline
+		cause = "the deadline has passed; the message expires unless the destination has executed it"
+	case source.NoPath != "":
+		s.BlockedBy = BlockedByNoPath
+		cause = "the source has no path for another attempt: " + source.NoPath
+	case hasPassed(convertTime(source.OverdueAt)) || hasPassed(convertTime(source.SettleBy)):
+		// A cause on the path is more useful than the retry that follows from it.
+		if !s.BlockedBy.isPathFault() && s.BlockedBy != BlockedByChallengeWindow {
+			s.BlockedBy = BlockedByRetry
+		}
+		cause = "the outcome is overdue and the source retries"
+	default:
+		return
+	}
+	if s.Reason != "" {
+		cause += "; " + s.Reason
+	}
+	s.Late, s.Reason = true, cause
+}
+
+// walkPath follows attempt to the first hop that it has not passed, and reports whether it passed all.
+func (c *Client) walkPath(
+	ctx context.Context, status *Status, attempt *hopgatev1.Attempt, arrivals *arrivalReader,
+) (hasArrived bool) {
 	for _, link := range attempt.Path {
 		arrivals.prefetchLink(ctx, ir.LinkID(link.Id))
 	}
@@ -77,16 +111,16 @@ func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev
 		}
 		if arrival == nil {
 			status.BlockedBy, status.Reason = BlockedByUnreachable, fmt.Sprintf("ledger %s, the next on the path, does not answer", link.To)
-			return
+			return false
 		}
 		if !arrival.Accepted {
 			status.BlockedBy, status.Reason = explainHop(profile, arrival.Blocked, sentAt, arrival.readAt)
-			return
+			return false
 		}
 		if arrival.Height == 0 {
 			status.BlockedBy = BlockedByRetry
 			status.Reason = fmt.Sprintf("%s has accepted later batches and has no record of this one: %s dropped the attempt, or it passed too long ago to trace", link.To, link.From)
-			return
+			return false
 		}
 		height, sentAt = arrival.Height, convertTime(arrival.Time)
 		status.At = link.To
@@ -95,6 +129,7 @@ func (c *Client) walkPath(ctx context.Context, status *Status, attempt *hopgatev
 	}
 	status.BlockedBy = BlockedByRetry
 	status.Reason = fmt.Sprintf("the attempt's batch reached %s without an outcome: the attempt was dropped or refused (see `hopgate refusals`), and the source will retry", status.At)
+	return true
 }
 
 // explainHop says why the receiver has not accepted, as of now, what the sender's block at sentAt put on a link.
@@ -111,5 +146,5 @@ func explainHop(profile *registry.Profile, blocked string, sentAt, now time.Time
 	case now.Before(finalAt.Add(relayTolerance)):
 		return BlockedByFinality, fmt.Sprintf("waits for the relay over %s and the finality of %s (%v)", link, profile.To.Name, profile.To.FinalityDelay.Std())
 	}
-	return BlockedByRelay, fmt.Sprintf("the relay over %s is late since %s; `hopgate health` shows the link", link, finalAt.UTC().Format(time.RFC3339))
+	return BlockedByRelay, fmt.Sprintf("the relay over %s is late since %s; `hopgate health` shows why", link, finalAt.UTC().Format(time.RFC3339))
 }

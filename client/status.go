@@ -16,8 +16,6 @@ const (
 	statusTimeoutFactor = 3
 	minPollInterval     = 25 * time.Millisecond
 	maxPollInterval     = 500 * time.Millisecond
-	// firstPageLength is small so that a caller of ListUnsettled that stops early costs the replica little.
-	firstPageLength = 20
 )
 
 // readForStatus is readHedged with the timeout after which a status calls a ledger unreachable.
@@ -57,6 +55,7 @@ func (c *Client) composeStatus(ctx context.Context, id ir.MessageID, locate bool
 			status.setVerdict(verdict, nil)
 		}
 	}
+	status.markLate()
 	if status.Verdict != "" {
 		c.verdicts.addVerdict(id, status.Verdict)
 	}
@@ -165,37 +164,6 @@ func (c *Client) WaitForOutcome(ctx context.Context, id ir.MessageID, onPending 
 		}
 		if !timeutil.Sleep(ctx, interval) {
 			return nil, ctx.Err()
-		}
-	}
-}
-
-// ListUnsettled calls visit for each message of the source ledgerName whose outcome the source has
-// not learned, oldest first. The statuses hold only what the source knows, so they have
-// OutcomeUnknown. With overdueOnly it lists the messages whose latest attempt counts as lost.
-func (c *Client) ListUnsettled(ctx context.Context, ledgerName string, overdueOnly bool, visit func(*Status) error) error {
-	for token, limit := []byte(nil), uint32(firstPageLength); ; limit = maxPageLength {
-		response, err := readByName(ctx, c, ledgerName, service.ListUnsettled, &hopgatev1.ListUnsettledRequest{
-			PageToken:   token,
-			Limit:       limit,
-			OverdueOnly: overdueOnly,
-		})
-		if err != nil {
-			return err
-		}
-		for _, source := range response.Messages {
-			status := convertSourceStatus(source)
-			status.OutcomeUnknown = true
-			status.Reason = "waits for the outcome of its latest attempt"
-			if !status.explainOverdue(source, time.Now()) && status.Cancelling {
-				status.Reason = "waits for the outcome of its cancellation"
-			}
-			if err := visit(status); err != nil {
-				return err
-			}
-		}
-		token = response.NextPageToken
-		if len(token) == 0 {
-			return nil
 		}
 	}
 }

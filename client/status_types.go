@@ -31,7 +31,7 @@ const (
 	BlockedByLink        Blocker = "link"
 	BlockedByUnreachable Blocker = "ledger_unreachable"
 	BlockedByPredecessor Blocker = "channel_predecessor"
-	// BlockedByRetry means that the last attempt is lost, and the source will make another.
+	// BlockedByRetry means that an attempt is lost or overdue, and the source makes further ones.
 	BlockedByRetry  Blocker = "retry"
 	BlockedByNoPath Blocker = "no_path"
 	// BlockedByDeadline means that the deadline has passed, and the destination has yet to decide.
@@ -89,6 +89,9 @@ type Status struct {
 	// Attempts holds the first and the latest attempt of a pending message, or the deciding one.
 	Attempts []Attempt `json:"attempts,omitempty"`
 
+	// Late marks a pending message that is overdue, or that waits for more than its path's delays. A retry
+	// does not clear it. Reason says why.
+	Late bool `json:"late,omitempty"`
 	// At is the last ledger that is known to have accepted a pending message.
 	At        string  `json:"at,omitempty"`
 	BlockedBy Blocker `json:"blocked_by,omitempty"`

@@ -91,6 +91,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		Cancelling: status.Cancelling,
 		ExpectedBy: convertTime(status.ExpectedBy),
 		SettleBy:   convertTime(status.SettleBy),
+		OverdueAt:  convertTime(status.OverdueAt),
 		NoPath:     toValidText(status.NoPath),
 	}
 }

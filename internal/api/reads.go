@@ -109,7 +109,9 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 	}
 	limit := getPageLength(request.Msg.Limit)
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.SourceStatus, *ir.Error) {
-		return gateway.ListUnsettled(after, limit, request.Msg.OverdueOnly, getNow()), nil
+		return gateway.ListUnsettled(after, limit, inspect.UnsettledFilter{
+			Destination: request.Msg.Destination, Application: request.Msg.Application, OverdueOnly: request.Msg.OverdueOnly,
+		}, getNow()), nil
 	}, func(statuses []inspect.SourceStatus, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
 		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(statuses, converter{current}.convertSourceStatus)}
 		if len(statuses) == limit {

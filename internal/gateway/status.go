@@ -38,6 +38,7 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.registry, last.Path))
 	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
+	status.OverdueAt = message.first.Time.Add(g.getRoundTrip(stream, message.first.Path) + g.ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}
@@ -49,7 +50,9 @@ func compareCursors(a, b inspect.UnsettledCursor) int {
 }
 
 // ListUnsettled implements inspect.Gateway. It merges the groups, each of which is in cursor order.
-func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdueOnly bool, now ir.Time) (statuses []inspect.SourceStatus) {
+func (g *Gateway) ListUnsettled(
+	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
+) (statuses []inspect.SourceStatus) {
 	type head struct {
 		status inspect.SourceStatus
 		stream *outStream
@@ -58,12 +61,8 @@ func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdu
 	var heads []head
 	insertHead := func(stream *outStream, group *routeGroup, sequence uint64) {
 		status := g.describeUnsettled(stream, group, sequence)
-		if overdueOnly {
-			// The first attempt decides, so that a message stays overdue while it is retried.
-			first := status.Attempts[0]
-			if !group.IsSettlement && first.Time.Add(g.getRoundTrip(stream, first.Path)+g.ledger.FinalityDelay) >= now {
-				return
-			}
+		if filter.OverdueOnly && !group.IsSettlement && status.OverdueAt >= now {
+			return
 		}
 		index, _ := slices.BinarySearchFunc(heads, status.Cursor, func(h head, cursor inspect.UnsettledCursor) int {
 			return compareCursors(h.status.Cursor, cursor)
@@ -71,6 +70,10 @@ func (g *Gateway) ListUnsettled(after inspect.UnsettledCursor, limit int, overdu
 		heads = slices.Insert(heads, index, head{status: status, stream: stream, group: group})
 	}
 	for _, stream := range g.state.OutStreams {
+		if filter.Application != "" && stream.Stream.Application != filter.Application ||
+			filter.Destination != "" && g.registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
+			continue
+		}
 		for _, group := range stream.Groups {
 			getSequence := func(rank uint64) uint64 {
 				sequence, err := group.Unsettled.Select(rank)

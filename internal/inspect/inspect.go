@@ -25,9 +25,8 @@ type Gateway interface {
 	// ListArrivals returns the newest limit batches that this ledger has accepted on link.
 	ListArrivals(link ir.LinkID, limit int) ArrivalList
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
-	// is the Cursor of the last one. With overdueOnly it lists those that are past their
-	// deadline or whose first attempt should have settled by now.
-	ListUnsettled(after UnsettledCursor, limit int, overdueOnly bool, now ir.Time) []SourceStatus
+	// is the Cursor of the last one.
+	ListUnsettled(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) []SourceStatus
 	// BuildProof returns the proof of a decided message without its Certificate, which the caller
 	// gets for GetStatement. It has no Revisions either: the caller adds those that the journey and the
 	// certificate need. It fails with CodeUnknownMessage while there is no outcome.
@@ -94,6 +93,14 @@ type UnsettledCursor struct {
 	ID     ir.MessageID
 }
 
+// UnsettledFilter selects the messages of ListUnsettled. A zero field matches all.
+type UnsettledFilter struct {
+	// Destination is a ledger's name.
+	Destination, Application string
+	// OverdueOnly selects the messages that are past their deadline or their SourceStatus.OverdueAt.
+	OverdueOnly bool
+}
+
 // SourceStatus is a saved message. Once Verdict is set, only Header.ID is set besides.
 type SourceStatus struct {
 	Header  ir.Header
@@ -108,6 +115,8 @@ type SourceStatus struct {
 	ExpectedBy ir.Time
 	// SettleBy is when the source takes the last attempt to be lost.
 	SettleBy ir.Time
+	// OverdueAt is SettleBy of the first attempt, so a message stays overdue while it is retried.
+	OverdueAt ir.Time
 	// NoPath says why the source has no allowed path for another attempt, or is empty.
 	NoPath string
 }

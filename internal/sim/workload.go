@@ -248,7 +248,7 @@ func (s *simulation) checkBacklog(replica string, state inspect.Gateway) {
 		streamTotal += stream.Unsettled
 	}
 	expected := overview.Totals.Saved - overview.Totals.Settled
-	listed := state.ListUnsettled(inspect.UnsettledCursor{}, listLimit, false, s.getTime())
+	listed := state.ListUnsettled(inspect.UnsettledCursor{}, listLimit, inspect.UnsettledFilter{}, s.getTime())
 	if streamTotal != expected || uint64(len(listed)) != min(expected, listLimit) {
 		s.fail(CheckBacklog, "%s counts %d unsettled messages, its streams have %d, and it lists %d", replica, expected, streamTotal, len(listed))
 	}

@@ -862,8 +862,11 @@ type ListUnsettledRequest struct {
 	OverdueOnly bool   `protobuf:"varint,3,opt,name=overdue_only,json=overdueOnly,proto3" json:"overdue_only,omitempty"`
 	// Lists only the messages whose outcome is unknown.
 	NeedsResolutionOnly bool `protobuf:"varint,4,opt,name=needs_resolution_only,json=needsResolutionOnly,proto3" json:"needs_resolution_only,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Each of these, unless empty, restricts the list.
+	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application   string `protobuf:"bytes,6,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUnsettledRequest) Reset() {
@@ -922,6 +925,20 @@ func (x *ListUnsettledRequest) GetNeedsResolutionOnly() bool {
 		return x.NeedsResolutionOnly
 	}
 	return false
+}
+
+func (x *ListUnsettledRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ListUnsettledRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
 }
 
 type ListUnsettledResponse struct {
@@ -2301,13 +2318,15 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x14ListArrivalsResponse\x12/\n" +
 	"\barrivals\x18\x01 \x03(\v2\x13.hopgate.v1.ArrivalR\barrivals\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\tR\ablocked\"\xa2\x01\n" +
+	"\ablocked\x18\x03 \x01(\tR\ablocked\"\xe6\x01\n" +
 	"\x14ListUnsettledRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
 	"\foverdue_only\x18\x03 \x01(\bR\voverdueOnly\x122\n" +
-	"\x15needs_resolution_only\x18\x04 \x01(\bR\x13needsResolutionOnly\"u\n" +
+	"\x15needs_resolution_only\x18\x04 \x01(\bR\x13needsResolutionOnly\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\x12 \n" +
+	"\vapplication\x18\x06 \x01(\tR\vapplication\"u\n" +
 	"\x15ListUnsettledResponse\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.hopgate.v1.SourceStatusR\bmessages\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"9\n" +

@@ -419,7 +419,9 @@ type SourceStatus struct {
 	// Set while the outcome is unknown: the destination cannot tell whether this message executed.
 	NeedsResolution bool `protobuf:"varint,10,opt,name=needs_resolution,json=needsResolution,proto3" json:"needs_resolution,omitempty"`
 	// Set if verdict is an administrator's resolution of an unknown outcome.
-	Resolved      bool `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Resolved bool `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// When the source should have learned the outcome of the first attempt. Retries do not move it.
+	OverdueAt     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=overdue_at,json=overdueAt,proto3" json:"overdue_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *SourceStatus) GetResolved() bool {
 		return x.Resolved
 	}
 	return false
+}
+
+func (x *SourceStatus) GetOverdueAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OverdueAt
+	}
+	return nil
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1315,7 +1324,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xa3\x03\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xde\x03\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1331,7 +1340,9 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\tR\x06digest\x12)\n" +
 	"\x10needs_resolution\x18\n" +
 	" \x01(\bR\x0fneedsResolution\x12\x1a\n" +
-	"\bresolved\x18\v \x01(\bR\bresolved\"\x80\x01\n" +
+	"\bresolved\x18\v \x01(\bR\bresolved\x129\n" +
+	"\n" +
+	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
@@ -1446,24 +1457,25 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	3,  // 7: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
 	15, // 8: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
 	15, // 9: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	0,  // 10: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	15, // 11: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	0,  // 12: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
-	1,  // 13: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	1,  // 14: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	15, // 15: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 16: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	15, // 17: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	15, // 18: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	14, // 19: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	15, // 20: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 21: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	15, // 22: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 10: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	0,  // 11: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
+	15, // 12: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	0,  // 13: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
+	1,  // 14: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
+	1,  // 15: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
+	15, // 16: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 17: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	15, // 18: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	15, // 19: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	14, // 20: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	15, // 21: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 22: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	15, // 23: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }

@@ -7,6 +7,7 @@ import { createSecureServer } from "node:http2";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Client, HopgateError, type InboxEntry, loadRegistry, UnknownFateError, verifyProof } from "../src/index.js";
 
@@ -184,6 +185,25 @@ test("killing the source's leader and the followed replica mid-stream loses and 
     );
   }
   assert.equal(await client.send("beta", { destination: "gamma", payload: "" }), `beta/gamma/inbox/${entries.length + 1}`);
+});
+
+test("a message behind a stopped ledger stays late, with its cause, across retries", OPTIONS, async () => {
+  await runCommand("down", "bypass");
+  const id = await client.send("alpha", { destination: "beta", payload: "late", path: ["alpha", "bypass", "beta"] });
+  try {
+    // Each retry moves expectedBy.
+    for (const expectedTimes = new Set<number | undefined>(); expectedTimes.size < 3;) {
+      await sleep(100);
+      const status = await client.getStatus(id);
+      assert.equal(status.state, "pending");
+      assert.deepEqual([status.late, status.blockedBy], [true, "ledger_unreachable"]);
+      assert.match(status.reason ?? "", /ledger bypass, the next on the path, does not answer/);
+      expectedTimes.add(status.expectedBy?.getTime());
+    }
+  } finally {
+    await runCommand("up", "bypass");
+  }
+  assert.equal((await client.waitForOutcome(id)).verdict, "executed");
 });
 
 test("a write without an answer has an unknown fate, and its repeat saves it once", OPTIONS, async () => {

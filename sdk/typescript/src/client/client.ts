@@ -8,6 +8,7 @@ import { MAX_UINT, Writer } from "../verifier/wire.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, ReplicaSet, type Timeouts } from "./failover.js";
+import { explainPending } from "./pending.js";
 import {
   type CallResult,
   convertInboxEntry,
@@ -184,17 +185,27 @@ export class Client {
   /** Returns the outcome that the destination or the source reports. It rejects with `unknown_message` for an ID that was not saved. */
   async getStatus(id: string): Promise<Outcome | Pending> {
     const { source, destination } = parseEnds(id);
-    const arrival = await this.#read(destination, "GetDestinationStatus", { id }).catch((error: unknown) => {
-      if (isRetryable(error)) return undefined;
-      throw error;
-    });
+    const arrival = await this.#read(destination, "GetDestinationStatus", { id }).catch(ignoreRetryable);
     if (arrival?.verdict) return convertOutcome(arrival.verdict, arrival.result);
-    const { verdict, expectedBy, noPath } = (await this.#read(source, "GetSourceStatus", { id })).status;
+    const { status } = await this.#read(source, "GetSourceStatus", { id });
+    const { verdict, expectedBy, noPath } = status;
     if (verdict) return convertOutcome(verdict);
+    const { late, blockedBy, reason } = await explainPending(
+      () => this.#registry,
+      status,
+      arrival?.waitsFor ? { blockedBy: "channel_predecessor", reason: "waits for an earlier message of its ordered channel" } : undefined,
+      async (link, senderHeight) => {
+        if (link.to === destination && !arrival) return undefined;
+        return this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreRetryable);
+      },
+    );
+    const unknown = `the outcome is unknown because the destination ${destination} does not answer, and may already be decided`;
     return {
       state: "pending",
       outcomeUnknown: arrival === undefined,
-      reason: arrival ? undefined : `the outcome is unknown because the destination ${destination} does not answer, and may already be decided`,
+      late,
+      blockedBy,
+      reason: arrival ? reason : [unknown, reason].filter(Boolean).join("; "),
       expectedBy: expectedBy ? new Date(expectedBy) : undefined,
       waitsFor: arrival?.waitsFor ? BigInt(arrival.waitsFor) : undefined,
       noPath,
@@ -241,6 +252,10 @@ export class Client {
   async commitInbox(ledger: string, cursor: bigint): Promise<void> {
     await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(checkCursor(cursor)).finish());
   }
+}
+
+function ignoreRetryable(error: unknown): undefined {
+  if (!isRetryable(error)) throw error;
 }
 
 function getGeneration(registry: Registry, processName: string): number {

@@ -15,11 +15,31 @@ interface RawInboxEntry {
   ordered?: boolean;
   payload?: string;
 }
+export interface RawLink {
+  id: number;
+  from: string;
+  to: string;
+}
+export interface RawAttempt {
+  path: RawLink[];
+  height: string;
+  time: string;
+}
+interface RawSourceStatus {
+  verdict?: Verdict;
+  header?: { deadline?: string };
+  attempts?: RawAttempt[];
+  expectedBy?: string;
+  settleBy?: string;
+  overdueAt?: string;
+  noPath?: string;
+}
 
 /** The responses by method. */
 export interface Responses {
   Submit: { results?: RawOperationResult[] };
-  GetSourceStatus: { status: { verdict?: Verdict; expectedBy?: string; noPath?: string } };
+  GetSourceStatus: { status: RawSourceStatus };
+  FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string };
   GetDestinationStatus: { verdict?: Verdict; result?: string; waitsFor?: string };
   GetProof: { proof?: string };
   Query: { response?: string };
@@ -50,12 +70,19 @@ export interface Outcome {
   result: Uint8Array;
 }
 
+/** What a pending message waits for. docs/api.md describes the values. */
+export type Blocker =
+  "finality" | "challenge_window" | "relay" | "link" | "ledger_unreachable" | "channel_predecessor" | "retry" | "no_path" | "deadline";
+
 /** A message without a known outcome. */
 export interface Pending {
   state: "pending";
   /** Set if the destination does not answer: the source has learned no outcome, but the destination may have decided one. */
   outcomeUnknown: boolean;
-  /** Explains `outcomeUnknown`. */
+  /** Set if the message is overdue, or waits for more than its path's delays. A retry does not clear it. */
+  late: boolean;
+  blockedBy?: Blocker;
+  /** Explains `outcomeUnknown`, `late` and `blockedBy`. */
   reason?: string;
   /** When the latest attempt's outcome is final if nothing fails. */
   expectedBy?: Date;

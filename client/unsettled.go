@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+const (
+	// firstPageLength is small so that a caller that stops early costs the replica little.
+	firstPageLength = 20
+	// maxTracesPerPage bounds the attempts that a page follows along their paths.
+	maxTracesPerPage = 100
+)
+
+// MessageFilter selects messages of the ledger Source. Every other field matches all if it is zero.
+type MessageFilter struct {
+	Source      string `json:"ledger,omitempty"`
+	Destination string `json:"to,omitempty"`
+	Application string `json:"app,omitempty"`
+	Sender      string `json:"sender,omitempty"`
+	Channel     string `json:"channel,omitempty"`
+	// Via lists consecutive ledgers, in either direction, of the path of the first or the latest attempt.
+	// Both directions match because the acknowledgement takes the reverse path.
+	Via []string `json:"via,omitempty"`
+	// OverdueOnly selects the messages whose outcome the source should have learned by now.
+	OverdueOnly bool `json:"overdue,omitempty"`
+}
+
+// matchStatus applies the fields that no ledger applies.
+func (f *MessageFilter) matchStatus(status *Status) bool {
+	if f.Sender != "" && status.Sender != f.Sender || f.Channel != "" && status.Channel != f.Channel {
+		return false
+	}
+	return len(f.Via) == 0 || slices.ContainsFunc(status.Attempts, func(attempt Attempt) bool {
+		reversed := slices.Clone(attempt.Path)
+		slices.Reverse(reversed)
+		return containsSubpath(attempt.Path, f.Via) || containsSubpath(reversed, f.Via)
+	})
+}
+
+// containsSubpath relies on a path visiting each ledger once.
+func containsSubpath(path, subpath []string) bool {
+	start := slices.Index(path, subpath[0])
+	return start >= 0 && slices.Equal(path[start:min(start+len(subpath), len(path))], subpath)
+}
+
+// checkFilter fails for a ledger name that is not in the registry, which would match nothing.
+func (c *Client) checkFilter(ctx context.Context, filter MessageFilter) error {
+	names := append([]string{filter.Source}, filter.Via...)
+	if filter.Destination != "" {
+		names = append(names, filter.Destination)
+	}
+	for _, name := range names {
+		if _, err := c.resolveLedger(ctx, name); err != nil {
+			return err
+		}
+	}
+	return checkText("application", filter.Application)
+}
+
+// ListUnsettled is FilterUnsettled for all messages of the source ledgerName, or the overdue ones.
+func (c *Client) ListUnsettled(
+	ctx context.Context, ledgerName string, overdueOnly bool, visit func(*Status) error,
+) error {
+	return c.FilterUnsettled(ctx, MessageFilter{Source: ledgerName, OverdueOnly: overdueOnly}, visit)
+}
+
+// FilterUnsettled calls visit for each matching message whose outcome the source has not learned, oldest
+// first. It does not ask the destinations for outcomes, so the statuses have OutcomeUnknown.
+func (c *Client) FilterUnsettled(ctx context.Context, filter MessageFilter, visit func(*Status) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tracer := newListTracer(c)
+	for token, limit := []byte(nil), firstPageLength; ; limit = maxPageLength {
+		statuses, next, err := tracer.readPage(ctx, filter, token, limit)
+		if err != nil {
+			return err
+		}
+		for _, status := range statuses {
+			if err := visit(status); err != nil {
+				return err
+			}
+		}
+		if token = next; len(token) == 0 {
+			return nil
+		}
+	}
+}
+
+// ReadUnsettledPage is one step of FilterUnsettled. It examines up to limit (at most 1,000) messages after
+// pageToken, which is nil at first. A page may have no match; the list ends when nextPageToken is empty.
+func (c *Client) ReadUnsettledPage(
+	ctx context.Context, filter MessageFilter, pageToken []byte, limit int,
+) (matches []*Status, nextPageToken []byte, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return newListTracer(c).readPage(ctx, filter, pageToken, limit)
+}
+
+// listTracer finds what the messages of one list wait for, with few requests.
+type listTracer struct {
+	client   *Client
+	arrivals *arrivalReader
+	// latest has each path's last trace.
+	latest map[ir.Path]attemptTrace
+}
+
+// attemptTrace is the result of walkPath for the attempts that the source made at height.
+type attemptTrace struct {
+	height uint64
+	*Status
+}
+
+func newListTracer(c *Client) *listTracer {
+	return &listTracer{client: c, arrivals: newArrivalReader(c), latest: map[ir.Path]attemptTrace{}}
+}
+
+func (t *listTracer) readPage(
+	ctx context.Context, filter MessageFilter, token []byte, limit int,
+) (matches []*Status, nextToken []byte, err error) {
+	if err := t.client.checkFilter(ctx, filter); err != nil {
+		return nil, nil, err
+	}
+	response, err := readByName(ctx, t.client, filter.Source, service.ListUnsettled, &hopgatev1.ListUnsettledRequest{
+		PageToken: token, Limit: uint32(limit),
+		OverdueOnly: filter.OverdueOnly, Destination: filter.Destination, Application: filter.Application,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var sources []*hopgatev1.SourceStatus
+	for _, source := range response.Messages {
+		if status := convertSourceStatus(source); filter.matchStatus(status) {
+			matches, sources = append(matches, status), append(sources, source)
+			for _, link := range getLatestAttempt(source).GetPath() {
+				t.arrivals.prefetchLink(ctx, ir.LinkID(link.Id))
+			}
+		}
+	}
+	traceBudget := maxTracesPerPage
+	for index, status := range matches {
+		status.OutcomeUnknown, status.Reason = true, "waits for the outcome of its latest attempt"
+		if status.Cancelling {
+			status.Reason = "waits for the outcome of its cancellation"
+		}
+		if attempt := getLatestAttempt(sources[index]); attempt != nil {
+			t.traceAttempt(ctx, status, attempt, &traceBudget)
+		}
+		status.explainOverdue(sources[index], time.Now())
+		status.markLate()
+	}
+	return matches, response.NextPageToken, ctx.Err()
+}
+
+func (t *listTracer) traceAttempt(ctx context.Context, status *Status, attempt *hopgatev1.Attempt, budget *int) {
+	var links []ir.LinkID
+	for _, link := range attempt.Path {
+		links = append(links, ir.LinkID(link.Id))
+	}
+	path := ir.NewPath(links...)
+	trace, isTraced := t.latest[path]
+	switch {
+	case isTraced && trace.height == attempt.Height:
+	case isTraced && trace.height < attempt.Height && trace.BlockedBy.isPathFault():
+		// Links are FIFO queues, so the fault also holds up every later attempt on the path.
+		status.BlockedBy, status.Reason = trace.BlockedBy, trace.Reason
+		return
+	case *budget == 0:
+		return
+	default:
+		*budget--
+		trace = attemptTrace{height: attempt.Height, Status: &Status{Hops: slices.Clone(status.Hops)}}
+		if t.client.walkPath(ctx, trace.Status, attempt, t.arrivals) {
+			trace.BlockedBy = ""
+			trace.Reason = "has reached " + trace.At + ", and waits for the decision there or for its acknowledgement"
+		}
+		t.latest[path] = trace
+	}
+	status.At, status.BlockedBy, status.Reason = trace.At, trace.BlockedBy, trace.Reason
+	copy(status.Hops, trace.Hops)
+}

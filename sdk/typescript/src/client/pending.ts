@@ -1,0 +1,79 @@
+// Says whether a pending message is late, and why. It follows client/locate.go.
+import type { Registry } from "../verifier/registry.js";
+import type { Blocker, Pending, RawAttempt, RawLink, Responses } from "./responses.js";
+
+/** The time beyond a hop's delays after which its relay counts as late. */
+const RELAY_TOLERANCE_MS = 2000;
+const PATH_FAULTS: readonly (Blocker | undefined)[] = ["relay", "link", "ledger_unreachable"];
+
+type SourceStatus = Responses["GetSourceStatus"]["status"];
+type Explanation = Pick<Pending, "blockedBy" | "reason">;
+
+/** Asks the receiver of `link`. It resolves to undefined if that ledger does not answer. */
+export type FindArrival = (link: RawLink, senderHeight: string) => Promise<Responses["FindArrival"] | undefined>;
+
+function hasPassed(time: string | undefined): boolean {
+  return time !== undefined && Date.now() > Date.parse(time);
+}
+
+function explainHop(registry: Registry, link: RawLink, sentAt: string): Explanation {
+  const name = `${link.from}->${link.to}`;
+  const windowMs = registry.records.links.get(link.id - (link.id % 2))?.challenge_window_ms ?? 0;
+  const windowEnd = Date.parse(sentAt) + registry.resolveLedger(link.from).finality_delay_ms + windowMs;
+  const finalAt = windowEnd + registry.resolveLedger(link.to).finality_delay_ms;
+  if (windowMs > 0 && Date.now() < windowEnd) {
+    return { blockedBy: "challenge_window", reason: `waits for the challenge window of link ${name}` };
+  }
+  if (Date.now() < finalAt + RELAY_TOLERANCE_MS) {
+    return { blockedBy: "finality", reason: `waits for the relay over ${name} and the finality of ${link.to}` };
+  }
+  return { blockedBy: "relay", reason: `the relay over ${name} is late; \`hopgate health\` shows why` };
+}
+
+/** Follows `attempt` to the first hop that it has not passed. */
+async function walkPath(getRegistry: () => Registry, attempt: RawAttempt, find: FindArrival): Promise<Explanation> {
+  let { height, time } = attempt;
+  for (const link of attempt.path) {
+    const arrival = await find(link, height);
+    if (!arrival) {
+      return { blockedBy: "ledger_unreachable", reason: `ledger ${link.to}, the next on the path, does not answer` };
+    }
+    if (arrival.blocked) {
+      return { blockedBy: "link", reason: `link ${link.from}->${link.to} accepts nothing: ${arrival.blocked}` };
+    }
+    if (!arrival.accepted) return explainHop(getRegistry(), link, time);
+    if (!arrival.height || !arrival.time) break;
+    ({ height, time } = { height: arrival.height, time: arrival.time });
+  }
+  return { blockedBy: "retry", reason: "no link holds the attempt; the source retries unless it learns an outcome" };
+}
+
+/** Explains a message that the source has not settled. `atDestination` is what the destination says that it waits for. */
+export async function explainPending(
+  getRegistry: () => Registry,
+  source: SourceStatus,
+  atDestination: Explanation | undefined,
+  find: FindArrival,
+): Promise<Explanation & Pick<Pending, "late">> {
+  if (atDestination) return { ...atDestination, late: true };
+  const [first, latest = first] = source.attempts ?? [];
+  let onPath = latest ? await walkPath(getRegistry, latest, find) : {};
+  const isOverdue = hasPassed(source.overdueAt) || hasPassed(source.settleBy);
+  if (isOverdue && onPath.blockedBy === "finality" && first && first !== latest) {
+    // A new attempt looks punctual while it approaches the fault that holds up the first.
+    const isSamePath = first.path.map(({ id }) => id).join() === latest?.path.map(({ id }) => id).join();
+    const earlier = isSamePath ? await walkPath(getRegistry, first, find) : {};
+    if (PATH_FAULTS.includes(earlier.blockedBy)) onPath = earlier;
+  }
+  const isPathFault = PATH_FAULTS.includes(onPath.blockedBy);
+  const addCause = (blockedBy: Blocker | undefined, cause: string) => ({
+    late: true,
+    blockedBy,
+    reason: onPath.reason ? `${cause}; ${onPath.reason}` : cause,
+  });
+  if (hasPassed(source.header?.deadline)) return addCause("deadline", "the deadline has passed");
+  if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
+  if (!isOverdue) return { ...onPath, late: isPathFault };
+  const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";
+  return addCause(keepsBlocker ? onPath.blockedBy : "retry", "the outcome is overdue and the source retries");
+}
