@@ -9,13 +9,14 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -32,6 +33,7 @@ linters:
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
+            - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -56,6 +58,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/linkquery
             - github.com/fallowmere/hopgate/internal/routing
+            - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -79,6 +82,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
             - github.com/fallowmere/hopgate/internal/netdir
+            - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -114,6 +118,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/relayer
             - github.com/fallowmere/hopgate/internal/routing
+            - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -148,7 +153,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }

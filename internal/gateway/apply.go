@@ -37,6 +37,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	if g.hasRulesV1() && !input.HasRulesV1 {
 		g.migrateState()
 	}
+	g.work = workMeter{class: workExecution, isUnlimited: g.hasRulesV1()}
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
 		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time), decisions: g.block.decisions,

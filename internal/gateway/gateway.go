@@ -60,6 +60,7 @@ type Gateway struct {
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
 	block       block
+	work        workMeter
 	admission   admission
 }
 

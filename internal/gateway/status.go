@@ -145,9 +145,9 @@ func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return g.findDecision(id).BuildProof()
 }
 
-func (group *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
+func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
 	var time uint64
-	decodeFields(group.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
+	decodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
 	batch.Time = ir.Time(time)
 	return batch
 }

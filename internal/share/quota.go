@@ -1,0 +1,61 @@
+// Package share divides a limit among its owners, usually clients, so that one owner at its share
+// leaves room for the others.
+//
+// An owner may hold three quarters of what the others leave. A single owner can thus use most of the
+// limit, no owner has to be known in advance, and n owners that all want more converge on equal
+// amounts with 1/(3n+1) of the limit free. The zero value of each type is empty, and the names of the
+// exported fields are a disk format.
+package share
+
+// Get returns how much of limit one owner may hold while the others hold usedByOthers.
+func Get(limit, usedByOthers uint64) uint64 {
+	free := limit - min(limit, usedByOthers)
+	return free - free/4
+}
+
+// Allows reports whether an owner that holds used, out of the total of all owners, may add amount.
+// An owner that holds nothing may take all that is free, so any amount within limit passes some time.
+func Allows(limit, total, used, amount uint64) bool {
+	if used == 0 {
+		return total+amount <= limit
+	}
+	return used+amount <= Get(limit, total-used)
+}
+
+// Quota is the amounts that the owners of one limit hold.
+type Quota struct {
+	Total uint64 `json:",omitempty"`
+	// Used has no zero values, so its size depends only on the current owners.
+	Used map[string]uint64 `json:",omitempty"`
+}
+
+// GetShare returns how much of limit owner may hold now.
+func (q *Quota) GetShare(owner string, limit uint64) uint64 { return Get(limit, q.Total-q.Used[owner]) }
+
+// Allows reports whether owner may add amount.
+func (q *Quota) Allows(owner string, amount, limit uint64) bool {
+	return Allows(limit, q.Total, q.Used[owner], amount)
+}
+
+// Add charges amount to owner, whatever its share.
+func (q *Quota) Add(owner string, amount uint64) {
+	if amount == 0 {
+		return
+	}
+	if q.Used == nil {
+		q.Used = map[string]uint64{}
+	}
+	q.Used[owner] += amount
+	q.Total += amount
+}
+
+// Release gives back amount, or all that owner holds if that is less.
+func (q *Quota) Release(owner string, amount uint64) {
+	used := q.Used[owner]
+	if amount < used {
+		q.Used[owner] = used - amount
+	} else {
+		delete(q.Used, owner)
+	}
+	q.Total -= min(amount, used)
+}

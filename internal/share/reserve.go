@@ -1,0 +1,40 @@
+package share
+
+import "math/bits"
+
+// Reserve divides the last quarter of a limit whose releases do not name an owner, such as the size
+// of a queue. Below that quarter it records nothing. Within it, additions are charged to their
+// owners, and a release relieves all of them in proportion.
+//
+// In every method, size is the amount of limit that is in use, which the caller counts.
+type Reserve struct {
+	Charges Quota `json:",omitzero"`
+}
+
+// getExcess returns the part of size that lies in the last quarter of limit, or beyond it.
+func getExcess(size, limit uint64) uint64 { return size - min(size, limit-limit/4) }
+
+// Allows reports whether owner may add amount.
+func (r *Reserve) Allows(owner string, amount, size, limit uint64) bool {
+	before, after := getExcess(size, limit), getExcess(size+amount, limit)
+	return after == 0 || Allows(limit/4, before, min(r.Charges.Used[owner], before), after-before)
+}
+
+// Add charges amount, which size does not include yet, to owner.
+func (r *Reserve) Add(owner string, amount, size, limit uint64) {
+	r.Charges.Add(owner, getExcess(size+amount, limit)-getExcess(size, limit))
+}
+
+// Resize scales the charges after size has changed other than by the amounts of Add.
+func (r *Reserve) Resize(size, limit uint64) {
+	if r.Charges.Total == 0 {
+		return
+	}
+	previous := r.Charges
+	r.Charges = Quota{}
+	for owner, used := range previous.Used {
+		high, low := bits.Mul64(used, getExcess(size, limit))
+		scaled, _ := bits.Div64(high, low, previous.Total)
+		r.Charges.Add(owner, scaled)
+	}
+}
