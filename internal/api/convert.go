@@ -100,6 +100,7 @@ func (c converter) convertDestinationStatus(status inspect.DestinationStatus) *h
 	response := &hopgatev1.GetDestinationStatusResponse{
 		Verdict: convertVerdict(status.Outcome.Verdict), Result: status.Outcome.Result,
 		Height: status.Height, Time: convertTime(status.Time), WaitsFor: status.WaitsFor,
+		BlockerSequence: status.BlockerSequence, DeferralReason: status.DeferralReason,
 	}
 	packet := status.Packet
 	if packet == nil {
@@ -172,14 +173,42 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 		}),
 		StalledChannels: convertAll(overview.StalledChannels, func(channel inspect.StalledChannel) *hopgatev1.StalledChannel {
 			return &hopgatev1.StalledChannel{
-				Source:      c.GetLedgerName(channel.Stream.Source),
-				Application: channel.Stream.Application,
-				Sender:      channel.Sender,
-				Channel:     channel.Channel,
-				WaitsFor:    channel.WaitsFor,
-				Waiting:     channel.Waiting,
-				Since:       convertTime(channel.Since),
+				Source:          c.GetLedgerName(channel.Stream.Source),
+				Application:     channel.Stream.Application,
+				Sender:          channel.Sender,
+				Channel:         channel.Channel,
+				WaitsFor:        channel.WaitsFor,
+				Waiting:         channel.Waiting,
+				Since:           convertTime(channel.Since),
+				BlockerSequence: channel.BlockerSequence,
 			}
 		}),
+		ClosedChannels:  convertAll(overview.ClosedChannels, c.convertClosedChannel),
+		Applications:    convertAll(overview.Applications, convertApplication),
+		DeferredStreams: convertAll(overview.DeferredStreams, c.convertDeferredStream),
+	}
+}
+
+func (c converter) convertClosedChannel(channel inspect.ClosedChannel) *hopgatev1.ClosedChannel {
+	return &hopgatev1.ClosedChannel{
+		Destination: c.GetLedgerName(channel.Stream.Destination), Application: channel.Stream.Application,
+		Sender: channel.Sender, Channel: channel.Channel, FailedSequence: channel.FailedSequence,
+	}
+}
+
+func convertApplication(application inspect.Application) *hopgatev1.ApplicationState {
+	return &hopgatev1.ApplicationState{
+		Name: application.Name, Version: application.Version, TargetVersion: application.TargetVersion,
+		MigratedKeys: application.MigratedKeys, MigrationError: application.MigrationError,
+		DeferredCount: application.DeferredCount, DeferredBytes: application.DeferredBytes,
+		DeferredLimitBytes: application.DeferredLimitBytes, DeferredCallbackCount: application.DeferredCallbackCount,
+		DeferredSince: convertTime(application.DeferredSince), DeferralReason: application.DeferralReason,
+	}
+}
+
+func (c converter) convertDeferredStream(stream inspect.DeferredStream) *hopgatev1.DeferredStream {
+	return &hopgatev1.DeferredStream{
+		Source: c.GetLedgerName(stream.Stream.Source), Application: stream.Stream.Application,
+		Count: stream.Count, FirstSequence: stream.FirstSequence,
 	}
 }

@@ -132,6 +132,10 @@ type DestinationStatus struct {
 	Time   ir.Time
 	// WaitsFor is the channel sequence that an early ordered message waits for, or 0.
 	WaitsFor uint64
+	// BlockerSequence is as in StalledChannel.
+	BlockerSequence uint64
+	// DeferralReason says why the application cannot execute the verified message yet, or is empty.
+	DeferralReason string
 }
 
 // Arrival is the answer of FindArrival.
@@ -183,6 +187,10 @@ type Overview struct {
 	Streams []Stream
 	// StalledChannels lists up to 1,000 ordered channels with messages that wait for a predecessor.
 	StalledChannels []StalledChannel
+	// ClosedChannels lists up to 1,000 of this source's closed channels.
+	ClosedChannels  []ClosedChannel
+	Applications    []Application
+	DeferredStreams []DeferredStream
 	History         History
 }
 
@@ -250,4 +258,15 @@ type StalledChannel struct {
 	WaitsFor uint64
 	Waiting  uint64
 	Since    ir.Time
+	// BlockerSequence is the stream sequence of the undecided message that the first waiting one follows.
+	// It is 0 for messages that were saved under rules version 1.
+	BlockerSequence uint64
+}
+
+// ClosedChannel is an ordered channel on which a message has failed.
+type ClosedChannel struct {
+	Stream          ir.Stream
+	Sender, Channel string
+	// FailedSequence is the stream sequence of the first failed message, or 0 if that failed under rules version 1.
+	FailedSequence uint64
 }

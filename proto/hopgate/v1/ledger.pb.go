@@ -451,6 +451,10 @@ type GetDestinationStatusResponse struct {
 	Unbound bool `protobuf:"varint,10,opt,name=unbound,proto3" json:"unbound,omitempty"`
 	// The highest sequence of the stream that the destination will never execute again.
 	HighestDecided uint64 `protobuf:"varint,11,opt,name=highest_decided,json=highestDecided,proto3" json:"highest_decided,omitempty"`
+	// As in StalledChannel, for an early ordered message.
+	BlockerSequence uint64 `protobuf:"varint,12,opt,name=blocker_sequence,json=blockerSequence,proto3" json:"blocker_sequence,omitempty"`
+	// Why the application cannot execute the verified message yet, or empty.
+	DeferralReason string `protobuf:"bytes,13,opt,name=deferral_reason,json=deferralReason,proto3" json:"deferral_reason,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -560,6 +564,20 @@ func (x *GetDestinationStatusResponse) GetHighestDecided() uint64 {
 		return x.HighestDecided
 	}
 	return 0
+}
+
+func (x *GetDestinationStatusResponse) GetBlockerSequence() uint64 {
+	if x != nil {
+		return x.BlockerSequence
+	}
+	return 0
+}
+
+func (x *GetDestinationStatusResponse) GetDeferralReason() string {
+	if x != nil {
+		return x.DeferralReason
+	}
+	return ""
 }
 
 type FindArrivalRequest struct {
@@ -1938,6 +1956,10 @@ type GetOverviewResponse struct {
 	Inbound         []*InboundLink    `protobuf:"bytes,9,rep,name=inbound,proto3" json:"inbound,omitempty"`
 	Streams         []*Stream         `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`
 	StalledChannels []*StalledChannel `protobuf:"bytes,11,rep,name=stalled_channels,json=stalledChannels,proto3" json:"stalled_channels,omitempty"`
+	// Up to 1,000 of this source's closed channels.
+	ClosedChannels  []*ClosedChannel    `protobuf:"bytes,12,rep,name=closed_channels,json=closedChannels,proto3" json:"closed_channels,omitempty"`
+	Applications    []*ApplicationState `protobuf:"bytes,13,rep,name=applications,proto3" json:"applications,omitempty"`
+	DeferredStreams []*DeferredStream   `protobuf:"bytes,14,rep,name=deferred_streams,json=deferredStreams,proto3" json:"deferred_streams,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2045,6 +2067,27 @@ func (x *GetOverviewResponse) GetStreams() []*Stream {
 func (x *GetOverviewResponse) GetStalledChannels() []*StalledChannel {
 	if x != nil {
 		return x.StalledChannels
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetClosedChannels() []*ClosedChannel {
+	if x != nil {
+		return x.ClosedChannels
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetApplications() []*ApplicationState {
+	if x != nil {
+		return x.Applications
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetDeferredStreams() []*DeferredStream {
+	if x != nil {
+		return x.DeferredStreams
 	}
 	return nil
 }
@@ -2287,7 +2330,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\"E\n" +
 	"\x1bGetDestinationStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"\x90\x03\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xe4\x03\n" +
 	"\x1cGetDestinationStatusResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
@@ -2300,7 +2343,9 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\tR\x06digest\x12\x18\n" +
 	"\aunbound\x18\n" +
 	" \x01(\bR\aunbound\x12'\n" +
-	"\x0fhighest_decided\x18\v \x01(\x04R\x0ehighestDecided\"M\n" +
+	"\x0fhighest_decided\x18\v \x01(\x04R\x0ehighestDecided\x12)\n" +
+	"\x10blocker_sequence\x18\f \x01(\x04R\x0fblockerSequence\x12'\n" +
+	"\x0fdeferral_reason\x18\r \x01(\tR\x0edeferralReason\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
 	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\x93\x01\n" +
@@ -2378,7 +2423,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\xc8\x04\n" +
+	"\x12GetOverviewRequest\"\x95\x06\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -2391,7 +2436,10 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\ainbound\x18\t \x03(\v2\x17.hopgate.v1.InboundLinkR\ainbound\x12,\n" +
 	"\astreams\x18\n" +
 	" \x03(\v2\x12.hopgate.v1.StreamR\astreams\x12E\n" +
-	"\x10stalled_channels\x18\v \x03(\v2\x1a.hopgate.v1.StalledChannelR\x0fstalledChannels\x1a;\n" +
+	"\x10stalled_channels\x18\v \x03(\v2\x1a.hopgate.v1.StalledChannelR\x0fstalledChannels\x12B\n" +
+	"\x0fclosed_channels\x18\f \x03(\v2\x19.hopgate.v1.ClosedChannelR\x0eclosedChannels\x12@\n" +
+	"\fapplications\x18\r \x03(\v2\x1c.hopgate.v1.ApplicationStateR\fapplications\x12E\n" +
+	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\",\n" +
@@ -2506,6 +2554,9 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*InboundLink)(nil),                  // 52: hopgate.v1.InboundLink
 	(*Stream)(nil),                       // 53: hopgate.v1.Stream
 	(*StalledChannel)(nil),               // 54: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                // 55: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),             // 56: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),               // 57: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	41, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
@@ -2531,49 +2582,52 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	52, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
 	53, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
 	54, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	1,  // 23: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 24: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 25: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 26: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 27: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 28: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 29: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 30: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 31: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 32: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 33: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 34: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 35: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 36: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 37: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 38: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 39: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	36, // 40: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	38, // 41: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 42: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 43: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 44: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 45: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 46: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 47: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 48: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 49: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 50: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 51: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 52: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 53: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 54: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 55: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 56: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 57: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 58: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	37, // 59: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	39, // 60: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	55, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	56, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	57, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	1,  // 26: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 27: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 28: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 29: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 30: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 31: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 32: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 33: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 34: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 35: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 36: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 37: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 38: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 39: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 40: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 41: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 42: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	36, // 43: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	38, // 44: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 45: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 46: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 47: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 48: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 49: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 50: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 51: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 52: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 53: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 54: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 55: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 56: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 57: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 58: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 59: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 60: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 61: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	37, // 62: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	39, // 63: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	45, // [45:64] is the sub-list for method output_type
+	26, // [26:45] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

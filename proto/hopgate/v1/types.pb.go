@@ -1197,16 +1197,19 @@ func (x *Stream) GetConflictSequence() uint64 {
 
 // StalledChannel is an ordered channel with a gap.
 type StalledChannel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Application   string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
-	Sender        string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
-	Channel       string                 `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
-	WaitsFor      uint64                 `protobuf:"varint,5,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
-	Waiting       uint64                 `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Since         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Source      string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Application string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	Sender      string                 `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Channel     string                 `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
+	WaitsFor    uint64                 `protobuf:"varint,5,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	Waiting     uint64                 `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Since       *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	// The sequence in the ID of the undecided message that the first waiting one follows. It is 0 for
+	// messages that were saved under rules version 1.
+	BlockerSequence uint64 `protobuf:"varint,8,opt,name=blocker_sequence,json=blockerSequence,proto3" json:"blocker_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StalledChannel) Reset() {
@@ -1286,6 +1289,291 @@ func (x *StalledChannel) GetSince() *timestamppb.Timestamp {
 		return x.Since
 	}
 	return nil
+}
+
+func (x *StalledChannel) GetBlockerSequence() uint64 {
+	if x != nil {
+		return x.BlockerSequence
+	}
+	return 0
+}
+
+// ClosedChannel is an ordered channel on which a message has failed.
+type ClosedChannel struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Destination string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	// Empty if the application owns the channel.
+	Sender  string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Channel string `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
+	// The sequence in the ID of the first failed message, or 0 if that failed under rules version 1.
+	FailedSequence uint64 `protobuf:"varint,5,opt,name=failed_sequence,json=failedSequence,proto3" json:"failed_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClosedChannel) Reset() {
+	*x = ClosedChannel{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedChannel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedChannel) ProtoMessage() {}
+
+func (x *ClosedChannel) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedChannel.ProtoReflect.Descriptor instead.
+func (*ClosedChannel) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClosedChannel) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ClosedChannel) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ClosedChannel) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *ClosedChannel) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *ClosedChannel) GetFailedSequence() uint64 {
+	if x != nil {
+		return x.FailedSequence
+	}
+	return 0
+}
+
+// ApplicationState is an application on one ledger.
+type ApplicationState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The version whose handlers run. It is below the registry's target_version during a migration.
+	Version       uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	TargetVersion uint32 `protobuf:"varint,3,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
+	MigratedKeys  uint64 `protobuf:"varint,4,opt,name=migrated_keys,json=migratedKeys,proto3" json:"migrated_keys,omitempty"`
+	// Why the migration has stopped, or empty.
+	MigrationError string `protobuf:"bytes,5,opt,name=migration_error,json=migrationError,proto3" json:"migration_error,omitempty"`
+	// The verified messages that the application cannot execute yet.
+	DeferredCount      uint64 `protobuf:"varint,6,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
+	DeferredBytes      uint64 `protobuf:"varint,7,opt,name=deferred_bytes,json=deferredBytes,proto3" json:"deferred_bytes,omitempty"`
+	DeferredLimitBytes uint64 `protobuf:"varint,8,opt,name=deferred_limit_bytes,json=deferredLimitBytes,proto3" json:"deferred_limit_bytes,omitempty"`
+	// The outcome callbacks that it cannot run yet.
+	DeferredCallbackCount uint64 `protobuf:"varint,9,opt,name=deferred_callback_count,json=deferredCallbackCount,proto3" json:"deferred_callback_count,omitempty"`
+	// Since when messages or callbacks have been deferred, and the last reason.
+	DeferredSince  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=deferred_since,json=deferredSince,proto3" json:"deferred_since,omitempty"`
+	DeferralReason string                 `protobuf:"bytes,11,opt,name=deferral_reason,json=deferralReason,proto3" json:"deferral_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ApplicationState) Reset() {
+	*x = ApplicationState{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationState) ProtoMessage() {}
+
+func (x *ApplicationState) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationState.ProtoReflect.Descriptor instead.
+func (*ApplicationState) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ApplicationState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ApplicationState) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetTargetVersion() uint32 {
+	if x != nil {
+		return x.TargetVersion
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetMigratedKeys() uint64 {
+	if x != nil {
+		return x.MigratedKeys
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetMigrationError() string {
+	if x != nil {
+		return x.MigrationError
+	}
+	return ""
+}
+
+func (x *ApplicationState) GetDeferredCount() uint64 {
+	if x != nil {
+		return x.DeferredCount
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetDeferredBytes() uint64 {
+	if x != nil {
+		return x.DeferredBytes
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetDeferredLimitBytes() uint64 {
+	if x != nil {
+		return x.DeferredLimitBytes
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetDeferredCallbackCount() uint64 {
+	if x != nil {
+		return x.DeferredCallbackCount
+	}
+	return 0
+}
+
+func (x *ApplicationState) GetDeferredSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DeferredSince
+	}
+	return nil
+}
+
+func (x *ApplicationState) GetDeferralReason() string {
+	if x != nil {
+		return x.DeferralReason
+	}
+	return ""
+}
+
+// DeferredStream is an inbound stream with deferred messages.
+type DeferredStream struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Application   string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredStream) Reset() {
+	*x = DeferredStream{}
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredStream) ProtoMessage() {}
+
+func (x *DeferredStream) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredStream.ProtoReflect.Descriptor instead.
+func (*DeferredStream) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeferredStream) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *DeferredStream) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *DeferredStream) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DeferredStream) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
 }
 
 var File_hopgate_v1_types_proto protoreflect.FileDescriptor
@@ -1405,7 +1693,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\roverdue_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\foverdueSince\x12\x17\n" +
 	"\ano_path\x18\x06 \x01(\tR\x06noPath\x12)\n" +
 	"\x10needs_resolution\x18\a \x01(\x04R\x0fneedsResolution\x12+\n" +
-	"\x11conflict_sequence\x18\b \x01(\x04R\x10conflictSequence\"\xe5\x01\n" +
+	"\x11conflict_sequence\x18\b \x01(\x04R\x10conflictSequence\"\x90\x02\n" +
 	"\x0eStalledChannel\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
@@ -1413,7 +1701,32 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x04 \x01(\tR\achannel\x12\x1b\n" +
 	"\twaits_for\x18\x05 \x01(\x04R\bwaitsFor\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\x04R\awaiting\x120\n" +
-	"\x05since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05sinceB:Z8github.com/fallowmere/hopgate/proto/hopgate/v1;hopgatev1b\x06proto3"
+	"\x05since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12)\n" +
+	"\x10blocker_sequence\x18\b \x01(\x04R\x0fblockerSequence\"\xae\x01\n" +
+	"\rClosedChannel\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12 \n" +
+	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\x12\x18\n" +
+	"\achannel\x18\x04 \x01(\tR\achannel\x12'\n" +
+	"\x0ffailed_sequence\x18\x05 \x01(\x04R\x0efailedSequence\"\xd9\x03\n" +
+	"\x10ApplicationState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
+	"\x0etarget_version\x18\x03 \x01(\rR\rtargetVersion\x12#\n" +
+	"\rmigrated_keys\x18\x04 \x01(\x04R\fmigratedKeys\x12'\n" +
+	"\x0fmigration_error\x18\x05 \x01(\tR\x0emigrationError\x12%\n" +
+	"\x0edeferred_count\x18\x06 \x01(\x04R\rdeferredCount\x12%\n" +
+	"\x0edeferred_bytes\x18\a \x01(\x04R\rdeferredBytes\x120\n" +
+	"\x14deferred_limit_bytes\x18\b \x01(\x04R\x12deferredLimitBytes\x126\n" +
+	"\x17deferred_callback_count\x18\t \x01(\x04R\x15deferredCallbackCount\x12A\n" +
+	"\x0edeferred_since\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\rdeferredSince\x12'\n" +
+	"\x0fdeferral_reason\x18\v \x01(\tR\x0edeferralReason\"\x87\x01\n" +
+	"\x0eDeferredStream\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
+	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12%\n" +
+	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequenceB:Z8github.com/fallowmere/hopgate/proto/hopgate/v1;hopgatev1b\x06proto3"
 
 var (
 	file_hopgate_v1_types_proto_rawDescOnce sync.Once
@@ -1427,7 +1740,7 @@ func file_hopgate_v1_types_proto_rawDescGZIP() []byte {
 	return file_hopgate_v1_types_proto_rawDescData
 }
 
-var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hopgate_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_hopgate_v1_types_proto_goTypes = []any{
 	(*Error)(nil),                 // 0: hopgate.v1.Error
 	(*Link)(nil),                  // 1: hopgate.v1.Link
@@ -1443,39 +1756,43 @@ var file_hopgate_v1_types_proto_goTypes = []any{
 	(*InboundLink)(nil),           // 11: hopgate.v1.InboundLink
 	(*Stream)(nil),                // 12: hopgate.v1.Stream
 	(*StalledChannel)(nil),        // 13: hopgate.v1.StalledChannel
-	nil,                           // 14: hopgate.v1.InboundLink.CountersEntry
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*ClosedChannel)(nil),         // 14: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),      // 15: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),        // 16: hopgate.v1.DeferredStream
+	nil,                           // 17: hopgate.v1.InboundLink.CountersEntry
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_hopgate_v1_types_proto_depIdxs = []int32{
 	1,  // 0: hopgate.v1.Hop.link:type_name -> hopgate.v1.Link
-	15, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
-	15, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
+	18, // 1: hopgate.v1.Hop.sent_at:type_name -> google.protobuf.Timestamp
+	18, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 3: hopgate.v1.Attempt.path:type_name -> hopgate.v1.Link
-	15, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
-	15, // 5: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
+	18, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
+	18, // 5: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
 	4,  // 6: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
 	3,  // 7: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
-	15, // 8: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
-	15, // 9: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	15, // 10: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	18, // 8: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
+	18, // 9: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
+	18, // 10: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
 	0,  // 11: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	15, // 12: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	18, // 12: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
 	0,  // 13: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
 	1,  // 14: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
 	1,  // 15: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	15, // 16: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	18, // 16: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
 	1,  // 17: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	15, // 18: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	15, // 19: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	14, // 20: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	15, // 21: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 22: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	15, // 23: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 18: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	18, // 19: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	17, // 20: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	18, // 21: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	18, // 22: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	18, // 23: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	18, // 24: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
@@ -1489,7 +1806,7 @@ func file_hopgate_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_types_proto_rawDesc), len(file_hopgate_v1_types_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
