@@ -30,6 +30,12 @@ const (
 	Claimed
 	// Accepted: the receiver accepted a batch on a link with a challenge window. It has Claim and no ID.
 	Accepted
+	// OutcomeUnknown: the source learned that the destination cannot tell the message's outcome.
+	OutcomeUnknown
+	// Resolved: an administrator chose the verdict of the Settled event that follows.
+	Resolved
+	// Advanced: the source skipped the stream's unused sequences below that of ID.
+	Advanced
 )
 
 // Fingerprint is the first 8 bytes of a hash.
@@ -99,6 +105,9 @@ func (e *Event) Append(buffer []byte) []byte {
 		return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, claim.Link), claim.Height), claim.Time), claim.Root[:]...)
 	}
 	buffer = e.ID.Append(buffer)
+	if e.Kind >= OutcomeUnknown {
+		return buffer
+	}
 	if e.Kind == Settled {
 		return append(buffer, byte(e.Verdict))
 	}
@@ -123,7 +132,7 @@ func readFingerprint(reader *wire.Reader) (fingerprint Fingerprint) {
 
 func readEvent(reader *wire.Reader) Event {
 	e := Event{Kind: Kind(reader.Byte())}
-	if e.Kind < Saved || e.Kind > Accepted {
+	if e.Kind < Saved || e.Kind > Advanced {
 		reader.Fail("event kind %d", e.Kind)
 	}
 	if e.Kind == Refused {
@@ -136,8 +145,11 @@ func readEvent(reader *wire.Reader) Event {
 		return e
 	}
 	e.ID = ir.ReadMessageID(reader)
+	if e.Kind >= OutcomeUnknown {
+		return e
+	}
 	if e.Kind == Settled {
-		e.Verdict = ir.ReadVerdict(reader)
+		e.Verdict = ir.ReadAnyVerdict(reader)
 		return e
 	}
 	e.Attempt = Attempt{

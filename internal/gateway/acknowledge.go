@@ -19,14 +19,49 @@ const (
 
 // pendingAcknowledgement is the outcomes to report for the attempts that arrived over one path.
 type pendingAcknowledgement struct {
-	Path      ir.Path
+	Path ir.Path
+	// Decisions has the messages that those attempts decided.
+	Decisions []decisionGroup
+	// Sequences holds the messages that were decided before. Each is reported with its own digest, so
+	// that its outcome does not depend on a match of any other.
 	Sequences sequenceSet
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
 }
 
-func (g *Gateway) scheduleAcknowledgement(stream *inStream, sequence uint64, attempt *ir.Attempt) {
+// decisionGroup is an ir.OutcomeGroup before its outcomes are loaded.
+type decisionGroup struct {
+	// Runs holds increasing runs of sequences, each as its first and its last.
+	Runs               [][2]uint64
+	Count, ResultCount int
+	Commitment         ir.Hash
+}
+
+// addDecision extends the last group's commitment, so that sending it reads no digest.
+func (p *pendingAcknowledgement) addDecision(record digestRecord) {
+	if len(p.Decisions) == 0 || !p.Decisions[len(p.Decisions)-1].canAppend(record.sequence) {
+		p.Decisions = append(p.Decisions, decisionGroup{})
+	}
+	group := &p.Decisions[len(p.Decisions)-1]
+	if last := len(group.Runs) - 1; last >= 0 && group.Runs[last][1]+1 == record.sequence {
+		group.Runs[last][1]++
+	} else {
+		group.Runs = append(group.Runs, [2]uint64{record.sequence, record.sequence})
+	}
+	group.Commitment = ir.ExtendCommitment(group.Commitment, record.digest)
+	group.Count++
+	if record.hasResult {
+		group.ResultCount++
+	}
+}
+
+func (d *decisionGroup) canAppend(sequence uint64) bool {
+	return d.Count < ir.MaxCommitted && d.Runs[len(d.Runs)-1][1] < sequence
+}
+
+// scheduleAcknowledgement returns the acknowledgement to which the caller adds the answer to attempt.
+func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt) *pendingAcknowledgement {
 	index := slices.IndexFunc(stream.Pending, func(pending *pendingAcknowledgement) bool { return pending.Path == attempt.Path })
 	if index < 0 {
 		index = len(stream.Pending)
@@ -36,12 +71,12 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, sequence uint64, att
 		})
 	}
 	pending := stream.Pending[index]
-	pending.Sequences.Add(sequence)
 	if attempt.Number > 1 {
 		pending.DueAt = min(pending.DueAt, g.scheduleAt(g.state.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
 	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
+	return pending
 }
 
 // getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
@@ -69,30 +104,97 @@ func (g *Gateway) flushAcknowledgements() {
 	}
 }
 
+// sendAcknowledgements empties pending into as many packets as its outcomes need.
 func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
 	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{
 		Source:      g.config.Ledger,
 		Destination: stream.Stream.Source,
 		Application: stream.Stream.Application,
 	}}}
-	for sequences := pending.Sequences.Iterator(); sequences.HasNext(); {
-		var ranges []ir.OutcomeRange
-		for count, size := 0, 0; sequences.HasNext() && count < ir.MaxAcknowledged && size < maxAcknowledgementSize; count++ {
-			sequence := sequences.Next()
-			outcome := g.loadOutcome(stream, sequence)
-			last := len(ranges) - 1
-			if last >= 0 && ranges[last].First+ranges[last].Count == sequence &&
-				ranges[last].Verdict == outcome.Verdict && slices.Equal(ranges[last].Result, outcome.Result) {
-				ranges[last].Count++
-			} else {
-				ranges = append(ranges, ir.OutcomeRange{First: sequence, Count: 1, Outcome: outcome})
-				size += outcomeRangeOverhead + len(outcome.Result)
-			}
-		}
+	takePayload := g.takeAcknowledgement
+	if g.hasRulesV1() {
+		takePayload = g.takeAcknowledgementV1
+	}
+	for !pending.isEmpty() {
+		payload := takePayload(stream, pending)
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: pending.Path.Reverse()}
-		if !sequences.HasNext() { // only the last part confirms a probe, after all that it follows has settled
+		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), ir.EncodeAcknowledgementV1(ranges), attempt))
+		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), payload, attempt))
 	}
+}
+
+func (p *pendingAcknowledgement) isEmpty() bool {
+	return len(p.Decisions) == 0 && p.Sequences.IsEmpty()
+}
+
+// takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
+func (g *Gateway) takeAcknowledgement(stream *inStream, pending *pendingAcknowledgement) []byte {
+	const maxCount = ir.MaxAcknowledged - ir.MaxCommitted
+	var groups []ir.OutcomeGroup
+	for count, size := uint64(0), 0; !pending.isEmpty() && count <= maxCount && size < maxAcknowledgementSize; {
+		group := g.takeOutcomeGroup(stream, pending)
+		groups, size = append(groups, group), size+len(group.Commitment)
+		for _, outcomes := range group.Ranges {
+			count += outcomes.Count
+			size += outcomeRangeOverhead + len(outcomes.Result)
+		}
+	}
+	return ir.EncodeAcknowledgement(groups)
+}
+
+func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
+	if pending.Sequences.IsEmpty() {
+		decisions := pending.Decisions[0]
+		pending.Decisions = pending.Decisions[1:]
+		if group, hasAllResults := g.loadOutcomeGroup(stream, &decisions); hasAllResults {
+			return group
+		}
+		for _, run := range decisions.Runs { // a forged watermark has released a result
+			pending.Sequences.AddRange(run[0], run[1]+1)
+		}
+	}
+	sequence := pending.Sequences.Minimum()
+	pending.Sequences.Remove(sequence)
+	outcome, digest := g.loadBoundOutcome(stream, sequence)
+	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
+}
+
+func (g *Gateway) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
+	group, resultCount := ir.OutcomeGroup{Commitment: decisions.Commitment}, 0
+	for _, run := range decisions.Runs {
+		for sequence := run[0]; sequence <= run[1]; sequence++ {
+			outcome := g.loadOutcome(stream, sequence)
+			group.Ranges = appendOutcome(group.Ranges, sequence, outcome)
+			if len(outcome.Result) > 0 {
+				resultCount++
+			}
+		}
+	}
+	return group, resultCount == decisions.ResultCount
+}
+
+// takeAcknowledgementV1 is takeAcknowledgement under rules version 1.
+func (g *Gateway) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
+	var ranges []ir.OutcomeRange
+	for count, size := 0, 0; !pending.isEmpty() && count < ir.MaxAcknowledged && size < maxAcknowledgementSize; count++ {
+		sequence, rangeCount := pending.Sequences.Minimum(), len(ranges)
+		pending.Sequences.Remove(sequence)
+		outcome := g.loadOutcome(stream, sequence)
+		if ranges = appendOutcome(ranges, sequence, outcome); len(ranges) > rangeCount {
+			size += outcomeRangeOverhead + len(outcome.Result)
+		}
+	}
+	return ir.EncodeAcknowledgementV1(ranges)
+}
+
+// appendOutcome adds the outcome of sequence to the last range if it can, and otherwise starts one.
+func appendOutcome(ranges []ir.OutcomeRange, sequence uint64, outcome ir.Outcome) []ir.OutcomeRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].First+ranges[last].Count == sequence &&
+		ranges[last].Verdict == outcome.Verdict && slices.Equal(ranges[last].Result, outcome.Result) {
+		ranges[last].Count++
+		return ranges
+	}
+	return append(ranges, ir.OutcomeRange{First: sequence, Count: 1, Outcome: outcome})
 }

@@ -28,8 +28,7 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			link := g.outbound[claimed.Link]
 			isTrue = link != nil && claimed.Sequence <= link.batches.First()
 		case ir.Status:
-			stream := g.inStreams[claimed.ID.Stream]
-			isTrue = stream != nil && stream.Decided.get(claimed.ID.Sequence) == claimed.Verdict
+			isTrue = g.isStatusTrue(claimed)
 		}
 	}
 	return ir.HashStatement(g.network, encoded), isTrue

@@ -170,7 +170,8 @@ func (f *fixture) expectVerdict(verdict ir.Verdict, ids ...ir.MessageID) {
 	for _, id := range ids {
 		status, err := f.Ledgers[id.Source-1].GetSourceStatus(id)
 		expectCode(f.t, err, "")
-		_, isEndorsed := f.Ledgers[id.Destination-1].Endorse(ir.Status{ID: id, Verdict: verdict}.Encode())
+		statement := ir.Status{ID: id, Verdict: verdict, Digest: status.Digest}
+		_, isEndorsed := f.Ledgers[id.Destination-1].Endorse(statement.Encode())
 		if status.Verdict != verdict || !isEndorsed {
 			f.t.Fatalf("%v is %s at the source and %s at the destination, expected %s", id, status.Verdict, f.getVerdict(id), verdict)
 		}

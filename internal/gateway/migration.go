@@ -16,5 +16,6 @@ func (g *Gateway) needsMigration() bool { return g.hasRulesV1() && g.state.Heigh
 
 // migrateState converts the state from format 1, before the transactions of this release's first block.
 func (g *Gateway) migrateState() {
+	g.migrateOutcomes()
 	g.state.Version = stateVersion
 }

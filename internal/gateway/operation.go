@@ -31,7 +31,7 @@ func (g *Gateway) applyOperations(client *registry.Client, operations []ir.Opera
 
 // getResultSize returns the bytes that result counts against ir.ResponseBudget.
 func getResultSize(result *ir.OperationResult) int {
-	size := len(result.Output)
+	size := len(result.Output) + len(result.Digests)*len(ir.Hash{})
 	if result.Err != nil {
 		size += min(len(result.Err.Detail), ir.MaxResultSize)
 	}
@@ -55,7 +55,12 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 		result.Err = g.moveArchiveCursor(client, operation.Index)
 	case *ir.DetachArchive:
 		result.Err = g.removeArchiveCursor(client)
+	case *ir.AdvanceStream:
+		result.Err = g.advanceStream(client, operation)
+	case *ir.Resolve:
+		result.Err = g.resolveMessage(client, operation)
 	}
+	result.Digests = g.listSentDigests(result.Sent)
 	return result
 }
 
@@ -88,21 +93,33 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	return ir.OperationResult{Sent: sent, Output: output}
 }
 
-// findOwnMessage returns an unsettled message that client may cancel or retry.
-func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *savedMessage, *ir.Error) {
+// findUnsettledMessage returns the stream and the route group of an unsettled message.
+func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
 	stream, err := g.findOutStream(id)
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, nil, err
 	}
 	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
-		return nil, nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s", g.registry.FormatMessageID(id), verdict)
+		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s", g.registry.FormatMessageID(id), verdict)
+	}
+	return stream, stream.findGroup(id.Sequence), nil
+}
+
+// findOwnMessage returns an unsettled message that client may cancel or retry.
+func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *savedMessage, *ir.Error) {
+	stream, group, err := g.findUnsettledMessage(id)
+	if err == nil {
+		err = g.checkNotSuspended(group, id)
+	}
+	if err != nil {
+		return nil, nil, nil, err
 	}
 	message := g.loadMessage(stream, id.Sequence)
 	if !client.Administrator && client.Name != message.decodeHeader().Sender {
 		return nil, nil, nil, ir.Errorf(ir.CodeUnauthorized, "only the sender of %s or an administrator may cancel or retry it",
 			g.registry.FormatMessageID(id))
 	}
-	return stream, stream.findGroup(id.Sequence), message, nil
+	return stream, group, message, nil
 }
 
 // cancelMessage turns this and every later attempt of a message into a cancel attempt.

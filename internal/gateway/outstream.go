@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -24,13 +23,23 @@ type outStream struct {
 	LastAttemptNumber uint64
 	// Cancelled and Requested hold the unsettled messages that a client cancelled, or made an attempt of.
 	Cancelled, Requested sequenceSet
+	// Digests has those of the unsettled and the recently settled messages above UnboundThrough.
+	Digests digestLog
+	// UnboundThrough is the last sequence that was saved under rules version 1.
+	UnboundThrough uint64
+	// Resolved holds the sequences whose verdict in Settled is an administrator's.
+	Resolved sequenceSet
+	// ConflictSequence is as in inspect.Stream.
+	ConflictSequence uint64
 
 	// messages has the saved messages from the oldest unsettled one on, indexed by their sequence.
-	messages statemachine.Queue
+	messages messageQueue
 }
 
 func (g *Gateway) attachOutStream(stream *outStream) {
-	stream.messages = g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	records := g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	stream.messages = messageQueue{records: records, skipped: &stream.Settled.Unknown}
+	stream.Digests.attach(g.store, stream.Stream)
 	g.outStreams[stream.Stream] = stream
 }
 
@@ -46,7 +55,8 @@ func (g *Gateway) openOutStream(id ir.Stream) *outStream {
 // findOutStream returns the stream of a message that this ledger saved.
 func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 	stream := g.outStreams[id.Stream]
-	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() {
+	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() ||
+		stream.Settled.findUnknown(id.Sequence) != nil {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.ledger.Name, g.registry.FormatMessageID(id))
 	}
 	return stream, nil
@@ -61,7 +71,7 @@ func (s *outStream) findGroup(sequence uint64) *routeGroup {
 }
 
 func (s *outStream) countUnsettled() uint64 {
-	return s.messages.Next() - 1 - s.Settled.Watermark - s.Settled.Above.GetCardinality()
+	return s.messages.Next() - 1 - s.Settled.countVerdicts()
 }
 
 // savedMessage is an unsettled message with its first attempt.
@@ -107,12 +117,12 @@ func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage 
 // releaseSettled frees the queue's settled messages. A few old unsettled messages must not pin all
 // later ones, so they move to keys.
 func (g *Gateway) releaseSettled(stream *outStream) {
-	first := max(stream.messages.First(), stream.Settled.Watermark+1)
-	next := stream.messages.Next()
-	for maxLength := 2*stream.countUnsettled() + spillThreshold; next-first > maxLength; first++ {
-		if stream.Settled.get(first) == 0 {
-			g.store.Set(getMessageKey(prefixSpilled, stream.Stream, first), stream.messages.Read(first))
+	records := stream.messages.records
+	first := max(records.First(), stream.messages.getIndex(stream.Settled.Watermark+1))
+	for maxLength := 2*stream.countUnsettled() + spillThreshold; records.Next()-first > maxLength; first++ {
+		if sequence := stream.messages.getSequence(first); stream.Settled.get(sequence) == 0 {
+			g.store.Set(getMessageKey(prefixSpilled, stream.Stream, sequence), records.Read(first))
 		}
 	}
-	releaseAndPrefetch(stream.messages, first)
+	releaseAndPrefetch(records, first)
 }

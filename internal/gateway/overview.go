@@ -45,7 +45,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		}
 	}
 	for _, stream := range g.state.OutStreams {
-		if stream.countUnsettled() > 0 {
+		if stream.countUnsettled() > 0 || stream.ConflictSequence > 0 {
 			overview.Streams = append(overview.Streams, g.describeStream(stream))
 		}
 	}
@@ -65,11 +65,17 @@ func (g *Gateway) describeInbound(id ir.LinkID) inspect.InboundLink {
 
 func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 	described := inspect.Stream{
-		Stream:     stream.Stream,
-		Unsettled:  stream.countUnsettled(),
-		OldestTime: g.loadMessage(stream, stream.Settled.Watermark+1).first.Time,
+		Stream:           stream.Stream,
+		Unsettled:        stream.countUnsettled(),
+		ConflictSequence: stream.ConflictSequence,
+	}
+	if described.Unsettled > 0 {
+		described.OldestTime = g.loadMessage(stream, stream.Settled.Watermark+1).first.Time
 	}
 	for _, group := range stream.Groups {
+		if group.NeedsResolution {
+			described.NeedsResolution += group.Unsettled.GetCardinality()
+		}
 		if since := group.Retry.OverdueSince; since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since
 		}

@@ -27,6 +27,7 @@ func (g *Gateway) prune() {
 		return
 	}
 	g.state.PrunedAt = g.state.Time
+	g.pruneDigests()
 	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
 	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
 	for _, stream := range g.state.InStreams {

@@ -31,6 +31,12 @@ type inStream struct {
 	Stream ir.Stream
 	// Decided is the replay state.
 	Decided verdictSet
+	// Digests has those of the decided messages, until long after the source has settled them.
+	Digests digestLog
+	// Unbound holds the sequences that were decided under rules version 1, and so have no digest.
+	Unbound sequenceSet
+	// SourceSettled is the watermark of the latest attempt, so a genuine attempt replaces a forged one.
+	SourceSettled uint64
 	// Results holds the sequences whose result is stored, until the source has settled them.
 	Results sequenceSet
 	// ResultBytes is the size of those results, and ChannelCount the number of stored ordered channels.
@@ -50,6 +56,7 @@ type inStream struct {
 
 func (g *Gateway) attachInStream(stream *inStream) {
 	stream.index = g.store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
+	stream.Digests.attach(g.store, stream.Stream)
 	g.inStreams[stream.Stream] = stream
 }
 
@@ -96,14 +103,19 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		return err
 	}
 	stream := g.openInStream(header.ID.Stream)
+	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
 	g.releaseResults(stream, attempt.Settled)
 	if verdict := stream.Decided.get(header.ID.Sequence); verdict != 0 {
 		g.state.Totals.RepeatedAttempts++
-		g.scheduleAcknowledgement(stream, header.ID.Sequence, attempt)
+		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
 		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.state.Time {
 			return nil
 		}
 		stream.RepeatLoggedAt = g.state.Time
+		if digest, ok := stream.Digests.get(header.ID.Sequence); ok && digest != packet.Digest {
+			return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d has an id_conflict: the ID was decided for the digest %s",
+				attempt.Number, digest)
+		}
 		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
@@ -170,7 +182,13 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 		g.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
 	}
 	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
-	g.scheduleAcknowledgement(stream, sequence, &packet.Attempt)
+	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.hasRulesV1() {
+		pending.Sequences.Add(sequence)
+	} else {
+		record := digestRecord{sequence: sequence, digest: packet.Digest, hasResult: len(outcome.Result) > 0}
+		stream.Digests.add(record)
+		pending.addDecision(record)
+	}
 	g.emit(&event.Event{
 		Kind:          event.Decided,
 		ID:            header.ID,

@@ -26,7 +26,9 @@ type routeGroup struct {
 	Channel string
 	// IsSettlement marks the group to which messages move after their deadline.
 	IsSettlement bool
-	Unsettled    sequenceSet
+	// NeedsResolution marks the group of the messages whose outcome is unknown. It has no route and no timer.
+	NeedsResolution bool
+	Unsettled       sequenceSet
 
 	// Preferred is the result of routing.FindPreferred, and Route the path that attempts take now.
 	// Both are zero while NoPath is set.
@@ -118,7 +120,7 @@ func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
 func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
-	if group.IsSettlement {
+	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
 	request, before := g.newRouteRequest(stream, group), group.Route

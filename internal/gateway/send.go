@@ -147,6 +147,7 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	g.state.BacklogBytes += message.getSize()
 	g.state.Totals.Saved++
 	packet := g.enqueueAttempt(stream, message, send.payloadHash, message.first)
+	g.recordSent(stream, message.sequence, packet.Digest)
 	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
 	g.addToGroup(stream, group, message, header.Deadline)
 	g.testPreferredPath(stream, group)

@@ -12,12 +12,9 @@ import (
 // receiveAcknowledgement settles the messages of a verified acknowledgement. It is idempotent.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
 	stream := g.outStreams[ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}]
-	ranges, err := ir.DecodeAcknowledgementV1(packet.Payload)
-	if err != nil {
-		return ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
-	}
-	if stream == nil || slices.ContainsFunc(ranges, func(r ir.OutcomeRange) bool { return r.First+r.Count > stream.messages.Next() }) {
-		return ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved", g.ledger.Name)
+	ranges, refusal := g.matchAcknowledgement(stream, packet)
+	if ranges == nil {
+		return refusal
 	}
 	// The work must not grow with the ranges' lengths, because a hub can repeat an acknowledgement:
 	// settled sequences are skipped, and so is a group after its policy has refused the path.
@@ -58,8 +55,8 @@ func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
 	return end
 }
 
-// settleMessage releases a message and calls its outcome callback, unless the message's own policy
-// does not accept the path of the acknowledgement.
+// settleMessage applies a matched outcome, unless the message's own policy does not accept the path of
+// the acknowledgement.
 func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet) *ir.Error {
 	message := g.loadMessage(stream, sequence)
 	header := message.decodeHeader()
@@ -69,6 +66,20 @@ func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence u
 	if number := group.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
 		g.state.RetryBudget.add(retryGain * message.getRetryCost())
 	}
+	if outcome.Verdict == ir.VerdictUnknown {
+		g.suspendMessage(stream, group, sequence)
+	} else {
+		g.finishMessage(stream, group, message, &header, outcome)
+	}
+	return nil
+}
+
+// finishMessage releases a message and calls its outcome callback.
+func (g *Gateway) finishMessage(
+	stream *outStream, group *routeGroup, message *savedMessage, header *ir.Header, outcome ir.Outcome,
+) {
+	sequence := message.sequence
+	g.trackConflict(stream, sequence, outcome.Verdict)
 	stream.Settled.add(sequence, outcome.Verdict)
 	stream.Cancelled.Remove(sequence)
 	group.remove(sequence)
@@ -79,7 +90,7 @@ func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence u
 		g.store.Delete(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
 	if header.ChannelSequence > 0 && !outcome.Verdict.IsExecuted() {
-		g.store.Set(getOutChannelKey(&header), encodeFields(closedChannel, 0))
+		g.store.Set(getOutChannelKey(header), encodeFields(closedChannel, 0))
 	}
 	g.state.BacklogBytes -= message.getSize()
 	g.state.Totals.Settled++
@@ -88,10 +99,9 @@ func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence u
 	application := g.applications[stream.Stream.Application]
 	outcome.Result = bytes.Clone(outcome.Result)
 	if _, _, err := g.runHandler(application, 0, func(ctx app.Context) ([]byte, error) {
-		return nil, application.handlers.OnOutcome(ctx, g.newMessage(&header, message.payload), outcome)
+		return nil, application.handlers.OnOutcome(ctx, g.newMessage(header, message.payload), outcome)
 	}); err != nil {
 		g.state.Totals.CallbackErrors++
 		g.logRefusal(ir.Refusal{Err: *ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err), ID: header.ID, Count: 1})
 	}
-	return nil
 }

@@ -54,6 +54,7 @@ const (
 	prefixStalled     = 'g' // channel: it has waiting messages
 	prefixEarlyIndex  = 'e' // channel, channel sequence: the waiting message's sequence
 	prefixEarly       = 'w' // message: the waiting packet
+	prefixDigest      = 'd' // message: a digestRecord that fits in no queue
 	prefixResult      = 'r' // message: a result that the source may not have yet
 )
 

@@ -16,7 +16,10 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 		return inspect.SourceStatus{}, err
 	}
 	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
-		return inspect.SourceStatus{Header: ir.Header{ID: id}, Verdict: verdict}, nil
+		digest, _ := g.findSentDigest(stream, id.Sequence)
+		return inspect.SourceStatus{
+			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest, IsResolved: stream.Resolved.Contains(id.Sequence),
+		}, nil
 	}
 	return g.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil
 }
@@ -28,6 +31,8 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
+	status.Digest, _ = g.findSentDigest(stream, sequence)
+	status.NeedsResolution = group.NeedsResolution
 	last := group.getLastAttempt(message)
 	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
 		last = requested
@@ -75,6 +80,9 @@ func (g *Gateway) ListUnsettled(
 			continue
 		}
 		for _, group := range stream.Groups {
+			if filter.NeedsResolutionOnly && !group.NeedsResolution {
+				continue
+			}
 			getSequence := func(rank uint64) uint64 {
 				sequence, err := group.Unsettled.Select(rank)
 				checkStored(err)
@@ -109,6 +117,7 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	if stream == nil {
 		return candidate
 	}
+	status.HighestDecided = max(stream.HighestDecided, stream.Decided.Watermark)
 	status.Outcome = g.loadOutcome(stream, id.Sequence)
 	if status.Outcome.Verdict == 0 {
 		if packet, header := g.loadEarly(id.Stream, id.Sequence); packet != nil {
@@ -116,6 +125,8 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 		}
 		return candidate
 	}
+	status.RetainedDigest, _ = stream.Digests.get(id.Sequence)
+	status.IsUnbound = stream.Unbound.Contains(id.Sequence)
 	var historyIndex uint64
 	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
 		candidate.History = g.LocateLog(inspect.LogHistory, historyIndex-1, 0)

@@ -65,10 +65,19 @@ func TestAcknowledgementSkipsSettledMessagesAndGroupsThatRefuseItsPath(t *testin
 	f.GetLink("alpha", "hub").IsCut, f.GetLink("alpha", "bypass").IsCut = true, true
 	plain, brief, strict := newSend(hub), newSend(hub), newSend(hub)
 	brief.Timeout, strict.Policy.Protocols = ir.Hour, []string{"light_client"}
-	f.alpha.Execute(slices.Repeat([]ir.Operation{plain, strict, brief}, 100)...)
+	results := f.alpha.Execute(slices.Repeat([]ir.Operation{plain, strict, brief}, 100)...)
 	link := f.GetLink("hub", "alpha").ID
 	acknowledge := func(first, count uint64) {
-		payload := ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: first, Count: count, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
+		var groups []ir.OutcomeGroup
+		for sequence := first; sequence < first+count; sequence += 6 {
+			outcomes := ir.OutcomeRange{First: sequence, Count: 6, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}
+			group := ir.OutcomeGroup{Ranges: []ir.OutcomeRange{outcomes}}
+			for _, result := range results[sequence-1:][:outcomes.Count] {
+				group.Commitment = ir.ExtendCommitment(group.Commitment, result.Digests[0])
+			}
+			groups = append(groups, group)
+		}
+		payload := ir.EncodeAcknowledgement(groups)
 		f.deliverForged(link, slices.Repeat([]*ir.Packet{f.newForgedPacket(link, ir.KindAcknowledge, "script", 0, payload)}, 3)...)
 	}
 	acknowledge(31, 30)

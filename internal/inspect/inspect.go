@@ -99,13 +99,19 @@ type UnsettledFilter struct {
 	Destination, Application string
 	// OverdueOnly selects the messages that are past their deadline or their SourceStatus.OverdueAt.
 	OverdueOnly bool
+	// NeedsResolutionOnly selects the messages whose outcome is unknown.
+	NeedsResolutionOnly bool
 }
 
-// SourceStatus is a saved message. Once Verdict is set, only Header.ID is set besides.
+// SourceStatus is a saved message. Once Verdict is set, only Header.ID, Digest and IsResolved are set besides.
 type SourceStatus struct {
 	Header  ir.Header
 	Verdict ir.Verdict
-	Cursor  UnsettledCursor
+	// Digest is zero once it is pruned, some time after the settlement.
+	Digest ir.Hash
+	// NeedsResolution is set while the outcome is unknown, and IsResolved once an administrator chose Verdict.
+	NeedsResolution, IsResolved bool
+	Cursor                      UnsettledCursor
 	// Attempts holds the first attempt and, if there is a later one, the last.
 	Attempts    []AttemptStatus
 	PayloadSize int
@@ -121,10 +127,16 @@ type SourceStatus struct {
 	NoPath string
 }
 
-// DestinationStatus is a message at its destination. The zero value means that nothing arrived.
+// DestinationStatus is a message at its destination. It has no Packet and no verdict if nothing arrived.
 type DestinationStatus struct {
 	// Outcome.Verdict is 0 while there is no decision. After pruning the result may be gone.
 	Outcome ir.Outcome
+	// RetainedDigest is that of the decided message, which the destination keeps apart from its history.
+	RetainedDigest ir.Hash
+	// IsUnbound marks a decision under rules version 1, which has no RetainedDigest.
+	IsUnbound bool
+	// HighestDecided is the highest sequence of the stream that has a verdict.
+	HighestDecided uint64
 	// Packet led to the decision or waits for a predecessor. It is nil after pruning.
 	Packet *ir.Packet
 	// Height and Time are of the deciding block, unless it was pruned.
@@ -183,7 +195,7 @@ type Overview struct {
 	BacklogBytes uint64
 	Outbound     []OutboundLink
 	Inbound      []InboundLink
-	// Streams lists the outbound streams with unsettled messages.
+	// Streams lists the outbound streams with unsettled messages or a ConflictSequence.
 	Streams []Stream
 	// StalledChannels lists up to 1,000 ordered channels with messages that wait for a predecessor.
 	StalledChannels []StalledChannel
@@ -212,6 +224,8 @@ type Totals struct {
 	RepeatedAttempts uint64
 	// CallbackErrors counts outcome callbacks that failed.
 	CallbackErrors uint64
+	// IDConflicts counts the messages that settled with ir.VerdictIDConflict.
+	IDConflicts uint64
 }
 
 // OutboundLink is the sender's side of a link.
@@ -248,6 +262,11 @@ type Stream struct {
 	OverdueSince ir.Time
 	// NoPath is as in SourceStatus.
 	NoPath string
+	// NeedsResolution counts the unsettled messages whose outcome is unknown.
+	NeedsResolution uint64
+	// ConflictSequence is the highest sequence that failed with ir.VerdictIDConflict. It is 0 once a later
+	// message has settled otherwise, or the stream was advanced.
+	ConflictSequence uint64
 }
 
 // StalledChannel is an ordered channel with a gap.

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// maxAdvancedSequence bounds ir.AdvanceStream.Next, so that no later sequence overflows.
+const maxAdvancedSequence = 1 << 62
+
+// messageQueue addresses a queue, whose indices are dense, by the sequences of a stream that skips some.
+type messageQueue struct {
+	records statemachine.Queue
+	skipped *[]*unknownRange
+}
+
+// getIndex returns the index of the first record whose sequence is at least sequence.
+func (q messageQueue) getIndex(sequence uint64) uint64 {
+	index := sequence
+	for _, skipped := range *q.skipped {
+		index -= min(sequence, skipped.End) - min(sequence, skipped.First)
+	}
+	return index
+}
+
+func (q messageQueue) getSequence(index uint64) uint64 {
+	sequence := index
+	for _, skipped := range *q.skipped {
+		if sequence >= skipped.First {
+			sequence += skipped.End - skipped.First
+		}
+	}
+	return sequence
+}
+
+// First, Next, Append and Read are those of statemachine.Queue, in sequences. Read takes no skipped one.
+func (q messageQueue) First() uint64               { return q.getSequence(q.records.First()) }
+func (q messageQueue) Next() uint64                { return q.getSequence(q.records.Next()) }
+func (q messageQueue) Append(record []byte)        { q.records.Append(record) }
+func (q messageQueue) Read(sequence uint64) []byte { return q.records.Read(q.getIndex(sequence)) }
+
+// skipTo raises the sequence of the stream's next message to next, unless it is there already.
+func (g *Gateway) skipTo(stream *outStream, next uint64) {
+	stream.ConflictSequence = 0
+	if first := stream.messages.Next(); first < next {
+		stream.Settled.addUnknown(first, next)
+		g.emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
+	}
+}
+
+func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
+	switch {
+	case !client.Administrator:
+		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may advance a stream")
+	case advance.Destination == g.config.Ledger || g.registry.GetLedger(advance.Destination) == nil:
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination, g.ledger.Name)
+	case advance.Next > maxAdvancedSequence:
+		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
+			advance.Next, uint64(maxAdvancedSequence))
+	}
+	if _, err := g.getApplication(advance.Application); err != nil {
+		return err
+	}
+	id := ir.Stream{Source: g.config.Ledger, Destination: advance.Destination, Application: advance.Application}
+	g.skipTo(g.openOutStream(id), advance.Next)
+	return nil
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// maxDecidedAboveGap is how many settled decisions may follow an undecided sequence that the source
+// reports as settled. The source has skipped it, and the gap would keep the watermark from advancing.
+const maxDecidedAboveGap = 1 << 16
+
+// markUnknown gives ir.VerdictUnknown to each undecided sequence below next, which then never executes.
+func (s *inStream) markUnknown(next uint64) { s.Decided.addUnknown(1, next) }
+
+// loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
+// digest that it binds. Only a decision under rules version 1 has an outcome without a digest.
+func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
+	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.findRecord(sequence)
+	// A forged watermark, or one from before a source's rollback, releases what the source still needs.
+	if record.sequence == 0 && !stream.Unbound.Contains(sequence) || record.hasResult && len(outcome.Result) == 0 {
+		outcome = ir.Outcome{Verdict: ir.VerdictUnknown}
+	}
+	return outcome, record.digest
+}
+
+// pruneDigests releases the digests of messages that settled long ago.
+func (g *Gateway) pruneDigests() {
+	if g.hasRulesV1() {
+		return
+	}
+	for _, stream := range g.state.OutStreams {
+		stream.Digests.release(stream.Settled.Watermark)
+	}
+	for _, stream := range g.state.InStreams {
+		stream.Digests.release(stream.SourceSettled)
+		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
+			next, err := above.Select(maxDecidedAboveGap)
+			checkStored(err)
+			stream.markUnknown(next)
+		}
+	}
+}
+
+// migrateOutcomes records which messages were saved, and which were decided, under rules version 1.
+func (g *Gateway) migrateOutcomes() {
+	for _, stream := range g.state.OutStreams {
+		stream.UnboundThrough = stream.messages.Next() - 1
+	}
+	for _, stream := range g.state.InStreams {
+		stream.Unbound.Bitmap = *stream.Decided.Above.Clone()
+		stream.Unbound.AddRange(1, stream.Decided.Watermark+1)
+		stream.SourceSettled = 0 // format 1 lacks it, so it depends on how many blocks the replica has replayed
+	}
+}
+
+// isStatusTrue reports whether this ledger's state proves claimed.
+func (g *Gateway) isStatusTrue(claimed ir.Status) bool {
+	sequence := claimed.ID.Sequence
+	if claimed.BySource {
+		stream := g.outStreams[claimed.ID.Stream]
+		return stream != nil && stream.Settled.get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
+	}
+	stream := g.inStreams[claimed.ID.Stream]
+	if stream == nil {
+		return false
+	}
+	verdict := stream.Decided.get(sequence)
+	if claimed.Digest == (ir.Hash{}) {
+		return verdict == claimed.Verdict
+	}
+	digest, isRetained := stream.Digests.get(sequence)
+	if digest != claimed.Digest {
+		verdict = ir.VerdictIDConflict
+	}
+	return isRetained && verdict == claimed.Verdict
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// matchAcknowledgement returns the outcomes that a verified acknowledgement proves for the messages
+// that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
+// A refusal with a nil slice concerns the whole acknowledgement.
+func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
+	groups, err := g.decodeAcknowledgement(packet.Payload)
+	if err != nil {
+		return nil, ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
+	}
+	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > stream.messages.Next() }
+	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }
+	if stream == nil || slices.ContainsFunc(groups, hasUnsaved) {
+		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
+			g.ledger.Name)
+	}
+	if g.hasRulesV1() {
+		return groups[0].Ranges, nil
+	}
+	var refusal *ir.Error
+	matched := make([]ir.OutcomeRange, 0, len(groups))
+	for _, group := range groups {
+		if group.Commitment == (ir.Hash{}) {
+			matched = stream.appendUnbound(matched, group.Ranges)
+			continue
+		}
+		ranges, err := g.matchCommitment(stream, group, packet)
+		matched, refusal = append(matched, ranges...), cmp.Or(err, refusal)
+		if err != nil && err.Code == ir.CodeInvalidOutcome {
+			break // a hub can repeat the acknowledgement, so it gets one commitment that settles nothing
+		}
+	}
+	slices.SortStableFunc(matched, func(a, b ir.OutcomeRange) int { return cmp.Compare(a.First, b.First) })
+	return matched, refusal
+}
+
+func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
+	if g.hasRulesV1() {
+		ranges, err := ir.DecodeAcknowledgementV1(payload)
+		return []ir.OutcomeGroup{{Ranges: ranges}}, err
+	}
+	return ir.DecodeAcknowledgement(payload)
+}
+
+// appendUnbound appends outcomes that bind no digest. They count only for messages that were saved
+// under rules version 1, and leave the outcome of every later one unknown.
+func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.OutcomeRange {
+	for _, outcomes := range ranges {
+		first, end := outcomes.First, outcomes.First+outcomes.Count
+		if outcomes.Verdict != ir.VerdictUnknown && first <= s.UnboundThrough {
+			outcomes.Count = min(end, s.UnboundThrough+1) - first
+			matched, first = append(matched, outcomes), first+outcomes.Count
+		}
+		unknown := ir.OutcomeRange{First: first, Count: end - first, Outcome: ir.Outcome{Verdict: ir.VerdictUnknown}}
+		isAffected := func(group *routeGroup) bool { return !group.NeedsResolution && group.hasUnsettled(unknown) }
+		if first < end && slices.ContainsFunc(s.Groups, isAffected) {
+			matched = append(matched, unknown)
+		}
+	}
+	return matched
+}
+
+func (group *routeGroup) hasUnsettled(outcomes ir.OutcomeRange) bool {
+	if group.Unsettled.Contains(outcomes.First) {
+		return true
+	}
+	next := group.Unsettled.list(outcomes.First, 1)
+	return len(next) > 0 && next[0] < outcomes.First+outcomes.Count
+}
+
+// matchCommitment returns the outcomes of a group with a commitment. A group that it skips settles later:
+// the destination answers a repeated attempt with a group for that message alone.
+func (g *Gateway) matchCommitment(
+	stream *outStream, group ir.OutcomeGroup, packet *ir.Packet,
+) ([]ir.OutcomeRange, *ir.Error) {
+	if canSettle, err := g.canSettleAny(stream, group.Ranges, packet); !canSettle {
+		return nil, err
+	}
+	var commitment ir.Hash
+	var count, end uint64
+	for _, outcomes := range group.Ranges {
+		count, end = count+outcomes.Count, outcomes.First+outcomes.Count
+		for sequence := outcomes.First; sequence < end; sequence++ {
+			digest, ok := g.findSentDigest(stream, sequence)
+			if !ok {
+				return nil, nil
+			}
+			commitment = ir.ExtendCommitment(commitment, digest)
+		}
+	}
+	stream.Digests.prefetch(end, count*3/2+prefetchSlack)
+	switch first := group.Ranges[0].First; {
+	case commitment == group.Commitment:
+		return group.Ranges, nil
+	case count == 1:
+		return []ir.OutcomeRange{{First: first, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictIDConflict}}}, nil
+	default:
+		return nil, ir.Errorf(ir.CodeInvalidOutcome,
+			"the destination decided another message than %s saved under one of the sequences %d to %d; retries find it",
+			g.ledger.Name, first, end-1)
+	}
+}
+
+// canSettleAny reports whether ranges have an unsettled message whose policy accepts the path of the
+// acknowledgement. Its work does not grow with the lengths of the ranges.
+func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
+	var refusal *ir.Error
+	for _, group := range stream.Groups {
+		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.hasUnsettled) {
+			if refusal = g.block.batch.CheckPolicy(packet, &group.Policy); refusal == nil {
+				return true, nil
+			}
+		}
+	}
+	return false, refusal
+}
+
+// findSentDigest returns the digest of an unsettled message, or of a settled one while it is retained.
+func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
+	if sequence > stream.UnboundThrough {
+		return stream.Digests.get(sequence)
+	}
+	if stream.findGroup(sequence) == nil {
+		return ir.Hash{}, false
+	}
+	message := g.loadMessage(stream, sequence)
+	return ir.HashMessage(g.network, message.header, sha256.Sum256(message.payload)), true
+}
+
+// recordSent retains the digest of a message that was just saved.
+func (g *Gateway) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
+	if !g.hasRulesV1() {
+		stream.Digests.add(digestRecord{sequence: sequence, digest: digest})
+	}
+}
+
+// listSentDigests returns the digests of messages that the current block saved.
+func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
+	for _, id := range ids {
+		if digest, ok := g.outStreams[id.Stream].Digests.get(id.Sequence); ok { // rules version 1 retain none
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
