@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs the tests of the concurrent packages under the race detector, with networks of instrumented processes.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# No test sees the exit status of a network's processes, so every report goes to a file.
+report_directory=$(mktemp -d)
+trap 'rm -rf "$report_directory"' EXIT
+export GOFLAGS="$(go env GOFLAGS) -race" GORACE="log_path=$report_directory/race"
+
+status=0
+go test ./client ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,storage,transport} \
+  ./internal/audit/... ./internal/cli/{archivecmd,messagecmd} || status=$?
+for report in "$report_directory"/race.*; do
+  [ ! -e "$report" ] || { cat "$report"; status=1; }
+done
+exit $status
