@@ -150,6 +150,10 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 		a.addViolation(RuleWrongLedger, e.ID, "ledger %s logged an event of kind %d", a.registry.GetLedgerName(ledger), e.Kind)
 		return
 	}
+	if e.Kind == event.Advanced {
+		a.getStream(e.ID.Stream).advancedTo = e.ID.Sequence
+		return
+	}
 	m := a.getMessage(e.ID)
 	switch e.Kind {
 	case event.Saved:
@@ -163,6 +167,10 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 		a.recordDecided(m, time, e)
 	case event.Settled:
 		a.recordSettled(m, e.Verdict)
+	case event.OutcomeUnknown:
+		m.flags |= flagUnknown
+	case event.Resolved:
+		m.flags |= flagResolved
 	}
 	if a.afterCut {
 		m.flags |= flagAfterCut
@@ -177,7 +185,7 @@ func (a *Auditor) recordSaved(m message, time ir.Time, e *event.Event) {
 		a.addViolation(RuleSequenceNotDense, m.id, "the source saved this sequence twice")
 		return
 	}
-	if e.ID.Sequence != s.lastSaved+1 && !afterGap && (s.lastSaved > 0 || log.startTime == 0) {
+	if e.ID.Sequence != max(s.lastSaved+1, s.advancedTo) && !afterGap && (s.lastSaved > 0 || log.startTime == 0) {
 		a.addViolation(RuleSequenceNotDense, m.id, "the source's previous sequence is %d", s.lastSaved)
 	}
 	if afterGap {
@@ -224,7 +232,7 @@ func (a *Auditor) recordDecided(m message, time ir.Time, e *event.Event) {
 	case e.Verdict == ir.VerdictCancelled && e.Attempt.Kind != ir.KindCancel:
 		a.addViolation(RuleCancelledWithoutAttempt, m.id, "attempt %d of kind %s cancelled it", e.Attempt.Number, e.Attempt.Kind)
 	}
-	a.compareVerdict(m, e.Verdict, "the destination")
+	a.compareVerdict(m, e.Verdict, partyDestination)
 	if m.has(flagObserved) {
 		a.checkFinality(m, RuleObservedBeforeFinal, m.id.Destination, m.decisionTime, newShortTime(time))
 	}
@@ -253,8 +261,17 @@ func (a *Auditor) recordSettled(m message, verdict ir.Verdict) {
 	m.flags |= flagSettled
 }
 
+const partyDestination = "the destination"
+
 // compareVerdict requires the destination, the source and the client to agree on the verdict.
 func (a *Auditor) compareVerdict(m message, verdict ir.Verdict, party string) {
+	if verdict == ir.VerdictIDConflict { // the destination's verdict is that of another message
+		m.flags |= flagConflict
+		return
+	}
+	if party != partyDestination {
+		m.flags |= flagAttributed
+	}
 	if m.verdict == 0 {
 		m.verdict = verdict
 	} else if m.verdict != verdict {
@@ -266,6 +283,7 @@ func (a *Auditor) compareVerdict(m message, verdict ir.Verdict, party string) {
 func (a *Auditor) compareHeader(m message, description *event.Message) {
 	detail, header := a.getDetail(m), hashHeader(description)
 	if m.has(flagSaved|flagDecided) && detail.header != header {
+		m.flags |= flagOtherDecided
 		a.addViolation(RuleMessageAltered, m.id, "the destination's payload, sender, channel or deadline differs from the source's")
 	}
 	detail.header = header

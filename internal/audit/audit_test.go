@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
@@ -27,6 +28,22 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			decision := s.findDecision(130)
 			decision.time, s.observations[129].ObservedAt = decision.Message.Deadline+1, decision.Message.Deadline+401
 		},
+		"advanced stream": func(s *scenario) {
+			skipped := s.findEntry(event.Saved, alpha, 130)
+			for _, e := range s.entries {
+				if e.ID.Sequence == 130 {
+					e.ID.Sequence = 4097
+				}
+			}
+			s.sends[129].ID, s.observations[129].ID = skipped.ID, skipped.ID
+			advanced := &entry{Event: event.Event{Kind: event.Advanced, ID: skipped.ID}, ledger: alpha, time: skipped.time}
+			s.entries = slices.Insert(s.entries, slices.Index(s.entries, skipped), advanced)
+		},
+		"resolved without a decision": func(s *scenario) {
+			s.removeEntries(s.findDecision(130))
+			settled := s.findEntry(event.Settled, alpha, 130)
+			s.repeatEntry(settled).Kind, s.repeatEntry(settled).Kind = event.OutcomeUnknown, event.Resolved
+		},
 		"receiver's clock is behind": func(s *scenario) { s.shiftClock(rollup, -1000) },
 		"exact challenge window":     func(s *scenario) { s.findEntry(event.Claimed, rollup, 2).time += 1000 },
 		"later claim with another root": func(s *scenario) {
@@ -45,6 +62,17 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			if report := s.runAudit(seed); report.GetVerdict() != audit.VerdictClean || report.Settled != 130 {
 				t.Fatalf("%s, seed %d: %s", name, seed, report.FormatText())
 			}
+		}
+	}
+}
+
+func TestConflictWithAnotherMessageIsNoFalseOutcome(t *testing.T) {
+	s := newScenario(buildRegistry(t), 3)
+	s.findDecision(3).Message.Payload[0]++
+	s.findEntry(event.Settled, alpha, 3).Verdict, s.observations[2].Verdict = ir.VerdictIDConflict, ir.VerdictIDConflict
+	for seed := range uint64(seedCount) {
+		if report := s.runAudit(seed); report.Violations != 1 || report.Examples[0].Rule != audit.RuleMessageAltered {
+			t.Fatalf("seed %d: expected only the other message in: %s", seed, report.FormatText())
 		}
 	}
 }
@@ -94,6 +122,17 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleNotSettled, func(s *scenario) { s.removeEntries(s.findEntry(event.Settled, alpha, 3)) }},
 		{audit.RuleVerdictMismatch, func(s *scenario) { s.findEntry(event.Settled, alpha, 2).Verdict = ir.VerdictExpired }},
 		{audit.RuleVerdictMismatch, func(s *scenario) { s.observations[1].Verdict = ir.VerdictExpired }},
+		{audit.RuleOutcomeOfOtherMessage, func(s *scenario) {
+			s.findDecision(3).Message.Payload[0]++
+			s.observations[2].Verdict = ir.VerdictIDConflict
+		}},
+		{audit.RuleOutcomeOfOtherMessage, func(s *scenario) {
+			s.findDecision(3).Message.Payload[0]++
+			s.findEntry(event.Settled, alpha, 3).Verdict = ir.VerdictIDConflict
+		}},
+		{audit.RuleFalseConflict, func(s *scenario) { s.findEntry(event.Settled, alpha, 3).Verdict = ir.VerdictIDConflict }},
+		{audit.RuleFalseConflict, func(s *scenario) { s.observations[2].Verdict = ir.VerdictIDConflict }},
+		{audit.RuleOutcomeUnknown, func(s *scenario) { s.findEntry(event.Settled, alpha, 3).Kind = event.OutcomeUnknown }},
 		{audit.RuleOutcomeWithoutDecision, func(s *scenario) { s.removeEntries(s.findDecision(3)) }},
 		{audit.RuleExpiredBeforeDeadline, func(s *scenario) { s.setVerdict(3, ir.VerdictExpired) }},
 		{audit.RuleExecutedAfterDeadline, func(s *scenario) { s.findDecision(3).time += ir.Time(ir.DefaultTimeout) }},

@@ -86,6 +86,7 @@ func (f *finisher) finishMessage(m message) {
 	if !m.has(flagSaved) {
 		f.finishUnsaved(m)
 	} else {
+		f.finishBinding(m)
 		if m.has(flagHasDetail) {
 			f.finishOutcome(m, f.getDetail(m).savedAt)
 			f.finishJourney(m, 1, &f.getDetail(m).first)
@@ -96,6 +97,21 @@ func (f *finisher) finishMessage(m message) {
 	}
 	if f.unverifiable {
 		f.report.Unverifiable++
+	}
+}
+
+// finishBinding requires the verdict of the source and of the client to be about the saved message.
+func (f *finisher) finishBinding(m message) {
+	switch {
+	case m.has(flagResolved):
+	case m.has(flagOtherDecided) && m.has(flagAttributed):
+		f.addViolation(RuleOutcomeOfOtherMessage, m.id,
+			"the source or a client has the verdict %s, and the destination decided another message", m.verdict)
+	case m.has(flagConflict) && m.has(flagDecided) && !m.has(flagOtherDecided):
+		f.addViolation(RuleFalseConflict, m.id,
+			"the source or a client has id_conflict, and the destination decided this message as %s", m.verdict)
+	case m.has(flagUnknown) && !m.has(flagSettled):
+		f.addViolation(RuleOutcomeUnknown, m.id, "the source cannot learn its outcome; it waits for `hopgate resolve`")
 	}
 }
 
@@ -134,6 +150,7 @@ func (f *finisher) finishOutcome(m message, savedAt ir.Time) {
 		expectation = ExpectNothing
 	}
 	switch {
+	case m.has(flagUnknown): // finishBinding has judged it, and a restored destination has no event of it
 	case m.has(flagDecided):
 		if f.mayBeMissing(m.id.Source, savedAt) {
 			return

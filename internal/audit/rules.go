@@ -40,6 +40,9 @@ var (
 	RuleNotSettled              = Rule{Promise: NoLoss, Name: "not_settled"}
 	RuleVerdictMismatch         = Rule{Promise: NoLoss, Name: "verdict_mismatch"}
 	RuleOutcomeWithoutDecision  = Rule{Promise: NoLoss, Name: "outcome_without_decision"}
+	RuleOutcomeOfOtherMessage   = Rule{Promise: NoLoss, Name: "outcome_of_other_message"}
+	RuleFalseConflict           = Rule{Promise: NoLoss, Name: "false_conflict"}
+	RuleOutcomeUnknown          = Rule{Promise: NoLoss, Name: "outcome_unknown"}
 	RuleExpiredBeforeDeadline   = Rule{Promise: NoLoss, Name: "expired_before_deadline"}
 	RuleExecutedAfterDeadline   = Rule{Promise: NoLoss, Name: "executed_after_deadline"}
 	RuleCancelledWithoutAttempt = Rule{Promise: NoLoss, Name: "cancelled_without_attempt"}

@@ -30,6 +30,14 @@ const (
 	flagReleased
 	// flagClaimUnread marks a message with a hop whose claim may be in an unread part of a log.
 	flagClaimUnread
+	// flagOtherDecided marks an ID under which the destination decided another message than the source saved.
+	flagOtherDecided
+	// The source or a client has ir.VerdictIDConflict, or has taken the destination's verdict as the message's.
+	flagConflict
+	flagAttributed
+	// The event OutcomeUnknown or Resolved was recorded.
+	flagUnknown
+	flagResolved
 )
 
 // shortTime is the low 32 bits of a time. Differences are exact up to 24 days.
@@ -68,6 +76,8 @@ type stream struct {
 	pages                 map[uint64]*page
 	channels              map[channelKey]*channel
 	firstSaved, lastSaved uint64
+	// advancedTo is the sequence of the last Advanced event.
+	advancedTo uint64
 	// sourceGapCount is the gap count of the source's log at lastSaved. firstAfterGap is the first
 	// sequence that was saved after the latest of those gaps.
 	sourceGapCount int
