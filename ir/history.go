@@ -9,6 +9,9 @@ import (
 	"github.com/fallowmere/hopgate/merkle"
 )
 
+// historyVersion is the format version of a History with a RevisionDigest. One without has version 1.
+const historyVersion = 2
+
 // Decision is an outcome with the packet that led to it.
 type Decision struct {
 	Packet  *Packet
@@ -20,6 +23,8 @@ type History struct {
 	Checkpoint Checkpoint
 	// Revision is the number of the registry revision in force during the block.
 	Revision uint64
+	// RevisionDigest is that revision's digest, or zero if it has none.
+	RevisionDigest Hash
 	// OutcomesProof leads from the root over the decisions' leaves to the checkpoint's root.
 	OutcomesProof []byte
 	Decisions     []Decision
@@ -35,8 +40,13 @@ func (e *Encoder) AppendHistory(buffer []byte, h *History) []byte {
 		packets[index] = decision.Packet
 	}
 	bundles := e.splitBundles(packets)
-	buffer = append(slices.Grow(buffer, 80+len(h.OutcomesProof)+len(bundles[0].Encoded)+2*len(packets)), Version)
-	buffer = wire.AppendBytes(wire.AppendUint(h.Checkpoint.Append(buffer), h.Revision), h.OutcomesProof)
+	buffer = slices.Grow(buffer, 112+len(h.OutcomesProof)+len(bundles[0].Encoded)+2*len(packets))
+	if h.RevisionDigest == (Hash{}) {
+		buffer = h.Checkpoint.Append(append(buffer, Version))
+	} else {
+		buffer = append(h.Checkpoint.Append(append(buffer, historyVersion)), h.RevisionDigest[:]...)
+	}
+	buffer = wire.AppendBytes(wire.AppendUint(buffer, h.Revision), h.OutcomesProof)
 	buffer = wire.AppendUint(buffer, len(bundles))
 	for _, bundle := range bundles {
 		buffer = wire.AppendBytes(buffer, bundle.Encoded)
@@ -50,15 +60,18 @@ func (e *Encoder) AppendHistory(buffer []byte, h *History) []byte {
 // DecodeHistoryCheckpoint returns the checkpoint of an encoded History without decoding the rest.
 func DecodeHistoryCheckpoint(encoded []byte) (Checkpoint, error) {
 	reader := wire.NewReader(encoded)
-	reader.Version(Version)
+	reader.VersionUpTo(historyVersion)
 	return ReadCheckpoint(reader), reader.Err()
 }
 
 // DecodeHistory decodes a History. The result aliases encoded.
 func DecodeHistory(network Hash, encoded []byte) (*History, error) {
 	reader := wire.NewReader(encoded)
-	reader.Version(Version)
-	history := &History{Checkpoint: ReadCheckpoint(reader), Revision: reader.Uint(), OutcomesProof: reader.Blob()}
+	version, history := reader.VersionUpTo(historyVersion), &History{Checkpoint: ReadCheckpoint(reader)}
+	if version == historyVersion {
+		history.RevisionDigest = readDigest(reader)
+	}
+	history.Revision, history.OutcomesProof = reader.Uint(), reader.Blob()
 	for range reader.Count(1) {
 		packets, err := DecodeBundle(network, reader.Bytes(MaxBatchSize))
 		if err != nil {
@@ -92,7 +105,7 @@ func (h *History) Find(id MessageID) int {
 func (h *History) ComputeLeaves() []Hash {
 	leaves := make([]Hash, len(h.Decisions))
 	for index, decision := range h.Decisions {
-		leaves[index] = decision.Outcome.Hash(decision.Packet, h.Revision)
+		leaves[index] = decision.Outcome.Hash(decision.Packet, h.Revision, h.RevisionDigest)
 	}
 	return leaves
 }

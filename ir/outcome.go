@@ -71,9 +71,13 @@ func ReadOutcome(reader *wire.Reader) Outcome {
 	return Outcome{Verdict: ReadVerdict(reader), Result: reader.Bytes(MaxResultSize)}
 }
 
-// Hash returns the checkpoint leaf that says that packet led to the outcome while the
-// destination's registry was at revision.
-func (o Outcome) Hash(packet *Packet, revision uint64) Hash {
-	var storage [64]byte
-	return hashTagged(tagOutcome, packet.Digest, packet.LastReceipt[:], o.Append(wire.AppendUint(storage[:0], revision)))
+// Hash returns the checkpoint leaf that says that packet led to the outcome while the destination's
+// registry was at revision. A zero revisionDigest, that of a revision without a root, is not hashed.
+func (o Outcome) Hash(packet *Packet, revision uint64, revisionDigest Hash) Hash {
+	var storage [96]byte
+	fields := o.Append(wire.AppendUint(storage[:0], revision))
+	if revisionDigest != (Hash{}) {
+		fields = append(fields, revisionDigest[:]...)
+	}
+	return hashTagged(tagOutcome, packet.Digest, packet.LastReceipt[:], fields)
 }

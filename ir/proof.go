@@ -1,6 +1,13 @@
 package ir
 
-import "github.com/fallowmere/hopgate/internal/wire"
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// ProofVersion is the format version of proofs that carry excerpts in place of whole revisions.
+const ProofVersion = 2
 
 // MaxRevisionSize bounds a signed registry revision.
 const MaxRevisionSize = 1 << 20
@@ -19,12 +26,15 @@ type Journey struct {
 
 // Proof is self-contained evidence of an outcome. Exactly one of Journey and Status is set.
 type Proof struct {
-	// Revisions are the signed registry revisions from number 1 on that the proof needs.
+	// Version is the format version; 0 means 1.
+	Version byte
+	// Revisions are, in version 1, the signed registry revisions from number 1 on. In version 2 they are
+	// excerpts of those that the proof needs. verifier.AttachRegistry sets both fields.
 	Revisions [][]byte
 	Journey   *Journey
 	// Status is the kind of proof that remains after the history is pruned. It has no hops.
 	Status *Status
-	// Certificate is the destination's validators' signatures of GetStatement.
+	// Certificate is the validators' signatures of GetStatement.
 	Certificate Quorum
 }
 
@@ -33,7 +43,15 @@ type proofKind uint8
 const (
 	proofJourney proofKind = 1 + iota
 	proofStatus
+	proofBoundStatus
+	proofSourceStatus
 )
+
+// statementKinds maps each kind of proof to the kind of its statement.
+var statementKinds = []statementKind{
+	proofJourney: statementCheckpoint, proofStatus: statementStatus,
+	proofBoundStatus: statementBoundStatus, proofSourceStatus: statementSourceStatus,
+}
 
 // GetStatement returns what Certificate signs.
 func (p *Proof) GetStatement() Statement {
@@ -45,12 +63,13 @@ func (p *Proof) GetStatement() Statement {
 
 // Encode returns the binary form.
 func (p *Proof) Encode() []byte {
-	var buffer []byte
+	buffer := []byte{max(p.Version, 1)}
 	if journey := p.Journey; journey != nil {
-		buffer = journey.Outcome.Append(wire.AppendBytes([]byte{Version, byte(proofJourney)}, journey.Bundle))
+		buffer = journey.Outcome.Append(wire.AppendBytes(append(buffer, byte(proofJourney)), journey.Bundle))
 		buffer = wire.AppendBytes(journey.Checkpoint.appendPosition(wire.AppendUint(buffer, journey.Revision)), journey.OutcomeProof)
 	} else {
-		buffer = append(p.Status.ID.Append([]byte{Version, byte(proofStatus)}), byte(p.Status.Verdict))
+		statement := p.Status.Encode()
+		buffer = append(append(buffer, byte(slices.Index(statementKinds, statementKind(statement[0])))), statement[1:]...)
 	}
 	buffer = wire.AppendUint(p.Certificate.Append(buffer), len(p.Revisions))
 	for _, revision := range p.Revisions {
@@ -62,9 +81,8 @@ func (p *Proof) Encode() []byte {
 // DecodeProof decodes the binary form. The result aliases encoded.
 func DecodeProof(encoded []byte) (*Proof, error) {
 	reader := wire.NewReader(encoded)
-	reader.Version(Version)
-	proof := &Proof{}
-	if readEnum(reader, proofStatus) == proofJourney {
+	proof := &Proof{Version: reader.VersionUpTo(ProofVersion)}
+	if kind := readEnum(reader, proofSourceStatus); kind == proofJourney {
 		proof.Journey = &Journey{
 			Bundle:       reader.Bytes(MaxBatchSize),
 			Outcome:      ReadOutcome(reader),
@@ -72,8 +90,8 @@ func DecodeProof(encoded []byte) (*Proof, error) {
 			Checkpoint:   readPosition(reader),
 			OutcomeProof: reader.Blob(),
 		}
-	} else {
-		proof.Status = &Status{ID: ReadMessageID(reader), Verdict: ReadVerdict(reader)}
+	} else if reader.Err() == nil {
+		proof.Status = new(readStatus(reader, statementKinds[kind]))
 	}
 	proof.Certificate = ReadQuorum(reader)
 	for range reader.Count(64) {

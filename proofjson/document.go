@@ -12,9 +12,6 @@ import (
 	"github.com/fallowmere/hopgate/verifier"
 )
 
-// Version is the format version of the JSON form.
-const Version = 1
-
 // MaxSize bounds a proof in either form, in bytes.
 const MaxSize = 64 << 20
 
@@ -40,7 +37,7 @@ func (h *hash) UnmarshalText(text []byte) error {
 }
 
 type envelope struct {
-	Version int                `json:"version"`
+	Version byte               `json:"version"`
 	Kind    verifier.ProofKind `json:"kind"`
 	Network hash               `json:"network"`
 }
@@ -56,7 +53,7 @@ type journeyDocument struct {
 
 type statusDocument struct {
 	envelope
-	Message   identity      `json:"message"`
+	Message   statusMessage `json:"message"`
 	Hops      []hop         `json:"hops"`
 	Outcome   statusOutcome `json:"outcome"`
 	Revisions [][]byte      `json:"revisions"`
@@ -68,6 +65,11 @@ type identity struct {
 	Destination string  `json:"destination"`
 	Application string  `json:"application"`
 	Sequence    counter `json:"sequence"`
+}
+
+type statusMessage struct {
+	identity
+	Digest hash `json:"digest,omitzero"`
 }
 
 type message struct {
@@ -141,6 +143,7 @@ type decision struct {
 
 type statusOutcome struct {
 	decision
+	BySource    bool        `json:"by_source,omitzero"`
 	Certificate certificate `json:"certificate"`
 }
 

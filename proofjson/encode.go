@@ -28,7 +28,7 @@ func buildDocument(trusted *registry.Registry, proof *ir.Proof) (any, error) {
 		return nil, err
 	}
 	current, id := contents.Registry, contents.ID
-	head := envelope{Version: Version, Kind: contents.Kind, Network: hash(current.Network())}
+	head := envelope{Version: max(proof.Version, 1), Kind: contents.Kind, Network: hash(current.Network())}
 	names := identity{
 		ID:          current.FormatMessageID(id),
 		Source:      current.GetLedgerName(id.Source),
@@ -44,9 +44,9 @@ func buildDocument(trusted *registry.Registry, proof *ir.Proof) (any, error) {
 	if contents.Kind == verifier.KindStatus {
 		return &statusDocument{
 			envelope:  head,
-			Message:   names,
+			Message:   statusMessage{identity: names, Digest: hash(contents.Digest)},
 			Hops:      []hop{},
-			Outcome:   statusOutcome{decision: decided, Certificate: signed},
+			Outcome:   statusOutcome{decision: decided, BySource: contents.BySource, Certificate: signed},
 			Revisions: copyList(proof.Revisions),
 		}, nil
 	}

@@ -14,7 +14,8 @@ import (
 
 // document is a *journeyDocument or a *statusDocument.
 type document interface {
-	getRevisions() [][]byte
+	// openRevisions returns the registry at the last of the revisions.
+	openRevisions(genesis *registry.Registry) (*registry.Registry, error)
 	// buildProof builds the proof from the fields that are not derived.
 	buildProof(embedded *registry.Registry) (*ir.Proof, *ir.Error)
 }
@@ -42,7 +43,7 @@ func Parse(trusted *registry.Registry, encoded []byte) (*ir.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	embedded, err := trusted.Genesis().ApplyAll(decoded.getRevisions())
+	embedded, err := decoded.openRevisions(trusted.Genesis())
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +68,8 @@ func Parse(trusted *registry.Registry, encoded []byte) (*ir.Proof, error) {
 // decodeDocument decodes text, whose tree is actual, and refuses unknown, missing and
 // non-canonical fields, all of which encoding/json would accept.
 func decodeDocument(network ir.Hash, text []byte, actual *jsontree.Node) (decoded document, err error) {
-	if version := actual.GetScalar("version"); version != json.Number(fmt.Sprint(Version)) {
-		return nil, ir.Errorf(ir.CodeMalformed, "the proof's version is %s, expected %d", jsontree.FormatScalar(version), Version)
+	if version := actual.GetScalar("version"); version != json.Number("1") && version != json.Number("2") {
+		return nil, ir.Errorf(ir.CodeMalformed, "the proof's version is %s, expected 1 or 2", jsontree.FormatScalar(version))
 	}
 	switch kind := actual.GetScalar("kind"); kind {
 	case string(verifier.KindJourney):
@@ -93,14 +94,25 @@ func decodeDocument(network ir.Hash, text []byte, actual *jsontree.Node) (decode
 	return decoded, nil
 }
 
-func (d *statusDocument) getRevisions() [][]byte  { return d.Revisions }
-func (d *journeyDocument) getRevisions() [][]byte { return d.Revisions }
+func (d *statusDocument) openRevisions(genesis *registry.Registry) (*registry.Registry, error) {
+	_, last, err := verifier.OpenRevisions(genesis, d.Version, d.Revisions, 0)
+	return last, err
+}
+
+func (d *journeyDocument) openRevisions(genesis *registry.Registry) (*registry.Registry, error) {
+	_, last, err := verifier.OpenRevisions(genesis, d.Version, d.Revisions, uint64(d.Outcome.Revision))
+	return last, err
+}
 
 func (d *statusDocument) buildProof(embedded *registry.Registry) (*ir.Proof, *ir.Error) {
+	if d.Outcome.BySource && d.Message.Digest != (hash{}) {
+		return nil, ir.Errorf(ir.CodeMalformed, "a proof with outcome.by_source has no message.digest")
+	}
 	id, idErr := d.Message.resolve(embedded)
-	verdict, verdictErr := parseEnum("outcome.verdict", d.Outcome.Verdict, ir.VerdictChannelClosed)
+	verdict, verdictErr := parseEnum("outcome.verdict", d.Outcome.Verdict, ir.VerdictIDConflict)
 	quorum, quorumErr := d.Outcome.Certificate.buildQuorum()
-	proof := &ir.Proof{Revisions: d.Revisions, Status: &ir.Status{ID: id, Verdict: verdict}, Certificate: quorum}
+	status := &ir.Status{ID: id, Verdict: verdict, Digest: ir.Hash(d.Message.Digest), BySource: d.Outcome.BySource}
+	proof := &ir.Proof{Version: d.Version, Revisions: d.Revisions, Status: status, Certificate: quorum}
 	return proof, ir.AsError(errors.Join(idErr, verdictErr, quorumErr), ir.CodeMalformed)
 }
 
@@ -137,7 +149,7 @@ func (d *journeyDocument) buildProof(embedded *registry.Registry) (*ir.Proof, *i
 			Settled: uint64(d.Attempt.Settled),
 		},
 	}}}
-	return &ir.Proof{Revisions: d.Revisions, Certificate: quorum, Journey: &ir.Journey{
+	return &ir.Proof{Version: d.Version, Revisions: d.Revisions, Certificate: quorum, Journey: &ir.Journey{
 		Bundle: bundle.Encode(), Outcome: ir.Outcome{Verdict: verdict, Result: d.Outcome.Result}, Revision: uint64(d.Outcome.Revision),
 		Checkpoint: position, OutcomeProof: d.Outcome.MerkleProof,
 	}}, nil

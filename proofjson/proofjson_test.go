@@ -129,6 +129,9 @@ func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
 			n := forgetest.New(t)
 			document, editCount := decodeObject(n, encodeProof(n, test.Proof)), 0
 			visitAlterations("", document, func(path string) {
+				if path == `.version = "1"` && len(test.Proof.Revisions) == 0 {
+					return // The two versions differ only in their revisions.
+				}
 				editCount++
 				refusal, hopIndex := verifyText(n.Registry, encodeObject(n, document)), 0
 				if refusal == nil || refusal.Code == ir.CodeInternal {
@@ -171,10 +174,10 @@ func TestMalformedTextNamesTheCause(t *testing.T) {
 	n := forgetest.New(t)
 	text := string(encodeProof(n, n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)))
 	for expected, input := range map[string]string{
-		`line 2: duplicate key "version"`:        strings.Replace(text, `"version": 1,`, `"version": 1, "version": 1,`, 1),
+		`line 2: duplicate key "version"`:        strings.Replace(text, `"version": 2,`, `"version": 2, "version": 2,`, 1),
 		`"Message" at line 5 is an unknown key`:  strings.Replace(text, `"message"`, `"Message"`, 1),
 		`"attempt" at line`:                      strings.Replace(text, `"journey"`, `"status"`, 1),
-		"version is 2, expected 1":               strings.Replace(text, `"version": 1`, `"version": 2`, 1),
+		"version is 3, expected 1 or 2":          strings.Replace(text, `"version": 2`, `"version": 3`, 1),
 		"pass the manifest of the proof's":       strings.Replace(text, n.Registry.Network().String(), ir.Hash{1}.String(), 1),
 		"unexpected data after the value":        text + "{}",
 		"EOF":                                    text[:len(text)/2],
@@ -196,7 +199,7 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		proof, err := proofjson.Parse(n.Registry, text)
-		if err != nil || text[0] == ir.Version {
+		if err != nil || text[0] <= ir.ProofVersion {
 			return
 		}
 		canonical, err := proofjson.Encode(n.Registry, proof)

@@ -41,7 +41,7 @@ func (r *Registry) merge(changes *Records) (Records, error) {
 	merged.Applications, errs[3] = upsert("application", current.Applications, changes.Applications,
 		func(a *Application) string { return a.Name }, isApplicationChangeAllowed)
 	merged.Clients, errs[4] = upsert("client", current.Clients, changes.Clients,
-		func(c *Client) string { return c.Name }, nil)
+		func(c *Client) string { return c.Name }, isClientChangeAllowed)
 	merged.Processes, errs[5] = upsert("process", current.Processes, changes.Processes,
 		func(p *Process) string { return p.Name }, isProcessChangeAllowed)
 	return merged, errors.Join(errs[:]...)
@@ -68,6 +68,8 @@ func isKeySetChangeAllowed(before, after *KeySet) bool {
 func isApplicationChangeAllowed(before, after *Application) bool {
 	return before.Version <= after.Version
 }
+
+func isClientChangeAllowed(before, after *Client) bool { return before.Generation <= after.Generation }
 
 func isProcessChangeAllowed(before, after *Process) bool {
 	return before.Role == after.Role && before.Generation <= after.Generation

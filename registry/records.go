@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// Version is the format version of manifests and revisions.
+// Version is the format version of manifests.
 const Version = 1
 
 // RulesVersion is the newest version of the state machine's rules that this binary implements.
@@ -126,12 +126,15 @@ type KeySet struct {
 	Active uint32 `json:"active"`
 	// Epochs[i] has the number i + 1. Epochs are only appended.
 	Epochs []Epoch `json:"epochs"`
+
+	// provedEpochs replaces Epochs in a partial registry.
+	provedEpochs map[uint32]*Epoch
 }
 
 // GetEpoch returns the epoch with number, or nil.
 func (k *KeySet) GetEpoch(number uint32) *Epoch {
 	if number == 0 || uint64(number) > uint64(len(k.Epochs)) {
-		return nil
+		return k.provedEpochs[number]
 	}
 	return &k.Epochs[number-1]
 }
@@ -172,6 +175,8 @@ type Client struct {
 	Revoked       bool `json:"revoked,omitempty"`
 	// Role is ClientMonitor or ClientReader, or empty for a client that may write. GetRole interprets it.
 	Role ClientRole `json:"role,omitempty"`
+	// Generation never decreases. The client's TLS certificates of lower generations are revoked.
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 // Process roles that do not come from a protocol. Other processes have a protocol's role name.

@@ -41,7 +41,11 @@ type Registry struct {
 	network   ir.Hash
 	records   Records
 	revisions [][]byte
-	genesis   *Registry // nil at revision 0
+	headers   []*revisionHeader // one per element of revisions
+	genesis   *Registry         // nil at revision 0
+	// A partial registry has these two without revisions and headers.
+	revisionNumber uint64
+	revisionDigest ir.Hash
 
 	ledgers       map[ir.LedgerID]*Ledger
 	ledgersByName map[string]*Ledger
@@ -67,7 +71,7 @@ func New(manifest *Manifest) (*Registry, error) {
 	if manifest.Version != Version {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest has format version %d, expected %d", manifest.Version, Version)
 	}
-	registry, err := build(manifest.Network, manifest.Records, nil)
+	registry, err := build(manifest.Network, manifest.Records)
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest: %v", err)
 	}
@@ -78,7 +82,7 @@ func New(manifest *Manifest) (*Registry, error) {
 func (r *Registry) Network() ir.Hash { return r.network }
 
 // Revision returns the number of the last applied revision.
-func (r *Registry) Revision() uint64 { return uint64(len(r.revisions)) }
+func (r *Registry) Revision() uint64 { return r.revisionNumber }
 
 // Revisions returns the signed revisions from number 1 on.
 func (r *Registry) Revisions() [][]byte { return slices.Clip(r.revisions) }

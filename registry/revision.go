@@ -12,8 +12,11 @@ import (
 	"github.com/fallowmere/hopgate/signature"
 )
 
+// RevisionVersion is the format version of new revisions. Version 1 has no root.
+const RevisionVersion = 2
+
 // Revision is a change to the records. Its signed form is the version byte, the length-prefixed
-// JSON of the Revision, and the operators' ir.Quorum with epoch 0.
+// JSON of the Revision, the root of the change tree, and the operators' ir.Quorum with epoch 0.
 type Revision struct {
 	Number uint64 `json:"number"`
 	// Previous is the SHA-256 of the previous signed revision, or the network ID for number 1.
@@ -30,23 +33,27 @@ func (r *Registry) hashLastRevision() ir.Hash {
 	return sha256.Sum256(r.revisions[len(r.revisions)-1])
 }
 
-func hashRevision(body []byte) ir.Hash { return ir.HashForRole("operator", sha256.Sum256(body)) }
-
 // SignRevision returns the next revision with changes, signed with the operator keys that keyring
 // holds. Apply checks it.
 func (r *Registry) SignRevision(description string, changes Records, keyring ir.Keyring) ([]byte, error) {
-	body, err := json.Marshal(Revision{
+	revision := &Revision{
 		Number:      r.Revision() + 1,
 		Previous:    r.hashLastRevision(),
 		Description: description,
 		Records:     changes,
-	})
+	}
+	body, err := json.Marshal(revision)
 	if err != nil {
 		return nil, err
 	}
+	var root ir.Hash // Invalid changes have none, and Apply refuses them before it compares the root.
+	if next, err := r.buildNext(revision); err == nil {
+		root = r.extendTree(next, &changes).getHash()
+	}
 	operators, quorum := r.records.Operators, ir.Quorum{}
+	digest := newRevisionHeader(revision, body).computeDigest(r.network, root)
 	for index, key := range operators.Keys {
-		if signed, err := keyring.Sign(key, hashRevision(body)); err == nil && len(quorum.Signatures) < operators.Threshold {
+		if signed, err := keyring.Sign(key, digest); err == nil && len(quorum.Signatures) < operators.Threshold {
 			quorum.Add(index, signed)
 		}
 	}
@@ -54,32 +61,41 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 		return nil, ir.Errorf(ir.CodeUnauthorized, "a revision needs %d operator keys, and %d are available",
 			operators.Threshold, len(quorum.Signatures))
 	}
-	return quorum.Append(wire.AppendBytes([]byte{Version}, body)), nil
+	return quorum.Append(append(wire.AppendBytes([]byte{RevisionVersion}, body), root[:]...)), nil
 }
 
-func splitRevision(signed []byte) (body []byte, quorum ir.Quorum, err error) {
+// decodeSigned splits a signed revision. The header lacks its tree, and root is zero in version 1.
+func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeader, root ir.Hash, err error) {
 	reader := wire.NewReader(signed)
-	reader.Version(Version)
-	body, quorum = reader.Bytes(ir.MaxRevisionSize-4096), ir.ReadQuorum(reader)
-	return body, quorum, reader.Finish()
+	hasRoot := reader.VersionUpTo(RevisionVersion) == RevisionVersion
+	body := reader.Bytes(ir.MaxRevisionSize - 4096)
+	if hasRoot {
+		root = reader.Hash()
+	}
+	revision, quorum := &Revision{}, ir.ReadQuorum(reader)
+	if err = reader.Finish(); err == nil {
+		err = jsontree.Decode(body, revision)
+	}
+	if err != nil {
+		return nil, nil, root, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
+	}
+	header := newRevisionHeader(revision, body)
+	header.quorum = quorum
+	if hasRoot {
+		header.digest = header.computeDigest(network, root)
+	}
+	return revision, header, root, nil
 }
 
 // DecodeRevision returns the contents of a signed revision without checking its signatures.
 func DecodeRevision(signed []byte) (*Revision, error) {
-	body, _, err := splitRevision(signed)
-	revision := &Revision{}
-	if err == nil {
-		err = jsontree.Decode(body, revision)
-	}
-	if err != nil {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
-	}
-	return revision, nil
+	revision, _, _, err := decodeSigned(ir.Hash{}, signed)
+	return revision, err
 }
 
 // Apply checks a signed revision and returns the registry after it. It keeps signed.
 func (r *Registry) Apply(signed []byte) (*Registry, error) {
-	revision, err := DecodeRevision(signed)
+	revision, header, root, err := decodeSigned(r.network, signed)
 	if err != nil {
 		return nil, err
 	}
@@ -87,21 +103,36 @@ func (r *Registry) Apply(signed []byte) (*Registry, error) {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d does not follow this registry's revision %d",
 			revision.Number, r.Revision())
 	}
-	body, quorum, _ := splitRevision(signed) // DecodeRevision checked the encoding
-	checks, quorumErr := r.records.Operators.AppendChecks(nil, hashRevision(body), quorum)
-	if quorumErr != nil || quorum.Epoch != 0 || slices.Contains(signature.NewVerifier(0).VerifyBatch(checks), false) {
-		return nil, ir.Errorf(ir.CodeUnauthorized, "revision %d lacks valid signatures of %d operators",
-			revision.Number, r.records.Operators.Threshold)
+	if err := header.checkSignatures(r.records.Operators); err != nil {
+		return nil, err
 	}
+	next, err := r.buildNext(revision)
+	if err != nil {
+		return nil, err
+	}
+	header.tree = r.extendTree(next, &revision.Records)
+	switch {
+	case header.isRootSigned() && root != header.tree.getHash():
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d has the root %s, and its records give %s",
+			revision.Number, root, header.tree.getHash())
+	case !header.isRootSigned() && r.revisionDigest != ir.Hash{}:
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d has format version 1 after a revision of version 2",
+			revision.Number)
+	}
+	next.genesis, next.revisionNumber, next.revisionDigest = r.Genesis(), header.number, header.digest
+	next.revisions, next.headers = append(r.Revisions(), signed), append(slices.Clip(r.headers), header)
+	return next, nil
+}
+
+// buildNext returns a registry with the records after revision, and without revisions.
+func (r *Registry) buildNext(revision *Revision) (next *Registry, err error) {
 	records, err := r.merge(&revision.Records)
-	var next *Registry
 	if err == nil {
-		next, err = build(r.network, records, append(r.Revisions(), signed))
+		next, err = build(r.network, records)
 	}
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", revision.Number, err)
 	}
-	next.genesis = r.Genesis()
 	return next, nil
 }
 

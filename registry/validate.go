@@ -36,12 +36,12 @@ func indexByName[T any](kind string, records []T, getName func(*T) string) (map[
 }
 
 // build indexes and validates records.
-func build(network ir.Hash, records Records, revisions [][]byte) (*Registry, error) {
+func build(network ir.Hash, records Records) (*Registry, error) {
 	if network == (ir.Hash{}) || records.Operators == nil {
 		return nil, errors.New("network and operators are required")
 	}
 	r := &Registry{
-		network: network, records: records, revisions: revisions, ledgers: map[ir.LedgerID]*Ledger{},
+		network: network, records: records, ledgers: map[ir.LedgerID]*Ledger{},
 		profiles: map[ir.LinkID]*Profile{}, outbound: map[ir.LedgerID][]*Profile{},
 	}
 	var errs [6]error
@@ -161,18 +161,27 @@ func (r *Registry) addLink(link *Link) error {
 		return fmt.Errorf("challenge_window_ms %d is outside 0 to %d", link.ChallengeWindow, MaxWindow)
 	}
 	for direction, names := range link.KeySets {
-		from := r.ledgers[link.Between[direction]]
-		to := r.ledgers[link.Between[1-direction]]
-		profile := &Profile{ID: link.ID + ir.LinkID(direction), From: from, To: to, Link: link, Validators: r.keySets[from.Validators]}
-		profile.KeySets = make(map[string]*KeySet, len(names))
-		for role, name := range names {
-			profile.KeySets[role] = r.keySets[name]
+		for _, name := range names {
 			if r.keySets[name] == nil {
 				return fmt.Errorf("a key set of direction %d is unknown", direction)
 			}
 		}
-		r.profiles[profile.ID] = profile
-		r.outbound[from.ID] = append(r.outbound[from.ID], profile)
+		profile := r.addProfile(link, direction)
+		r.outbound[profile.From.ID] = append(r.outbound[profile.From.ID], profile)
 	}
 	return CheckName(link.Protocol)
+}
+
+// addProfile indexes one direction of a link whose ledgers and key sets are known.
+func (r *Registry) addProfile(link *Link, direction int) *Profile {
+	from := r.ledgers[link.Between[direction]]
+	profile := &Profile{
+		ID: link.ID + ir.LinkID(direction), From: from, To: r.ledgers[link.Between[1-direction]], Link: link,
+		Validators: r.keySets[from.Validators], KeySets: make(map[string]*KeySet, len(link.KeySets[direction])),
+	}
+	for role, name := range link.KeySets[direction] {
+		profile.KeySets[role] = r.keySets[name]
+	}
+	r.profiles[profile.ID] = profile
+	return profile
 }

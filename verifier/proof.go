@@ -37,9 +37,9 @@ func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.P
 	if err != nil {
 		return nil, err
 	}
-	var statement ir.Statement = contents.Checkpoint
+	statement, signer := ir.Statement(contents.Checkpoint), contents.ID.Destination
 	if contents.Kind == KindStatus {
-		statement = *proof.Status
+		statement, signer = *proof.Status, proof.Status.GetSigner()
 	}
 	// A status has no time, so the end of an epoch cannot be judged: its checkpoint's time is 0.
 	batch := Verifier{
@@ -47,7 +47,7 @@ func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.P
 		Protocols:  protocols,
 		Signatures: signature.NewVerifier(signature.DefaultCacheSize),
 	}.NewBatch(contents.Checkpoint.Time)
-	certificate := NewCertificate(contents.Registry, contents.ID.Destination, statement, proof.Certificate)
+	certificate := NewCertificate(contents.Registry, signer, statement, proof.Certificate)
 	certified := batch.AddAttestations(certificate)
 	if contents.Kind == KindJourney {
 		batch.Registry = contents.DecisionRegistry
@@ -60,11 +60,7 @@ func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.P
 	if certified.Err != nil {
 		return nil, ir.Errorf(certified.Err.Code, "the outcome's certificate: %s", certified.Err.Detail)
 	}
-	latest := contents.Registry
-	if trusted.Revision() > latest.Revision() {
-		latest = trusted
-	}
-	return batch.buildReport(contents, certificate, latest), nil
+	return batch.buildReport(contents, certificate, trusted), nil
 }
 
 func (b *Batch) checkContents(contents *Contents) *ir.Error {
@@ -121,7 +117,7 @@ func isVerdictPossible(verdict ir.Verdict, kind ir.AttemptKind, header *ir.Heade
 	return false
 }
 
-func (b *Batch) buildReport(contents *Contents, certificate protocol.Attestation, latest *registry.Registry) *Report {
+func (b *Batch) buildReport(contents *Contents, certificate protocol.Attestation, trusted *registry.Registry) *Report {
 	report := &Report{Contents: *contents}
 	if contents.Kind == KindJourney {
 		for index, hop := range contents.Packet.Hops() {
@@ -135,25 +131,41 @@ func (b *Batch) buildReport(contents *Contents, certificate protocol.Attestation
 				ReceivedAt: hop.ReceivedAt,
 			})
 			attestations, _ := b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.CheckpointDigest, hop.Evidence) // CheckChain accepted it
-			report.addWarnings(fmt.Sprintf("hop %d", index+1), latest, attestations...)
+			report.addWarnings(fmt.Sprintf("hop %d", index+1), trusted, attestations...)
 		}
 	}
-	report.addWarnings("outcome", latest, certificate)
+	report.addWarnings("outcome", trusted, certificate)
 	return report
 }
 
-func (r *Report) addWarnings(subject string, latest *registry.Registry, attestations ...protocol.Attestation) {
+func (r *Report) addWarnings(subject string, trusted *registry.Registry, attestations ...protocol.Attestation) {
 	for _, attestation := range attestations {
 		name := attestation.KeySet.Name
 		number := attestation.Quorum.Epoch
 		prefix := fmt.Sprintf("%s: epoch %d of key set %s", subject, number, name)
-		switch epoch := latest.GetKeySet(name).GetEpoch(number); {
+		switch epoch, latest := findLatestEpoch(name, number, trusted, r.Registry, r.DecisionRegistry); {
 		case epoch.Revoked:
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s is revoked as of revision %d", prefix, latest.Revision()))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s is revoked as of revision %d", prefix, latest))
 		case epoch.ValidUntil != 0 && r.Kind == KindStatus:
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ends at %d as of revision %d, and a status has no time", prefix, epoch.ValidUntil, latest.Revision()))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ends at %d as of revision %d, and a status has no time", prefix, epoch.ValidUntil, latest))
 		case epoch.ValidUntil != 0 && r.Checkpoint.Time > epoch.ValidUntil:
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ended at %d, before the outcome, as of revision %d", prefix, epoch.ValidUntil, latest.Revision()))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ended at %d, before the outcome, as of revision %d", prefix, epoch.ValidUntil, latest))
 		}
 	}
+}
+
+// findLatestEpoch returns an epoch from the latest of registries that has it, with that registry's
+// revision. An element of registries may be nil or partial.
+func findLatestEpoch(
+	keySetName string, number uint32, registries ...*registry.Registry,
+) (epoch *registry.Epoch, revision uint64) {
+	for _, candidate := range registries {
+		if candidate == nil || candidate.Revision() < revision {
+			continue
+		}
+		if keySet := candidate.GetKeySet(keySetName); keySet != nil && keySet.GetEpoch(number) != nil {
+			epoch, revision = keySet.GetEpoch(number), candidate.Revision()
+		}
+	}
+	return epoch, revision
 }

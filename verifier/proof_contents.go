@@ -15,7 +15,7 @@ type ProofKind string
 const (
 	// KindJourney shows a message, every hop of the deciding attempt, and the outcome.
 	KindJourney ProofKind = "journey"
-	// KindStatus shows only the destination's verdict about a message ID.
+	// KindStatus shows only a certified verdict about a message.
 	KindStatus ProofKind = "status"
 )
 
@@ -25,7 +25,12 @@ type Contents struct {
 	ID   ir.MessageID
 	// Outcome has no Result in a status proof.
 	Outcome ir.Outcome
-	// Registry is at the proof's last revision. It holds the keys of the certificate.
+	// Digest is the message's digest. It is zero for a status that binds none; see ir.Status.
+	Digest ir.Hash
+	// BySource marks a status that the source certifies, and not the destination.
+	BySource bool
+	// Registry is at the proof's last revision. It holds the keys of the certificate. In format
+	// version 2, it and DecisionRegistry are partial; see registry.Registry.OpenExcerpts.
 	Registry *registry.Registry
 
 	// The remaining fields are set for KindJourney only.
@@ -44,20 +49,50 @@ func OpenProof(trusted *registry.Registry, proof *ir.Proof) (*Contents, error) {
 	if proof == nil || (proof.Journey == nil) == (proof.Status == nil) {
 		return nil, ir.Errorf(ir.CodeMalformed, "a proof must have either a journey or a status")
 	}
-	known := trusted.Revisions()
-	for index := range min(len(known), len(proof.Revisions)) {
-		if !bytes.Equal(known[index], proof.Revisions[index]) {
-			return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof's revision %d differs from the verifier's revision %d", index+1, index+1)
-		}
-	}
+	var decidingNumber uint64
 	if proof.Journey != nil {
-		return openJourney(trusted, proof)
+		decidingNumber = proof.Journey.Revision
 	}
-	embedded, err := applyRevisions(proof.Revisions, trusted)
+	deciding, last, err := OpenRevisions(trusted, proof.Version, proof.Revisions, decidingNumber)
 	if err != nil {
 		return nil, err
 	}
-	return &Contents{Kind: KindStatus, ID: proof.Status.ID, Outcome: ir.Outcome{Verdict: proof.Status.Verdict}, Registry: embedded}, nil
+	if deciding == nil {
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "the outcome was decided at revision %d, which the proof lacks",
+			decidingNumber)
+	}
+	if status := proof.Status; status != nil {
+		return &Contents{
+			Kind: KindStatus, ID: status.ID, Outcome: ir.Outcome{Verdict: status.Verdict},
+			Digest: status.Digest, BySource: status.BySource, Registry: last,
+		}, nil
+	}
+	return openJourney(proof.Journey, deciding, last)
+}
+
+// OpenRevisions verifies the revisions of a proof with the format version. It returns the registry
+// at decidingNumber, or nil if they lack that revision, and the registry at the last one.
+func OpenRevisions(
+	trusted *registry.Registry, version byte, revisions [][]byte, decidingNumber uint64,
+) (deciding, last *registry.Registry, err error) {
+	if version == ir.ProofVersion {
+		return trusted.OpenExcerpts(revisions, decidingNumber)
+	}
+	known := trusted.Revisions()
+	for index := range min(len(known), len(revisions)) {
+		if !bytes.Equal(known[index], revisions[index]) {
+			return nil, nil, ir.Errorf(ir.CodeInvalidRevision,
+				"the proof's revision %d differs from the verifier's revision %[1]d", index+1)
+		}
+	}
+	if deciding, err = applyRevisions(revisions[:min(decidingNumber, uint64(len(revisions)))], trusted); err != nil {
+		return nil, nil, err
+	}
+	last, err = applyRevisions(revisions, trusted, deciding)
+	if deciding.Revision() != decidingNumber {
+		deciding = nil
+	}
+	return deciding, last, err
 }
 
 // applyRevisions returns the registry after revisions. It starts from the latest of candidates
@@ -72,32 +107,31 @@ func applyRevisions(revisions [][]byte, candidates ...*registry.Registry) (*regi
 	return start.ApplyAll(revisions[start.Revision():])
 }
 
-func openJourney(trusted *registry.Registry, proof *ir.Proof) (contents *Contents, err error) {
-	journey := proof.Journey
-	if journey.Revision > uint64(len(proof.Revisions)) {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "the outcome was decided at revision %d, and the proof has %d revisions",
-			journey.Revision, len(proof.Revisions))
-	}
-	contents = &Contents{Kind: KindJourney, Outcome: journey.Outcome, Checkpoint: journey.Checkpoint}
-	if contents.DecisionRegistry, err = applyRevisions(proof.Revisions[:journey.Revision], trusted); err != nil {
-		return nil, err
-	}
-	if contents.Registry, err = applyRevisions(proof.Revisions, trusted, contents.DecisionRegistry); err != nil {
-		return nil, err
-	}
-	packets, err := ir.DecodeBundle(trusted.Network(), journey.Bundle)
+func decodePacket(network ir.Hash, journey *ir.Journey) (*ir.Packet, ir.Header, error) {
+	packets, err := ir.DecodeBundle(network, journey.Bundle)
 	if err != nil {
-		return nil, ir.AsError(err, ir.CodeMalformed)
+		return nil, ir.Header{}, ir.AsError(err, ir.CodeMalformed)
 	}
 	if len(packets) != 1 {
-		return nil, ir.Errorf(ir.CodeMalformed, "the journey has %d packets, expected 1", len(packets))
+		return nil, ir.Header{}, ir.Errorf(ir.CodeMalformed, "the journey has %d packets, expected 1", len(packets))
 	}
-	contents.Packet = packets[0]
-	if contents.Header, err = ir.DecodeHeader(contents.Packet.Header); err != nil {
-		return nil, ir.Errorf(ir.CodeMalformed, "message header: %v", err)
+	header, err := ir.DecodeHeader(packets[0].Header)
+	if err != nil {
+		return nil, header, ir.Errorf(ir.CodeMalformed, "message header: %v", err)
 	}
-	contents.ID = contents.Header.ID
-	leaf := journey.Outcome.Hash(contents.Packet, journey.Revision)
+	return packets[0], header, nil
+}
+
+func openJourney(journey *ir.Journey, deciding, last *registry.Registry) (*Contents, error) {
+	packet, header, err := decodePacket(last.Network(), journey)
+	if err != nil {
+		return nil, err
+	}
+	contents := &Contents{
+		Kind: KindJourney, ID: header.ID, Outcome: journey.Outcome, Digest: packet.Digest, Registry: last,
+		DecisionRegistry: deciding, Header: header, Packet: packet, Checkpoint: journey.Checkpoint,
+	}
+	leaf := journey.Outcome.Hash(packet, journey.Revision, deciding.GetRevisionDigest())
 	if contents.Checkpoint.Root, err = merkle.ComputeProofRoot(journey.OutcomeProof, leaf, ir.MaxProofDepth); err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "the outcome's Merkle proof: %v", err)
 	}

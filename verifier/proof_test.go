@@ -128,7 +128,7 @@ func TestCertificateRevokedByAnEmbeddedRevisionFails(t *testing.T) {
 	n := forgetest.New(t)
 	proof := n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)
 	n.Rotate(0, "b-validator")
-	proof.Revisions = n.Registry.Revisions()
+	proof.Version, proof.Revisions = 1, n.Registry.Revisions()
 	if _, err := verifier.VerifyProof(n.Registry.Genesis(), protocols, proof); ir.GetCode(err) != ir.CodeInactiveProfile {
 		t.Fatalf("got %v", err)
 	}
@@ -155,7 +155,11 @@ func FuzzVerifyProof(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		report, err := verifyBinary(genesis, encoded)
-		if err == nil && !statements[string(report.Checkpoint.Encode())] && !statements[string(ir.Status{ID: report.ID, Verdict: report.Outcome.Verdict}.Encode())] {
+		if err != nil {
+			return
+		}
+		status := ir.Status{ID: report.ID, Verdict: report.Outcome.Verdict, Digest: report.Digest, BySource: report.BySource}
+		if !statements[string(report.Checkpoint.Encode())] && !statements[string(status.Encode())] {
 			t.Fatalf("a proof of an unsigned statement verifies: %x", encoded)
 		}
 	})

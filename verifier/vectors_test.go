@@ -98,7 +98,7 @@ func computeHashes(t *testing.T, n *forgetest.Network, journey *ir.Journey) map[
 		})
 	}
 	outcomeLeaf := hashParts(0x08, digest, previous, encodeUint(journey.Revision), journey.Outcome.Append(nil))
-	if ir.Hash(outcomeLeaf) != journey.Outcome.Hash(packet, journey.Revision) {
+	if ir.Hash(outcomeLeaf) != journey.Outcome.Hash(packet, journey.Revision, ir.Hash{}) {
 		t.Error("the outcome leaf differs from the specification's")
 	}
 	return map[string]any{

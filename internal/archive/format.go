@@ -128,7 +128,7 @@ func readContents(reader *wire.Reader) contents {
 // record is one block's history with all that its proofs need besides the registry.
 type record struct {
 	contents
-	// revisionCount is how many signed revisions those proofs carry.
+	// revisionCount is how many signed revisions those proofs depend on.
 	revisionCount uint64
 	certificate   ir.Quorum
 	// history is an encoded ir.History.

@@ -60,8 +60,11 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	if position < 0 {
 		return nil, ir.Errorf(ir.CodeMalformed, "record %d of ledger %s lists %s but does not hold it", found.index, destination.Name, name)
 	}
-	proof := &ir.Proof{Revisions: r.Registry.Revisions()[:found.revisionCount], Certificate: found.certificate}
+	proof := &ir.Proof{Certificate: found.certificate}
 	if proof.Journey, err = history.BuildJourney(position); err == nil {
+		err = verifier.AttachRegistry(r.Registry, protocols, proof)
+	}
+	if err == nil {
 		_, err = verifier.VerifyProof(r.Registry.Genesis(), protocols, proof)
 	}
 	if err != nil {

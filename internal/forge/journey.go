@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 // transitTime is the time between a checkpoint and its receipt, besides any challenge window.
@@ -73,18 +75,27 @@ func (f Forge) Carry(start Position, packets ...*ir.Packet) (*Traversal, error) 
 // ProveJourney returns the proof of the first of decisions, which are the decisions of the block
 // at checkpoint under the forge's registry. It ignores the checkpoint's root.
 func (f Forge) ProveJourney(checkpoint ir.Checkpoint, decisions ...ir.Decision) (*ir.Proof, error) {
-	history := ir.History{Checkpoint: checkpoint, Revision: f.Registry.Revision(), Decisions: decisions}
+	history := ir.History{
+		Checkpoint: checkpoint, Decisions: decisions,
+		Revision: f.Registry.Revision(), RevisionDigest: f.Registry.GetRevisionDigest(),
+	}
 	history.OutcomesProof = ir.SealCheckpoint(&history.Checkpoint, nil, history.ComputeLeaves())
 	journey, err := history.BuildJourney(0)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := f.Certify(checkpoint.Ledger, journey.Checkpoint)
-	return &ir.Proof{Revisions: f.Registry.Revisions(), Journey: journey, Certificate: certificate}, err
+	return f.CompleteProof(checkpoint.Ledger, &ir.Proof{Journey: journey})
 }
 
 // ProveStatus returns the proof of status.
 func (f Forge) ProveStatus(status ir.Status) (*ir.Proof, error) {
-	certificate, err := f.Certify(status.ID.Destination, status)
-	return &ir.Proof{Revisions: f.Registry.Revisions(), Status: &status, Certificate: certificate}, err
+	return f.CompleteProof(status.GetSigner(), &ir.Proof{Status: &status})
+}
+
+// CompleteProof adds the certificate of signer and the revisions to proof, and returns it.
+func (f Forge) CompleteProof(signer ir.LedgerID, proof *ir.Proof) (_ *ir.Proof, err error) {
+	if proof.Certificate, err = f.Certify(signer, proof.GetStatement()); err != nil {
+		return nil, err
+	}
+	return proof, verifier.AttachRegistry(f.Registry, standard.NewSet(), proof)
 }

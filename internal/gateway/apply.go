@@ -117,7 +117,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 	}
 	history := ir.History{
 		Checkpoint: ir.Checkpoint{Ledger: g.config.Ledger, Height: g.state.Height, Time: g.state.Time},
-		Revision:   g.registry.Revision(), Decisions: g.block.decisions,
+		Revision:   g.registry.Revision(), RevisionDigest: g.registry.GetRevisionDigest(), Decisions: g.block.decisions,
 	}
 	history.OutcomesProof = ir.SealCheckpoint(&history.Checkpoint, deliveries, history.ComputeLeaves())
 	statement := history.Checkpoint.Encode()

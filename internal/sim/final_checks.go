@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -108,7 +107,9 @@ func (s *simulation) verifyOutcome(l *ledgerState, id ir.MessageID) error {
 	if !s.World.RunUntil(func() bool { return isDone }, time.Minute) || refusal != nil {
 		return fmt.Errorf("%s did not certify the proof: %w", name, refusal)
 	}
-	proof.Revisions = slices.Clone(s.operator.registry.Revisions())
+	if err := verifier.AttachRegistry(s.operator.registry, s.Protocols, proof); err != nil {
+		return err
+	}
 	report, err := verifier.VerifyProof(s.Registry, s.Protocols, proof)
 	if err != nil {
 		return err

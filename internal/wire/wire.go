@@ -88,6 +88,15 @@ func (r *Reader) Version(expected byte) {
 	}
 }
 
+// VersionUpTo reads a format version byte and fails unless it is from 1 to newest.
+func (r *Reader) VersionUpTo(newest byte) byte {
+	version := r.Byte()
+	if version == 0 || version > newest {
+		r.Fail("format version %d, expected 1 to %d", version, newest)
+	}
+	return version
+}
+
 // Bool reads one byte that must be 0 or 1.
 func (r *Reader) Bool() bool {
 	value := r.Byte()

@@ -22,15 +22,23 @@ const maxManifestSize = 64 << 20
 // NewCommands returns the verify command.
 func NewCommands(c *command.Context) []*cobra.Command {
 	var manifestPath string
+	var expectedDigest ir.Hash
 	verify := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a proof offline",
 		Long: "Check a proof from `hopgate proof`, in the JSON or the binary form. FILE may be - for standard input.\n" +
 			"The root of trust is --manifest, or else the network directory's manifest and revisions.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error { return runVerify(c, arguments[0], manifestPath) },
+		RunE: func(running *cobra.Command, arguments []string) error {
+			if running.Flags().Changed("digest") && expectedDigest == (ir.Hash{}) {
+				return command.UsageErrorf("--digest is zero, which is the digest of no message")
+			}
+			return runVerify(c, arguments[0], manifestPath, expectedDigest)
+		},
 	}
 	verify.Flags().StringVar(&manifestPath, "manifest", "", "the network's manifest.json")
+	verify.Flags().Func("digest", "refuse a proof that is not of the message with this `digest`",
+		func(text string) error { return expectedDigest.UnmarshalText([]byte(text)) })
 	return []*cobra.Command{verify}
 }
 
@@ -38,6 +46,8 @@ type validResult struct {
 	Valid    bool                 `json:"valid"`
 	Kind     verifier.ProofKind   `json:"kind"`
 	ID       string               `json:"id"`
+	Digest   ir.Hash              `json:"digest,omitzero"`
+	BySource bool                 `json:"by_source,omitzero"`
 	Status   string               `json:"status"`
 	Verdict  string               `json:"verdict"`
 	Time     ir.Time              `json:"time,omitempty"`
@@ -50,7 +60,7 @@ type invalidResult struct {
 	Error *ir.Error `json:"error"`
 }
 
-func runVerify(c *command.Context, proofPath, manifestPath string) error {
+func runVerify(c *command.Context, proofPath, manifestPath string, expectedDigest ir.Hash) error {
 	trusted, err := loadRegistry(c, manifestPath)
 	if err != nil {
 		return err
@@ -65,6 +75,9 @@ func runVerify(c *command.Context, proofPath, manifestPath string) error {
 	var report *verifier.Report
 	if err == nil {
 		report, err = verifier.VerifyProof(trusted, standard.NewSet(), proof)
+	}
+	if err == nil && expectedDigest != (ir.Hash{}) && report.Digest != expectedDigest {
+		err = ir.Errorf(ir.CodeInvalidOutcome, "%s, expected the digest %s", describeDigest(report), expectedDigest)
 	}
 	if err == nil {
 		return printReport(c, report)
@@ -95,6 +108,17 @@ func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, 
 	return registry.New(manifest)
 }
 
+// describeDigest says which message under its ID a proof is about.
+func describeDigest(report *verifier.Report) string {
+	switch {
+	case report.BySource:
+		return "the proof binds no digest: it is of the message that the source saved under this ID"
+	case report.Digest == ir.Hash{}:
+		return "the proof binds no digest: it is of the message that the destination decided under this ID"
+	}
+	return "the message's digest is " + report.Digest.String()
+}
+
 func formatTime(value ir.Time) string { return value.Std().UTC().Format(time.RFC3339Nano) }
 
 func printReport(c *command.Context, report *verifier.Report) error {
@@ -103,6 +127,8 @@ func printReport(c *command.Context, report *verifier.Report) error {
 		Valid:    true,
 		Kind:     report.Kind,
 		ID:       report.Registry.FormatMessageID(report.ID),
+		Digest:   report.Digest,
+		BySource: report.BySource,
 		Status:   verdict.GetStatus(),
 		Verdict:  verdict.String(),
 		Time:     report.Checkpoint.Time,
@@ -115,13 +141,19 @@ func printReport(c *command.Context, report *verifier.Report) error {
 		fmt.Fprintf(&text, " (%s)", verdict)
 	}
 	if report.Kind == verifier.KindStatus {
-		text.WriteString("\n  the destination's validators certify the verdict; this kind of proof has no hops and no payload")
+		signer := "destination"
+		if report.BySource {
+			signer = "source"
+		}
+		fmt.Fprintf(&text, "\n  the %s's validators certify the verdict; this kind of proof has no hops and no payload",
+			signer)
 	} else {
 		fmt.Fprintf(&text, " at %s", formatTime(result.Time))
 	}
 	for index, hop := range report.Hops {
 		fmt.Fprintf(&text, "\n  hop %d: %s -> %s, %s, threshold %d, received %s", index+1, hop.From, hop.To, hop.Protocol, hop.Threshold, formatTime(hop.ReceivedAt))
 	}
+	text.WriteString("\n  " + describeDigest(report))
 	for _, warning := range report.Warnings {
 		c.Logf("warning: %s", warning)
 	}

@@ -235,7 +235,8 @@ func (n *Network) Prove(id ir.MessageID) *ir.Proof {
 	if refusal != nil {
 		n.t.Fatal(refusal)
 	}
-	proof.Revisions, proof.Certificate = n.Registry.Revisions(), destination.certify(proof.GetStatement())
+	proof.Certificate = destination.certify(proof.GetStatement())
+	n.check(verifier.AttachRegistry(n.Registry, standard.NewSet(), proof))
 	return proof
 }
 
