@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -19,7 +18,7 @@ const (
 
 // subscriber is an agent that gets a leader's keep-alives and the publications on its topics.
 type subscriber struct {
-	name              string
+	agentRoute
 	topics            []byte
 	expiresAt, sentAt time.Duration
 	deferredFrames    [][]byte
@@ -30,25 +29,27 @@ type topicData struct {
 	data  []byte
 }
 
-func (r *Replica) receiveRequest(from string, frame []byte) error {
+func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 	request, err := clientwire.DecodeRequest(frame)
 	if err != nil {
 		return err
 	}
 	reply := func(payload []byte, refusal *ir.Error) {
 		encoded := clientwire.Reply{ID: request.ID, Err: refusal, Payload: payload}.Encode()
-		if len(encoded) > actor.MaxFrameSize {
-			refusal = ir.Errorf(ir.CodeTooLarge, "reply of %d bytes exceeds the frame limit of %d", len(encoded), actor.MaxFrameSize)
+		if len(encoded) > clientwire.MaxFrameSize {
+			refusal = ir.Errorf(ir.CodeTooLarge, "reply of %d bytes exceeds the frame limit of %d",
+				len(encoded), clientwire.MaxFrameSize)
 			encoded = clientwire.Reply{ID: request.ID, Err: refusal}.Encode()
 		}
-		r.env.Send(from, encoded)
+		r.sendToAgent(from, encoded)
 	}
 	switch {
 	case request.Ledger != r.config.Ledger:
-		reply(nil, ir.Errorf(ir.CodeUnknownLedger, "replica %s belongs to ledger %d, not %d", r.self.name, r.config.Ledger, request.Ledger))
-	case !r.proposer.isActive:
+		reply(nil, ir.Errorf(ir.CodeUnknownLedger, "replica %s belongs to ledger %d, not %d",
+			r.self.name, r.config.Ledger, request.Ledger))
+	case !r.proposer.isActive || request.Kind == clientwire.KindProbe:
 		// The client repeats other requests at the leader by itself.
-		r.env.Send(from, r.encodeStatus())
+		r.sendToAgent(from, r.encodeStatus())
 		if request.Kind == clientwire.KindSubmit {
 			reply(nil, r.newNotLeaderError())
 		}
@@ -57,13 +58,32 @@ func (r *Replica) receiveRequest(from string, frame []byte) error {
 			reply(nil, refusal)
 		}
 	case request.Kind == clientwire.KindQuery:
-		reply(r.machine.Query(request.Payload))
+		r.answerWhenCurrent(from, reply, func() { reply(r.machine.Query(request.Payload)) })
 	case request.Kind == clientwire.KindCertify:
-		r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) { reply(certificate.Append(nil), refusal) })
+		r.answerWhenCurrent(from, reply, func() {
+			r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) {
+				reply(certificate.Append(nil), refusal)
+			})
+		})
 	default:
 		return r.subscribe(from, request.Payload)
 	}
 	return nil
+}
+
+// answerWhenCurrent calls answer once this leader has applied every block that any replica has. An older state
+// would, for example, make a watcher challenge the claim of a checkpoint that it lacks.
+func (r *Replica) answerWhenCurrent(from agentRoute, reply func([]byte, *ir.Error), answer func()) {
+	r.readByLease(func(_ statemachine.Machine, err *ir.Error) {
+		switch {
+		case !r.proposer.isActive:
+			r.sendToAgent(from, r.encodeStatus())
+		case err != nil:
+			reply(nil, err)
+		default:
+			answer()
+		}
+	})
 }
 
 func (r *Replica) encodeStatus() []byte {
@@ -71,30 +91,33 @@ func (r *Replica) encodeStatus() []byte {
 	if r.leader != nil && (r.leader != r.self || r.proposer.isActive) {
 		status.Leader = uint64(r.leader.index) + 1
 	}
+	if r.proposer.isActive {
+		status.Time = clampDuration(r.env.Elapsed()+r.clock.stampOffset, 0, maxClockValue)
+	}
 	return status.Encode()
 }
 
-func (r *Replica) subscribe(name string, topics []byte) error {
+func (r *Replica) subscribe(route agentRoute, topics []byte) error {
 	if len(topics) > maxTopicCount {
 		return fmt.Errorf("%d topics exceed the limit of %d", len(topics), maxTopicCount)
 	}
-	index := slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == name })
+	index := slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == route.name })
 	if index < 0 {
 		index = len(r.subscribers)
 		if index >= maxSubscriberCount {
 			return fmt.Errorf("the limit of %d subscribers is reached", maxSubscriberCount)
 		}
-		r.subscribers = append(r.subscribers, &subscriber{name: name})
+		r.subscribers = append(r.subscribers, &subscriber{})
 	}
 	renewed := r.subscribers[index]
-	renewed.topics, renewed.expiresAt = topics, r.env.Elapsed()+subscriptionLease
+	renewed.agentRoute, renewed.topics, renewed.expiresAt = route, topics, r.env.Elapsed()+subscriptionLease
 	r.sendToSubscriber(renewed, r.encodeStatus())
 	return nil
 }
 
 func (r *Replica) sendToSubscriber(receiver *subscriber, frame []byte) {
 	receiver.sentAt = r.env.Elapsed()
-	r.env.Send(receiver.name, frame)
+	r.sendToAgent(receiver.agentRoute, frame)
 }
 
 // keepSubscribersAlive drops the expired subscribers and sends the deferred publications, or the status to a quiet one.
@@ -151,7 +174,7 @@ func (r *Replica) publish(ended *publication) {
 		}.Encode()
 		for _, receiver := range r.subscribers {
 			switch {
-			case len(frame) > actor.MaxFrameSize || !slices.Contains(receiver.topics, byte(output.topic)):
+			case len(frame) > clientwire.MaxFrameSize || !slices.Contains(receiver.topics, byte(output.topic)):
 			case output.topic >= statemachine.FirstDeferredTopic:
 				receiver.deferredFrames = append(receiver.deferredFrames, frame)
 			default:

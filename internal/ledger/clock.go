@@ -8,7 +8,7 @@ import (
 
 // The ledger's time follows the lower median of all members' wall clocks, silent members included.
 // It runs on the leader's monotonic clock, passes from leader to leader, and steps only when the
-// samples prove that the median is elsewhere. journal/block-time.md has the argument.
+// samples prove that the median is elsewhere and stepLimit permits it. journal/block-time.md has the argument.
 
 const (
 	// maxClockLead bounds how far a leader's own clock can move finality beyond what the median is
@@ -42,6 +42,11 @@ type quorumClock struct {
 	steppedTo time.Duration
 	// corrections is set on a leader.
 	corrections clockCorrections
+	// hasUnsavedStep asks for a block, because a restart needs the current corrections to keep the time.
+	hasUnsavedStep bool
+	limit          stepLimit
+	// refusedStep is the distance to the median on a leader that does not follow it, or else 0.
+	refusedStep time.Duration
 	isKnown     bool
 	// isMedian is true once this replica has computed the offsets as the current leader.
 	isMedian bool
@@ -88,6 +93,7 @@ func (c *quorumClock) followLeader(leader *memberClock) {
 			value:     low - min(reading.nextFinalityLag, reading.ledgerTime),
 			startedAt: reading.elapsed - reading.nextOffsetAge - leader.monotonic.low,
 		},
+		limit:   stepLimit{gain: min(reading.gain, maxClockStep), updatedAt: reading.elapsed - leader.monotonic.low},
 		isKnown: true,
 	}
 }
@@ -102,16 +108,30 @@ func (r *Replica) updateQuorumClock() {
 
 func (r *Replica) getMedianRank() int { return (len(r.members) - 1) / 2 }
 
+// getMedianBounds requires the clocks of a majority. The unknown ones may all be behind them, or all ahead.
+func (r *Replica) getMedianBounds(clocks *sortedBounds) (low, high time.Duration) {
+	rank, unknownCount := r.getMedianRank(), len(r.members)-clocks.count
+	return clocks.lows[rank-unknownCount], clocks.highs[rank]
+}
+
+// getStartRank returns the rank, among clockCount clocks, of a new leader's estimate of the median. Unknown
+// clocks count as ahead, so that their first samples cause a backward step, which shortens no window. The
+// highest clock is excluded, because it may be wrong.
+func (r *Replica) getStartRank(clockCount int) int {
+	return min(r.getMedianRank(), max(clockCount-2, 0))
+}
+
 func (r *Replica) updateLeaderClock() {
 	c, now := &r.clock, r.sampleOwnClock()
 	if !c.isMedian && !r.startLeaderClock(now) {
 		return
 	}
 	minSampledAt := now - maxSampleAge
-	if clocks := r.sortWallClocks(minSampledAt, r.findOutlier(minSampledAt)); clocks.count >= r.majority {
-		// The unknown clocks may all be behind the known ones, or all ahead.
-		rank, unknownCount := r.getMedianRank(), len(r.members)-clocks.count
-		c.clampToMedian(clocks.lows[rank-unknownCount], clocks.highs[rank])
+	if clocks := r.sortWallClocks(minSampledAt, r.findOutlier(minSampledAt), nil); clocks.count >= r.majority {
+		previousStep := c.refusedStep
+		low, high := r.getMedianBounds(&clocks)
+		c.followMedian(low, high, now)
+		r.logRefusedStep(previousStep)
 	}
 	r.updateClockCorrections(minSampledAt)
 	previousOffset := c.offset
@@ -141,14 +161,16 @@ func (r *Replica) hasEnoughSamples(clocks *sortedBounds) bool {
 // samples, it uses its estimate of the median, clamped to the bounds of the time that it inherits.
 // It returns false while it lacks samples.
 func (r *Replica) startLeaderClock(now time.Duration) bool {
-	c, clocks := &r.clock, r.sortWallClocks(0, nil)
+	c, clocks := &r.clock, r.sortWallClocks(0, nil, nil)
 	if !r.hasEnoughSamples(&clocks) {
 		return false
 	}
-	// Unknown clocks count as ahead, so that their first samples cause a backward step, which
-	// shortens no window. maxRank excludes the highest clock, which may be wrong.
-	maxRank := max(clocks.count-2, 0)
-	rank := min(r.getMedianRank(), maxRank)
+	corrections, lastBlockTime := r.loadClockCorrections()
+	isLowerBound := false
+	if !c.isKnown {
+		clocks, isLowerBound = r.restoreClocks(clocks, corrections, toClockValue(lastBlockTime)-now)
+	}
+	rank := r.getStartRank(clocks.count)
 	low, high := clocks.lows[rank], clocks.highs[rank]
 	minStampOffset, maxStampOffset := low, high
 	if c.isKnown {
@@ -156,14 +178,18 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 		low, high = clampDuration(low, minStampOffset, maxStampOffset), clampDuration(high, minStampOffset, maxStampOffset)
 	} else {
 		// The blocks in the log may have the time of another clock than the median.
-		c.offset, c.maxOffset = clocks.lows[0]-restartMargin, clocks.highs[maxRank]
+		c.offset, c.maxOffset = clocks.lows[0]-restartMargin, clocks.highs[max(clocks.count-2, 0)]
+		if isLowerBound {
+			// Any block in the log may have been applied, so reads wait for all of them.
+			c.maxOffset = max(c.maxOffset, high+maxClockStep+r.config.FinalityDelay.Std())
+		}
 		c.nextOffset = pendingOffset{low, now}
 	}
 	if r.log.last.index <= 1 {
 		c.warmupOffset, c.warmupEnd = high-maxClockLead, now+clockWarmup
 	}
 	c.ledgerOffset, c.stampOffset = low, low
-	c.corrections = r.loadClockCorrections()
+	c.corrections = corrections
 	if ownOffset, isValid := fitToBounds(r.self.clock.wall.low+c.corrections[r.self.index], minStampOffset, maxStampOffset); isValid {
 		c.stampOffset = ownOffset
 		if ownOffset <= low+maxClockLead {
@@ -171,6 +197,8 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 		}
 	}
 	c.maxOffset = max(c.maxOffset, c.stampOffset)
+	// A step within the error of the first estimate corrects a measurement, not a clock.
+	c.limit.allowStep(maxStampOffset-minStampOffset, now)
 	c.isKnown, c.isMedian = true, true
 	c.nextMaxOffset = pendingOffset{c.stampOffset, now}
 	return true

@@ -44,20 +44,22 @@ func fitToBounds(value, low, high time.Duration) (time.Duration, bool) {
 	return clampDuration(value, low, high), value >= low-maxCorrectionError && value <= high+maxCorrectionError
 }
 
-// loadClockCorrections returns a copy of the corrections of the log's last block, one per member.
-func (r *Replica) loadClockCorrections() clockCorrections {
-	stored := r.applied.corrections
+// loadClockCorrections returns a copy of the corrections of the log's last block, one per member, and
+// that block's time.
+func (r *Replica) loadClockCorrections() (clockCorrections, ir.Time) {
+	stored, blockTime := r.applied.corrections, r.applied.time
 	for index := r.log.last.index; index > r.applied.index; index-- {
 		entries, err := r.log.Entries(index, index+1, maxBlockSize)
 		checkError(err)
 		if data := entries[0].GetData(); len(data) > 0 {
-			_, stored = decodeBlock(0, data)
+			block, corrections := decodeBlock(0, data)
+			stored, blockTime = corrections, block.Time
 			break
 		}
 	}
 	corrections := make(clockCorrections, len(r.members))
 	copy(corrections, stored)
-	return corrections
+	return corrections, blockTime
 }
 
 // updateClockCorrections makes the least change that agrees with the wall clocks sampled at or after
@@ -69,10 +71,13 @@ func (r *Replica) updateClockCorrections(minSampledAt time.Duration) {
 			low := clampDuration(c.stampOffset-bounds.high, -maxClockValue, maxClockValue)
 			high := clampDuration(c.stampOffset-bounds.low, low, maxClockValue)
 			correction, isValid := fitToBounds(c.corrections[index], low, high)
-			if !isValid {
-				correction = clampDuration(0, low, high)
+			if isValid {
+				c.corrections[index] = correction
+				continue
 			}
-			c.corrections[index] = correction
+			hadStep := c.corrections.hasStep(r.getMedianRank())
+			c.corrections[index] = clampDuration(0, low, high)
+			c.hasUnsavedStep = c.hasUnsavedStep || hadStep || c.corrections.hasStep(r.getMedianRank())
 		}
 	}
 }

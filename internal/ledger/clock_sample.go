@@ -28,16 +28,23 @@ type clockReading struct {
 	// echo is a lower bound of the receiver's monotonic time when the frame was sent.
 	echo time.Duration
 	wall time.Duration
+	// A sender that knows the ledger's time and does not lead has it in [knownTime, knownTime+knownTimeError].
+	knownTime, knownTimeError time.Duration
 	// ledgerTime and the following fields are 0 unless the sender leads.
 	ledgerTime time.Duration
 	// The sender's quorumClock has offset and nextOffset finalityLag and nextFinalityLag below
 	// ledgerOffset, and stampOffset and maxOffset stampLead and readLead above it. nextOffset started
 	// nextOffsetAge ago.
 	finalityLag, nextFinalityLag, nextOffsetAge, stampLead, readLead time.Duration
+	// gain is that of the sender's stepLimit.
+	gain time.Duration
 }
 
-func (c *clockReading) listFields() [9]*time.Duration {
-	return [...]*time.Duration{&c.elapsed, &c.echo, &c.wall, &c.ledgerTime, &c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead}
+func (c *clockReading) listFields() [12]*time.Duration {
+	return [...]*time.Duration{
+		&c.elapsed, &c.echo, &c.wall, &c.knownTime, &c.knownTimeError, &c.ledgerTime,
+		&c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead, &c.gain,
+	}
 }
 
 func (c clockReading) append(frame []byte) []byte {
@@ -76,6 +83,10 @@ func (b *offsetBounds) isSampledSince(minSampledAt time.Duration) bool {
 // memberClock is what a replica has measured of a member's clocks.
 type memberClock struct {
 	wall, monotonic offsetBounds
+	// ledger is the ledger's time as the member knew it in its last frame with a knownTime.
+	ledger offsetBounds
+	// minSentAt is a lower bound of the local monotonic time at which the member sent its last frame.
+	minSentAt time.Duration
 	// leaderReading is the newest reading that the member sent as a leader.
 	leaderReading clockReading
 	// elapsed is the member's monotonic time in its last frame, which arrived at monotonic.sampledAt.
@@ -87,15 +98,30 @@ func (c *memberClock) addReading(reading clockReading, isEchoValid bool, now tim
 	if isEchoValid {
 		minSentAt = min(reading.echo, now)
 	}
-	c.elapsed = reading.elapsed
+	c.elapsed, c.minSentAt = reading.elapsed, 0
 	c.monotonic.addSample(reading.elapsed-now, reading.elapsed-minSentAt, now)
 	if isEchoValid {
 		c.wall.addSample(reading.wall-now, reading.wall-minSentAt, now)
+		c.minSentAt = minSentAt
+		if reading.knownTime > 0 {
+			high := min(reading.knownTime+reading.knownTimeError, maxClockValue) - minSentAt
+			c.ledger = offsetBounds{low: reading.knownTime - now, high: high, sampledAt: now, isKnown: true}
+		}
 	}
 	newest := &c.leaderReading
 	if reading.ledgerTime > 0 && (reading.elapsed > newest.elapsed || reading.elapsed == newest.elapsed && reading.ledgerTime <= newest.ledgerTime) {
 		*newest = reading
 	}
+}
+
+// getSuspendedTime returns for how long at most the local monotonic clock has stopped since the previous
+// reading, as in a suspended virtual machine. It is 0 unless reading proves a stop: no monotonic clock jumps.
+func (c *memberClock) getSuspendedTime(reading clockReading, now time.Duration) time.Duration {
+	bounds, low := &c.monotonic, reading.elapsed-now
+	if !bounds.isKnown || low <= bounds.high+(now-bounds.sampledAt)/driftDivisor {
+		return 0
+	}
+	return low - bounds.low
 }
 
 func clampDuration(value, low, high time.Duration) time.Duration { return min(max(value, low), high) }
@@ -126,6 +152,9 @@ func (r *Replica) readClock(peer *member) clockReading {
 		reading.nextOffsetAge = reading.elapsed - c.nextOffset.startedAt
 		reading.stampLead = c.stampOffset - c.ledgerOffset
 		reading.readLead = c.maxOffset - c.ledgerOffset
+		reading.gain = c.limit.gain
+	} else if c.isKnown {
+		reading.knownTime, reading.knownTimeError = reading.elapsed+c.ledgerOffset, c.stampOffset-c.ledgerOffset
 	}
 	return reading
 }
@@ -138,11 +167,18 @@ type sortedBounds struct {
 }
 
 // sortWallClocks returns the wall clocks sampled at or after minSampledAt, without that of
-// excluded, which may be nil.
-func (r *Replica) sortWallClocks(minSampledAt time.Duration, excluded *member) (sorted sortedBounds) {
+// excluded and with corrections added. Both may be nil.
+func (r *Replica) sortWallClocks(
+	minSampledAt time.Duration, excluded *member, corrections clockCorrections,
+) (sorted sortedBounds) {
 	for _, m := range r.members {
 		if bounds := &m.clock.wall; m != excluded && bounds.isSampledSince(minSampledAt) {
-			sorted.lows[sorted.count], sorted.highs[sorted.count] = bounds.low, bounds.high
+			var correction time.Duration
+			if corrections != nil {
+				correction = corrections[m.index]
+			}
+			sorted.lows[sorted.count] = clampDuration(bounds.low+correction, -maxClockValue, maxClockValue)
+			sorted.highs[sorted.count] = clampDuration(bounds.high+correction, -maxClockValue, maxClockValue)
 			sorted.count++
 		}
 	}

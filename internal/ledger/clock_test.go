@@ -172,17 +172,21 @@ func TestRestartsOnSlowNetworkShortenNoWindow(t *testing.T) {
 	})
 }
 
-// One follower is partitioned during each correction, and applies its blocks by the previous time.
+// One follower is partitioned during each correction, and applies its blocks by the previous time. An
+// operator accepts each correction but the first, which is small.
 func TestTimeFollowsCorrectionOfAllClocks(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) { config.FinalityDelay = 2 * ir.Second })
 		g.startReads(50 * time.Millisecond)
-		for _, base := range []time.Duration{150 * time.Millisecond, time.Hour, time.Hour - time.Second, time.Hour - 5*time.Second} {
+		for round, base := range []time.Duration{150 * time.Millisecond, time.Hour, time.Hour - time.Second, time.Hour - 5*time.Second} {
 			leader, stopLoad := g.waitForLeader(), g.startLoad(70*time.Millisecond)
 			g.world.RunFor(3 * time.Second)
 			follower := g.getOthers(leader)[0]
 			g.world.Partition(getNames(follower), getNames(g.getOthers(follower)...))
 			medianOffset := g.skewClocks(base, 100*time.Millisecond)
+			if round > 0 {
+				g.world.After(2*heartbeatInterval, g.acceptClockOffset)
+			}
 			g.world.RunFor(4 * time.Second)
 			g.world.Heal()
 			g.world.RunFor(5 * time.Second)

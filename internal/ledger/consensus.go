@@ -97,6 +97,7 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 				return fmt.Errorf("%s acknowledges something that was not sent", message.GetType())
 			}
 			peer.follower.silentTickCount = 0
+			peer.follower.confirmedAt = max(peer.follower.confirmedAt, peer.clock.minSentAt)
 			r.consensus.isProbing = message.GetReject() || message.GetType() == pb.MsgHeartbeatResp
 		}
 	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:

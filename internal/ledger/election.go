@@ -139,7 +139,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 
 // stopLeading drops everything that only a leader has.
 func (r *Replica) stopLeading() {
-	r.clock.isMedian = false
+	r.clock.isMedian, r.clock.refusedStep = false, 0
 	for _, peer := range r.peers {
 		r.abortUpload(peer)
 		peer.follower = followerState{}

@@ -9,7 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-const peerFrameVersion = 1
+const peerFrameVersion = 2
 
 // Kinds of the frames between members: their first byte.
 const (
@@ -22,6 +22,8 @@ const (
 	frameSnapshotChunk
 	frameSnapshotAck
 	frameDigest
+	frameFromAgent
+	frameToAgent
 )
 
 // member is a replica's view of a member of its ledger.
@@ -45,6 +47,8 @@ type followerState struct {
 	sentAt          time.Duration
 	sentCommit      uint64
 	silentTickCount int
+	// confirmedAt is a monotonic time at which the follower had not voted in a later term, or 0.
+	confirmedAt time.Duration
 	// fenceIndex is the first entry created after the follower asked to recover, or 0.
 	fenceIndex   uint64
 	isFenceAsked bool
@@ -73,7 +77,7 @@ type header struct {
 }
 
 // maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
-const maxHeaderSize = 241
+const maxHeaderSize = 271
 
 // startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
 func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {
@@ -107,7 +111,11 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	}
 	peer.appliedHeight = received.applied.height
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
-	peer.clock.addReading(received.clock, isForThisIncarnation, r.env.Elapsed())
+	now := r.env.Elapsed()
+	if suspendedTime := peer.clock.getSuspendedTime(received.clock, now); suspendedTime > 0 {
+		r.clock.limit.allowStep(suspendedTime, now)
+	}
+	peer.clock.addReading(received.clock, isForThisIncarnation, now)
 
 	var err error
 	switch {
@@ -121,6 +129,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receivePollReply(peer, reader)
 	case kind == frameFence:
 		err = r.receiveFence(reader)
+	case kind == frameFromAgent || kind == frameToAgent:
+		err = r.receiveAgentFrame(peer, kind, reader)
 	case r.node == nil:
 	case kind == frameSignRequest:
 		err = r.receiveSignRequest(peer, reader)

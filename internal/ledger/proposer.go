@@ -145,6 +145,10 @@ func (r *Replica) advanceProposer() {
 		if r.leader != r.self || !r.recovery.isCurrent || !r.clock.isMedian {
 			return
 		}
+		// A new leader knows which entries are committed only once one of its own term is.
+		if r.log.getTerm(r.hardState.Commit) != r.hardState.Term {
+			return
+		}
 		r.startProposer()
 	}
 	for index := range p.proposals[:len(p.proposals)-len(p.heldEntries)] {
@@ -172,7 +176,7 @@ func (r *Replica) getReplicationDeadline() time.Duration {
 
 func (r *Replica) getProposalDeadline() time.Duration {
 	switch p := &r.proposer; {
-	case len(p.transactions) > 0:
+	case len(p.transactions) > 0 || r.clock.hasUnsavedStep:
 		return p.nextBlockAt
 	case p.wake <= r.applied.time && r.applied.height > 0:
 		// Work is left over. More blocks do not help a replica that cannot keep up with them.
@@ -216,6 +220,7 @@ func (r *Replica) closeBlock() {
 		uncommittedBytes: p.size,
 		waiters:          p.waiters,
 	})
+	r.clock.hasUnsavedStep = false
 	clear(p.transactions)
 	p.transactions = p.transactions[:0]
 	p.size = 0

@@ -34,7 +34,7 @@ type readBarriers struct {
 	// batches holds, oldest first, confirmed batches, at most one that waits for its confirmation,
 	// and at most one that is open.
 	batches []*readBatch
-	// clockBatches holds the reads of ReadByClock, which need no confirmation.
+	// clockBatches holds the reads of ReadByClock and readByLease, which need no confirmation.
 	clockBatches []*readBatch
 	count        int
 	retryAt      time.Duration
@@ -76,7 +76,13 @@ func (r *Replica) ReadByClock(callerTime ir.Time, done func(machine statemachine
 		return
 	}
 	target.index = blocks[len(blocks)-1].position.index
+	r.readAtTarget(target, done)
+}
+
+// readAtTarget calls done once the machine has reached target, which needs no confirmation.
+func (r *Replica) readAtTarget(target applyTarget, done func(machine statemachine.Machine, err *ir.Error)) {
 	r.runEvent(func() {
+		b := &r.reads
 		batch := &readBatch{expiresAt: r.env.Elapsed() + readTimeout, target: target, isConfirmed: true}
 		batch.callbacks, b.clockBatches = append(batch.callbacks, done), append(b.clockBatches, batch)
 		b.count++

@@ -19,8 +19,8 @@ import (
 //     is the highest term and the floor is the most advanced log among the answers.
 //
 // The replica then counts as having voted in that term, and neither votes for nor campaigns with a
-// log that is behind the floor. journal/recovery-rule.md has the argument; models/recovery.pml
-// checks it.
+// log that is behind the floor. recovery_partial.go has a third proof for a group of four.
+// journal/recovery-rule.md has the argument; models/recovery.pml checks it.
 
 const (
 	minPollInterval = 50 * time.Millisecond
@@ -40,6 +40,9 @@ type recovery struct {
 	hasTarget    bool
 	// isDiskReset is set from a corruption until the replica is current again.
 	isDiskReset bool
+	// needsFence is set from a partial poll until the floor is a fence.
+	needsFence         bool
+	nextFenceRequestAt time.Duration
 
 	// round identifies the poll's current round. It is odd for a first round, and 0 before any.
 	round        uint64
@@ -96,7 +99,7 @@ func (r *Replica) startPoll() {
 
 // repeatPoll may lower the floor, in case the log that set it has lost entries since.
 func (r *Replica) repeatPoll() {
-	if r.recovery.floor != (logPosition{}) {
+	if r.recovery.floor != (logPosition{}) && !r.finishPartialRound() {
 		r.startPoll()
 		r.sendPolls()
 	}
@@ -105,10 +108,14 @@ func (r *Replica) repeatPoll() {
 // sendPolls also asks the members that have answered, because one of them may lead by now.
 func (r *Replica) sendPolls() {
 	for _, peer := range r.peers {
-		frame := wire.AppendUint(r.startPeerFrame(peer, framePoll, 0), r.recovery.round)
 		// A poll that succeeds at once needs no fence, and so no log entry.
-		r.env.Send(peer.name, wire.AppendBool(frame, r.node == nil && r.recovery.attemptCount > 1))
+		r.sendPoll(peer, r.node == nil && r.recovery.attemptCount > 1)
 	}
+}
+
+func (r *Replica) sendPoll(peer *member, isFenceAsked bool) {
+	frame := wire.AppendUint(r.startPeerFrame(peer, framePoll, 0), r.recovery.round)
+	r.env.Send(peer.name, wire.AppendBool(frame, isFenceAsked))
 }
 
 func (r *Replica) handlePollTimer() {
@@ -121,6 +128,9 @@ func (r *Replica) handlePollTimer() {
 			r.joinGroup("majority", term, floor)
 			return
 		}
+	}
+	if r.finishPartialRound() {
+		return
 	}
 	if now-state.loggedAt >= pollLogInterval {
 		state.loggedAt = now
@@ -179,24 +189,33 @@ func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
 		r.joinGroup("genesis", genesisTerm, logPosition{})
 		return nil
 	}
-	if len(r.getSilentMembers()) > 0 {
-		return nil
+	if len(r.getSilentMembers()) == 0 {
+		r.finishPollRound(false)
 	}
-	if !isSecondRound {
+	return nil
+}
+
+// finishPollRound starts the second round after the first, and uses the answers of the second.
+func (r *Replica) finishPollRound(isPartial bool) {
+	state := &r.recovery
+	if state.round%2 == 1 {
 		state.round++
 		r.sendPolls()
-		return nil
+		return
 	}
 	term, floor, _, emptyCount := r.summarizePoll()
+	proof := "poll"
+	if isPartial {
+		proof, state.needsFence, state.answers = "partial poll", true, nil
+	}
 	switch {
 	case emptyCount >= r.majority:
 		// A committed entry may be lost, or this is no ledger at all: only an operator can decide.
 	case r.node == nil:
-		r.joinGroup("poll", term, floor)
+		r.joinGroup(proof, term, floor)
 	case floor.isBefore(state.floor):
 		state.floor = floor
 	}
-	return nil
 }
 
 // isNewLedger reports whether so many peers are still at genesisTerm that no majority can have elected
@@ -235,10 +254,14 @@ func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, 
 
 func (r *Replica) receiveFence(reader *wire.Reader) error {
 	fence := readLogPosition(reader)
-	if err := reader.Finish(); err != nil || r.node != nil {
+	if err := reader.Finish(); err != nil {
 		return err
 	}
-	r.joinGroup("fence", max(fence.term, r.hardState.Term), fence)
+	if r.node == nil {
+		r.joinGroup("fence", max(fence.term, r.hardState.Term), fence)
+	} else if r.recovery.needsFence {
+		r.recovery.setFence(fence)
+	}
 	return nil
 }
 
@@ -263,7 +286,10 @@ func (r *Replica) updateRecovery() {
 		}
 	}
 	state := &r.recovery
-	if state.isCurrent || r.leader == nil || !r.clock.isKnown {
+	if state.needsFence && r.leader != nil {
+		r.requestFence()
+	}
+	if state.isCurrent || state.needsFence || r.leader == nil || !r.clock.isKnown {
 		return
 	}
 	if !state.hasTarget {

@@ -97,7 +97,9 @@ func (r *Replica) Receive(from string, frame []byte) {
 	r.runEvent(func() {
 		var err error
 		if len(frame) > 0 && clientwire.Kind(frame[0]).IsRequest() {
-			err = r.receiveRequest(from, frame)
+			err = r.receiveRequest(agentRoute{name: from}, frame)
+		} else if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindForward {
+			err = r.forwardRequest(from, frame)
 		} else if peer := r.findPeer(from); peer != nil {
 			err = r.receivePeerFrame(peer, frame)
 		} else {
@@ -116,7 +118,9 @@ func (r *Replica) Disconnect(name string) {
 		if peer := r.findPeer(name); peer != nil {
 			r.handlePeerLoss(peer)
 		} else {
-			r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool { return s.name == name })
+			r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool {
+				return s.agentRoute == agentRoute{name: name}
+			})
 		}
 	})
 }

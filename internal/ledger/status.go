@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // Role is a replica's part in the consensus.
 type Role string
@@ -11,6 +15,20 @@ const (
 	RoleFollower   Role = "follower"
 	RoleCandidate  Role = "candidate"
 	RoleLeader     Role = "leader"
+)
+
+// RecoveryWait is what a recovering replica waits for.
+type RecoveryWait string
+
+// Values of RecoveryWait.
+const (
+	// WaitMembers is for a leader, or for the answers of Status.SilentPeers.
+	WaitMembers RecoveryWait = "members"
+	// WaitOperator is for a forced recovery, because a majority of the disks are empty.
+	WaitOperator RecoveryWait = "operator"
+	WaitLeader   RecoveryWait = "leader"
+	// WaitLog is for the leader's entries or snapshot.
+	WaitLog RecoveryWait = "log"
 )
 
 // Counters only grow during a process's life.
@@ -54,6 +72,17 @@ type Status struct {
 	UncommittedBytes int
 	PendingBytes     int
 	SubscriberCount  int
+	// ForwardedAgents names the agents that reach this leader only through another member.
+	ForwardedAgents []string
+	// ClockOffset is the median of the members' wall clocks minus block time. It is 0 except on a leader
+	// that has refused that step as too large. AcceptClockOffset makes the step.
+	ClockOffset ir.Duration
+	// OwnClockOffset is this replica's wall clock minus block time, or 0 while QuorumTime is 0.
+	OwnClockOffset ir.Duration
+	// RecoveryWait is empty unless Recovering is set.
+	RecoveryWait RecoveryWait
+	// SilentPeers names the members that do not answer this leader, or this recovering replica's poll.
+	SilentPeers []string
 	Counters
 }
 
@@ -68,8 +97,10 @@ func (r *Replica) GetStatus() Status {
 	switch {
 	case status.Recovering:
 		status.Role = RoleRecovering
+		status.RecoveryWait, status.SilentPeers = r.getRecoveryWait()
 	case status.Leader:
 		status.Role = RoleLeader
+		status.SilentPeers, status.ForwardedAgents = r.listSilentFollowers(), r.listForwardedAgents()
 	case r.leader == nil:
 		status.Role = RoleCandidate
 	}
@@ -78,6 +109,39 @@ func (r *Replica) GetStatus() Status {
 	}
 	if r.clock.isKnown {
 		status.QuorumTime = ir.Time(r.getQuorumTime().Milliseconds())
+		status.ClockOffset = ir.Duration(r.clock.refusedStep.Round(time.Millisecond).Milliseconds())
+		status.OwnClockOffset = ir.Duration((r.readWallClock() - r.getLedgerTime()).Milliseconds())
 	}
 	return status
+}
+
+func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
+	switch {
+	case r.node == nil && r.log != nil && r.recovery.answers != nil:
+		if _, _, _, emptyCount := r.summarizePoll(); emptyCount >= r.majority {
+			return WaitOperator, r.getSilentMembers()
+		}
+		return WaitMembers, r.getSilentMembers()
+	case r.node != nil && r.leader == nil:
+		return WaitLeader, nil
+	}
+	return WaitLog, nil
+}
+
+func (r *Replica) listSilentFollowers() (names []string) {
+	for _, peer := range r.peers {
+		if peer.follower.silentTickCount > maxSilentTickCount {
+			names = append(names, peer.name)
+		}
+	}
+	return names
+}
+
+func (r *Replica) listForwardedAgents() (names []string) {
+	for _, agent := range r.subscribers {
+		if agent.proxy != nil {
+			names = append(names, agent.name)
+		}
+	}
+	return names
 }

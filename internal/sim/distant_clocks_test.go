@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,14 +36,21 @@ links: [{between: [a, b], protocol: optimistic}, {between: [b, c], protocol: lig
 	if err != nil {
 		t.Fatal(err)
 	}
-	network, err := virtualnet.New(description, virtualnet.Options{Seed: 1, Applications: []app.Application{inbox.Application{}}, ChallengeWindow: 2 * ir.Second})
+	network, err := virtualnet.New(description, virtualnet.Options{
+		Seed: 1, Applications: []app.Application{inbox.Application{}}, ChallengeWindow: 2 * ir.Second,
+		GetClockOffset: func(process string) time.Duration {
+			for _, ledger := range description.Ledgers[:destination-sender] {
+				if strings.HasPrefix(process, ledger.Name+"-r") {
+					return clockLead
+				}
+			}
+			return 0
+		},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	n := distantNetwork{Network: network, t: t}
-	for id := sender; id < destination; id++ {
-		n.setClockOffset(id, clockLead)
-	}
 	n.World.RunFor(2 * time.Second)
 	send := &ir.Send{Destination: destination, Application: inbox.Name, Timeout: timeout, Payload: []byte("payload")}
 	n.Submit(sender, n.SignOperations(sender, send), func(response ir.Response) {
@@ -53,10 +61,18 @@ links: [{between: [a, b], protocol: optimistic}, {between: [b, c], protocol: lig
 	return n
 }
 
+// setClockOffset steps the clocks of a ledger, and accepts the step as its operator.
 func (n distantNetwork) setClockOffset(id ir.LedgerID, offset time.Duration) {
 	for _, name := range n.Registry.GetValidators(id).Members {
 		n.World.SetClockOffset(name, offset)
 	}
+	n.World.RunFor(time.Second)
+	leader := n.GetLeader(id)
+	n.World.Post(leader, func() {
+		if err := n.GetReplica(leader).AcceptClockOffset(offset); err != nil {
+			n.t.Fatal(err)
+		}
+	})
 }
 
 // auditAfter runs the network for duration, audits all events, and checks the destination's verdict,

@@ -3,6 +3,7 @@ package clientwire
 
 import (
 	"math"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -10,7 +11,7 @@ import (
 )
 
 // Version is the second byte of every frame.
-const Version = 1
+const Version = 2
 
 // Kind is the first byte of a frame.
 type Kind byte
@@ -35,7 +36,7 @@ const (
 const MaxKind = 0x3f
 
 // IsRequest reports whether k is the kind of a request.
-func (k Kind) IsRequest() bool { return k >= KindSubmit && k <= KindSubscribe }
+func (k Kind) IsRequest() bool { return k == KindProbe || k >= KindSubmit && k <= KindSubscribe }
 
 func startFrame(kind Kind, payloadSize int) []byte {
 	return append(make([]byte, 0, payloadSize+32), byte(kind), Version)
@@ -65,6 +66,9 @@ func (r Request) Encode() []byte {
 func DecodeRequest(frame []byte) (Request, error) {
 	kind, reader := openFrame(frame)
 	request := Request{Kind: kind, Ledger: ir.ReadLedgerID(reader), ID: reader.Uint(), Payload: reader.Rest()}
+	if !kind.IsRequest() {
+		reader.Fail("kind %#x is not that of a request", kind)
+	}
 	return request, reader.Finish()
 }
 
@@ -101,17 +105,20 @@ type Status struct {
 	Term uint64
 	// Leader is the leader's replica index plus 1, or 0 if the sender knows of no serving leader.
 	Leader uint64
+	// Time is the current block time since the Unix epoch, or 0 unless the sender leads.
+	Time time.Duration
 }
 
 // Encode returns the frame.
 func (s Status) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint(startFrame(KindStatus, 0), s.Term), s.Leader)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(startFrame(KindStatus, 0), s.Term), s.Leader), s.Time)
 }
 
 // DecodeStatus decodes a frame of KindStatus.
 func DecodeStatus(frame []byte) (Status, error) {
 	_, reader := openFrame(frame)
 	status := Status{Term: reader.Uint(), Leader: reader.Bounded(ir.MaxSigners)}
+	status.Time = time.Duration(reader.Bounded(math.MaxInt64 / 2))
 	return status, reader.Finish()
 }
 

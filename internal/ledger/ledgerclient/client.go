@@ -15,7 +15,7 @@ const (
 	maxRequestCount = 1 << 14
 	maxQueuedBytes  = 64 << 20
 	// maxPayloadSize leaves room for the frame's header.
-	maxPayloadSize = actor.MaxFrameSize - 64
+	maxPayloadSize = clientwire.MaxFrameSize - 64
 )
 
 // IsLedgerFrame reports whether frame belongs to a ledger's protocol and not to an agent's.
@@ -54,6 +54,7 @@ type Client struct {
 	subscriptions  []*subscription
 	watchers       []func()
 	malformedCount uint64
+	clock          ledgerClock
 
 	leaderSearch
 }
@@ -126,6 +127,17 @@ func (c *Client) Receive(from string, frame []byte) {
 	if c.isClosed || replicaIndex < 0 || len(frame) == 0 {
 		return
 	}
+	if clientwire.Kind(frame[0]) != clientwire.KindForwarded {
+		c.handleFrame(replicaIndex, "", frame)
+	} else if envelope, err := clientwire.DecodeEnvelope(frame); err == nil && envelope.ReplicaIndex < len(c.replicas) {
+		c.handleFrame(envelope.ReplicaIndex, from, envelope.Frame)
+	} else {
+		c.malformedCount++
+	}
+}
+
+// handleFrame handles a frame of the replica with replicaIndex. proxy is empty unless it was forwarded.
+func (c *Client) handleFrame(replicaIndex int, proxy string, frame []byte) {
 	if replicaIndex == c.target {
 		c.silentTickCount = 0
 	}
@@ -137,7 +149,7 @@ func (c *Client) Receive(from string, frame []byte) {
 		}
 	case clientwire.KindStatus:
 		if status, err := clientwire.DecodeStatus(frame); err == nil && status.Leader <= uint64(len(c.replicas)) {
-			c.handleStatus(replicaIndex, status)
+			c.handleStatus(replicaIndex, proxy, status)
 			return
 		}
 	case clientwire.KindPublication:
@@ -195,7 +207,7 @@ func (c *Client) sendRequest(pending *request) {
 	if pending.frame == nil {
 		return
 	}
-	c.env.Send(c.replicas[c.target], pending.frame)
+	c.sendToTarget(pending.frame)
 	if pending.kind == clientwire.KindSubmit {
 		c.releaseFrame(pending)
 	}

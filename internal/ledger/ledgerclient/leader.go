@@ -32,6 +32,10 @@ type leaderSearch struct {
 	hasFollowedHint bool
 	silentTickCount int
 	renewedAt       time.Duration
+	// searchStartedAt is the monotonic time of the current search's first attempt.
+	searchStartedAt time.Duration
+	// proxy names the replica through which the leader is reached, or is empty. It applies only with hasLeader.
+	proxy string
 	// timer is nil while the client is idle.
 	timer        actor.Timer
 	releaseTimer actor.Timer
@@ -39,7 +43,7 @@ type leaderSearch struct {
 
 // Disconnect is the hint that the connection to peer broke.
 func (c *Client) Disconnect(peer string) {
-	if c.hasLeader && peer == c.replicas[c.target] {
+	if c.hasLeader && peer == c.getNextHop() {
 		c.startSearch()
 	}
 }
@@ -49,7 +53,7 @@ func (c *Client) activate() bool {
 	if c.timer != nil || c.isClosed {
 		return false
 	}
-	c.silentTickCount, c.attemptCount = 0, 0
+	c.silentTickCount, c.attemptCount, c.searchStartedAt = 0, 0, c.env.Elapsed()
 	c.sendSubscription()
 	c.scheduleTick()
 	return true
@@ -98,6 +102,9 @@ func (c *Client) startSearch() {
 // askNextReplica rotates by attemptCount, so that hints to a dead leader cannot trap the search.
 func (c *Client) askNextReplica() {
 	c.hasLeader, c.hasFollowedHint = false, false
+	if c.attemptCount == 0 {
+		c.searchStartedAt = c.env.Elapsed()
+	}
 	c.attemptCount++
 	if next := c.attemptCount % len(c.replicas); next != c.target {
 		c.target = next
@@ -120,15 +127,24 @@ func (c *Client) sendSubscription() {
 		}
 	}
 	c.renewedAt = c.env.Elapsed()
-	c.env.Send(c.replicas[c.target], clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}.Encode())
+	c.sendToTarget(clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}.Encode())
+	if c.hasProxy() {
+		// An answer ends the use of the proxy.
+		c.env.Send(c.replicas[c.target], c.encodeProbe())
+	}
 }
 
-func (c *Client) handleStatus(replicaIndex int, status clientwire.Status) {
+func (c *Client) handleStatus(replicaIndex int, proxy string, status clientwire.Status) {
 	leaderIndex := int(status.Leader) - 1
+	isSearchLate := c.attemptCount > 0 && c.env.Elapsed()-c.searchStartedAt >= proxyDelay
+	if isSearchLate && leaderIndex >= 0 && leaderIndex != replicaIndex && proxy == "" {
+		c.sendThroughProxy(c.replicas[replicaIndex], leaderIndex, c.encodeProbe())
+	}
 	switch {
 	case leaderIndex == replicaIndex:
-		if status.Term > c.term || !c.hasLeader {
-			c.adoptLeader(leaderIndex, status.Term)
+		c.clock.addSample(status.Time, c.env.Elapsed())
+		if status.Term > c.term || !c.hasLeader || status.Term == c.term && c.hasProxy() && proxy == "" {
+			c.adoptLeader(leaderIndex, proxy, status.Term)
 		}
 	case replicaIndex != c.target:
 	case leaderIndex >= 0 && !c.hasFollowedHint && c.timer != nil:
@@ -150,22 +166,22 @@ func (c *Client) scheduleRelease() {
 	}
 	c.releaseTimer = c.env.After(releaseDelay, func() {
 		for index, replica := range c.replicas {
-			if c.hasLeader && index != c.target {
+			if c.hasLeader && index != c.target && replica != c.proxy {
 				c.env.ReleaseConnection(replica)
 			}
 		}
 	})
 }
 
-func (c *Client) adoptLeader(leaderIndex int, term uint64) {
-	isOtherReplica := leaderIndex != c.target
-	c.target, c.term, c.hasLeader = leaderIndex, term, true
+func (c *Client) adoptLeader(leaderIndex int, proxy string, term uint64) {
+	isOtherRoute := leaderIndex != c.target || proxy != "" || c.proxy != ""
+	c.target, c.proxy, c.term, c.hasLeader = leaderIndex, proxy, term, true
 	c.attemptCount = 0
 	c.silentTickCount = 0
 	c.hasFollowedHint = false
 	c.scheduleRelease()
 	if c.timer != nil {
-		if isOtherReplica {
+		if isOtherRoute {
 			c.sendSubscription()
 		}
 		c.scheduleTick()

@@ -21,7 +21,8 @@ type Ledger interface {
 	// may still be lost with its leader, so the caller confirms progress with Query. The leader's
 	// refusal, if any, goes to refused, which may be nil.
 	Submit(transaction []byte, refused func(err *ir.Error))
-	// Query calls Machine.Query on the leader. The answer is final but may be stale.
+	// Query calls Machine.Query on the leader. The answer reflects every block that any replica had applied
+	// when the leader got the request.
 	Query(request []byte, done func(response []byte, err *ir.Error))
 	// Certify collects the validators' signatures of a statement that the machine endorses.
 	Certify(statement []byte, done func(certificate ir.Quorum, err *ir.Error))

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+)
+
+// The last block is on the member that stays down, on the one that restarts and on only one other.
+func TestOneOfFourRestartsWhileAnotherIsDown(t *testing.T) {
+	runSeeds(t, 18, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, []func(*Config){useSmallLimits, nil}[seed/9%2])
+		g.commitNext()
+		lagging := g.getOthers(g.waitForLeader())[0]
+		holders := g.getOthers(lagging)
+		down, restarted := holders[seed%3], holders[(seed+1)%3]
+		disks := []*storage.MemoryDisk{restarted.disk, restarted.disk.Clone(), storage.NewMemoryDisk(false)}
+		g.world.Partition(getNames(lagging), getNames(holders...))
+		g.commitNext()
+		g.world.RunFor(time.Second)
+		g.world.PowerOff(down.name)
+		restarted.disk = disks[seed/3%3]
+		g.start(restarted)
+		g.world.RunFor(2 * time.Second)
+		g.world.Heal()
+		g.checkConvergence()
+		g.start(g.getOthers(down)...)
+		g.checkConvergence()
+		g.start(down)
+		g.checkConvergence()
+	})
+}
+
+func TestFloorFromMemberThatWentDownIsLowered(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	g.commitNext()
+	leader := g.waitForLeader()
+	restarted := g.getOthers(leader)[0]
+	g.world.Filter = func(from, _ string, frame []byte) bool { return from != leader.name || frame[0] != frameRaft }
+	g.submitNext(leader)
+	g.start(restarted)
+	g.world.RunFor(100 * time.Millisecond)
+	if restarted.recovery.floor != leader.log.last || !restarted.log.last.isBefore(leader.log.last) {
+		t.Fatalf("floor is %v, expected the unreplicated entry %v", restarted.recovery.floor, leader.log.last)
+	}
+	g.world.PowerOff(leader.name)
+	g.checkConvergence()
+}
+
+func TestStatusNamesWhatRecoveryWaitsFor(t *testing.T) {
+	t.Parallel()
+	for emptyCount, expected := range map[int]RecoveryWait{2: WaitMembers, 3: WaitOperator} {
+		g := newTestGroup(t, 1, 4, nil)
+		g.commitNext()
+		g.world.PowerOff(g.replicas[3].name)
+		for _, replica := range g.replicas[:emptyCount] {
+			replica.disk = storage.NewMemoryDisk(false)
+			g.start(replica)
+		}
+		g.world.RunFor(15 * time.Second)
+		status := g.replicas[0].GetStatus()
+		if status.RecoveryWait != expected || !slices.Equal(status.SilentPeers, getNames(g.replicas[3])) {
+			t.Fatalf("with %d empty disks the status is %+v, expected a wait for %s", emptyCount, status, expected)
+		}
+	}
+}
