@@ -7,3 +7,6 @@ func SetMaxInboundChannels(t *testing.T, limit uint64) {
 	maxInboundChannels = limit
 	t.Cleanup(func() { maxInboundChannels = maxChannels })
 }
+
+// RetainedDigests is retainedDigests.
+const RetainedDigests = retainedDigests

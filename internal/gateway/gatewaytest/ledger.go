@@ -22,6 +22,8 @@ type Ledger struct {
 	ID ir.LedgerID
 	// IsDown stops the ledger's blocks and all relaying to and from it.
 	IsDown bool
+	// HasRulesV1 marks new blocks as written under rules version 1. Clearing it is the upgrade.
+	HasRulesV1 bool
 	// OnEvent, if set, is called for each final event.
 	OnEvent func(*event.Event)
 	// OnBlock, if set, is called for each final block with its result.
@@ -110,6 +112,7 @@ func (l *Ledger) proposeBlock() {
 	}
 	l.open.block.Height = l.last.Height + 1
 	l.open.block.Time = l.network.Now
+	l.open.block.HasRulesV1 = l.HasRulesV1
 	l.open.prepared = l.Prepare(l.open.block)[0]
 	l.last = l.open.block
 	l.pending = append(l.pending, l.open)
