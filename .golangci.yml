@@ -71,7 +71,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
         row4:
-          files: ["!$test", "**/internal/{atomicfile,keys,ledger,netdir,storage,timeutil,transport}/**"]
+          files: ["!$test", "**/internal/{atomicfile,keys,ledger,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -82,6 +82,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
             - github.com/fallowmere/hopgate/internal/netdir
+            - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/share
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
@@ -95,7 +96,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 4 imports only rows 1 and 4 }
         row5:
-          files: ["!$test", "**/client/*.go", "**/internal/{agent,agents,api,archive,explorer,metrics,relayer}/**"]
+          files: ["!$test", "**/client/*.go", "**/internal/{agent,agents,api,archive,explorer,health,metrics,relayer}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -108,6 +109,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/archive
             - github.com/fallowmere/hopgate/internal/atomicfile
             - github.com/fallowmere/hopgate/internal/explorer
+            - github.com/fallowmere/hopgate/internal/health
             - github.com/fallowmere/hopgate/internal/gateway$
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
@@ -116,6 +118,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/linkquery
             - github.com/fallowmere/hopgate/internal/metrics
             - github.com/fallowmere/hopgate/internal/netdir
+            - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/relayer
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share

@@ -26,6 +26,8 @@ type MessageFilter struct {
 	// Via lists consecutive ledgers, in either direction, of the path of the first or the latest attempt.
 	// Both directions match because the acknowledgement takes the reverse path.
 	Via []string `json:"via,omitempty"`
+	// MinSequence is the lowest ir.MessageID.Sequence. Only ListFailed applies it.
+	MinSequence uint64 `json:"min_sequence,omitempty,string"`
 	// OverdueOnly selects the messages whose outcome the source should have learned by now.
 	OverdueOnly bool `json:"overdue,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -47,7 +48,10 @@ type Config struct {
 // Host is the actor of an agent process. A role adds its behavior through the Host's hooks.
 type Host struct {
 	// Env is the process's environment.
-	Env    actor.Environment
+	Env actor.Environment
+	// ListLinkFailures is set by a role that has such failures to report.
+	ListLinkFailures func() []probe.LinkFailure
+
 	config Config
 
 	ledgers          []*Ledger

@@ -13,6 +13,12 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// The messages of the last log line of a process that was not killed.
+const (
+	LogProcessStopped = "process stopped"
+	LogProcessFailed  = "process failed"
+)
+
 // ProcessState describes a process on this machine. The zero value is one that is not running.
 type ProcessState struct {
 	// PID is the holder of the process's lock, as the kernel reports it. It is never stale: a

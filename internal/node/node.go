@@ -48,9 +48,11 @@ type node struct {
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
 	jobs        jobRunner
-	signals     chan os.Signal
-	background  sync.WaitGroup
-	overhead    metrics.Overhead
+	// wasDiskErased is set before the runtime starts.
+	wasDiskErased bool
+	signals       chan os.Signal
+	background    sync.WaitGroup
+	overhead      metrics.Overhead
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// clockOffset is a time.Duration.
@@ -84,10 +86,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	if err := n.runRole(ctx); err != nil {
-		n.logger.Error("process failed", "error", err)
+		n.logger.Error(netdir.LogProcessFailed, "error", err)
 		return err
 	}
-	n.logger.Info("process stopped")
+	n.logger.Info(netdir.LogProcessStopped)
 	return nil
 }
 
@@ -141,11 +143,14 @@ func (n *node) newAgent(env actor.Environment) actor.Actor {
 
 func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err error) {
 	blocked := n.loadFaults()
+	reports := &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
-		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
+		ServeClient: reports.serveReport,
+		Name:        n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {
-		return linkFilter{Actor: create(offsetEnvironment{Environment: env, offset: &n.clockOffset}), env: env, haltedLinks: &n.haltedLinks}
+		monitored := reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
+		return linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}
 	})
 	if err == nil {
 		n.runtime.SetBlockedPeers(blocked.Inbound, blocked.Outbound)

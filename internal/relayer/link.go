@@ -49,7 +49,8 @@ type link struct {
 	// hasLostSubmissions is set once submissions vanished without a refusal, until the receiver advances.
 	hasLostSubmissions bool
 
-	pacer pacer
+	pacer       pacer
+	lastFailure failure
 	failover
 	release
 }
@@ -142,6 +143,7 @@ func (l *link) takeBackSubmissions() {
 }
 
 func (l *link) handleRefusal(err *ir.Error) {
+	l.lastFailure.recordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
 	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
@@ -192,7 +194,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.dropEntries(int(min(head-l.base, uint64(len(l.entries)))))
 		l.backoff = 0
 		l.window = min(2*l.window, maxWindow)
-		l.hasLostSubmissions = false
+		l.hasLostSubmissions, l.lastFailure = false, failure{}
 	}
 	l.base, l.final, l.isSynced = head, progress.Final, true
 	if polled.round == l.round && head < polled.sentEnd {

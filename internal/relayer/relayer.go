@@ -30,6 +30,7 @@ type relayer struct {
 func Install(host *agent.Host, sources map[string]agent.Source) {
 	installed := &relayer{host: host, sources: sources, receivers: map[ir.LedgerID]*receiver{}, links: map[ir.LinkID]*link{}}
 	host.WatchRegistry(installed.applyRegistry)
+	host.ListLinkFailures = installed.listFailures
 	host.Handle(agent.FrameYield, installed.handleYield)
 }
 

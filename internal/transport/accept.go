@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,9 @@ func (r *Runtime) acceptConnections() {
 func (r *Runtime) authenticatePeer(tcp net.Conn) (*connection, error) {
 	return openConnection(r.context, tcp, r.config.Credentials.ServerConfig(), false, func(opened *connection) (err error) {
 		identity := opened.peerIdentity
+		if identity.Kind == keys.KindClient && r.config.ServeClient != nil {
+			return nil
+		}
 		if err := r.config.checkRevocation(identity); err != nil {
 			return err
 		}
@@ -65,6 +69,12 @@ func (r *Runtime) authenticatePeer(tcp net.Conn) (*connection, error) {
 }
 
 func (r *Runtime) serveConnection(opened *connection) {
+	if opened.peerIdentity.Kind == keys.KindClient {
+		defer opened.socket.Close()
+		defer context.AfterFunc(r.context, func() { opened.socket.Close() })()
+		r.config.ServeClient(r.context, opened.peerIdentity, opened.stream, r.runEvent)
+		return
+	}
 	var remote *peer
 	isInstalled := false
 	r.runEvent(func() {

@@ -44,6 +44,9 @@ type Config struct {
 	GetGeneration func(name string) uint32
 	// RunJob calls the work of Environment.Offload on its goroutine. It is optional.
 	RunJob func(slack time.Duration, work func())
+	// ServeClient, if set, gets each connection with a client's certificate, on a goroutine of its own. ctx ends
+	// with the runtime. runEvent runs a callback as an event and waits for it, or skips it after that end.
+	ServeClient func(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func()))
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no

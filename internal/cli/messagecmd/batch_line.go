@@ -20,19 +20,32 @@ const maxLineSize = 8 << 20
 type batchLine struct {
 	Source        string      `json:"source"`
 	Destination   string      `json:"destination"`
-	Payload       *string     `json:"payload"`
-	PayloadBase64 []byte      `json:"payload_base64"`
+	Payload       *string     `json:"payload,omitzero"`
+	PayloadBase64 []byte      `json:"payload_base64,omitzero"`
 	Application   string      `json:"app"`
-	Channel       string      `json:"channel"`
-	Ordered       bool        `json:"ordered"`
-	Path          ledgerList  `json:"path"`
-	Timeout       ir.Duration `json:"timeout_ms"`
+	Channel       string      `json:"channel,omitzero"`
+	Ordered       bool        `json:"ordered,omitzero"`
+	Path          ledgerList  `json:"path,omitzero"`
+	Timeout       ir.Duration `json:"timeout_ms,omitzero"`
 	Policy        struct {
-		Protocols       []string `json:"protocols"`
-		MinThreshold    uint8    `json:"min_threshold"`
-		MaxHops         uint8    `json:"max_hops"`
-		ExcludedLedgers []string `json:"excluded_ledgers"`
-	} `json:"policy"`
+		Protocols       []string `json:"protocols,omitzero"`
+		MinThreshold    uint8    `json:"min_threshold,omitzero"`
+		MaxHops         uint8    `json:"max_hops,omitzero"`
+		ExcludedLedgers []string `json:"excluded_ledgers,omitzero"`
+	} `json:"policy,omitzero"`
+}
+
+// newBatchLine returns the line for which parseLine returns source and message.
+func newBatchLine(source string, message client.Message) batchLine {
+	line := batchLine{
+		Source: source, Destination: message.Destination, Application: message.Application,
+		PayloadBase64: append([]byte{}, message.Payload...), // An empty payload needs its key too.
+		Channel:       message.Channel, Ordered: message.Ordered,
+		Path: message.Path, Timeout: ir.Duration(message.Timeout.Milliseconds()),
+	}
+	line.Policy.Protocols, line.Policy.ExcludedLedgers = message.Policy.Protocols, message.Policy.ExcludedLedgers
+	line.Policy.MinThreshold, line.Policy.MaxHops = message.Policy.MinThreshold, message.Policy.MaxHops
+	return line
 }
 
 // ledgerList is an array of names, or one string as in --path.

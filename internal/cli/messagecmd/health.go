@@ -2,93 +2,96 @@ package messagecmd
 
 import (
 	"context"
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
-	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/internal/health"
 )
 
-const (
-	// probeTimeout is how long a ledger may take to answer the health check.
-	probeTimeout     = 5 * time.Second
-	probeConcurrency = 32
-)
-
-// ledgerProbe is what a ledger and its replicas answered. overview is nil if err is set.
-type ledgerProbe struct {
-	overview *client.Overview
-	err      error
-	replicas []client.ReplicaStatus
-}
-
-func probeLedger(ctx context.Context, network *client.Client, name string) (probe ledgerProbe) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	replicas := make(chan []client.ReplicaStatus, 1)
-	go func() {
-		statuses, _ := network.ListReplicas(ctx, name) // name is in the registry.
-		replicas <- statuses
-	}()
-	probe.overview, probe.err = network.GetOverview(ctx, name)
-	probe.replicas = <-replicas
-	return probe
-}
-
-func probeLedgers(ctx context.Context, network *client.Client, current *registry.Registry) map[ir.LedgerID]*ledgerProbe {
-	probes := map[ir.LedgerID]*ledgerProbe{}
-	var group errgroup.Group
-	group.SetLimit(probeConcurrency)
-	for _, ledger := range current.Records().Ledgers {
-		probe := &ledgerProbe{}
-		probes[ledger.ID] = probe
-		group.Go(func() error {
-			*probe = probeLedger(ctx, network, ledger.Name)
-			return nil
-		})
-	}
-	_ = group.Wait() // A probe holds its own error.
-	return probes
-}
+// maxRowsPerCause bounds the rows of one kind and cause without --all, so that effects do not bury their cause.
+const maxRowsPerCause = 10
 
 func newHealthCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{
 		Use:   "health",
-		Short: "Show, per ledger and link, what is stuck, since when and why; exit 1 if anything is",
+		Short: "Show what is stuck or degraded, why, and what repairs it; exit 1 if anything is stuck",
 		Args:  cobra.NoArgs,
 	}
-	strict := target.Flags().Bool("strict", false, "also exit 1 if something is degraded, such as a dead replica of a working ledger")
-	all := target.Flags().Bool("all", false, "also list the healthy links, as --json does")
+	flags := target.Flags()
+	strict := flags.Bool("strict", false, "also exit 1 if something is degraded, such as a dead replica of a working ledger")
+	all := flags.Bool("all", false, "list every row, healthy links included, as --json does")
+	window := flags.Duration("since", health.DefaultWindow, "how far back to report forgeries and repaired disks")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
-		current := network.RefreshRegistry(ctx)
-		findings := diagnoseNetwork(current, probeLedgers(ctx, network, current))
-		if err := ctx.Err(); err != nil {
-			return err
+		if *window < 0 {
+			return command.UsageErrorf("--since is %v, expected a duration of 0 or more", *window)
 		}
-		counts := map[condition]int{}
-		for _, checked := range findings {
-			counts[checked.Condition]++
-		}
-		if !c.JSON && !*all {
-			findings = slices.DeleteFunc(findings, func(checked finding) bool {
-				return checked.Kind != kindLedger && checked.Condition == conditionOK
-			})
-		}
-		err := command.PrintList(c, findings, []string{"KIND", "NAME", "STATUS", "SINCE", "REASON"}, func(checked finding) []any {
-			return []any{checked.Kind, checked.Name, checked.Condition, formatTime(checked.Since), checked.Reason}
-		})
+		observer, err := health.NewObserver(c.Directory, network)
 		if err != nil {
 			return err
 		}
-		c.Logf("%d ok, %d degraded, %d stuck", counts[conditionOK], counts[conditionDegraded], counts[conditionStuck])
-		if counts[conditionStuck] > 0 || *strict && counts[conditionDegraded] > 0 {
+		findings := health.Diagnose(observer.ObserveNetwork(ctx, *window))
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if c.JSON {
+			err = command.PrintList(c, findings, nil, nil)
+		} else {
+			header := []string{"KIND", "NAME", "STATUS", "SINCE", "REASON"}
+			err = command.PrintList(c, formatFindings(findings, *all), header, func(row []any) []any { return row })
+		}
+		if err != nil {
+			return err
+		}
+		counts := map[health.Condition]int{}
+		for _, finding := range findings {
+			counts[finding.Condition]++
+		}
+		c.Logf("%d ok, %d degraded, %d stuck", counts[health.OK], counts[health.Degraded], counts[health.Stuck])
+		if counts[health.Stuck] > 0 || *strict && counts[health.Degraded] > 0 {
 			return command.ErrReported
 		}
 		return nil
 	})
+}
+
+// formatFindings returns the table's rows. A remedy appears once, under the first finding that has it.
+func formatFindings(findings []health.Finding, showsAll bool) (rows [][]any) {
+	printed := map[string]bool{}
+	addNote := func(label, text string) {
+		if text != "" && !printed[text] {
+			printed[text], rows = label == "remedy", append(rows, []any{"", "", "", "", label + ": " + text})
+		}
+	}
+	groupSizes := map[string]int{}
+	var truncatedGroups []string
+	for _, finding := range findings {
+		if !showsAll && finding.Kind != health.KindLedger && finding.Kind != health.KindProcess {
+			if finding.Reason == "" {
+				continue
+			}
+			group := fmt.Sprintf("%s %s rows with the cause %s", finding.Condition, finding.Kind, finding.Cause)
+			if groupSizes[group]++; groupSizes[group] > maxRowsPerCause {
+				if !slices.Contains(truncatedGroups, group) {
+					truncatedGroups = append(truncatedGroups, group)
+				}
+				continue
+			}
+		}
+		rows = append(rows, []any{finding.Kind, finding.Name, finding.Condition, formatTime(finding.Since), finding.Reason})
+		addNote("remedy", finding.Remedy)
+		if finding.MessageID != "" {
+			addNote("message", "hopgate status "+finding.MessageID)
+		}
+		if finding.Messages != nil && (finding.Condition != health.Degraded || finding.Cause == health.CausePaused) {
+			addNote("messages", formatMessagesCommand(finding.Messages))
+		}
+	}
+	for _, group := range truncatedGroups {
+		addNote("omitted", fmt.Sprintf("%d more %s; --all lists them", groupSizes[group]-maxRowsPerCause, group))
+	}
+	return rows
 }

@@ -53,7 +53,7 @@ func printStatus(c *command.Context, status *client.Status) error {
 		}
 	}
 	addRow("id", status.ID)
-	addRow("status", string(status.State))
+	addRow("status", formatState(status))
 	if status.OutcomeUnknown {
 		addRow("outcome", "unknown")
 	}
@@ -84,18 +84,12 @@ func printStatus(c *command.Context, status *client.Status) error {
 	return table.Flush()
 }
 
-func newMessagesCommand(c *command.Context) *cobra.Command {
-	target := &cobra.Command{Use: "messages --ledger A", Short: "List a source's unsettled messages, oldest first", Args: cobra.NoArgs}
-	ledger := addRequiredFlag(target, "ledger", "source ledger")
-	overdue := target.Flags().Bool("overdue", false, "list only the messages whose outcome is overdue")
-	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
-		list := newListPrinter(c, []string{"ID", "SENT", "ATTEMPTS", "EXPECTED BY", "DEADLINE", "REASON"}, func(status *client.Status) []any {
-			first := status.Attempts[0]
-			last := status.Attempts[len(status.Attempts)-1]
-			return []any{status.ID, formatTime(first.Time), last.Number, formatTime(status.ExpectedBy), formatTime(status.Deadline), status.Reason}
-		})
-		return list.finish(network.ListUnsettled(ctx, *ledger, *overdue, list.add))
-	})
+// formatState returns the state, with the lateness of a pending message.
+func formatState(status *client.Status) string {
+	if status.Late {
+		return string(status.State) + ", late"
+	}
+	return string(status.State)
 }
 
 type requestOutput struct {

@@ -1,0 +1,142 @@
+package messagecmd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func newMessagesCommand(c *command.Context) *cobra.Command {
+	target := &cobra.Command{
+		Use:   "messages",
+		Short: "List unsettled messages with what they wait for, or failed ones for sending again",
+		Args:  cobra.NoArgs,
+	}
+	var query health.MessageQuery
+	flags := target.Flags()
+	flags.StringVar(&query.Source, "ledger", "", "source ledger (default: every ledger)")
+	flags.StringVar(&query.Destination, "to", "", "list only the messages to this ledger")
+	flags.StringVar(&query.Application, "app", "", "list only this application's messages")
+	flags.StringVar(&query.Sender, "sender", "", "list only this client's messages")
+	flags.StringVar(&query.Channel, "channel", "", "list only this channel's messages")
+	via := flags.String("via", "", "list only the messages whose path has this ledger X, or this link A,B")
+	flags.BoolVar(&query.OverdueOnly, "overdue", false, "list only the messages whose outcome is overdue")
+	flags.Uint64Var(&query.MinSequence, "min-sequence", 0, "list only the failed messages from this sequence on")
+	flags.BoolVar(&query.Failed, "failed", false, "list failed messages instead; needs --ledger and --to")
+	printsBatch := flags.Bool("batch", false, "print the failed messages as input for send --batch")
+	newChannel := flags.String("new-channel", "", "the channel in the lines of --batch (default: the original one)")
+	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
+		query.Via = splitList(*via)
+		switch {
+		case (*printsBatch || query.MinSequence > 0) && !query.Failed, *newChannel != "" && !*printsBatch:
+			return command.UsageErrorf("--batch and --min-sequence need --failed, and --new-channel needs --batch")
+		case query.Failed && (query.Source == "" || query.Destination == "" || query.OverdueOnly || len(query.Via) > 0):
+			return command.UsageErrorf("--failed needs --ledger and --to, and takes neither --overdue nor --via")
+		case query.Failed:
+			return printFailed(ctx, c, network, query.MessageFilter, *printsBatch, *newChannel)
+		}
+		return printUnsettled(ctx, c, network, query.MessageFilter)
+	})
+}
+
+func printUnsettled(ctx context.Context, c *command.Context, network *client.Client, filter client.MessageFilter) error {
+	header := []string{"ID", "CHANNEL", "SENT", "ATTEMPTS", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
+	list := newListPrinter(c, header, func(status *client.Status) []any {
+		first, last := status.Attempts[0], status.Attempts[len(status.Attempts)-1]
+		return []any{
+			status.ID, cmp.Or(status.Channel, "-"), formatTime(first.Time), last.Number, formatState(status),
+			formatTime(status.ExpectedBy), formatTime(status.Deadline), status.Reason,
+		}
+	})
+	if filter.Source != "" {
+		return list.finish(network.FilterUnsettled(ctx, filter, list.add))
+	}
+	var unreachable []string
+	for _, ledger := range network.RefreshRegistry(ctx).Records().Ledgers {
+		filter.Source = ledger.Name
+		if err := network.FilterUnsettled(ctx, filter, list.add); ir.GetCode(err) == ir.CodeUnavailable {
+			unreachable = append(unreachable, ledger.Name)
+		} else if err != nil {
+			return list.finish(err)
+		}
+	}
+	if err := list.finish(nil); err != nil || len(unreachable) == 0 {
+		return err
+	}
+	return ir.Errorf(ir.CodeUnavailable, "the list lacks the messages of the sources that do not answer: %s",
+		strings.Join(unreachable, ", "))
+}
+
+func printFailed(
+	ctx context.Context, c *command.Context, network *client.Client,
+	filter client.MessageFilter, printsBatch bool, newChannel string,
+) error {
+	var failures []client.FailedMessage
+	isComplete, err := network.ListFailed(ctx, filter, 0, func(failure client.FailedMessage) error {
+		if !printsBatch {
+			failure.Message.Payload = nil
+		}
+		failures = append(failures, failure)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The destination decides a channel's failures in any order, and sending again must keep the sender's.
+	slices.SortFunc(failures, func(a, b client.FailedMessage) int {
+		return cmp.Or(a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
+	})
+	if !isComplete {
+		c.Logf("warning: %s has pruned its older history, so the list lacks any message that failed there before", filter.Destination)
+	}
+	if printsBatch {
+		for _, failure := range failures {
+			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
+			if err := c.PrintJSON(newBatchLine(filter.Source, failure.Message)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	statuses := make([]*client.Status, len(failures))
+	for index, failure := range failures {
+		statuses[index] = failure.Status
+	}
+	return command.PrintList(c, statuses, []string{"ID", "CHANNEL", "FAILED AT", "REASON"}, func(status *client.Status) []any {
+		return []any{status.ID, cmp.Or(status.Channel, "-"), formatTime(status.DecidedAt), status.Reason}
+	})
+}
+
+var plainArgument = regexp.MustCompile(`^[\w.,/:@+-]+$`)
+
+// formatMessagesCommand returns the command line, for a POSIX shell, that lists the messages of query.
+func formatMessagesCommand(query *health.MessageQuery) string {
+	line := "hopgate messages"
+	for _, flag := range [][2]string{
+		{"ledger", query.Source}, {"to", query.Destination}, {"app", query.Application},
+		{"sender", query.Sender}, {"channel", query.Channel}, {"via", strings.Join(query.Via, ",")},
+	} {
+		if name, value := flag[0], flag[1]; plainArgument.MatchString(value) {
+			line += " --" + name + " " + value
+		} else if value != "" {
+			line += " --" + name + " '" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+	}
+	if query.MinSequence > 0 {
+		line += fmt.Sprint(" --min-sequence ", query.MinSequence)
+	}
+	if query.Failed {
+		line += " --failed"
+	}
+	return line
+}

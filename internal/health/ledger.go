@@ -1,0 +1,87 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// diagnoseLedger fills ledgerFaults. processFindings are those of all processes.
+func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Finding) Finding {
+	observed := d.Ledgers[record.Name]
+	finding := Finding{Kind: KindLedger, Name: record.Name, Condition: OK, Ledgers: []string{record.Name}}
+	leader, answerCount := "unknown", 0
+	for _, replica := range observed.Replicas {
+		if replica.Err == nil {
+			answerCount++
+		}
+		if replica.IsLeader {
+			leader = replica.Name
+		}
+	}
+	affected := &MessageQuery{MessageFilter: client.MessageFilter{Via: finding.Ledgers}}
+	if observed.Err != nil {
+		problem := d.explainUnavailability(record)
+		d.ledgerFaults[record.Name] = problem.addPrefix("ledger %s is unavailable: ", record.Name)
+		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem.addPrefix("no quorum serves reads: ")
+		if answerCount == 0 {
+			finding.Problem = *problem.addPrefix("no replica answers: ")
+		}
+		return finding
+	}
+	var problems []*Problem
+	if record.Paused {
+		paused := newProblem(CausePaused, "ledger %s is paused", record.Name).setRemedy("run %s", "ledger resume "+record.Name)
+		d.ledgerFaults[record.Name], finding.Messages, problems = paused, affected, append(problems, paused)
+	}
+	if offset := d.Processes[leader].Replica.ClockOffset; offset != 0 {
+		problems = append(problems, newProblem(CauseClockOffset,
+			"most replicas' wall clocks are %s the ledger's time, which does not follow them", formatOffset(offset),
+		).setRemedy("correct the clocks or, only if they are right, run %s",
+			fmt.Sprintf("ledger accept-clock %s --offset=%s", record.Name, offset)))
+	}
+	if revision := observed.Overview.GetRevision(); revision < d.Registry.Revision() {
+		problems = append(problems, newProblem(CauseRevisionMissing, "the ledger has registry revision %d of %d",
+			revision, d.Registry.Revision()).setRemedy("run %s", "registry resume"))
+	}
+	for _, process := range processFindings {
+		if process.Condition != OK && slices.Contains(process.Ledgers, record.Name) {
+			problems = append(problems, &process.Problem)
+		}
+	}
+	var reasons []string
+	for _, problem := range problems {
+		reasons = append(reasons, problem.Reason)
+	}
+	if len(problems) > 0 {
+		finding.Condition, finding.Problem = Degraded, *problems[0]
+	}
+	finding.Reason = strings.Join(append(reasons, fmt.Sprintf("%d of %d replicas answer, leader %s, height %d",
+		answerCount, len(observed.Replicas), leader, observed.Overview.GetHeight())), "; ")
+	return finding
+}
+
+// explainUnavailability returns the cause for which a ledger serves no read. A recovery is the cause only if
+// nothing else keeps it from ending.
+func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
+	err, members := d.Ledgers[record.Name].Err, d.listMembers(record)
+	if ir.GetCode(err) == ir.CodeUnauthorized {
+		return newProblem(CauseUnauthorized, "%v", err).setRemedy("select another client with --client")
+	}
+	var outage, partition, recovery *Problem
+	for _, name := range members {
+		if replica := d.findReplica(name); replica != nil && replica.Recovering {
+			recovery = cmp.Or(recovery, d.outages[name])
+		} else {
+			outage = cmp.Or(outage, d.outages[name])
+		}
+		partition = cmp.Or(partition, d.findPartition(name, members))
+	}
+	return cmp.Or(outage, partition, recovery, newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
+		setRemedy("wait for the election; if it does not end, check the hosts' disks and CPU, and the replicas' logs"))
+}

@@ -1,0 +1,142 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/optimistic"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// minFailureAge is how long a relayer's error must last to count as a cause. An election is shorter.
+const minFailureAge = 5 * time.Second
+
+// diagnoseLinks returns a finding for each link out of sender, and fills linkFaults.
+func (d *diagnosis) diagnoseLinks(sender *registry.Ledger) (findings []Finding) {
+	profiles := slices.Clone(d.Registry.GetOutbound(sender.ID))
+	for _, outbound := range d.Ledgers[sender.Name].Overview.GetOutbound() {
+		if profile := d.Registry.GetProfile(ir.LinkID(outbound.Link.Id)); profile != nil && outbound.Link.Settlement {
+			profiles = append(profiles, profile)
+		}
+	}
+	for _, profile := range profiles {
+		if !profile.Link.Removed {
+			findings = append(findings, d.diagnoseLink(profile))
+		}
+	}
+	return findings
+}
+
+func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
+	outbound := client.FindOutboundLink(d.Ledgers[profile.From.Name].Overview, profile.ID)
+	inbound := client.FindInboundLink(d.Ledgers[profile.To.Name].Overview, profile.ID)
+	ends := []string{profile.From.Name, profile.To.Name}
+	finding := Finding{Kind: KindLink, Name: d.Registry.FormatLink(profile.ID), Condition: Degraded, Ledgers: ends}
+	var problem *Problem
+	switch {
+	case inbound.GetBlocked() != "":
+		finding.Condition, problem = Stuck, describeFreeze(profile, inbound.Blocked)
+		if inbound.BlockedSince != nil {
+			finding.Since = inbound.BlockedSince.AsTime()
+		}
+	case profile.Link.Paused:
+		problem = newProblem(CausePaused, "the link between %s and %s is paused", ends[0], ends[1]).
+			setRemedy("run %s", fmt.Sprint("link resume ", profile.Link.ID))
+	default:
+		problem = cmp.Or(d.ledgerFaults[ends[1]], d.ledgerFaults[ends[0]], d.findAgentFault(profile, outbound.GetStalled()),
+			d.findRelayerFailure(profile))
+	}
+	if outbound.GetStalled() {
+		problem = cmp.Or(problem, describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
+	}
+	if problem == nil {
+		finding.Condition = OK
+		return finding
+	}
+	d.linkFaults[profile.ID], finding.Problem = problem, *problem
+	finding.Messages = &MessageQuery{MessageFilter: client.MessageFilter{Via: ends}}
+	if outbound.GetStalled() {
+		finding.Condition, finding.Since = Stuck, outbound.OldestTime.AsTime()
+		finding.Problem = *problem.addPrefix("%s (%d bytes) waiting: ",
+			formatCount(outbound.Next-outbound.First, "batch", "batches"), outbound.Bytes)
+	}
+	return finding
+}
+
+func describeFreeze(profile *registry.Profile, reason string) *Problem {
+	keySet := cmp.Or(profile.KeySets[optimistic.RoleProposer], profile.Validators)
+	return newProblem(CauseLinkFrozen, "%s", reason).setRemedy("replace the keys with %s, then run %s",
+		"profile revoke "+keySet.Name, fmt.Sprint("link unfreeze ", profile.Link.ID))
+}
+
+func describeLateRelay(profile *registry.Profile, isAccepted bool) *Problem {
+	reason := "no relayer reports an error, so the link is catching up or overloaded"
+	if isAccepted {
+		reason = "the receiver has accepted them, but its cursor has not come back"
+	}
+	problem := newProblem(CauseRelayLate, "%s", reason)
+	problem.Remedy = "if the count does not fall, check the CPU and the logs of " + formatNames(profile.From.Relayers)
+	return problem
+}
+
+// findAgentFault returns the problem of a group of agents that has too few working members for the link, or nil.
+// Agents work around most partitions, so those count only if the link isStalled.
+func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *Problem {
+	var peers []string
+	if isStalled {
+		peers = slices.Concat(d.listMembers(profile.From), d.listMembers(profile.To), profile.From.Relayers)
+	}
+	checkGroup := func(role string, members []string, requiredCount int) *Problem {
+		var first *Problem
+		workingCount := len(members)
+		for _, name := range members {
+			if problem := d.findOutage(name, peers); problem != nil {
+				first = cmp.Or(first, problem)
+				workingCount--
+			}
+		}
+		if first == nil || workingCount >= requiredCount {
+			return nil
+		}
+		return first.addPrefix("the link needs %d of its %d %ss and has %d: ", requiredCount, len(members), role, workingCount)
+	}
+	problem := checkGroup(registry.RoleRelayer, profile.From.Relayers, 1)
+	for _, role := range slices.Sorted(maps.Keys(profile.KeySets)) {
+		keySet := profile.KeySets[role]
+		problem = cmp.Or(problem, checkGroup(role, keySet.Members, keySet.GetEpoch(keySet.Active).Threshold))
+	}
+	return problem
+}
+
+// findRelayerFailure returns the lasting error that one of the link's relayers reports, or nil.
+func (d *diagnosis) findRelayerFailure(profile *registry.Profile) *Problem {
+	for _, name := range profile.From.Relayers {
+		for _, failure := range d.Processes[name].LinkFailures {
+			if failure.Link == profile.ID && failure.Age >= minFailureAge && failure.Error != nil {
+				return describeRelayerFailure(profile, name, failure)
+			}
+		}
+	}
+	return nil
+}
+
+func describeRelayerFailure(profile *registry.Profile, relayer string, failure probe.LinkFailure) *Problem {
+	if !failure.IsRefusal {
+		return newProblem(CauseEvidenceMissing, "%s gets no signatures for the batches: %v", relayer, failure.Error).
+			setRemedy("install the current keys on the signers' hosts, then run %s", "registry resume --keys-installed")
+	}
+	problem := newProblem(CauseBatchesRefused, "%s refuses the batches that %s delivers: %v",
+		profile.To.Name, relayer, failure.Error)
+	switch failure.Error.Code {
+	case ir.CodeUnknownLink, ir.CodeUnknownEpoch, ir.CodeInactiveProfile:
+		return problem.setRemedy("give every ledger the newest revision with %s", "registry resume")
+	}
+	problem.Remedy = "remove the cause that " + profile.To.Name + " names; the relayer keeps trying"
+	return problem
+}

@@ -1,0 +1,123 @@
+package health
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	// DefaultWindow is how long past events stay in the findings.
+	DefaultWindow = 5 * time.Minute
+	// probeTimeout is how long a ledger or a process may take to answer. It exceeds probe.PingTimeout.
+	probeTimeout = 5 * time.Second
+	// ledgerConcurrency and processConcurrency bound the open connections.
+	ledgerConcurrency, processConcurrency = 32, 256
+)
+
+// Observation is the input of Diagnose. A ledger or process that is absent from its map was not observed.
+type Observation struct {
+	Registry *registry.Registry
+	Time     time.Time
+	// Window is how far before Time an event, such as a forgery, still gives a finding.
+	Window    time.Duration
+	Ledgers   map[string]LedgerObservation
+	Processes map[string]ProcessObservation
+}
+
+// LedgerObservation is what a ledger's API answered. Overview is nil if Err is set.
+type LedgerObservation struct {
+	Overview *client.Overview
+	Err      error
+	Replicas []client.ReplicaStatus
+	// Refusals is empty if the client may not read them.
+	Refusals []client.Refusal
+}
+
+// ProcessObservation is the result of a process's probe, and what the directory shows if the probe failed.
+type ProcessObservation struct {
+	probe.Result
+	Local LocalState
+}
+
+// Observer reads a network's state with one client's credentials.
+type Observer struct {
+	Client       *client.Client
+	directory    netdir.Directory
+	newTLSConfig func(processName string) *tls.Config
+}
+
+// NewObserver returns an Observer for network, which was opened from directory.
+func NewObserver(directory netdir.Directory, network *client.Client) (*Observer, error) {
+	secrets, err := directory.LoadClient(network.Name())
+	if err != nil {
+		return nil, err
+	}
+	return &Observer{Client: network, directory: directory, newTLSConfig: secrets.Credentials.ClientConfig}, nil
+}
+
+// ObserveNetwork observes every ledger and process once.
+func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
+	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
+	var group sync.WaitGroup
+	group.Go(func() { observed.Processes = o.ObserveProcesses(ctx) })
+	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
+		func(ledger registry.Ledger) (string, LedgerObservation) {
+			return ledger.Name, o.observeLedger(ctx, ledger.Name)
+		})
+	group.Wait()
+	return observed
+}
+
+func (o *Observer) observeLedger(ctx context.Context, name string) (observed LedgerObservation) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { observed.Replicas, _ = o.Client.ListReplicas(ctx, name) }) // name is in the registry.
+	observed.Overview, observed.Err = o.Client.GetOverview(ctx, name)
+	if len(observed.Overview.GetRefusals()) > 0 {
+		observed.Refusals, _ = o.Client.ListRefusals(ctx, name, 0)
+	}
+	group.Wait()
+	return observed
+}
+
+// ObserveProcesses returns Observation.Processes.
+func (o *Observer) ObserveProcesses(ctx context.Context) map[string]ProcessObservation {
+	processes := o.Client.Registry().Records().Processes
+	return collectByName(processes, processConcurrency, func(process registry.Process) (string, ProcessObservation) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		observed := ProcessObservation{Result: *probe.Fetch(ctx, process.Address, o.newTLSConfig(process.Name))}
+		if observed.Err != nil {
+			observed.Local = readLocalState(o.directory, &process)
+		}
+		return process.Name, observed
+	})
+}
+
+func collectByName[Item, Value any](items []Item, concurrency int, observe func(Item) (string, Value)) map[string]Value {
+	values := make(map[string]Value, len(items))
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			name, value := observe(item)
+			mutex.Lock()
+			defer mutex.Unlock()
+			values[name] = value
+			return nil
+		})
+	}
+	_ = group.Wait() // A value holds its own error.
+	return values
+}

@@ -1,0 +1,67 @@
+package health
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/probe"
+)
+
+// minPingUptime is the uptime below which a process's peers may still back off from dialling it.
+const minPingUptime = 2 * probe.PingTimeout
+
+// diagnosePartitions fills silentPeers. A pair is cut only if both answered their own probes, so a stopped or
+// paused peer is no partition. It attributes the cuts greedily to the process that has the most.
+func (d *diagnosis) diagnosePartitions() (findings []Finding) {
+	for name, observed := range d.Processes {
+		for _, peer := range observed.SilentPeers {
+			if min(observed.Uptime, d.Processes[peer].Uptime) >= minPingUptime && !slices.Contains(d.silentPeers[name], peer) {
+				d.silentPeers[name], d.silentPeers[peer] = append(d.silentPeers[name], peer), append(d.silentPeers[peer], name)
+			}
+		}
+	}
+	remaining := map[string][]string{}
+	for name, peers := range d.silentPeers {
+		slices.Sort(peers)
+		remaining[name] = slices.Clone(peers)
+	}
+	for names := slices.Sorted(maps.Keys(remaining)); len(names) > 0; {
+		name := slices.MaxFunc(names, func(a, b string) int { return cmp.Compare(len(remaining[a]), len(remaining[b])) })
+		peers := remaining[name]
+		if len(peers) == 0 {
+			break
+		}
+		finding := Finding{Kind: KindProcess, Name: name, Condition: Degraded, Problem: *d.describePartition(name, peers)}
+		if ledger := d.ledgersByReplica[name]; ledger != nil {
+			finding.Ledgers = []string{ledger.Name}
+		}
+		findings = append(findings, finding)
+		delete(remaining, name)
+		for _, peer := range peers {
+			remaining[peer] = slices.DeleteFunc(remaining[peer], func(other string) bool { return other == name })
+		}
+	}
+	return findings
+}
+
+func (d *diagnosis) describePartition(name string, peers []string) *Problem {
+	problem := newProblem(CausePartition, "%s is cut off from %s: all are running, but pings between them are lost",
+		name, formatNames(peers))
+	problem.Remedy = "repair the network or firewall between " + name + " and those processes; no restart is needed"
+	return problem
+}
+
+// findOutage returns why the process called name cannot work with peers, or nil.
+func (d *diagnosis) findOutage(name string, peers []string) *Problem {
+	return cmp.Or(d.outages[name], d.findPartition(name, peers))
+}
+
+// findPartition returns the partition between the process called name and any of peers, or nil.
+func (d *diagnosis) findPartition(name string, peers []string) *Problem {
+	cut := slices.DeleteFunc(slices.Clone(d.silentPeers[name]), func(peer string) bool { return !slices.Contains(peers, peer) })
+	if len(cut) == 0 {
+		return nil
+	}
+	return d.describePartition(name, cut)
+}

@@ -1,0 +1,233 @@
+package health
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	maxApplyLag    = 3 * time.Second
+	maxClockOffset = time.Second
+	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
+	expiryWarningPeriod = 14 * 24 * time.Hour
+)
+
+// processSymptom is a process's problem without its name, so that processes with equal symptoms share a finding.
+type processSymptom struct {
+	cause  Cause
+	detail string
+	// isOutage is set if the process does no work, and isPast if it has recovered.
+	isOutage, isPast bool
+}
+
+// describe returns the problem of the processes called names.
+func (s processSymptom) describe(names []string) *Problem {
+	problem, arguments := newProblem(s.cause, "%s %s", formatNames(names), s.detail), strings.Join(names, " ")
+	if len(names) > 1 {
+		problem.Reason = "each of " + problem.Reason
+	}
+	switch s.cause {
+	case CauseStopped:
+		problem.setRemedy("run %s", "up "+arguments)
+	case CauseFailed:
+		problem.setRemedy("correct that error, then run %s", "up "+arguments)
+	case CauseUnresponsive:
+		problem.setRemedy("send it SIGCONT if it was paused, or run %s and %s", "down "+arguments, "up "+arguments)
+	case CauseUnreachable:
+		problem.setRemedy("check its host, and the network and firewall between this machine and its address")
+	case CauseCertificateExpired:
+		problem.setRemedy("run %s and %s", "certificate renew "+arguments, "up "+arguments)
+	case CauseCertificateExpiring:
+		problem.setRemedy("run %s", "certificate renew "+arguments)
+	case CauseClockOffset:
+		problem.setRemedy("synchronize the wrong one of the two clocks; no restart is needed")
+	case CauseApplyLag:
+		problem.setRemedy("give its host more CPU or a faster disk, or lower the load")
+	case CauseDiskEmpty, CauseDiskOld, CauseDiskCorrupt, CauseRecovering:
+		if !s.isPast {
+			problem.setRemedy("run %s, which returns once it has recovered from the other replicas", "up "+arguments)
+		}
+	}
+	return problem
+}
+
+// diagnoseProcesses fills outages. It groups the processes of one ledger, or of one agent role, by symptom.
+func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
+	type groupKey struct {
+		processSymptom
+		ledger *registry.Ledger
+		role   string
+	}
+	var order []groupKey
+	groups := map[groupKey][]string{}
+	canProbe := d.canProbeProcesses()
+	if !canProbe {
+		findings = append(findings, Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *newProblem(CauseUnreachable,
+			"this machine reaches no transport port, so agents, clocks and partitions are not checked")})
+	}
+	for _, process := range d.Registry.Records().Processes {
+		for _, symptom := range d.listSymptoms(process.Name, canProbe) {
+			key := groupKey{processSymptom: symptom, ledger: d.ledgersByReplica[process.Name], role: process.Role}
+			if groups[key] == nil {
+				order = append(order, key)
+			}
+			groups[key] = append(groups[key], process.Name)
+		}
+	}
+	for _, key := range order {
+		names := groups[key]
+		finding := Finding{Kind: KindProcess, Name: names[0], Condition: Degraded, Problem: *key.describe(names)}
+		if key.ledger != nil {
+			finding.Ledgers = []string{key.ledger.Name}
+		}
+		if len(names) > 1 {
+			finding.Name = strings.Join(append(slices.Clone(finding.Ledgers), key.role+"s"), " ")
+		}
+		if key.isPast {
+			finding.Condition = OK
+		} else if hosts := d.listRemoteHosts(names); len(hosts) > 0 {
+			finding.Remedy += " (host " + formatNames(hosts) + ")"
+		}
+		for _, name := range names {
+			if key.isOutage {
+				d.outages[name] = cmp.Or(d.outages[name], &finding.Problem)
+			}
+		}
+		findings = append(findings, finding)
+	}
+	return findings
+}
+
+func (d *diagnosis) listRemoteHosts(names []string) (hosts []string) {
+	for _, name := range names {
+		if process := d.Registry.GetProcess(name); !netdir.IsLoopback(process.Address) && !slices.Contains(hosts, process.Host) {
+			hosts = append(hosts, process.Host)
+		}
+	}
+	return hosts
+}
+
+// canProbeProcesses is false if APIs answer and no transport port does, as behind a firewall. Failed probes
+// then say nothing about the processes.
+func (d *diagnosis) canProbeProcesses() bool {
+	hasAPIAnswer := false
+	for name, observed := range d.Processes {
+		if observed.Err == nil {
+			return true
+		}
+		replica := d.findReplica(name)
+		hasAPIAnswer = hasAPIAnswer || replica != nil && (replica.Err == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized)
+	}
+	return !hasAPIAnswer
+}
+
+// findReplica returns the answer of the API of the process called name, or nil.
+func (d *diagnosis) findReplica(name string) *client.ReplicaStatus {
+	if ledger := d.ledgersByReplica[name]; ledger != nil {
+		replicas := d.Ledgers[ledger.Name].Replicas
+		if index := slices.IndexFunc(replicas, func(r client.ReplicaStatus) bool { return r.Name == name }); index >= 0 {
+			return &replicas[index]
+		}
+	}
+	return nil
+}
+
+func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []processSymptom) {
+	observed, isObserved := d.Processes[name]
+	replica := d.findReplica(name)
+	isServing := replica != nil && replica.Err == nil
+	switch expiry := cmp.Or(observed.CertificateExpiry, observed.Local.CertificateExpiry); {
+	case expiry.IsZero():
+	case expiry.Before(observed.EndedAt):
+		detail := "cannot open or accept connections: its TLS certificate expired on " + formatDate(expiry)
+		return []processSymptom{{cause: CauseCertificateExpired, detail: detail, isOutage: true}}
+	case expiry.Sub(d.Time) < expiryWarningPeriod:
+		detail := "has a TLS certificate that expires on " + formatDate(expiry)
+		symptoms = append(symptoms, processSymptom{cause: CauseCertificateExpiring, detail: detail})
+	}
+	switch {
+	case canProbe && observed.Err != nil && !isServing:
+		symptoms = slices.Insert(symptoms, 0, classifyProbeFailure(&observed))
+	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:
+	case replica.Err != nil:
+		detail := "does not answer on its API port: " + replica.Err.Error()
+		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true})
+	case replica.ApplyLag > maxApplyLag && !replica.Recovering:
+		detail := "applies blocks " + replica.ApplyLag.Round(time.Second).String() + " late"
+		symptoms = append(symptoms, processSymptom{cause: CauseApplyLag, detail: detail})
+	default:
+		symptoms = append(symptoms, d.listDiskSymptoms(replica, &observed)...)
+	}
+	if offset := observed.GetClockOffset(); isObserved && observed.Err == nil && offset.Abs() > maxClockOffset {
+		detail := "has a wall clock " + formatOffset(offset) + " this machine's"
+		symptoms = append(symptoms, processSymptom{cause: CauseClockOffset, detail: detail})
+	}
+	return symptoms
+}
+
+func classifyProbeFailure(observed *ProcessObservation) processSymptom {
+	newOutage := func(cause Cause, detail string) processSymptom {
+		return processSymptom{cause: cause, detail: "does not answer: " + detail, isOutage: true}
+	}
+	switch local := observed.Local; {
+	case observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded):
+		return newOutage(CauseUnresponsive, "it is running and its port is open, but it is paused, blocked or starved of CPU")
+	case !errors.Is(observed.Err, syscall.ECONNREFUSED):
+		return newOutage(CauseUnreachable, observed.Err.Error())
+	case local.PID != 0:
+		return newOutage(CauseRecovering, "it is starting, and has not opened its ports yet")
+	case local.IsDataMissing:
+		return newOutage(CauseDiskEmpty, "it is not running, and its data directory is empty")
+	case local.ExitError != "":
+		return newOutage(CauseFailed, "it exited with the error: "+local.ExitError)
+	case local.WasKilled:
+		return newOutage(CauseStopped, "it was killed or has crashed")
+	}
+	return newOutage(CauseStopped, "it is not running")
+}
+
+// listDiskSymptoms reports a recovery, and for Window after a start what was wrong with the disk.
+func (d *diagnosis) listDiskSymptoms(replica *client.ReplicaStatus, observed *ProcessObservation) []processSymptom {
+	isOld := observed.Version > 0 && slices.ContainsFunc(d.listMembers(d.ledgersByReplica[replica.Name]), func(peer string) bool {
+		return d.Processes[peer].Replica.AcknowledgedIndices[replica.Name] > observed.Replica.StartIndex
+	})
+	cause, event := CauseRecovering, "has restarted"
+	switch {
+	case observed.Replica.WasDiskCorrupt:
+		cause, event = CauseDiskCorrupt, "found its data directory corrupt, erased it"
+	case observed.Replica.WasDiskEmpty:
+		cause, event = CauseDiskEmpty, "started on an empty data directory"
+	case isOld:
+		cause, event = CauseDiskOld, "started on an old data directory that lacked entries which it had acknowledged"
+	}
+	switch {
+	case replica.Recovering:
+		return []processSymptom{{cause: cause, detail: event + ", and is recovering", isOutage: true}}
+	case cause != CauseRecovering && observed.Uptime < d.Window:
+		return []processSymptom{{cause: cause, detail: event + ", and has recovered from the other replicas", isPast: true}}
+	}
+	return nil
+}
+
+func formatDate(at time.Time) string { return at.UTC().Format("2006-01-02 at 15:04 UTC") }
+
+func formatOffset(offset time.Duration) string {
+	precision := time.Second
+	if offset.Abs() < time.Second {
+		precision = time.Millisecond
+	}
+	if offset < 0 {
+		return offset.Abs().Round(precision).String() + " behind"
+	}
+	return offset.Round(precision).String() + " ahead of"
+}

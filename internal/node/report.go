@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+)
+
+const (
+	// maxReportsPerClient bounds the concurrent probes of one client.
+	maxReportsPerClient = 32
+	reportTimeout       = 2 * probe.PingTimeout
+	pongPollInterval    = 20 * time.Millisecond
+)
+
+// reporter serves the process's probe.Report. Its state belongs to the actor's thread.
+type reporter struct {
+	node    *node
+	monitor *probe.Monitor
+	role    actor.Actor
+	// runningCounts maps a client's name to the number of its probes in progress.
+	runningCounts map[string]int
+}
+
+// createActor returns the actor of create, monitored.
+func (r *reporter) createActor(env actor.Environment, create func(actor.Environment) actor.Actor) actor.Actor {
+	r.monitor, r.runningCounts = probe.NewMonitor(env), map[string]int{}
+	r.role = create(r.monitor)
+	return r.monitor.WrapActor(r.role)
+}
+
+// serveReport implements transport.Config.ServeClient. A refused client gets no report.
+func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func())) {
+	current := r.node.newest.Load()
+	if record := current.GetClient(client.Name); record == nil || record.Revoked {
+		return
+	}
+	report := probe.Report{Version: probe.Version}
+	var startedAt time.Duration
+	isAdmitted := false
+	group := netdir.MapReplicasToLedgers(current)[r.node.Name]
+	runEvent(func() {
+		if isAdmitted = r.runningCounts[client.Name] < maxReportsPerClient; !isAdmitted {
+			return
+		}
+		r.runningCounts[client.Name]++
+		report.ReceivedAt, startedAt = r.monitor.Now(), r.monitor.Elapsed()
+		if group != nil { // Followers exchange no frames until they need each other in an election.
+			for _, member := range current.GetValidators(group.ID).Members {
+				r.monitor.MarkUsed(member)
+			}
+		}
+		report.SilentPeers = r.monitor.PingPeers(startedAt, func(name string) bool { return current.GetProcess(name) != nil })
+	})
+	if !isAdmitted {
+		return
+	}
+	defer runEvent(func() { r.runningCounts[client.Name]-- })
+	// A peer that comes into use later would have less than PingTimeout to answer.
+	wasPinged := func(name string) bool { return slices.Contains(report.SilentPeers, name) }
+	for start := time.Now(); len(report.SilentPeers) > 0 && time.Since(start) < probe.PingTimeout; {
+		if !timeutil.Sleep(ctx, pongPollInterval) {
+			return
+		}
+		runEvent(func() { report.SilentPeers = r.monitor.PingPeers(startedAt, wasPinged) })
+	}
+	runEvent(func() { r.completeReport(&report) })
+	if ctx.Err() == nil && stream.SetDeadline(time.Now().Add(reportTimeout)) == nil {
+		_ = json.NewEncoder(stream).Encode(report) // It fails only if the client has left.
+		_, _ = stream.Read(make([]byte, 1))        // Writes are asynchronous, so the client closes first.
+	}
+}
+
+func (r *reporter) completeReport(report *probe.Report) {
+	switch role := r.role.(type) {
+	case *agent.Host:
+		if role.ListLinkFailures != nil {
+			report.LinkFailures = role.ListLinkFailures()
+		}
+	case *ledger.Replica:
+		report.Replica.WasDiskCorrupt = r.node.wasDiskErased || role.GetStatus().DiskResets > 0
+	}
+	report.Refusals, report.Uptime, report.SentAt = r.monitor.ListRefusals(), r.monitor.Elapsed(), r.monitor.Now()
+}

@@ -1,0 +1,139 @@
+package probe
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// PingTimeout is how long a probe waits for the peers' answers.
+	PingTimeout = 2 * time.Second
+	// BurstGap is the time without a refusal that ends a RefusalBurst.
+	BurstGap = 3 * time.Second
+	// pingInterval bounds the pings per peer, however many probes run.
+	pingInterval = 250 * time.Millisecond
+	// usePeriod is how long a peer stays in use after the actor's last frame to it.
+	usePeriod = 10 * time.Second
+)
+
+// The first bytes are above the frame kinds of the ledgers and the agents.
+var pingFrame, pongFrame = []byte{0x7e, Version}, []byte{0x7f, Version}
+
+// Monitor sits between an actor and its environment, and sends nothing unless a probe runs. It is the
+// actor's Environment. Its methods run on the actor's thread.
+type Monitor struct {
+	actor.Environment
+	peers    map[string]*peerTimes
+	refusals map[refusalKey]*refusalTimes
+}
+
+// peerTimes are monotonic times. usedUntil and nextPingAt start in the past.
+type peerTimes struct{ usedUntil, nextPingAt, answeredAt time.Duration }
+
+type refusalKey struct {
+	peer string
+	code ir.Code
+}
+
+type refusalTimes struct {
+	count           uint64
+	firstAt, lastAt time.Duration
+}
+
+// NewMonitor returns a Monitor that passes the actor's calls to env.
+func NewMonitor(env actor.Environment) *Monitor {
+	return &Monitor{Environment: env, peers: map[string]*peerTimes{}, refusals: map[refusalKey]*refusalTimes{}}
+}
+
+// MarkUsed makes probes ping the peer called name for usePeriod.
+func (m *Monitor) MarkUsed(name string) {
+	peer := m.peers[name]
+	if peer == nil {
+		peer = &peerTimes{}
+		m.peers[name] = peer
+	}
+	peer.usedUntil = m.Elapsed() + usePeriod
+}
+
+// Send implements actor.Environment.
+func (m *Monitor) Send(to string, frame []byte) {
+	m.MarkUsed(to)
+	if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindReply {
+		if reply, err := clientwire.DecodeReply(frame); err == nil && reply.Err != nil {
+			m.countRefusal(refusalKey{peer: to, code: reply.Err.Code})
+		}
+	}
+	m.Environment.Send(to, frame)
+}
+
+func (m *Monitor) countRefusal(key refusalKey) {
+	burst, now := m.refusals[key], m.Elapsed()
+	if burst == nil || now-burst.lastAt > BurstGap {
+		burst = &refusalTimes{firstAt: now}
+		m.refusals[key] = burst
+	}
+	burst.count++
+	burst.lastAt = now
+}
+
+// ListRefusals returns Report.Refusals.
+func (m *Monitor) ListRefusals() (bursts []RefusalBurst) {
+	now := m.Elapsed()
+	for key, burst := range m.refusals {
+		bursts = append(bursts, RefusalBurst{
+			Peer: key.peer, Code: key.code, Count: burst.count, FirstAge: now - burst.firstAt, LastAge: now - burst.lastAt,
+		})
+	}
+	slices.SortFunc(bursts, func(a, b RefusalBurst) int {
+		return cmp.Or(cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.Code, b.Code))
+	})
+	return bursts
+}
+
+// PingPeers pings the peers in use that pass canAnswer and have not answered after the monotonic time since.
+// It returns their sorted names.
+func (m *Monitor) PingPeers(since time.Duration, canAnswer func(name string) bool) (silent []string) {
+	now := m.Elapsed()
+	for name, peer := range m.peers {
+		if peer.usedUntil > since && peer.answeredAt <= since && name != m.Name() && canAnswer(name) {
+			silent = append(silent, name)
+		}
+	}
+	slices.Sort(silent)
+	for _, name := range silent {
+		if peer := m.peers[name]; now >= peer.nextPingAt {
+			peer.nextPingAt = now + pingInterval
+			m.Environment.Send(name, pingFrame)
+		}
+	}
+	return silent
+}
+
+// WrapActor returns an actor that handles the ping frames and passes all else to inner.
+func (m *Monitor) WrapActor(inner actor.Actor) actor.Actor {
+	return pingHandler{Actor: inner, monitor: m}
+}
+
+type pingHandler struct {
+	actor.Actor
+	monitor *Monitor
+}
+
+func (h pingHandler) Receive(from string, frame []byte) {
+	switch {
+	case bytes.Equal(frame, pingFrame):
+		h.monitor.Environment.Send(from, pongFrame)
+	case bytes.Equal(frame, pongFrame):
+		if peer := h.monitor.peers[from]; peer != nil {
+			peer.answeredAt = h.monitor.Elapsed()
+		}
+	default:
+		h.Actor.Receive(from, frame)
+	}
+}

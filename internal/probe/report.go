@@ -1,0 +1,58 @@
+// Package probe is the report in which a process describes itself to a client. Every process serves it on
+// its transport port, because agents have no API and a replica without a quorum must still explain itself.
+// A report is a hint for operators. It is not replicated, and holds nothing about messages.
+package probe
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Version is the version of Report's JSON encoding and of the ping frames.
+const Version = 1
+
+// Report is what a process observes. Ages are monotonic, so they stay right under a wrong wall clock.
+type Report struct {
+	Version int `json:"version"`
+	// ReceivedAt and SentAt are the process's wall clock at the start and the end of the probe.
+	ReceivedAt time.Time     `json:"received_at"`
+	SentAt     time.Time     `json:"sent_at"`
+	Uptime     time.Duration `json:"uptime_ns"`
+	// SilentPeers lists the peers in use that did not answer a ping within PingTimeout.
+	SilentPeers []string `json:"silent_peers,omitempty"`
+	// Refusals has the latest burst of each peer and code.
+	Refusals     []RefusalBurst `json:"refusals,omitempty"`
+	LinkFailures []LinkFailure  `json:"link_failures,omitempty"`
+	// Replica is zero for an agent.
+	Replica Replica `json:"replica,omitzero"`
+}
+
+// RefusalBurst counts the requests of one peer that a replica refused with one code, without a gap of BurstGap.
+type RefusalBurst struct {
+	Peer     string        `json:"peer"`
+	Code     ir.Code       `json:"code"`
+	Count    uint64        `json:"count"`
+	FirstAge time.Duration `json:"first_age_ns"`
+	LastAge  time.Duration `json:"last_age_ns"`
+}
+
+// LinkFailure is a relayer's latest error on a link that has not advanced since its first one.
+type LinkFailure struct {
+	Link ir.LinkID `json:"link"`
+	// IsRefusal is set if the receiver refused a batch. Otherwise the relayer got no evidence for it.
+	IsRefusal bool          `json:"refusal,omitempty"`
+	Error     *ir.Error     `json:"error"`
+	Age       time.Duration `json:"age_ns"`
+}
+
+// Replica is the part of a Report that only replicas have. ledger.Status and ledger.DiskStatus describe the fields.
+type Replica struct {
+	RecoveryWait string        `json:"recovery_wait,omitempty"`
+	ClockOffset  time.Duration `json:"clock_offset_ns,omitempty"`
+	// WasDiskCorrupt is set if the process has erased its data directory because of a checksum error.
+	WasDiskCorrupt      bool              `json:"disk_corrupt,omitempty"`
+	WasDiskEmpty        bool              `json:"disk_empty,omitempty"`
+	StartIndex          uint64            `json:"start_index,omitempty"`
+	AcknowledgedIndices map[string]uint64 `json:"acknowledged_indices,omitempty"`
+}
