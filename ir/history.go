@@ -112,7 +112,24 @@ func (h *History) ComputeLeaves() []Hash {
 
 // BuildJourney returns the journey of the decision at index.
 func (h *History) BuildJourney(index int) (*Journey, error) {
+	tree, err := h.BuildOutcomeTree()
+	if err != nil {
+		return nil, err
+	}
+	return tree.BuildJourney(index), nil
+}
+
+// OutcomeTree is the Merkle tree over a History's decisions. It is safe for concurrent use.
+type OutcomeTree struct {
+	history *History
+	forest  merkle.Forest
+	root    merkle.Node
+}
+
+// BuildOutcomeTree hashes every decision once, for any number of journeys.
+func (h *History) BuildOutcomeTree() (*OutcomeTree, error) {
 	var forest merkle.Forest
+	forest.Grow(len(h.Decisions), len(h.OutcomesProof))
 	leaves := make([]merkle.Node, len(h.Decisions))
 	for leafIndex, leaf := range h.ComputeLeaves() {
 		leaves[leafIndex] = forest.AddLeaf(leaf)
@@ -122,9 +139,15 @@ func (h *History) BuildJourney(index int) (*Journey, error) {
 		return nil, fmt.Errorf("%w: the decisions at height %d do not lead to their checkpoint's root",
 			wire.ErrMalformed, h.Checkpoint.Height)
 	}
-	decision := h.Decisions[index]
+	return &OutcomeTree{history: h, forest: forest, root: root}, nil
+}
+
+// BuildJourney returns the journey of the decision at index. It does not alias the history.
+func (t *OutcomeTree) BuildJourney(index int) *Journey {
+	h, decision := t.history, t.history.Decisions[index]
+	decision.Outcome.Result = bytes.Clone(decision.Outcome.Result)
 	return &Journey{
 		Bundle: EncodeBundle([]*Packet{decision.Packet}), Outcome: decision.Outcome, Revision: h.Revision,
-		Checkpoint: h.Checkpoint, OutcomeProof: forest.AppendProof(nil, root, []int32{int32(index)}),
-	}, nil
+		Checkpoint: h.Checkpoint, OutcomeProof: t.forest.AppendProof(nil, t.root, []int32{int32(index)}),
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -23,29 +24,37 @@ type result[T any] struct {
 	err   *ir.Error
 }
 
-// await runs start on the actor, and waits until it or a later event calls finish, at most once.
-func await[T any](ctx context.Context, s *server, start func(finish func(T, *ir.Error))) (value T, err *ir.Error) {
+// awaitTask runs start on the actor as a task of queue, and waits until it or a later event calls finish,
+// at most once. It also waits after the end of ctx, because the queued task holds the request's memory.
+func awaitTask[T any](
+	ctx context.Context, s *server, queue *taskQueue, start func(finish func(T, *ir.Error)),
+) (none T, err *ir.Error) {
 	finished := make(chan result[T], 1)
-	if !s.Post(func() { start(func(value T, err *ir.Error) { finished <- result[T]{value: value, err: err} }) }) {
-		return value, errStopped
-	}
+	s.scheduler.enqueue(queue, func() {
+		if ctx.Err() != nil {
+			finished <- result[T]{err: errTimeout}
+			return
+		}
+		start(func(value T, err *ir.Error) { finished <- result[T]{value: value, err: err} })
+	})
 	select {
 	case outcome := <-finished:
 		return outcome.value, outcome.err
-	case <-ctx.Done():
-		return value, errTimeout
+	case <-s.scheduler.stopped:
+		return none, errStopped
+	case <-time.After(actorTimeout):
+		return none, errTimeout
 	}
 }
 
-// awaitWithTimeout is await with actorTimeout.
+// awaitWithTimeout is awaitTask for the caller's reads.
 func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish func(T, *ir.Error))) (T, *ir.Error) {
-	ctx, cancel := context.WithTimeout(ctx, actorTimeout)
-	defer cancel()
-	return await(ctx, s, start)
+	return awaitTask(ctx, s, &getCaller(ctx).reads, start)
 }
 
 // startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
-func (s *server) startRead(c caller, done func(inspect.Gateway, *ir.Error)) {
+// One event ends the barriers of many requests, so done must be short.
+func (s *server) startRead(c *caller, done func(inspect.Gateway, *ir.Error)) {
 	if c.clientTime > 0 {
 		s.Replica.ReadByClock(c.clientTime, c.addAuthorization(done))
 	} else {
@@ -54,7 +63,7 @@ func (s *server) startRead(c caller, done func(inspect.Gateway, *ir.Error)) {
 }
 
 // addAuthorization returns the callback of a read that calls done with the result of authorize.
-func (c caller) addAuthorization(done func(inspect.Gateway, *ir.Error)) func(statemachine.Machine, *ir.Error) {
+func (c *caller) addAuthorization(done func(inspect.Gateway, *ir.Error)) func(statemachine.Machine, *ir.Error) {
 	return func(machine statemachine.Machine, err *ir.Error) {
 		if err != nil {
 			done(nil, err)
@@ -65,7 +74,7 @@ func (c caller) addAuthorization(done func(inspect.Gateway, *ir.Error)) func(sta
 }
 
 // peek calls visit with the possibly stale gateway. It runs on the actor.
-func (s *server) peek(c caller, visit func(inspect.Gateway) *ir.Error) (err *ir.Error) {
+func (s *server) peek(c *caller, visit func(inspect.Gateway) *ir.Error) (err *ir.Error) {
 	isComplete := s.Replica.Inspect(func(machine statemachine.Machine) {
 		var gateway inspect.Gateway
 		if gateway, err = c.authorize(machine); err == nil {
@@ -110,31 +119,58 @@ func readMonotonic[T any](ctx context.Context, s *server, visit func(inspect.Gat
 				return
 			}
 		}
-		s.startRead(c, func(gateway inspect.Gateway, err *ir.Error) {
+		s.startRead(c, func(_ inspect.Gateway, err *ir.Error) {
 			if err != nil {
 				finish(readResult[T]{}, err)
 				return
 			}
-			err = readGateway(gateway)
-			finish(taken, err)
+			// Any state from the barrier on is linearizable.
+			s.scheduler.runOrEnqueue(&c.reads, func() {
+				err := errTimeout
+				if ctx.Err() == nil {
+					err = s.peek(c, readGateway)
+				}
+				if err != nil {
+					taken = readResult[T]{} // The value may have no reservation.
+				}
+				finish(taken, err)
+			})
 		})
 	})
 	return taken.value, taken.registry, err
 }
 
-// serveRead answers a unary request: visit runs as in read, and convert outside the actor. The
-// response names the leader, whose barrier takes one round trip less than a follower's.
-func serveRead[T, Response any](ctx context.Context, s *server, visit func(inspect.Gateway) (T, *ir.Error), convert func(T, *registry.Registry) *Response) (*connect.Response[Response], error) {
-	var leaderName string
-	value, current, err := read(ctx, s, func(gateway inspect.Gateway) (T, *ir.Error) {
-		leaderName = s.Replica.GetStatus().LeaderName
-		return visit(gateway)
+// serveRead answers a unary request: visit runs as in read. convert runs on the actor too, because the
+// response needs a reservation before the next one is made. The response names the leader, whose
+// barrier takes one round trip less than a follower's.
+func serveRead[T, Response any, Message interface {
+	*Response
+	proto.Message
+}](
+	ctx context.Context, s *server,
+	visit func(inspect.Gateway) (T, *ir.Error), convert func(T, *registry.Registry) Message,
+) (*connect.Response[Response], error) {
+	c := getCaller(ctx)
+	buildResponse := func(gateway inspect.Gateway) (*connect.Response[Response], *ir.Error) {
+		if err := c.checkBacklog(); err != nil {
+			return nil, err
+		}
+		value, err := visit(gateway)
+		if err != nil {
+			return nil, err
+		}
+		message := convert(value, gateway.GetRegistry())
+		response := connect.NewResponse((*Response)(message))
+		response.Header().Set(hopgatev1.LeaderHeader, s.Replica.GetStatus().LeaderName)
+		return response, c.response.reserve(proto.Size(message))
+	}
+	response, err := retryWithMemory(ctx, func() (*connect.Response[Response], *ir.Error) {
+		response, _, err := read(ctx, s, buildResponse)
+		return response, err
 	})
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	response := connect.NewResponse(convert(value, current))
-	response.Header().Set(hopgatev1.LeaderHeader, leaderName)
 	return response, nil
 }
 

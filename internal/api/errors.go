@@ -27,6 +27,7 @@ var rpcCodes = map[ir.Code]connect.Code{
 	ir.CodeUnknownApplication:  connect.CodeNotFound,
 	ir.CodeUnknownMessage:      connect.CodeNotFound,
 	ir.CodePruned:              connect.CodeOutOfRange,
+	ir.CodeCursorAhead:         connect.CodeOutOfRange,
 	ir.CodeIdempotencyConflict: connect.CodeAlreadyExists,
 	ir.CodeRateLimited:         connect.CodeResourceExhausted,
 	ir.CodeOverloaded:          connect.CodeResourceExhausted,

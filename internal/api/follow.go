@@ -1,13 +1,13 @@
 package api
 
 import (
-	"bytes"
 	"context"
+	"hash/maphash"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -18,7 +18,7 @@ const heartbeatInterval = 300 * time.Millisecond
 
 // feed is the content of a server stream. poll and send never run at the same time.
 type feed[T any] struct {
-	// poll runs on the actor, and returns the next update if there is one.
+	// poll runs on the actor, and returns the next update if there is one. It reserves the update's memory.
 	poll func(inspect.Gateway) (update T, found bool, err *ir.Error)
 	send func(update T) error
 	// heartbeat gets the ledger's registry revision.
@@ -29,11 +29,24 @@ type feed[T any] struct {
 // stream waits for an update, so a slow client costs the actor nothing.
 type subscription[T any] struct {
 	server    *server
-	caller    caller
+	caller    *caller
 	poll      func(inspect.Gateway) (T, bool, *ir.Error)
 	updates   chan result[T]
 	isWaiting bool
-	unwatch   func()
+	// isQueued is set while the scheduler has a call of check.
+	isQueued bool
+	unwatch  func()
+}
+
+// notify runs after each block, in one event for all subscriptions.
+func (u *subscription[T]) notify() {
+	if u.isWaiting && !u.isQueued {
+		u.isQueued = true
+		u.server.scheduler.runOrEnqueue(&u.caller.reads, func() {
+			u.isQueued = false
+			u.check()
+		})
+	}
 }
 
 // check delivers an update inside peek, because the replica may apply a block, and so call check
@@ -43,15 +56,27 @@ func (u *subscription[T]) check() {
 		return
 	}
 	err := u.server.peek(u.caller, func(gateway inspect.Gateway) *ir.Error {
-		update, found, err := u.poll(gateway)
-		if found || err != nil {
-			u.deliver(result[T]{value: update, err: err})
+		if err := u.pollGateway(gateway); err != nil {
+			u.deliver(result[T]{err: err})
 		}
 		return nil
 	})
 	if err != nil {
 		u.deliver(result[T]{err: err})
 	}
+}
+
+func (u *subscription[T]) pollGateway(gateway inspect.Gateway) *ir.Error {
+	if err := u.caller.checkBacklog(); err != nil {
+		return err
+	}
+	update, found, err := u.poll(gateway)
+	if !found {
+		u.caller.response.tryResize(0)
+	} else if err == nil {
+		u.deliver(result[T]{value: update})
+	}
+	return err
 }
 
 // deliver passes at most one result per wait to the stream, so it never blocks.
@@ -64,7 +89,7 @@ func (u *subscription[T]) deliver(update result[T]) {
 
 func (u *subscription[T]) wait() {
 	if u.unwatch == nil {
-		u.unwatch = u.server.Replica.WatchBlocks(u.check)
+		u.unwatch = u.server.Replica.WatchBlocks(u.notify)
 	}
 	u.isWaiting = true
 	u.check()
@@ -83,7 +108,12 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 		return err
 	}
 	u := &subscription[T]{server: s, caller: getCaller(ctx), poll: content.poll, updates: make(chan result[T], 1)}
-	defer s.Post(u.close)
+	tasks, memory := &u.caller.reads, &u.caller.response
+	// The subscription holds the request until it is closed. After an error no block reaches it any more.
+	defer awaitWithTimeout(context.WithoutCancel(ctx), s, func(finish func(struct{}, *ir.Error)) { //nolint:errcheck
+		u.close()
+		finish(struct{}{}, nil)
+	})
 	barriers, isReading := make(chan result[uint64], 1), false
 	startBarrier := func() {
 		s.startRead(u.caller, func(gateway inspect.Gateway, err *ir.Error) {
@@ -96,13 +126,23 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 	}
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
-	for isRunning := s.Post(u.wait); isRunning; {
+	// granted is set while the next update waits for memory. Heartbeats continue meanwhile.
+	var granted <-chan struct{}
+	for s.scheduler.enqueue(tasks, u.wait); ; {
 		select {
 		case <-ctx.Done():
 			return toRPCError(errTimeout)
+		case <-s.scheduler.stopped:
+			return toRPCError(errStopped)
 		case <-timer.C:
-			isRunning = isReading || s.Post(startBarrier)
+			if !isReading {
+				s.scheduler.enqueue(tasks, startBarrier)
+			}
 			isReading = true
+			continue
+		case <-granted:
+			granted = nil
+			s.scheduler.enqueue(tasks, u.wait)
 			continue
 		case barrier := <-barriers:
 			isReading = false
@@ -113,17 +153,21 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 				return err
 			}
 		case update := <-u.updates:
+			if update.err == errMemoryPending {
+				granted = memory.enqueue(memory.neededBytes)
+				continue
+			}
 			if update.err != nil {
 				return toRPCError(update.err)
 			}
 			if err := content.send(update.value); err != nil {
 				return err
 			}
-			isRunning = s.Post(u.wait)
+			memory.tryResize(0)
+			s.scheduler.enqueue(tasks, u.wait)
 		}
 		timer.Reset(heartbeatInterval)
 	}
-	return toRPCError(errStopped)
 }
 
 func convertLog(log hopgatev1.Log) (inspect.Log, *ir.Error) {
@@ -148,8 +192,11 @@ func (s *server) FollowLog(ctx context.Context, request *connect.Request[hopgate
 	}
 	return serveFeed(ctx, s, feed[update]{
 		poll: func(gateway inspect.Gateway) (update, bool, *ir.Error) {
-			page := gateway.LocateLog(log, after, maxPageBytes)
-			return update{page: page, revision: gateway.GetRegistry().Revision()}, len(page.Ranges) > 0, nil
+			page, err := locateLog(gateway, log, after)
+			if err != nil || len(page.Ranges) == 0 {
+				return update{}, false, err
+			}
+			return update{page: page, revision: gateway.GetRegistry().Revision()}, true, reservePage(ctx, page)
 		},
 		send: func(located update) error {
 			page := &located.page
@@ -164,15 +211,22 @@ func (s *server) FollowLog(ctx context.Context, request *connect.Request[hopgate
 }
 
 func (s *server) FollowQuery(ctx context.Context, request *connect.Request[hopgatev1.FollowQueryRequest], stream *connect.ServerStream[hopgatev1.FollowQueryResponse]) error {
-	var last []byte
+	// An idle stream keeps only the hash of its last answer.
+	seed, lastHash, hasAnswered := maphash.MakeSeed(), uint64(0), false
 	return serveFeed(ctx, s, feed[[]byte]{
 		poll: func(gateway inspect.Gateway) ([]byte, bool, *ir.Error) {
 			answer, err := gateway.QueryApplication(request.Msg.Application, request.Msg.Request)
-			return answer, last == nil || !bytes.Equal(answer, last), err
+			if err != nil || hasAnswered && maphash.Bytes(seed, answer) == lastHash {
+				return nil, false, err
+			}
+			return answer, true, getCaller(ctx).response.reserve(len(answer))
 		},
 		send: func(answer []byte) error {
-			last = append([]byte{}, answer...)
-			return stream.Send(&hopgatev1.FollowQueryResponse{Response: last})
+			lastHash, hasAnswered = maphash.Bytes(seed, answer), true
+			if answer == nil {
+				answer = []byte{} // nil is a heartbeat
+			}
+			return stream.Send(&hopgatev1.FollowQueryResponse{Response: answer})
 		},
 		heartbeat: func(uint64) error { return stream.Send(&hopgatev1.FollowQueryResponse{}) },
 	})
@@ -180,14 +234,18 @@ func (s *server) FollowQuery(ctx context.Context, request *connect.Request[hopga
 
 func (s *server) FollowInbox(ctx context.Context, request *connect.Request[hopgatev1.FollowInboxRequest], stream *connect.ServerStream[hopgatev1.FollowInboxResponse]) error {
 	after := request.Msg.After
-	return serveFeed(ctx, s, feed[inbox.Page]{
-		poll: func(gateway inspect.Gateway) (inbox.Page, bool, *ir.Error) {
+	return serveFeed(ctx, s, feed[*hopgatev1.FollowInboxResponse]{
+		poll: func(gateway inspect.Gateway) (*hopgatev1.FollowInboxResponse, bool, *ir.Error) {
 			page, err := readInbox(gateway, after, maxPageLength)
-			return page, len(page.Entries) > 0, err
+			if err != nil || len(page.Entries) == 0 {
+				return nil, false, err
+			}
+			response := &hopgatev1.FollowInboxResponse{Entries: convertAll(page.Entries, convertInboxEntry)}
+			return response, true, getCaller(ctx).response.reserve(proto.Size(response))
 		},
-		send: func(page inbox.Page) error {
-			after = page.Entries[len(page.Entries)-1].Cursor
-			return stream.Send(&hopgatev1.FollowInboxResponse{Entries: convertAll(page.Entries, convertInboxEntry)})
+		send: func(response *hopgatev1.FollowInboxResponse) error {
+			after = response.Entries[len(response.Entries)-1].Cursor
+			return stream.Send(response)
 		},
 		heartbeat: func(uint64) error { return stream.Send(&hopgatev1.FollowInboxResponse{}) },
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
@@ -42,8 +43,9 @@ func (r *advancingReplica) Inspect(visit func(statemachine.Machine)) bool {
 // A second update would overtake the first, and block the actor on the channel of a real stream.
 func TestSubscriptionDeliversOneUpdatePerWait(t *testing.T) {
 	pollCount := 0
+	s := newServer(Config{Replica: &advancingReplica{}})
 	u := &subscription[int]{
-		server: &server{Config: Config{Replica: &advancingReplica{}}}, caller: caller{Identity: keys.Identity{Kind: keys.KindProcess}},
+		server: s, caller: s.newCaller(keys.Identity{Kind: keys.KindProcess}, procedure{}, &http.Request{}),
 		updates: make(chan result[int], 8),
 		poll: func(inspect.Gateway) (int, bool, *ir.Error) {
 			pollCount++

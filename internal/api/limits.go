@@ -9,16 +9,12 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
 const (
-	// maxSubmitSize leaves space for a transaction in base64.
-	maxSubmitSize = ir.MaxTransactionSize/3*4 + 1024
-	maxReadSize   = 128 << 10
 	// maxPageLength bounds the elements of a list response, and maxPageBytes a response of records.
 	maxPageLength = 1000
-	maxPageBytes  = 2 << 20
+	maxPageBytes  = 512 << 10
 	// maxArrivalCount bounds the response of ListArrivals.
 	maxArrivalCount = 64
 )
@@ -33,48 +29,61 @@ type Limits struct {
 	Streams int
 }
 
-func getMaxRequestSize(procedure string) int {
-	if procedure == hopgatev1connect.LedgerServiceSubmitProcedure || procedure == hopgatev1connect.LedgerServiceSubmitStreamProcedure {
-		return maxSubmitSize
-	}
-	return maxReadSize
-}
-
-func isStream(procedure string) bool {
-	switch procedure {
-	case hopgatev1connect.LedgerServiceSubmitStreamProcedure, hopgatev1connect.LedgerServiceFollowLogProcedure,
-		hopgatev1connect.LedgerServiceFollowInboxProcedure, hopgatev1connect.LedgerServiceFollowQueryProcedure:
-		return true
-	}
-	return false
-}
-
 // limiter has one quota per identity. Only the network's authority can make identities.
 type limiter struct {
 	limits Limits
 	quotas sync.Map // keys.Identity to *quota
+
+	// requestPool has what a client sends, and the answers to its transactions. responsePool has the
+	// answers to its reads, so a slow reader does not block the client's writes.
+	requestPool, responsePool pool
+	// decoderPool counts the history records that are being decoded, whose memory is not known in advance.
+	decoderPool pool
+	// certificationPool keeps clients far below the replica's limit, which blocks and agents share.
+	certificationPool pool
+	// handlerPool counts the calls of Config.Handlers, which neither reserve memory nor use the scheduler.
+	handlerPool    pool
+	connectionPool pool
 }
 
 type quota struct {
 	limits                    *Limits
 	rate                      *rate.Limiter
 	requestCount, streamCount atomic.Int64
+	// reads and writes are separate, so a client's reads do not delay its messages.
+	reads, writes taskQueue
+
+	requestBytes, responseBytes, decoders, certifications, handlers, connections account
 }
 
 func newLimiter(limits Limits) *limiter {
-	return &limiter{limits: Limits{
-		RequestsPerSecond: cmp.Or(limits.RequestsPerSecond, 20_000),
-		Requests:          cmp.Or(limits.Requests, 4096),
-		Streams:           cmp.Or(limits.Streams, 1024),
-	}}
+	return &limiter{
+		limits: Limits{
+			RequestsPerSecond: cmp.Or(limits.RequestsPerSecond, 20_000),
+			Requests:          cmp.Or(limits.Requests, 4096),
+			Streams:           cmp.Or(limits.Streams, 1024),
+		},
+		requestPool:       pool{unit: "bytes of memory for requests", capacity: 192 << 20, share: 80 << 20},
+		responsePool:      pool{unit: "bytes of memory for responses", capacity: 128 << 20, share: 32 << 20},
+		decoderPool:       pool{unit: "history record being decoded", capacity: 2, share: 1},
+		certificationPool: pool{unit: "certificates being collected", capacity: 256, share: 64},
+		handlerPool:       pool{unit: "concurrent scrapes and profiles", capacity: 16, share: 4},
+		connectionPool:    pool{unit: "connections", capacity: 2048, share: 1024},
+	}
 }
 
 func (l *limiter) getQuota(identity keys.Identity) *quota {
 	found, ok := l.quotas.Load(identity)
 	if !ok {
 		found, _ = l.quotas.LoadOrStore(identity, &quota{
-			limits: &l.limits,
-			rate:   rate.NewLimiter(rate.Limit(l.limits.RequestsPerSecond), l.limits.RequestsPerSecond),
+			limits:         &l.limits,
+			rate:           rate.NewLimiter(rate.Limit(l.limits.RequestsPerSecond), l.limits.RequestsPerSecond),
+			requestBytes:   account{pool: &l.requestPool},
+			responseBytes:  account{pool: &l.responsePool},
+			decoders:       account{pool: &l.decoderPool},
+			certifications: account{pool: &l.certificationPool},
+			handlers:       account{pool: &l.handlerPool},
+			connections:    account{pool: &l.connectionPool},
 		})
 	}
 	return found.(*quota)
@@ -88,15 +97,15 @@ func (q *quota) checkRate() *ir.Error {
 	return nil
 }
 
-// acquire counts a request for procedure until release is called.
-func (q *quota) acquire(procedure string) (release func(), err *ir.Error) {
+// acquire counts a request or a stream until release is called.
+func (q *quota) acquire(isStream bool) (release func(), err *ir.Error) {
 	if err := q.checkRate(); err != nil {
 		return nil, err
 	}
 	count := &q.requestCount
 	limit := q.limits.Requests
 	kind := "requests"
-	if isStream(procedure) {
+	if isStream {
 		count = &q.streamCount
 		limit = q.limits.Streams
 		kind = "streams"

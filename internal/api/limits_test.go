@@ -13,7 +13,7 @@ func TestQuotasApplyPerClientAndKind(t *testing.T) {
 	l := newLimiter(Limits{Requests: 1, Streams: 1})
 	acquire := func(name, procedure string, isExpected bool) func() {
 		t.Helper()
-		release, err := l.getQuota(keys.Identity{Name: name}).acquire(procedure)
+		release, err := l.getQuota(keys.Identity{Name: name}).acquire(procedures[procedure].isStream)
 		if (err == nil) != isExpected || err != nil && err.Code != ir.CodeOverloaded {
 			t.Fatalf("%s of client %s has the error %v", procedure, name, err)
 		}

@@ -1,33 +1,36 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
-// certification is a certificate with the signed revisions that its verifier needs.
+// certification is a certificate with a registry that has its keys.
 type certification struct {
 	certificate ir.Quorum
-	revisions   [][]byte
+	registry    *registry.Registry
 }
 
-// certify has statement signed. Its revisions go at least up to number minRevision and define each of ledgers.
-func (s *server) certify(ctx context.Context, statement ir.Statement, minRevision uint64, ledgers ...ir.LedgerID) (certification, *ir.Error) {
-	type signed struct {
-		certificate ir.Quorum
-		registry    *registry.Registry
-	}
+// certify has statement signed.
+func (s *server) certify(ctx context.Context, statement ir.Statement) (certification, *ir.Error) {
 	c, encoded := getCaller(ctx), statement.Encode()
-	collected, err := awaitWithTimeout(ctx, s, func(finish func(signed, *ir.Error)) {
+	collecting, err := c.certifications.acquire(ctx, 1)
+	if err != nil {
+		return certification{}, err
+	}
+	defer collecting.close()
+	collected, err := awaitWithTimeout(ctx, s, func(finish func(certification, *ir.Error)) {
 		s.Replica.Certify(encoded, func(certificate ir.Quorum, err *ir.Error) {
-			collected := signed{certificate: certificate}
+			collected := certification{certificate: certificate}
 			if err == nil {
 				// The keys may have been rotated since the statement was read.
 				err = s.peek(c, func(gateway inspect.Gateway) *ir.Error {
@@ -41,88 +44,97 @@ func (s *server) certify(ctx context.Context, statement ir.Statement, minRevisio
 	if err != nil && err.Code == ir.CodeInvalidArgument {
 		err = ir.Errorf(ir.CodeUnavailable, "the history was pruned while it was being certified; repeat the request")
 	}
-	if err != nil {
-		return certification{}, err
-	}
-	count, err := countNeededRevisions(collected.registry, s.Ledger, collected.certificate.Epoch, ledgers)
-	return certification{certificate: collected.certificate, revisions: collected.registry.Revisions()[:max(count, minRevision)]}, err
+	return collected, err
 }
 
-// countNeededRevisions returns the length of the shortest prefix of current's revisions after
-// which all of ledgers are defined and signer's validators have activated epoch.
-func countNeededRevisions(current *registry.Registry, signer ir.LedgerID, epoch uint32, ledgers []ir.LedgerID) (uint64, *ir.Error) {
-	validators := current.GetLedger(signer).Validators
-	hasEpoch := false
-	records := current.Genesis().Records()
-	for count := uint64(0); ; count++ {
-		hasEpoch = hasEpoch || slices.ContainsFunc(records.KeySets, func(keySet registry.KeySet) bool {
-			return keySet.Name == validators && keySet.Active >= epoch
-		})
-		ledgers = slices.DeleteFunc(ledgers, func(id ir.LedgerID) bool {
-			return slices.ContainsFunc(records.Ledgers, func(record registry.Ledger) bool { return record.ID == id })
-		})
-		if hasEpoch && len(ledgers) == 0 || count == current.Revision() {
-			return count, nil
-		}
-		revision, err := registry.DecodeRevision(current.Revisions()[count])
-		if err != nil {
-			return 0, ir.AsError(err, ir.CodeInternal)
-		}
-		records = &revision.Records
-	}
-}
-
-func (s *server) GetProof(ctx context.Context, request *connect.Request[hopgatev1.GetProofRequest]) (*connect.Response[hopgatev1.GetProofResponse], error) {
-	decision, err := s.findDecision(ctx, request.Msg.Id)
+// encodeProof certifies proof, adds the registry's records and returns its encoding.
+func (s *server) encodeProof(ctx context.Context, proof *ir.Proof) ([]byte, *ir.Error) {
+	certified, err := s.certify(ctx, proof.GetStatement())
 	if err != nil {
-		return nil, toRPCError(err)
-	}
-	proof, err := decision.BuildProof()
-	if err != nil {
-		return nil, toRPCError(err)
-	}
-	var certified certification
-	if proof.Journey != nil {
-		certified, err = s.certify(ctx, proof.GetStatement(), proof.Journey.Revision)
-	} else {
-		certified, err = s.certify(ctx, proof.GetStatement(), 0, proof.Status.ID.Source, proof.Status.ID.Destination)
-	}
-	if err != nil {
-		return nil, toRPCError(err)
+		return nil, err
 	}
 	proof.Certificate = certified.certificate
-	proof.Revisions = certified.revisions
-	return connect.NewResponse(&hopgatev1.GetProofResponse{Proof: proof.Encode()}), nil
+	if err := verifier.AttachRegistry(certified.registry, s.Protocols, proof); err != nil {
+		return nil, ir.AsError(err, ir.CodeInternal)
+	}
+	return proof.Encode(), nil
 }
 
-func (s *server) CertifyHistory(ctx context.Context, request *connect.Request[hopgatev1.CertifyHistoryRequest]) (*connect.Response[hopgatev1.CertifyHistoryResponse], error) {
-	index := request.Msg.Index
+// buildProof returns the proof that request asks for, without its certificate.
+func (s *server) buildProof(ctx context.Context, request *hopgatev1.GetProofRequest) (*ir.Proof, *ir.Error) {
+	decision, err := s.findDecision(ctx, request.Id)
+	if err != nil {
+		return nil, err
+	}
+	return decision.BuildProof()
+}
+
+func (s *server) GetProof(
+	ctx context.Context, request *connect.Request[hopgatev1.GetProofRequest],
+) (*connect.Response[hopgatev1.GetProofResponse], error) {
+	// size only grows, so that a repeat keeps the memory for which it has waited.
+	memory, size := &getCaller(ctx).response, 0
+	encoded, err := retryWithMemory(ctx, func() ([]byte, *ir.Error) {
+		proof, err := s.buildProof(ctx, request.Msg)
+		if err == nil && proof.Journey != nil {
+			size = max(size, len(proof.Journey.Bundle))
+			err = memory.reserve(size)
+		}
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := s.encodeProof(ctx, proof)
+		size = max(size, len(encoded))
+		return encoded, cmp.Or(err, memory.reserve(size))
+	})
+	if err != nil {
+		return nil, toRPCError(err)
+	}
+	return connect.NewResponse(&hopgatev1.GetProofResponse{Proof: encoded}), nil
+}
+
+// loadCheckpoint returns the checkpoint and the registry revision of the history record at index.
+func (s *server) loadCheckpoint(ctx context.Context, index uint64) (ir.Checkpoint, uint64, *ir.Error) {
 	page, current, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
 		return gateway.LocateLog(inspect.LogHistory, max(index, 1)-1, 0), nil
 	})
-	if err == nil {
-		err = s.loadPage(ctx, inspect.LogHistory, &page)
+	candidate := inspect.Candidate{Registry: current, History: page}
+	if err == nil && page.First == index {
+		err = s.decodeCandidate(ctx, &candidate)
 	}
-	switch {
+	switch first := candidate.History.First; {
 	case err != nil:
 	case index == 0 || index >= page.Next:
 		err = ir.Errorf(ir.CodeInvalidArgument, "index is %d, and the history's last record is %d", index, page.Next-1)
-	case len(page.Records) == 0 || page.First != index:
-		err = ir.Errorf(ir.CodePruned, "history record %d is pruned; the oldest retained one is %d", index, page.First)
+	case candidate.Record == nil || first != index:
+		err = ir.Errorf(ir.CodePruned, "history record %d is pruned; the oldest retained one is %d", index, first)
+	default:
+		return candidate.Record.History.Checkpoint, candidate.Record.History.Revision, nil
 	}
+	return ir.Checkpoint{}, 0, err
+}
+
+func (s *server) CertifyHistory(
+	ctx context.Context, request *connect.Request[hopgatev1.CertifyHistoryRequest],
+) (*connect.Response[hopgatev1.CertifyHistoryResponse], error) {
+	checkpoint, revision, err := s.loadCheckpoint(ctx, request.Msg.Index)
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	history, decodeErr := ir.DecodeHistory(current.Network(), page.Records[0])
-	if decodeErr != nil {
-		return nil, toRPCError(ir.AsError(decodeErr, ir.CodeInternal))
-	}
-	certified, err := s.certify(ctx, history.Checkpoint, history.Revision)
+	response, err := retryWithMemory(ctx, func() (*hopgatev1.CertifyHistoryResponse, *ir.Error) {
+		certified, err := s.certify(ctx, checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		current, certificate := certified.registry, certified.certificate
+		count := current.FindRevision(revision, verifier.ListCertificateKeys(current, checkpoint, certificate))
+		response := &hopgatev1.CertifyHistoryResponse{
+			Certificate: certificate.Append(nil), Revisions: current.Revisions()[:count],
+		}
+		return response, getCaller(ctx).response.reserve(proto.Size(response))
+	})
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return connect.NewResponse(&hopgatev1.CertifyHistoryResponse{
-		Certificate: certified.certificate.Append(nil),
-		Revisions:   certified.revisions,
-	}), nil
+	return connect.NewResponse(response), nil
 }

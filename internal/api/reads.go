@@ -124,7 +124,7 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 
 func (s *server) ListRefusals(ctx context.Context, request *connect.Request[hopgatev1.ListRefusalsRequest]) (*connect.Response[hopgatev1.ListRefusalsResponse], error) {
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.Refusal, *ir.Error) {
-		return gateway.ListRefusals(request.Msg.After, getPageLength(request.Msg.Limit)), nil
+		return listRefusals(gateway, request.Msg.After, getPageLength(request.Msg.Limit))
 	}, func(refusals []inspect.Refusal, current *registry.Registry) *hopgatev1.ListRefusalsResponse {
 		return &hopgatev1.ListRefusalsResponse{Refusals: convertAll(refusals, converter{current}.convertRefusal)}
 	})
@@ -136,15 +136,6 @@ func (s *server) Query(ctx context.Context, request *connect.Request[hopgatev1.Q
 	}, func(answer []byte, _ *registry.Registry) *hopgatev1.QueryResponse {
 		return &hopgatev1.QueryResponse{Response: answer}
 	})
-}
-
-func readInbox(gateway inspect.Gateway, after uint64, limit int) (inbox.Page, *ir.Error) {
-	answer, err := gateway.QueryApplication(inbox.Name, inbox.EncodeRead(after, limit))
-	if err != nil {
-		return inbox.Page{}, err
-	}
-	page, decodeErr := inbox.DecodePage(answer)
-	return page, ir.AsError(decodeErr, ir.CodeInternal)
 }
 
 func (s *server) ReadInbox(ctx context.Context, request *connect.Request[hopgatev1.ReadInboxRequest]) (*connect.Response[hopgatev1.ReadInboxResponse], error) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"io/fs"
+	"net/http"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -74,10 +75,7 @@ links: [{between: [A, B], protocol: light_client}]
 `, inbox.Application{})
 	source, destination := network.GetLedger("A"), network.GetLedger("B")
 	f := &readFixture{network: network, replica: &barrierReplica{machine: destination.Gateway, leaderName: "B-r1", catchUp: func() { network.Settle(ir.Minute) }}}
-	f.server = &server{Config: Config{Ledger: destination.ID, Replica: f.replica, Post: func(callback func()) bool {
-		callback()
-		return true
-	}}}
+	f.server = newServer(Config{Ledger: destination.ID, Replica: f.replica, Post: runCallback})
 	for range 2 {
 		f.replica.catchUp()
 		status, err := source.GetSourceStatus(source.Send(1, &ir.Send{Destination: destination.ID, Application: inbox.Name})[0])
@@ -89,8 +87,15 @@ links: [{between: [A, B], protocol: light_client}]
 	return f
 }
 
+func runCallback(callback func()) bool {
+	callback()
+	return true
+}
+
 func newClientContext(t *testing.T, name string) context.Context {
-	return context.WithValue(t.Context(), callerKey{}, caller{Identity: keys.Identity{Kind: keys.KindClient, Name: name}})
+	identity := keys.Identity{Kind: keys.KindClient, Name: name}
+	c := newServer(Config{}).newCaller(identity, procedure{role: registry.ClientReader}, &http.Request{})
+	return context.WithValue(t.Context(), callerKey{}, c)
 }
 
 func TestOnlyTerminalAnswersOmitTheBarrier(t *testing.T) {

@@ -7,6 +7,15 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// reservePage reserves the memory for a response with the records of a located page.
+func reservePage(ctx context.Context, page inspect.Page) *ir.Error {
+	size := 0
+	for _, located := range page.Ranges {
+		size += located.Size
+	}
+	return getCaller(ctx).response.reserve(size)
+}
+
 // loadPage reads the records of a located page of log outside the actor. If that fails, the actor
 // reads the first record, and so either finds its new location or handles the storage fault.
 func (s *server) loadPage(ctx context.Context, log inspect.Log, page *inspect.Page) (err *ir.Error) {
@@ -21,7 +30,8 @@ func (s *server) loadPage(ctx context.Context, log inspect.Log, page *inspect.Pa
 }
 
 // findDecision returns the state of the message with the ID text, of which this ledger must be the
-// destination. It reads and decodes the history outside the actor.
+// destination. It reads and decodes the history outside the actor. The result keeps a whole history
+// record allocated without a reservation, so the caller must drop it before it waits for anything.
 func (s *server) findDecision(ctx context.Context, text string) (inspect.Decision, *ir.Error) {
 	return inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
 		candidate, _, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Candidate, *ir.Error) {
@@ -32,7 +42,7 @@ func (s *server) findDecision(ctx context.Context, text string) (inspect.Decisio
 			return gateway.LocateDecision(id, position), nil
 		}, func(candidate inspect.Candidate) bool { return candidate.Status.Outcome.Verdict != 0 })
 		if err == nil {
-			err = s.loadPage(ctx, inspect.LogHistory, &candidate.History)
+			err = s.decodeCandidate(ctx, &candidate)
 		}
 		return candidate, err
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,7 +21,14 @@ const (
 	// maxPostedBytes bounds a stream's transactions that wait for the actor. Each counts at least minPostedSize.
 	maxPostedBytes = 4 << 20
 	minPostedSize  = 32 << 10
+	// submissionOverhead is the memory that a streamed transaction counts until its answer is sent. It
+	// covers a refusal.
+	submissionOverhead = 1 << 10
 )
+
+// errAnswerDropped replaces a final response that has no memory. The ledger has stored that response.
+var errAnswerDropped = ir.Errorf(ir.CodeUnavailable,
+	"the client's unread responses exceed its share of this replica's memory; submit the same bytes again")
 
 // submission is the replica's answer to a transaction.
 type submission struct {
@@ -29,13 +37,18 @@ type submission struct {
 	err      *ir.Error
 	leader   string
 	registry *registry.Registry
+	// reservedBytes is the part of the caller's memory that response holds.
+	reservedBytes int
 }
 
 // submit runs on the actor.
-func (s *server) submit(c caller, transaction []byte, done func(submission)) {
+func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
+		if answer.reservedBytes = len(response) * c.response.expansion; !c.memory.tryAdd(answer.reservedBytes) {
+			answer = submission{err: errAnswerDropped}
+		}
 		if err != nil {
 			answer.leader = s.Replica.GetStatus().LeaderName
 		}
@@ -50,7 +63,7 @@ func (s *server) submit(c caller, transaction []byte, done func(submission)) {
 }
 
 // checkLeader fails unless the replica leads and the caller is authorized. It runs on the actor.
-func (s *server) checkLeader(c caller) (current *registry.Registry, err *ir.Error) {
+func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Error) {
 	if status := s.Replica.GetStatus(); !status.Leader && status.LeaderName == "" {
 		return nil, ir.Errorf(ir.CodeNotLeader, "the ledger has no leader that this replica knows; retry shortly")
 	} else if !status.Leader {
@@ -63,13 +76,30 @@ func (s *server) checkLeader(c caller) (current *registry.Registry, err *ir.Erro
 	return current, err
 }
 
+// awaitAnswer submits the transaction of request and waits until it is final or refused.
+func (s *server) awaitAnswer(ctx context.Context, request *hopgatev1.SubmitRequest) submission {
+	c, answers := getCaller(ctx), make(chan submission, 1)
+	if _, err := awaitTask(ctx, s, &c.writes, func(finish func(struct{}, *ir.Error)) {
+		s.submit(c, request.Transaction, func(answer submission) { answers <- answer })
+		finish(struct{}{}, nil)
+	}); err != nil {
+		return submission{err: err}
+	}
+	// From here on the replica's own limits cover the transaction, which waits for finality on disk.
+	request.Reset()
+	c.memory.release(c.body.finishMessage())
+	select {
+	case answer := <-answers:
+		return answer
+	case <-ctx.Done():
+		return submission{err: errTimeout}
+	}
+}
+
 func (s *server) Submit(ctx context.Context, request *connect.Request[hopgatev1.SubmitRequest]) (*connect.Response[hopgatev1.SubmitResponse], error) {
-	c := getCaller(ctx)
-	answer, err := await(ctx, s, func(finish func(submission, *ir.Error)) {
-		s.submit(c, request.Msg.Transaction, func(answer submission) { finish(answer, answer.err) })
-	})
-	if err != nil {
-		return nil, toRedirectingError(err, answer.leader)
+	answer := s.awaitAnswer(ctx, request.Msg)
+	if answer.err != nil {
+		return nil, toRedirectingError(answer.err, answer.leader)
 	}
 	decoded, decodeErr := ir.DecodeResponse(answer.response)
 	if decodeErr != nil {
@@ -92,7 +122,10 @@ type submitStream = connect.BidiStream[hopgatev1.SubmitStreamRequest, hopgatev1.
 // answerQueue passes answers from the actor to a stream without blocking the actor.
 type answerQueue struct {
 	// unsent has one unit for each received transaction whose answer has not been sent.
-	unsent  *semaphore.Weighted
+	unsent *semaphore.Weighted
+	// posted has the bytes of the transactions that wait for the actor.
+	posted  *semaphore.Weighted
+	memory  *reservation
 	ready   chan struct{}
 	mutex   sync.Mutex
 	answers []submission
@@ -102,10 +135,7 @@ func (q *answerQueue) push(answer submission) {
 	q.mutex.Lock()
 	q.answers = append(q.answers, answer)
 	q.mutex.Unlock()
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	signalChannel(q.ready)
 }
 
 // flush sends the queued answers.
@@ -114,7 +144,7 @@ func (q *answerQueue) flush(stream *submitStream) error {
 	answers := q.answers
 	q.answers = nil
 	q.mutex.Unlock()
-	for _, answer := range answers {
+	for index, answer := range answers {
 		if err := stream.Send(&hopgatev1.SubmitStreamResponse{
 			Tag:      answer.tag,
 			Response: answer.response,
@@ -122,6 +152,8 @@ func (q *answerQueue) flush(stream *submitStream) error {
 		}); err != nil {
 			return err
 		}
+		answers[index] = submission{}
+		q.memory.release(submissionOverhead + answer.reservedBytes)
 	}
 	q.unsent.Release(int64(len(answers)))
 	return nil
@@ -130,7 +162,10 @@ func (q *answerQueue) flush(stream *submitStream) error {
 func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queue := &answerQueue{unsent: semaphore.NewWeighted(ir.MaxUnacknowledged), ready: make(chan struct{}, 1)}
+	queue := &answerQueue{
+		unsent: semaphore.NewWeighted(ir.MaxUnacknowledged), posted: semaphore.NewWeighted(maxPostedBytes),
+		memory: &getCaller(ctx).memory, ready: make(chan struct{}, 1),
+	}
 	if err := s.sendLeaderHeartbeat(ctx, stream, queue); err != nil {
 		return err
 	}
@@ -141,6 +176,10 @@ func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 		cancel()
 		_ = getCaller(ctx).body.Close()
 		receiver.Wait()
+		// The queued transactions hold the stream's memory.
+		drained, cancel := context.WithTimeout(context.WithoutCancel(ctx), actorTimeout)
+		defer cancel()
+		_ = queue.posted.Acquire(drained, maxPostedBytes) // It fails only if the actor has stopped.
 	}()
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
@@ -163,7 +202,7 @@ func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 // sendLeaderHeartbeat flushes queue and sends a heartbeat. It fails unless the replica leads.
 func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, queue *answerQueue) error {
 	c := getCaller(ctx)
-	answer, err := awaitWithTimeout(ctx, s, func(finish func(submission, *ir.Error)) {
+	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
 		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName}, err)
 	})
@@ -176,43 +215,67 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	return stream.Send(&hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision()})
 }
 
-// receiveTransactions submits the stream's transactions in order. After the client's last one it
-// returns nil once every answer has been sent.
-func (s *server) receiveTransactions(ctx context.Context, stream *submitStream, queue *answerQueue) error {
-	c := getCaller(ctx)
-	posted := semaphore.NewWeighted(maxPostedBytes)
-	for {
-		request, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			return queue.unsent.Acquire(ctx, ir.MaxUnacknowledged)
-		}
-		if err != nil {
-			return err
-		}
-		if request.Tag == 0 {
-			return toRPCError(ir.Errorf(ir.CodeInvalidArgument, "tag is 0, which is reserved for heartbeats"))
-		}
-		if err := queue.unsent.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		if refusal := c.checkRate(); refusal != nil {
-			queue.push(submission{tag: request.Tag, err: refusal})
-			continue
-		}
-		tag := request.Tag
-		size := int64(max(len(request.Transaction), minPostedSize))
-		if err := posted.Acquire(ctx, size); err != nil {
-			return err
-		}
-		isPosted := s.Post(func() {
-			posted.Release(size)
-			s.submit(c, request.Transaction, func(answer submission) {
-				answer.tag = tag
-				queue.push(answer)
-			})
-		})
-		if !isPosted {
-			return toRPCError(errStopped)
-		}
+// receiveTransactions submits the stream's transactions in order. After the client's last one, or one
+// without memory, it returns once every answer has been sent. So if a stream ends with
+// ir.CodeOverloaded, its unanswered transactions have no effect.
+func (s *server) receiveTransactions(ctx context.Context, stream *submitStream, queue *answerQueue) (err error) {
+	for err == nil {
+		err = s.receiveTransaction(ctx, stream, queue)
 	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	} else if ir.GetCode(err) != ir.CodeOverloaded {
+		return err
+	}
+	_ = getCaller(ctx).body.Close() // This discards what the client still sends.
+	return cmp.Or(queue.unsent.Acquire(ctx, ir.MaxUnacknowledged), err)
+}
+
+func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, queue *answerQueue) error {
+	c := getCaller(ctx)
+	request, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	tag, bodyBytes := request.Tag, c.body.finishMessage()
+	if tag == 0 {
+		return toRPCError(ir.Errorf(ir.CodeInvalidArgument, "tag is 0, which is reserved for heartbeats"))
+	}
+	if !c.memory.tryAdd(submissionOverhead) {
+		return toRPCError(c.requestBytes.newOverloadedError())
+	}
+	size := int64(max(len(request.Transaction), minPostedSize))
+	if err := c.pauseReading(ctx, queue.posted, size); err != nil {
+		return err
+	}
+	if err := c.pauseReading(ctx, queue.unsent, 1); err != nil {
+		queue.posted.Release(size)
+		return err
+	}
+	refusal := c.checkRate()
+	s.scheduler.enqueue(&c.writes, func() {
+		defer queue.posted.Release(size)
+		defer c.memory.release(bodyBytes)
+		if refusal != nil {
+			queue.push(submission{tag: tag, err: refusal})
+			return
+		}
+		s.submit(c, request.Transaction, func(answer submission) {
+			answer.tag = tag
+			queue.push(answer)
+		})
+	})
+	return nil
+}
+
+// pauseReading acquires amount of limit. While it waits, the connection buffers the unread body.
+func (c *caller) pauseReading(ctx context.Context, limit *semaphore.Weighted, amount int64) error {
+	if limit.TryAcquire(amount) {
+		return nil
+	}
+	if !c.memory.tryAdd(receiveWindowSize) {
+		return toRPCError(c.requestBytes.newOverloadedError())
+	}
+	defer c.memory.release(receiveWindowSize)
+	return limit.Acquire(ctx, amount)
 }

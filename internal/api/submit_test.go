@@ -68,12 +68,10 @@ func (s *observedServer) SubmitStream(ctx context.Context, stream *submitStream)
 func TestSubmitStreamStopsReadingBeforeItReturns(t *testing.T) {
 	network := gatewaytest.New(t, 1, "{ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}], links: [{between: [A, B], protocol: light_client}]}")
 	body := &idleBody{closed: make(chan struct{})}
-	post := func(callback func()) bool {
-		callback()
-		return true
-	}
-	observed := &observedServer{server: &server{Config: Config{Replica: deposedReplica{machine: network.GetLedger("A").Gateway, body: body}, Post: post}}, body: body}
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{Identity: keys.Identity{Kind: keys.KindProcess}, body: body})
+	replica := deposedReplica{machine: network.GetLedger("A").Gateway, body: body}
+	observed := &observedServer{server: newServer(Config{Replica: replica, Post: runCallback}), body: body}
+	c := observed.newCaller(keys.Identity{Kind: keys.KindProcess}, procedure{}, &http.Request{Body: body})
+	ctx := context.WithValue(t.Context(), callerKey{}, c)
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, hopgatev1connect.LedgerServiceSubmitStreamProcedure, body)
 	request.ProtoMajor = 2
 	request.Header.Set("Content-Type", "application/connect+proto")

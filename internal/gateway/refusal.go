@@ -66,6 +66,11 @@ func (g *Gateway) logRefusal(refusal ir.Refusal) {
 	g.emit(&event.Event{Kind: event.Refused, Refusal: &refusal})
 }
 
+// GetRefusalBounds implements inspect.Gateway.
+func (g *Gateway) GetRefusalBounds() (first, next uint64) {
+	return g.refusals.First(), g.refusals.Next()
+}
+
 // ListRefusals implements inspect.Gateway.
 func (g *Gateway) ListRefusals(after uint64, limit int) (refusals []inspect.Refusal) {
 	for index := max(min(after, g.refusals.Next())+1, g.refusals.First()); index < g.refusals.Next() && len(refusals) < limit; index++ {

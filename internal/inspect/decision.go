@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"bytes"
+
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -13,8 +15,19 @@ type Candidate struct {
 	Status DestinationStatus
 	// History starts with the record. It is empty if this step of the search found none.
 	History Page
+	// Record is the first record of History, decoded, or nil.
+	Record *HistoryRecord
 	// NextPosition is 0 if no further record can hold the decision.
 	NextPosition uint64
+}
+
+// DecodeRecord sets Record from History.Records, unless it is set or there is no record.
+func (c *Candidate) DecodeRecord() *ir.Error {
+	var err error
+	if c.Record == nil && len(c.History.Records) > 0 {
+		c.Record, err = DecodeHistoryRecord(c.Registry.Network(), c.History.Records[0])
+	}
+	return ir.AsError(err, ir.CodeInternal)
 }
 
 // Decision is the result of FindDecision.
@@ -22,13 +35,13 @@ type Decision struct {
 	ID       ir.MessageID
 	Registry *registry.Registry
 	Status   DestinationStatus
-	// history has the decision at index. It is nil without a decision and after pruning.
-	history *ir.History
-	index   int
+	// record has the decision at index. It is nil without a decision and after pruning.
+	record *HistoryRecord
+	index  int
 }
 
 // FindDecision searches the history for a message's decision, on any goroutine. loadCandidate returns
-// the result of LocateDecision with History.Records set.
+// the result of LocateDecision with History.Records or Record set.
 func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (Decision, *ir.Error) {
 	for position := uint64(0); ; {
 		candidate, loadErr := loadCandidate(position)
@@ -36,21 +49,23 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 		if loadErr != nil || candidate.NextPosition == 0 {
 			return found, loadErr
 		}
-		if position = candidate.NextPosition; len(candidate.History.Records) == 0 {
+		if err := candidate.DecodeRecord(); err != nil {
+			return found, err
+		}
+		if position = candidate.NextPosition; candidate.Record == nil {
 			continue
 		}
-		history, err := ir.DecodeHistory(found.Registry.Network(), candidate.History.Records[0])
-		if err != nil {
-			return found, ir.AsError(err, ir.CodeInternal)
-		}
-		if index := history.Find(found.ID); index >= 0 {
-			found.history, found.index = history, index
+		if index := candidate.Record.findIndex(found.ID); index >= 0 {
+			history := candidate.Record.History
+			found.record, found.index = candidate.Record, index
 			found.Status = DestinationStatus{
 				Outcome: history.Decisions[index].Outcome,
 				Packet:  history.Decisions[index].Packet,
 				Height:  history.Checkpoint.Height,
 				Time:    history.Checkpoint.Time,
 			}
+			// A response must not keep the record allocated.
+			found.Status.Outcome.Result = bytes.Clone(found.Status.Outcome.Result)
 			return found, nil
 		}
 	}
@@ -63,12 +78,12 @@ func (d *Decision) BuildProof() (*ir.Proof, *ir.Error) {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
 			d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))
 	}
-	if d.history == nil {
+	if d.record == nil {
 		return &ir.Proof{Status: &ir.Status{ID: d.ID, Verdict: verdict}}, nil
 	}
-	journey, err := d.history.BuildJourney(d.index)
+	tree, err := d.record.getOutcomeTree()
 	if err != nil {
 		return nil, ir.AsError(err, ir.CodeInternal)
 	}
-	return &ir.Proof{Journey: journey}, nil
+	return &ir.Proof{Journey: tree.BuildJourney(d.index)}, nil
 }

@@ -38,6 +38,8 @@ type Gateway interface {
 	LocateLog(log Log, after uint64, maxBytes int) Page
 	// ListRefusals returns up to limit retained refusals with an index above after.
 	ListRefusals(after uint64, limit int) []Refusal
+	// GetRefusalBounds says that the refusals from first to next - 1 are retained.
+	GetRefusalBounds() (first, next uint64)
 	// QueryApplication runs an application's Query handler.
 	QueryApplication(application string, request []byte) ([]byte, *ir.Error)
 	// GetOverview returns the state of the ledger's links, streams and channels as of now.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -25,15 +24,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const (
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 5 * time.Minute
-	pingInterval  = time.Minute
-	// maxStreamCount bounds the concurrent requests of one HTTP/2 connection.
-	maxStreamCount = 1000
-	// shutdownTimeout is the time that the responses in progress get at a graceful stop.
-	shutdownTimeout = 200 * time.Millisecond
-)
+// shutdownTimeout is the time that the responses in progress get at a graceful stop.
+const shutdownTimeout = 200 * time.Millisecond
 
 func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	record := netdir.MapReplicasToLedgers(n.newest.Load())[n.Name]
@@ -132,8 +124,9 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 		})
 	})
-	handler := api.NewHandler(api.Config{
+	return api.NewServer(api.Config{
 		Ledger: id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
+		Protocols: n.Protocols,
 		RecoveryHandlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),
 			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
@@ -142,14 +135,10 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 		},
 		Handlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
-			"/debug/pprof/": http.HandlerFunc(pprof.Index), "/debug/pprof/profile": http.HandlerFunc(pprof.Profile), "/debug/pprof/trace": http.HandlerFunc(pprof.Trace),
+			api.ProfilePath: http.HandlerFunc(pprof.Index), api.ProfilePath + "profile": http.HandlerFunc(pprof.Profile),
+			api.ProfilePath + "trace": http.HandlerFunc(pprof.Trace),
 		},
-	})
-	return &http.Server{
-		Handler: handler, TLSConfig: n.credentials.ServerConfig(), ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, SendPingTimeout: pingInterval},
-	}
+	}, n.credentials.ServerConfig())
 }
 
 func writeStatus(response http.ResponseWriter, status netdir.ReplicaStatus) {

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func newClientRequest(t *testing.T, clientName, target, body string) *http.Request {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, target, strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	subject := pkix.Name{CommonName: clientName, OrganizationalUnit: []string{string(keys.KindClient)}}
+	chain := []*x509.Certificate{{Subject: subject}}
+	request.TLS = &tls.ConnectionState{PeerCertificates: chain, VerifiedChains: [][]*x509.Certificate{chain}}
+	return request
+}
+
+// listPaths returns the path of every RPC in the schema, and the other paths.
+func listPaths() []string {
+	paths := []string{HealthPath, MetricsPath, netdir.StatusPath, ProfilePath + "heap"}
+	methods := hopgatev1.File_hopgate_v1_ledger_proto.Services().Get(0).Methods()
+	for index := range methods.Len() {
+		paths = append(paths, "/"+hopgatev1connect.LedgerServiceName+"/"+string(methods.Get(index).Name()))
+	}
+	return paths
+}
+
+// The handler behind the admission checks nothing, as a new one might not.
+func TestAdmissionEnforcesRolesOnEveryPath(t *testing.T) {
+	monitorNames := []string{
+		"healthz", "metrics", "process", "GetOverview", "GetReplicaStatus", "ListRefusals", "ListRevisions",
+	}
+	writerNames := []string{"Submit", "SubmitStream", "heap"}
+	f := newReadFixture(t)
+	f.GetNewestRegistry = func() *registry.Registry { return f.network.Registry }
+	handler := f.addAdmission(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	expectAdmission := func(clientName, target string, isExpected bool) {
+		t.Helper()
+		response, expectedCode := httptest.NewRecorder(), http.StatusForbidden
+		if isExpected {
+			expectedCode = http.StatusOK
+		}
+		if handler.ServeHTTP(response, newClientRequest(t, clientName, target, "{}")); response.Code != expectedCode {
+			t.Errorf("%s answers client %s with %d %s, expected %d; check its entry in procedures",
+				target, clientName, response.Code, response.Body, expectedCode)
+		}
+	}
+	for role, isAllowed := range map[registry.ClientRole]func(name string) bool{
+		registry.ClientMonitor:       func(name string) bool { return slices.Contains(monitorNames, name) },
+		registry.ClientReader:        func(name string) bool { return !slices.Contains(writerNames, name) },
+		registry.ClientWriter:        func(string) bool { return true },
+		registry.ClientAdministrator: func(string) bool { return true },
+	} {
+		record := registry.Client{Name: string(role), Key: f.network.Registry.GetClient("admin").Key}
+		record.SetRole(role)
+		f.network.Revise(registry.Records{Clients: []registry.Client{record}})
+		for _, target := range listPaths() {
+			expectAdmission(record.Name, target, isAllowed(path.Base(target)))
+		}
+		expectAdmission(record.Name, "/"+hopgatev1connect.LedgerServiceName+"/Unlisted", false)
+	}
+	expectAdmission("unregistered", hopgatev1connect.LedgerServiceReadInboxProcedure, false)
+}
+
+func TestLaggingReplicaAdmitsAClientWhoseRoleWasRaised(t *testing.T) {
+	f := newReadFixture(t)
+	record := *f.network.Registry.GetClient("admin")
+	record.SetRole(registry.ClientMonitor)
+	f.network.Revise(registry.Records{Clients: []registry.Client{record}})
+	stale := f.network.Registry
+	f.GetNewestRegistry = func() *registry.Registry { return stale }
+	record.SetRole(registry.ClientReader)
+	f.network.Revise(registry.Records{Clients: []registry.Client{record}})
+	response := httptest.NewRecorder()
+	f.newHandler().ServeHTTP(response, newClientRequest(t, "admin", hopgatev1connect.LedgerServiceReadInboxProcedure, "{}"))
+	if response.Code != http.StatusOK {
+		t.Errorf("the response is %d %s, expected 200", response.Code, response.Body)
+	}
+}
