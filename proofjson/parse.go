@@ -127,6 +127,11 @@ func (d *journeyDocument) buildProof(embedded *registry.Registry) (*ir.Proof, *i
 		return nil, ir.AsError(err, ir.CodeMalformed)
 	}
 	source := &d.Message
+	if extension := source.Extension; extension.ApplicationVersion == 0 && extension.Predecessor != 0 ||
+		extension.Predecessor == 0 && extension.PredecessorDigest != (hash{}) {
+		return nil, ir.Errorf(ir.CodeMalformed,
+			"message.extension has a predecessor without an application_version, or a digest without a predecessor")
+	}
 	header := ir.Header{
 		ID:              id,
 		Sender:          source.Sender,

@@ -106,7 +106,7 @@ func ListInvalidCases(tb testing.TB) []Case {
 		{"zero_attempt_number", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) { m.Attempt.Number = 0 }), ir.CodeMalformed, 0},
 		{"path_ends_elsewhere", n.proveChanged(2, ir.VerdictExecuted, 0, func(m *Message) {
 			m.Header.ID.Destination = 4
-		}), ir.CodeWrongEndpoint, 2},
+		}), ir.CodeWrongEndpoint, 0},
 		{"path_with_loop", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
 			m.Attempt.Path = ir.NewPath(2, 4, 5)
 		}), ir.CodeBrokenChain, 3},

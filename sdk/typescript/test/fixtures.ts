@@ -7,8 +7,13 @@ const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.u
 /** An element of proofs.json. */
 export interface Vector {
   name: string;
-  binary: string;
+  /** The proof in base64, unless `text` has it. */
+  binary?: string;
+  text?: string;
+  /** The signed revisions that the verifier knows, in base64. */
+  known?: string[];
   valid: boolean;
+  rule?: string;
   code?: string;
   hop?: number;
 }
@@ -17,10 +22,17 @@ export function readVectorFile(name: string): Buffer {
   return readFileSync(`${REPOSITORY_DIRECTORY}testdata/vectors/${name}`);
 }
 
-export const VECTORS = JSON.parse(readVectorFile("proofs.json").toString()) as Vector[];
+/** Reads proofs.json in `directory`, which is relative to the vectors. */
+export function readVectors(directory = "."): Vector[] {
+  return JSON.parse(readVectorFile(`${directory}/proofs.json`).toString()) as Vector[];
+}
 
-export function getVectorProof(name: string): Buffer {
-  const vector = VECTORS.find((candidate) => candidate.name === name);
+export function getVectorInput({ binary = "", text }: Vector): Buffer {
+  return text === undefined ? Buffer.from(binary, "base64") : Buffer.from(text);
+}
+
+export function getVectorProof(name: string, directory = "."): Buffer {
+  const vector = readVectors(directory).find((candidate) => candidate.name === name);
   if (!vector) throw new Error(`proofs.json has no vector ${name}`);
-  return Buffer.from(vector.binary, "base64");
+  return getVectorInput(vector);
 }

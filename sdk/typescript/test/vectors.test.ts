@@ -3,38 +3,40 @@ import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Registry, verifyProof } from "../src/verifier/index.js";
 import { decodeProof, openJourney } from "../src/verifier/proof.js";
-import { getVectorProof, readVectorFile, VECTORS } from "./fixtures.js";
+import { getVectorInput, getVectorProof, readVectorFile, readVectors } from "./fixtures.js";
 
 const genesis = Registry.parseManifest(readVectorFile("manifest.json"));
 
 function applyVectorRevisions(name: string): Registry {
-  return decodeProof(getVectorProof(name)).revisions.reduce((registry, signed) => registry.applyRevision(signed), genesis);
+  return decodeProof(getVectorProof(name, "version1")).revisions.reduce((registry, signed) => registry.applyRevision(signed), genesis);
 }
 
-for (const vector of VECTORS) {
-  test(`vector ${vector.name}`, () => {
-    const binary = Buffer.from(vector.binary, "base64");
-    if (!vector.valid) {
-      assert.throws(() => verifyProof(genesis, binary), { code: vector.code, hop: vector.hop ?? 0 });
-      return;
-    }
-    const text = readVectorFile(`json/${vector.name}.json`).toString();
-    const document = JSON.parse(text) as { kind: string; message: { id: string }; outcome: { status: string; verdict: string } };
-    const report = verifyProof(genesis, new Uint8Array(binary));
-    assert.deepEqual(
-      [report.kind, report.id, report.status, report.verdict],
-      [document.kind, document.message.id, document.outcome.status, document.outcome.verdict],
-    );
-    assert.deepEqual(verifyProof(genesis, text), report);
-    assert.deepEqual(verifyProof(genesis, `\uFEFF\r\n${text.replaceAll("\n", "\r\n")}`), report);
-  });
-}
+for (const directory of [".", "version1"])
+  for (const vector of readVectors(directory)) {
+    test(`vector ${directory}/${vector.name}`, () => {
+      const binary = getVectorInput(vector);
+      if (!vector.valid) {
+        const known = (vector.known ?? []).reduce((registry, signed) => registry.applyRevision(Buffer.from(signed, "base64")), genesis);
+        assert.throws(() => verifyProof(known, binary), { code: vector.code, hop: vector.hop ?? 0 });
+        return;
+      }
+      const text = readVectorFile(`${directory}/json/${vector.name}.json`).toString();
+      const document = JSON.parse(text) as { kind: string; message: { id: string }; outcome: { status: string; verdict: string } };
+      const report = verifyProof(genesis, new Uint8Array(binary));
+      assert.deepEqual(
+        [report.kind, report.id, report.status, report.verdict],
+        [document.kind, document.message.id, document.outcome.status, document.outcome.verdict],
+      );
+      assert.deepEqual(verifyProof(genesis, text), report);
+      assert.deepEqual(verifyProof(genesis, `\uFEFF\r\n${text.replaceAll("\n", "\r\n")}`), report);
+    });
+  }
 
 test("intermediate hashes equal hashes.json", () => {
   const expected = JSON.parse(readVectorFile("hashes.json").toString()) as Record<string, unknown> & { hops: Record<string, unknown>[] };
   const proof = decodeProof(getVectorProof("executed_4_hops"));
   assert.equal(proof.kind, "journey");
-  const { payloadHash, messageDigest, attemptHash, checkpoint, hops } = openJourney(genesis.network, proof);
+  const { payloadHash, messageDigest, attemptHash, checkpoint, hops } = openJourney(genesis, proof);
   assert.deepEqual([payloadHash, messageDigest, attemptHash, checkpoint.digest].map(bytesToHex), [
     expected.payload_hash,
     expected.message_digest,

@@ -4,8 +4,8 @@ import { checkRule, quoteText, relabelErrors } from "./errors.js";
 import { hashRole } from "./hashes.js";
 import type { Hop, Journey } from "./proof.js";
 import { FIRST_SETTLEMENT_LINK } from "./records.js";
-import type { Profile, Registry } from "./registry.js";
 import { type Policy, readQuorum } from "./values.js";
+import type { Profile, RegistryView } from "./view.js";
 import { decodeExactly } from "./wire.js";
 
 const CLOCK_TOLERANCE_MS = 250;
@@ -25,7 +25,7 @@ export interface CheckedHop extends Hop {
 }
 
 /** Applies rules H2 to H6. */
-function authenticateHop(registry: Registry, hop: Hop, now: number): CheckedHop {
+function authenticateHop(registry: RegistryView, hop: Hop, now: number): CheckedHop {
   const { checkpoint } = hop;
   const profile = registry.findProfile(hop.link);
   const roles = profile && PROTOCOL_ROLES.get(profile.protocol);
@@ -80,12 +80,13 @@ function checkPolicy(policy: Policy, hops: CheckedHop[], owner: string): void {
 }
 
 /** Applies the chain rules at the time of the journey's outcome. */
-export function checkChain(registry: Registry, journey: Journey): CheckedHop[] {
+export function checkChain(registry: RegistryView, journey: Journey): CheckedHop[] {
   const {
     header: { id, policy },
     attempt: { number, kind, path },
   } = journey;
   const now = journey.checkpoint.time;
+  checkRule(journey.checkpoint.ledger === id.destination, "wrong_endpoint", "outcome's checkpoint is not of the destination");
   checkRule(
     path.length > 0 && path.length === journey.hops.length,
     "incomplete_chain",

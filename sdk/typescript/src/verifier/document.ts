@@ -1,35 +1,28 @@
 // The JSON form of proofs: the specification's section 9.
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { checkRule, relabelErrors } from "./errors.js";
 import { parseJson, removeByteOrderMark } from "./json.js";
-import {
-  applyRevisions,
-  type Checkpoint,
-  checkRevisionCount,
-  decodeProof,
-  type JourneyProof,
-  openJourney,
-  type Proof,
-  PROOF_KINDS,
-  type Registries,
-} from "./proof.js";
+import { type Checkpoint, decodeProof, getDecidingRegistry, type JourneyProof, openJourney, type Proof, PROOF_KINDS } from "./proof.js";
 import type { Registry } from "./registry.js";
-import { asBase64, asBoolean, asCounter, asEnum, asList, asLowerHex, asMap, asNumber, asObject, asText } from "./schema.js";
+import { openRevisions, type Registries } from "./revisions.js";
+import { asBase64, asBoolean, asCounter, asEnum, asList, asLowerHex, asMap, asNumber, asObject, asOptional, asText } from "./schema.js";
 import {
   ATTEMPT_KINDS,
   encodeAttempt,
   encodeHeader,
-  encodeMessageId,
   encodeOutcome,
   encodePosition,
   encodeQuorum,
+  encodeStatus,
   getVerdictStatus,
+  type HeaderExtension,
   listSigners,
   MAX_HOPS,
   type MessageId,
   SIGNATURE_SIZE,
   VERDICTS,
 } from "./values.js";
+import type { RegistryView } from "./view.js";
 import { Writer } from "./wire.js";
 
 const WHITESPACE_BYTES = [0x20, 0x09, 0x0a, 0x0d];
@@ -62,32 +55,42 @@ const PROOF_FIELDS = {
     }),
   ),
 };
-const asStatusDocument = asObject({ kind: asEnum(["status"]), ...PROOF_FIELDS, message: asObject(ID_FIELDS), outcome: asObject(VERDICT_FIELDS) });
+const asStatusDocument = asObject({
+  kind: asEnum(["status"]),
+  ...PROOF_FIELDS,
+  message: asObject({ ...ID_FIELDS, digest: asOptional(asLowerHex) }, "digest"),
+  outcome: asObject({ ...VERDICT_FIELDS, by_source: asOptional(asBoolean) }, "by_source"),
+});
 const asJourneyDocument = asObject({
   kind: asEnum(["journey"]),
   ...PROOF_FIELDS,
-  message: asObject({
-    ...ID_FIELDS,
-    sender: asText,
-    channel: asText,
-    channel_sequence: asCounter,
-    deadline: asNumber(),
-    policy: asObject({
-      protocols: asList(asText),
-      min_threshold: asNumber(255),
-      max_hops: asNumber(255),
-      excluded_ledgers: asList(asNumber(2 ** 16 - 1)),
-    }),
-    payload: asBase64,
-    payload_hash: asLowerHex,
-    digest: asLowerHex,
-  }),
+  message: asObject(
+    {
+      ...ID_FIELDS,
+      sender: asText,
+      channel: asText,
+      channel_sequence: asCounter,
+      deadline: asNumber(),
+      policy: asObject({
+        protocols: asList(asText),
+        min_threshold: asNumber(255),
+        max_hops: asNumber(255),
+        excluded_ledgers: asList(asNumber(2 ** 16 - 1)),
+      }),
+      extension: asOptional(asObject({ application_version: asUint32, predecessor: asCounter, predecessor_digest: asLowerHex })),
+      payload: asBase64,
+      payload_hash: asLowerHex,
+      digest: asLowerHex,
+    },
+    "extension",
+  ),
   attempt: asObject({ number: asCounter, kind: asEnum(ATTEMPT_KINDS), path: asList(asUint32), settled: asCounter, hash: asLowerHex }),
   outcome: asObject({ ...VERDICT_FIELDS, result: asBase64, revision: asCounter, checkpoint: asCheckpoint, merkle_proof: asBase64 }),
 });
 
 type JourneyDocument = ReturnType<typeof asJourneyDocument>;
-type Document = JourneyDocument | ReturnType<typeof asStatusDocument>;
+type StatusDocument = ReturnType<typeof asStatusDocument>;
+type Document = JourneyDocument | StatusDocument;
 type CheckpointDocument = ReturnType<typeof asCheckpoint>;
 
 /** Reports whether `input` is in the JSON form. */
@@ -100,7 +103,7 @@ function parseDocument(input: Uint8Array): Document {
   const tree = parseJson(removeByteOrderMark(input));
   const document = tree instanceof Map && tree.get("kind") === "status" ? asStatusDocument(tree, "proof") : asJourneyDocument(tree, "proof");
   const { signers, signatures } = document.outcome.certificate;
-  checkRule(document.version === 1, "malformed", `proof.version is ${document.version}, expected 1`);
+  checkRule(document.version === 1 || document.version === 2, "malformed", `proof.version is ${document.version}, expected 1 or 2`);
   checkRule(document.kind === "journey" || document.hops.length === 0, "malformed", "a status proof has no hops");
   checkRule(
     signatures.length === listSigners(signers).length && signatures.every(({ length }) => length === SIGNATURE_SIZE),
@@ -110,16 +113,33 @@ function parseDocument(input: Uint8Array): Document {
   return document;
 }
 
-function resolveLedgerId(registry: Registry, name: string, hop = 0): number {
+function resolveLedgerId(registry: RegistryView, name: string, hop = 0): number {
   return relabelErrors({ code: "wrong_endpoint", hop }, () => registry.resolveLedger(name).id);
 }
 
-function rebuildPosition(registry: Registry, { ledger, height, time }: CheckpointDocument, hop = 0): Uint8Array {
+function rebuildPosition(registry: RegistryView, { ledger, height, time }: CheckpointDocument, hop = 0): Uint8Array {
   return encodePosition({ ledger: resolveLedgerId(registry, ledger, hop), height, time });
 }
 
+function rebuildExtension({ extension }: JourneyDocument["message"]): HeaderExtension | undefined {
+  if (!extension) return undefined;
+  const { application_version: applicationVersion, predecessor } = extension;
+  const predecessorDigest = hexToBytes(extension.predecessor_digest);
+  checkRule(predecessor !== 0n || !predecessorDigest.some(Boolean), "malformed", "message.extension has a digest without a predecessor");
+  return { applicationVersion, predecessor, predecessorDigest };
+}
+
+/** Returns the binary form of a status proof from its kind up to its tail. */
+function rebuildStatus(id: MessageId, { message, outcome }: StatusDocument): Uint8Array {
+  const [digest, bySource] = [message.digest === undefined ? undefined : hexToBytes(message.digest), outcome.by_source !== undefined];
+  checkRule(!bySource || (outcome.by_source && !digest), "malformed", "outcome.by_source must be true, and excludes message.digest");
+  const destinationKind = digest ? "bound_status" : "status";
+  const writer = new Writer().writeEnum(PROOF_KINDS, bySource ? "source_status" : destinationKind);
+  return writer.writeRaw(encodeStatus({ id, verdict: outcome.verdict, digest, bySource })).finish();
+}
+
 /** Applies rules J4 to J6, and returns the binary form's fields between its kind and its tail. */
-function rebuildJourney(registry: Registry, id: MessageId, { message, attempt, hops, outcome }: JourneyDocument): Uint8Array {
+function rebuildJourney(registry: RegistryView, id: MessageId, { message, attempt, hops, outcome }: JourneyDocument): Uint8Array {
   const position = rebuildPosition(registry, outcome.checkpoint);
   const bundle = new Writer().writeUint(hops.length);
   for (const [index, hop] of hops.entries()) {
@@ -149,6 +169,7 @@ function rebuildJourney(registry: Registry, id: MessageId, { message, attempt, h
     id,
     channelSequence: message.channel_sequence,
     policy: { protocols, minThreshold, maxHops, excludedLedgers },
+    extension: rebuildExtension(message),
   });
   bundle
     .writeUint(1)
@@ -176,9 +197,8 @@ function checkDerivedCheckpoint(path: string, actual: CheckpointDocument | undef
 }
 
 /** Applies rule J7, and rule J8 to the fields that only a journey has. */
-function checkDerivedJourney(registry: Registry, document: JourneyDocument, proof: JourneyProof): void {
-  checkRevisionCount(proof);
-  const journey = openJourney(registry.network, proof);
+function checkDerivedJourney(registry: RegistryView, document: JourneyDocument, proof: JourneyProof): void {
+  const journey = openJourney(registry, proof);
   const hops = journey.hops.map((hop, index) => {
     const profile = registry.findProfile(hop.link);
     checkRule(profile, "unknown_link", `link ${hop.link} is unknown`, index + 1);
@@ -208,18 +228,18 @@ export function parseJsonProof(genesis: Registry, input: Uint8Array): { proof: P
   const document = parseDocument(input);
   const { message, outcome } = document;
   checkRule(document.network === bytesToHex(genesis.network), "wrong_endpoint", `proof is of network ${document.network}, not of the manifest's`);
-  const registries = applyRevisions(genesis, document.revisions, document.kind === "journey" ? document.outcome.revision : 0n);
-  const { deciding, last } = registries;
+  const registries = openRevisions(genesis, document.version, document.revisions, document.kind === "journey" ? document.outcome.revision : 0n);
+  const { last } = registries;
   const id = { ...message, source: resolveLedgerId(last, message.source), destination: resolveLedgerId(last, message.destination) };
 
-  const binary = new Writer().writeByte(1).writeEnum(PROOF_KINDS, document.kind);
-  if (document.kind === "journey") binary.writeRaw(rebuildJourney(last, id, document));
-  else binary.writeRaw(encodeMessageId(id)).writeEnum(VERDICTS, outcome.verdict);
+  const binary = new Writer().writeByte(document.version);
+  if (document.kind === "journey") binary.writeEnum(PROOF_KINDS, "journey").writeRaw(rebuildJourney(last, id, document));
+  else binary.writeRaw(rebuildStatus(id, document));
   binary.writeRaw(encodeQuorum(outcome.certificate)).writeList(document.revisions, (signed) => binary.writeBytes(signed));
   const proof = decodeProof(binary.finish());
 
   checkDerived("message.id", message.id, last.formatMessageId(id));
-  if (document.kind === "journey" && proof.kind === "journey") checkDerivedJourney(deciding, document, proof);
+  if (document.kind === "journey" && proof.kind === "journey") checkDerivedJourney(getDecidingRegistry(registries, proof), document, proof);
   checkDerived("outcome.status", outcome.status, getVerdictStatus(outcome.verdict));
   return { proof, registries };
 }

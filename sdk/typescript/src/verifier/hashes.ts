@@ -1,24 +1,13 @@
 // The hashes and Merkle proofs of the specification's sections 3 and 4.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { checkRule } from "./errors.js";
-import {
-  type Attempt,
-  encodeAttempt,
-  encodeMessageId,
-  encodeOutcome,
-  encodePosition,
-  type MessageId,
-  type Outcome,
-  type Position,
-  type Verdict,
-  VERDICTS,
-} from "./values.js";
+import { type Attempt, encodeAttempt, encodeOutcome, encodePosition, encodeStatus, type Outcome, type Position, type Status } from "./values.js";
 import { decodeExactly, encodeText, type Reader, Writer } from "./wire.js";
 
 const MAX_TREE_DEPTH = 40;
 const NODE_KINDS = ["leaf", "pruned", "inner"] as const;
 
-function hashTagged(tag: number, ...parts: Uint8Array[]): Uint8Array {
+export function hashTagged(tag: number, ...parts: Uint8Array[]): Uint8Array {
   return parts.reduce((state, part) => state.update(part), sha256.create().update(Uint8Array.of(tag))).digest();
 }
 
@@ -40,16 +29,23 @@ export function hashReceipt(packetLeaf: Uint8Array, checkpointDigest: Uint8Array
   return hashTagged(0x06, packetLeaf, hashTagged(0x05, checkpointDigest, evidence), encodeUint(receivedAt));
 }
 
-export function hashOutcomeLeaf(messageDigest: Uint8Array, lastReceipt: Uint8Array, revision: bigint, outcome: Outcome): Uint8Array {
-  return hashTagged(0x08, messageDigest, lastReceipt, encodeUint(revision), encodeOutcome(outcome));
+export function hashOutcomeLeaf(
+  messageDigest: Uint8Array,
+  lastReceipt: Uint8Array,
+  revision: bigint,
+  outcome: Outcome,
+  revisionDigest: Uint8Array = new Uint8Array(),
+): Uint8Array {
+  return hashTagged(0x08, messageDigest, lastReceipt, encodeUint(revision), encodeOutcome(outcome), revisionDigest);
 }
 
 export function hashCheckpoint(network: Uint8Array, position: Position, root: Uint8Array): Uint8Array {
   return hashTagged(0x09, network, Uint8Array.of(0x01), encodePosition(position), root);
 }
 
-export function hashStatus(network: Uint8Array, id: MessageId, verdict: Verdict): Uint8Array {
-  return hashTagged(0x09, network, new Writer().writeByte(0x03).writeRaw(encodeMessageId(id)).writeEnum(VERDICTS, verdict).finish());
+export function hashStatus(network: Uint8Array, status: Status): Uint8Array {
+  const destinationKind = status.digest ? 0x05 : 0x03;
+  return hashTagged(0x09, network, Uint8Array.of(status.bySource ? 0x06 : destinationKind), encodeStatus(status));
 }
 
 export function hashRole(subject: Uint8Array, role: string): Uint8Array {

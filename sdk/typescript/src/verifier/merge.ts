@@ -15,7 +15,8 @@ function canReplaceLedger(old: Ledger, next: Ledger): boolean {
     old.name === next.name &&
     old.finality_delay_ms === next.finality_delay_ms &&
     old.validators === next.validators &&
-    old.rules_version <= next.rules_version
+    old.rules_version <= next.rules_version &&
+    old.incarnation <= next.incarnation
   );
 }
 
@@ -70,8 +71,8 @@ export function mergeRecords(current: Records | undefined, operators: Epoch, cha
     ledgers: mergeList(current?.ledgers, changes.ledgers, "id", canReplaceLedger),
     links: mergeList(current?.links, changes.links, "id", canReplaceLink),
     keySets: mergeList(current?.keySets, changes.key_sets, "name", canReplaceKeySet),
-    applications: mergeList(current?.applications, changes.applications, "name", () => true),
-    clients: mergeList(current?.clients, changes.clients, "name", () => true),
+    applications: mergeList(current?.applications, changes.applications, "name", (old, next) => old.version <= next.version),
+    clients: mergeList(current?.clients, changes.clients, "name", (old, next) => old.generation <= next.generation),
     processes: mergeList(current?.processes, changes.processes, "name", canReplaceProcess),
   };
 }

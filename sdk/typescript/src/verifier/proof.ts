@@ -2,13 +2,13 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { checkRule, relabelErrors } from "./errors.js";
 import { computeRoot, hashAttempt, hashCheckpoint, hashMessage, hashOutcomeLeaf, hashPacketLeaf, hashReceipt } from "./hashes.js";
-import type { Registry } from "./registry.js";
+import type { Registries } from "./revisions.js";
 import {
   type Attempt,
+  DECIDED_VERDICTS,
   type Header,
   MAX_HOPS,
   MAX_PAYLOAD_SIZE,
-  type MessageId,
   type Outcome,
   type Position,
   type Quorum,
@@ -20,14 +20,16 @@ import {
   readPosition,
   readQuorum,
   readTime,
-  type Verdict,
+  type Status,
   VERDICTS,
 } from "./values.js";
+import type { RegistryView } from "./view.js";
 import { decodeExactly, type Reader } from "./wire.js";
 
-export const PROOF_KINDS = ["journey", "status"] as const;
+export const PROOF_KINDS = ["journey", "status", "bound_status", "source_status"] as const;
 
 interface Tail {
+  version: number;
   certificate: Quorum;
   revisions: Uint8Array[];
 }
@@ -39,10 +41,8 @@ export interface JourneyProof extends Tail {
   position: Position;
   merkleProof: Uint8Array;
 }
-export interface StatusProof extends Tail {
+export interface StatusProof extends Tail, Status {
   kind: "status";
-  id: MessageId;
-  verdict: Verdict;
 }
 export type Proof = JourneyProof | StatusProof;
 
@@ -72,16 +72,23 @@ export interface Journey {
   checkpoint: Checkpoint;
 }
 
-function readTail(reader: Reader): Tail {
-  return { certificate: readQuorum(reader), revisions: reader.readList(Math.floor(reader.remaining / 64), () => reader.readBytes(2 ** 20)) };
+function readTail(reader: Reader, version: number): Tail {
+  return { version, certificate: readQuorum(reader), revisions: reader.readList(Math.floor(reader.remaining / 64), () => reader.readBytes(2 ** 20)) };
+}
+
+function readStatus(reader: Reader, kind: (typeof PROOF_KINDS)[number]): Status {
+  const [id, verdict] = [readMessageId(reader), reader.readEnum(kind === "status" ? DECIDED_VERDICTS : VERDICTS)];
+  const digest = kind === "bound_status" ? reader.readRaw(32) : undefined;
+  checkRule(!digest || digest.some(Boolean), "malformed", "message digest is zero");
+  return { id, verdict, digest, bySource: kind === "source_status" };
 }
 
 /** Applies rule P1. */
 export function decodeProof(input: Uint8Array): Proof {
   return decodeExactly(input, (reader): Proof => {
-    reader.readVersion();
+    const version = reader.readVersion(2);
     const kind = reader.readEnum(PROOF_KINDS);
-    if (kind === "status") return { kind, id: readMessageId(reader), verdict: reader.readEnum(VERDICTS), ...readTail(reader) };
+    if (kind !== "journey") return { kind: "status", ...readStatus(reader, kind), ...readTail(reader, version) };
     return {
       kind,
       bundle: reader.readBytes(2 ** 21),
@@ -89,34 +96,15 @@ export function decodeProof(input: Uint8Array): Proof {
       revision: reader.readUint(),
       position: readPosition(reader),
       merkleProof: reader.readBytes(),
-      ...readTail(reader),
+      ...readTail(reader, version),
     };
   });
 }
 
-/** The registries under which the destination decided and certified. */
-export interface Registries {
-  deciding: Registry;
-  last: Registry;
-}
-
-/** Applies `revisions` to `genesis` (rule P3). `decidingRevision` selects the deciding registry. */
-export function applyRevisions(genesis: Registry, revisions: Uint8Array[], decidingRevision: bigint): Registries {
-  let [deciding, last] = [genesis, genesis];
-  for (const signed of revisions) {
-    last = last.applyRevision(signed);
-    if (last.revision <= decidingRevision) deciding = last;
-  }
-  return { deciding, last };
-}
-
-/** Applies rule P2. */
-export function checkRevisionCount(proof: JourneyProof): void {
-  checkRule(
-    proof.revision <= proof.revisions.length,
-    "invalid_revision",
-    `proof needs revision ${proof.revision} but has ${proof.revisions.length} revisions`,
-  );
+/** Applies rule P3. */
+export function getDecidingRegistry({ deciding }: Registries, proof: JourneyProof): RegistryView {
+  checkRule(deciding, "invalid_revision", `outcome was decided at revision ${proof.revision}, which the proof lacks`);
+  return deciding;
 }
 
 function readHopRecord(reader: Reader) {
@@ -149,8 +137,8 @@ function completeCheckpoint(network: Uint8Array, position: Position, merkleProof
   return { ...position, root, digest: hashCheckpoint(network, position, root) };
 }
 
-/** Applies rules P4 and P5. */
-export function openJourney(network: Uint8Array, proof: JourneyProof): Journey {
+/** Applies rules P4, P5 and C1. */
+export function openJourney({ network, revisionDigest }: RegistryView, proof: JourneyProof): Journey {
   const { records, encodedHeader, payload, attempt } = decodeExactly(proof.bundle, readBundle);
   const payloadHash = sha256(payload);
   const messageDigest = hashMessage(network, payloadHash, encodedHeader);
@@ -167,7 +155,7 @@ export function openJourney(network: Uint8Array, proof: JourneyProof): Journey {
     network,
     proof.position,
     proof.merkleProof,
-    hashOutcomeLeaf(messageDigest, receipt, proof.revision, proof.outcome),
+    hashOutcomeLeaf(messageDigest, receipt, proof.revision, proof.outcome, revisionDigest),
   );
   return { header, payload, payloadHash, messageDigest, attempt, attemptHash, hops, checkpoint };
 }

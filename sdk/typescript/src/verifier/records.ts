@@ -7,13 +7,17 @@ import { MAX_LEDGER_ID, MAX_PAYLOAD_SIZE, MAX_SIGNERS } from "./values.js";
 /** Link IDs from this one on are settlement links. */
 export const FIRST_SETTLEMENT_LINK = 2 ** 31;
 
+/** The bound of a link's challenge window: 7 days. */
+export const MAX_WINDOW_MS = 604_800_000;
+const MAX_INCARNATION = 100;
+
 const asUint32 = asNumber(2 ** 32 - 1);
 const asByte = asNumber(255);
 const asLedgerId = asNumber(2 ** 16 - 1);
 const asNames = asNullable(asList(asText));
 
 export const asEpoch = asSparseObject({ keys: asNullable(asList(asHex)), threshold: asNumber(), valid_until: asNumber(), revoked: asBoolean });
-const asLedger = asSparseObject({
+export const asLedger = asSparseObject({
   id: asLedgerId,
   name: asText,
   validators: asText,
@@ -25,6 +29,7 @@ const asLedger = asSparseObject({
   spread_tolerance_ms: asNumber(),
   rate_limit: asUint32,
   rules_version: asUint32,
+  incarnation: asUint32,
   limits: asSparseObject({
     payload_bytes: asUint,
     backlog_bytes: asUint,
@@ -34,7 +39,7 @@ const asLedger = asSparseObject({
     event_bytes: asUint,
   }),
 });
-const asLink = asSparseObject({
+export const asLink = asSparseObject({
   id: asUint32,
   between: asPair(asLedgerId),
   protocol: asText,
@@ -46,14 +51,15 @@ const asLink = asSparseObject({
   rate_limit: asUint32,
   unfreeze_count: asUint32,
 });
-const asKeySet = asSparseObject({ name: asText, epochs: asNullable(asList(asEpoch)), members: asNames, active: asUint32 });
-const asApplication = asSparseObject({
+export const asKeySet = asSparseObject({ name: asText, epochs: asNullable(asList(asEpoch)), members: asNames, active: asUint32 });
+export const asApplication = asSparseObject({
   name: asText,
+  version: asUint32,
   policy: asSparseObject({ protocols: asNames, min_threshold: asByte, max_hops: asByte, excluded_ledgers: asNullable(asList(asLedgerId)) }),
   allowed_sources: asNullable(asList(asLedgerId)),
   allowed_senders: asNames,
 });
-const asClient = asSparseObject({ name: asText, key: asHex, administrator: asBoolean, revoked: asBoolean });
+const asClient = asSparseObject({ name: asText, key: asHex, administrator: asBoolean, revoked: asBoolean, role: asText, generation: asUint32 });
 const asProcess = asSparseObject({ name: asText, role: asText, host: asText, address: asText, api_address: asText, generation: asUint32 });
 
 /** The lists of records that a manifest and a revision share. */
@@ -70,6 +76,8 @@ export type Epoch = ReturnType<typeof asEpoch>;
 export type Ledger = ReturnType<typeof asLedger>;
 export type Link = ReturnType<typeof asLink>;
 export type KeySet = ReturnType<typeof asKeySet>;
+export type Application = ReturnType<typeof asApplication>;
+type Client = ReturnType<typeof asClient>;
 export type RecordLists = { [Key in keyof typeof RECORD_LISTS]: ReturnType<(typeof RECORD_LISTS)[Key]> };
 
 /** A registry's records by their keys. */
@@ -78,8 +86,8 @@ export interface Records {
   ledgers: ReadonlyMap<number, Ledger>;
   links: ReadonlyMap<number, Link>;
   keySets: ReadonlyMap<string, KeySet>;
-  applications: ReadonlyMap<string, ReturnType<typeof asApplication>>;
-  clients: ReadonlyMap<string, ReturnType<typeof asClient>>;
+  applications: ReadonlyMap<string, Application>;
+  clients: ReadonlyMap<string, Client>;
   processes: ReadonlyMap<string, ReturnType<typeof asProcess>>;
 }
 
@@ -138,6 +146,7 @@ function checkLedger(records: Records, ledger: Ledger): void {
     `finality_delay_ms, block_interval_ms or payload_bytes of ledger ${name} is too large`,
   );
   checkRecord(ledger.spread_tolerance_ms <= 10_000, `spread_tolerance_ms of ledger ${name} exceeds 10000`);
+  checkRecord(ledger.incarnation <= MAX_INCARNATION, `incarnation of ledger ${name} exceeds ${MAX_INCARNATION}`);
   checkRecord(id >= 1 && id <= MAX_LEDGER_ID, `ledger ${name} has ID ${id}, expected 1 to ${MAX_LEDGER_ID}`);
   checkProcesses(records, relayers, `relayers of ledger ${name}`);
   const keySet = records.keySets.get(validators);
@@ -149,13 +158,19 @@ function checkLedger(records: Records, ledger: Ledger): void {
 }
 
 function checkLink(records: Records, { id, between, key_sets: keySets, challenge_window_ms: windowMs }: Link): void {
-  checkRecord(windowMs <= 604_800_000, `challenge_window_ms of link ${id} exceeds 7 days`);
+  checkRecord(windowMs <= MAX_WINDOW_MS, `challenge_window_ms of link ${id} exceeds 7 days`);
   checkRecord(id >= 2 && id < FIRST_SETTLEMENT_LINK && id % 2 === 0, `link ID ${id} must be even, from 2 to below 2^31`);
   checkRecord(isDistinct(between) && between.every((ledger) => records.ledgers.has(ledger)), `link ${id} needs two different known ledgers`);
   checkRecord(
     keySets.every((roles) => [...roles.values()].every((name) => records.keySets.has(name))),
     `link ${id} has an unknown key set`,
   );
+}
+
+function checkClient(client: Client): void {
+  const { name, key, role, administrator } = client;
+  checkKeys(client, [key], `client ${name}`);
+  checkRecord(role === "" || (!administrator && ["monitor", "reader"].includes(role)), `client ${name} has the invalid role ${quoteText(role)}`);
 }
 
 /** Throws `malformed` unless the records are valid. */
@@ -174,7 +189,7 @@ export function checkRecords(records: Records): void {
   }
   checkRecord(isDistinct(ledgerNames), "a ledger name is repeated");
   checkEpoch(records.operators, "operators");
-  for (const client of records.clients.values()) checkKeys(client, [client.key], `client ${client.name}`);
+  for (const client of records.clients.values()) checkClient(client);
   for (const keySet of records.keySets.values()) checkKeySet(records, keySet);
   for (const ledger of records.ledgers.values()) checkLedger(records, ledger);
   for (const link of records.links.values()) checkLink(records, link);

@@ -1,15 +1,19 @@
-// The manifest, its revisions and link profiles: the specification's section 6.
+// The manifest and its revisions: the specification's section 6.
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { checkSignatures, checkSigners } from "./attestation.js";
-import { checkRule, HopgateError, quoteText, relabelErrors } from "./errors.js";
+import { encodeEntry, type Entry, findEntry, listEntries } from "./entries.js";
+import { checkRule, relabelErrors } from "./errors.js";
 import { hashRole } from "./hashes.js";
+import { checkOperatorQuorum, hashRevision } from "./header.js";
 import { parseJson, removeByteOrderMark } from "./json.js";
 import { mergeRecords } from "./merge.js";
-import { asEpoch, checkRecords, FIRST_SETTLEMENT_LINK, type KeySet, type Ledger, RECORD_LISTS, type Records } from "./records.js";
-import { asHex, asNullable, asNumber, asSparseObject, asText, asUint } from "./schema.js";
-import { type MessageId, readQuorum } from "./values.js";
-import { decodeExactly, encodeText } from "./wire.js";
+import { asEpoch, checkRecords, RECORD_LISTS, type RecordLists, type Records } from "./records.js";
+import { asHex, asNullable, asNumber, asOptional, asSparseObject, asText, asUint } from "./schema.js";
+import { getRoot, insertEntry, type Tree } from "./tree.js";
+import { readQuorum } from "./values.js";
+import { RegistryView } from "./view.js";
+import { decodeExactly, encodeText, type Reader } from "./wire.js";
 
 const MAX_REVISION_BODY_SIZE = 2 ** 20 - 4096;
 
@@ -18,36 +22,42 @@ const asRevisionBody = asSparseObject({
   number: asUint,
   previous: asHex,
   description: asText,
-  operators: asNullable((value, path) => (value === undefined ? undefined : asEpoch(value, path))),
+  operators: asNullable(asOptional(asEpoch)),
   ...RECORD_LISTS,
 });
 
-/** One direction of a link. */
-export interface Profile {
-  from: Ledger;
-  to: Ledger;
-  protocol: string;
-  settlement: boolean;
-  removed: boolean;
-  challengeWindowMs: number;
-  /** Key set names by role. */
-  keySets: ReadonlyMap<string, string>;
+/** What a registry keeps of an applied revision. */
+export interface AppliedRevision {
+  /** The hexadecimal hash of the signed revision. */
+  hash: string;
+  /** The revision digest. Format version 1 has none. */
+  digest: Uint8Array | undefined;
+  isHandover: boolean;
+}
+
+function readSignedRevision(reader: Reader) {
+  const hasRoot = reader.readVersion(2) === 2;
+  const body = reader.readBytes(MAX_REVISION_BODY_SIZE);
+  const root = hasRoot ? reader.readRaw(32) : undefined;
+  return { bodyHash: sha256(body), root, quorum: readQuorum(reader), changes: asRevisionBody(parseJson(body), "revision") };
 }
 
 /** A network's records at one revision. It is immutable. */
-export class Registry {
+export class Registry extends RegistryView {
   private constructor(
-    /** The 32-byte network ID. */
-    readonly network: Uint8Array,
+    network: Uint8Array,
     /** The PEM certificate that issues the network's TLS certificates. */
     readonly authority: string,
-    readonly records: Records,
-    /** The hexadecimal hashes of the signed revisions, from number 1 on. */
-    readonly revisionHashes: readonly string[],
+    override readonly records: Records,
+    /** The entries of the manifest. */
+    readonly manifestEntries: readonly Entry[],
+    /** The revisions from number 1 on. */
+    readonly history: readonly AppliedRevision[] = [],
+    private readonly tree?: Tree,
     /** The registry at revision 0, unless this is it. */
     private readonly origin?: Registry,
   ) {
-    checkRecords(records);
+    super(network, records, history.length, history.at(-1)?.digest);
   }
 
   /** Parses and validates a manifest, the root of trust. */
@@ -56,7 +66,9 @@ export class Registry {
     const network = hexToBytes(manifest.network);
     checkRule(manifest.version === 1, "malformed", `manifest.version is ${manifest.version}, expected 1`);
     checkRule(network.some(Boolean), "malformed", "manifest.network is missing or zero");
-    return new Registry(network, manifest.authority, mergeRecords(undefined, manifest.operators, manifest), []);
+    const records = mergeRecords(undefined, manifest.operators, manifest);
+    checkRecords(records);
+    return new Registry(network, manifest.authority, records, listEntries(manifest));
   }
 
   /** The registry at revision 0. */
@@ -64,81 +76,37 @@ export class Registry {
     return this.origin ?? this;
   }
 
-  /** The number of the last applied revision. */
-  get revision(): number {
-    return this.revisionHashes.length;
+  /** The hexadecimal hashes of the signed revisions, from number 1 on. */
+  get revisionHashes(): readonly string[] {
+    return this.history.map(({ hash }) => hash);
   }
 
-  /** Verifies the next signed revision (rules R1 to R5) and returns the resulting registry. */
+  /** Verifies the next signed revision (rules R1 to R7) and returns the resulting registry. */
   applyRevision(signed: Uint8Array): Registry {
-    const { body, quorum, changes } = relabelErrors({ code: "invalid_revision" }, () =>
-      decodeExactly(signed, (reader) => {
-        reader.readVersion();
-        const body = reader.readBytes(MAX_REVISION_BODY_SIZE);
-        return { body, quorum: readQuorum(reader), changes: asRevisionBody(parseJson(body), "revision") };
-      }),
-    );
-    checkRule(
-      changes.number === BigInt(this.revision + 1),
-      "invalid_revision",
-      `revision number is ${changes.number}, expected ${this.revision + 1}`,
-    );
-    checkRule(
-      changes.previous === (this.revisionHashes.at(-1) ?? bytesToHex(this.network)),
-      "invalid_revision",
-      `revision ${changes.number} has another predecessor`,
-    );
-    checkRule(quorum.epoch === 0, "unauthorized", `operators' quorum has epoch ${quorum.epoch}, expected 0`);
-    relabelErrors({ code: "unauthorized" }, () => {
-      checkSigners(this.records.operators, quorum);
-      checkSignatures(this.records.operators, quorum, hashRole(sha256(body), "operator"));
+    const { bodyHash, root, quorum, changes } = relabelErrors({ code: "invalid_revision" }, () => decodeExactly(signed, readSignedRevision));
+    const number = this.revision + 1;
+    const previousHash = this.history.at(-1)?.hash ?? bytesToHex(this.network);
+    checkRule(changes.number === BigInt(number), "invalid_revision", `revision number is ${changes.number}, expected ${number}`);
+    checkRule(changes.previous === previousHash, "invalid_revision", `revision ${number} has another predecessor`);
+    const digest = root && hashRevision(this.network, root, { number, bodyHash, operators: changes.operators });
+    checkOperatorQuorum(this.records.operators, quorum, digest ?? hashRole(bodyHash, "operator"));
+    const records = relabelErrors({ code: "invalid_revision" }, () => {
+      const merged = mergeRecords(this.records, changes.operators ?? this.records.operators, changes);
+      checkRecords(merged);
+      return merged;
     });
-    return relabelErrors({ code: "invalid_revision" }, () => {
-      const records = mergeRecords(this.records, changes.operators ?? this.records.operators, changes);
-      return new Registry(this.network, this.authority, records, [...this.revisionHashes, bytesToHex(sha256(signed))], this.genesis);
-    });
+    const tree = this.#extendTree(records, changes);
+    checkRule(!root || equalBytes(root, getRoot(tree)), "invalid_revision", `root of revision ${number} differs from that of its records`);
+    checkRule(root ?? !this.revisionDigest, "invalid_revision", `revision ${number} has format version 1 after a revision of version 2`);
+    const history = [...this.history, { hash: bytesToHex(sha256(signed)), digest, isHandover: changes.operators !== undefined }];
+    return new Registry(this.network, this.authority, records, this.manifestEntries, history, tree, this.genesis);
   }
 
-  /** Returns the ledger called `name`, or throws `unknown_ledger`. */
-  resolveLedger(name: string): Ledger {
-    for (const ledger of this.records.ledgers.values()) if (ledger.name === name) return ledger;
-    throw new HopgateError("unknown_ledger", `ledger ${quoteText(name)} is not in the registry`);
-  }
-
-  /** Returns a ledger's name, or `#ID` for an unknown one. */
-  getLedgerName(id: number): string {
-    return this.records.ledgers.get(id)?.name ?? `#${id}`;
-  }
-
-  /** Returns the key set of a ledger's validators. */
-  getValidators(id: number): KeySet | undefined {
-    return this.records.keySets.get(this.records.ledgers.get(id)?.validators ?? "");
-  }
-
-  /** Returns `source/destination/application/sequence`. */
-  formatMessageId(id: MessageId): string {
-    return `${this.getLedgerName(id.source)}/${this.getLedgerName(id.destination)}/${id.application}/${id.sequence}`;
-  }
-
-  /** Returns the profile of a link ID, or undefined for an unknown link. */
-  findProfile(id: number): Profile | undefined {
-    const direction = id % 2;
-    const settlement = id >= FIRST_SETTLEMENT_LINK;
-    const link = this.records.links.get(id - direction);
-    const [lower, upper] = [(id >>> 16) & 0x7fff, (id & 0xffff) >>> 1];
-    const ends = (settlement && lower < upper ? [lower, upper] : (link?.between ?? [])).map((ledger) => this.records.ledgers.get(ledger));
-    const [from, to] = [ends[direction], ends[1 - direction]];
-    return (
-      from &&
-      to && {
-        from,
-        to,
-        settlement,
-        protocol: link?.protocol ?? "light_client",
-        removed: link?.removed ?? false,
-        challengeWindowMs: link?.challenge_window_ms ?? 0,
-        keySets: link?.key_sets[direction] ?? new Map(),
-      }
-    );
+  /** Returns the change tree of `next`, the records after `changes`. */
+  #extendTree(next: Records, changes: RecordLists): Tree {
+    return listEntries(changes).reduce((tree, listed) => {
+      const [before, after = listed] = [findEntry(this.records, listed), findEntry(next, listed)];
+      return before && equalBytes(encodeEntry(before), encodeEntry(after)) ? tree : insertEntry(tree, after);
+    }, this.tree);
   }
 }

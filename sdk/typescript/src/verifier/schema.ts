@@ -103,14 +103,20 @@ export function asSparseObject<F extends Fields>(fields: F): Schema<Converted<F>
   };
 }
 
-/** An object that has every key of `fields`. */
-export function asObject<F extends Fields>(fields: F): Schema<Converted<F>> {
+/** An object that has every key of `fields`, except possibly those in `optionalKeys`. */
+export function asObject<F extends Fields>(fields: F, ...optionalKeys: (keyof F)[]): Schema<Converted<F>> {
   const convert = asSparseObject(fields);
+  const requiredKeys = Object.keys(fields).filter((key) => !optionalKeys.includes(key));
   return (value, path) => {
     checkType(value instanceof Map, path, "an object");
-    for (const key of Object.keys(fields)) checkRule(value.has(key), "malformed", `${path}.${key} is missing`);
+    for (const key of requiredKeys) checkRule(value.has(key), "malformed", `${path}.${key} is missing`);
     return convert(value, path);
   };
+}
+
+/** Converts an absent value to undefined, and not to the type's zero. */
+export function asOptional<T>(schema: Schema<T>): Schema<T | undefined> {
+  return (value, path) => (value === undefined ? undefined : schema(value, path));
 }
 
 /** Treats `null` as an absent value. */

@@ -9,9 +9,11 @@ export const MAX_POLICY_LIST_LENGTH = 64;
 export const MAX_SIGNERS = 31;
 export const SIGNATURE_SIZE = 64;
 export const ATTEMPT_KINDS = ["deliver", "cancel", "expire", "acknowledge"] as const;
-export const VERDICTS = ["executed", "application_error", "expired", "cancelled", "policy_refused", "channel_closed"] as const;
+/** The verdicts that a destination decides. */
+export const DECIDED_VERDICTS = ["executed", "application_error", "expired", "cancelled", "policy_refused", "channel_closed"] as const;
+export const VERDICTS = [...DECIDED_VERDICTS, "id_conflict"] as const;
 
-/** The destination's decision. */
+/** A message's outcome. `id_conflict` means that the destination decided its ID for another message. */
 export type Verdict = (typeof VERDICTS)[number];
 
 export interface MessageId {
@@ -33,6 +35,14 @@ export interface Header {
   channelSequence: bigint;
   deadline: number;
   policy: Policy;
+  extension: HeaderExtension | undefined;
+}
+export interface HeaderExtension {
+  applicationVersion: number;
+  /** The sequence of the message that must execute first, or 0. */
+  predecessor: bigint;
+  /** Zero without a predecessor. */
+  predecessorDigest: Uint8Array;
 }
 export interface Attempt {
   number: bigint;
@@ -48,6 +58,14 @@ export interface Position {
 export interface Outcome {
   verdict: Verdict;
   result: Uint8Array;
+}
+export interface Status {
+  id: MessageId;
+  verdict: Verdict;
+  /** The message's digest, if the statement binds one. */
+  digest: Uint8Array | undefined;
+  /** Whether the source's validators sign the statement, and not the destination's. */
+  bySource: boolean;
 }
 export interface Quorum {
   epoch: number;
@@ -66,7 +84,7 @@ export function listSigners(signers: number): number[] {
 }
 
 export const readTime = (reader: Reader): number => reader.readBounded(Number.MAX_SAFE_INTEGER);
-const readLedger = (reader: Reader): number => reader.readBounded(MAX_LEDGER_ID);
+export const readLedger = (reader: Reader): number => reader.readBounded(MAX_LEDGER_ID);
 
 export function readLink(reader: Reader): number {
   const link = reader.readBounded(2 ** 32 - 1);
@@ -97,6 +115,12 @@ export function encodePolicy(policy: Policy): Uint8Array {
   return writer.writeByte(policy.minThreshold).writeByte(policy.maxHops).writeUints(policy.excludedLedgers).finish();
 }
 
+function readHeaderExtension(reader: Reader): HeaderExtension {
+  const [applicationVersion, predecessor] = [reader.readBounded(2 ** 32 - 1), reader.readUint()];
+  checkRule(applicationVersion !== 0, "malformed", "header's application version is 0");
+  return { applicationVersion, predecessor, predecessorDigest: predecessor === 0n ? new Uint8Array(32) : reader.readRaw(32) };
+}
+
 export function readHeader(reader: Reader): Header {
   return {
     id: readMessageId(reader),
@@ -105,12 +129,17 @@ export function readHeader(reader: Reader): Header {
     channelSequence: reader.readUint(),
     deadline: readTime(reader),
     policy: readPolicy(reader),
+    extension: reader.remaining > 0 ? readHeaderExtension(reader) : undefined,
   };
 }
 
 export function encodeHeader(header: Header): Uint8Array {
   const writer = new Writer().writeRaw(encodeMessageId(header.id)).writeText(header.sender).writeText(header.channel);
-  return writer.writeUint(header.channelSequence).writeUint(header.deadline).writeRaw(encodePolicy(header.policy)).finish();
+  writer.writeUint(header.channelSequence).writeUint(header.deadline).writeRaw(encodePolicy(header.policy));
+  const { extension } = header;
+  if (extension) writer.writeUint(extension.applicationVersion).writeUint(extension.predecessor);
+  if (extension?.predecessor) writer.writeRaw(extension.predecessorDigest);
+  return writer.finish();
 }
 
 export function readAttempt(reader: Reader): Attempt {
@@ -130,11 +159,16 @@ export function encodePosition(position: Position): Uint8Array {
 }
 
 export function readOutcome(reader: Reader): Outcome {
-  return { verdict: reader.readEnum(VERDICTS), result: reader.readBytes(1024) };
+  return { verdict: reader.readEnum(DECIDED_VERDICTS), result: reader.readBytes(1024) };
 }
 
 export function encodeOutcome(outcome: Outcome): Uint8Array {
   return new Writer().writeEnum(VERDICTS, outcome.verdict).writeBytes(outcome.result).finish();
+}
+
+/** Encodes a status without the kind of its statement. */
+export function encodeStatus({ id, verdict, digest = new Uint8Array() }: Status): Uint8Array {
+  return new Writer().writeRaw(encodeMessageId(id)).writeEnum(VERDICTS, verdict).writeRaw(digest).finish();
 }
 
 export function readQuorum(reader: Reader): Quorum {

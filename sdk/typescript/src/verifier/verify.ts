@@ -1,23 +1,15 @@
 // The verification of proofs: the specification's section 8.
-import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Attestation, checkAttestations, isEpochActive } from "./attestation.js";
 import { checkChain } from "./chain.js";
 import { isJsonForm, parseJsonProof } from "./document.js";
 import { checkRule } from "./errors.js";
 import { hashStatus } from "./hashes.js";
-import {
-  applyRevisions,
-  checkRevisionCount,
-  decodeProof,
-  type Journey,
-  type JourneyProof,
-  openJourney,
-  type Registries,
-  type StatusProof,
-} from "./proof.js";
+import { decodeProof, getDecidingRegistry, type Journey, type JourneyProof, openJourney, type StatusProof } from "./proof.js";
 import type { Registry } from "./registry.js";
+import { openRevisions } from "./revisions.js";
 import { type Attempt, getVerdictStatus, type MessageId, type Verdict } from "./values.js";
+import type { RegistryView } from "./view.js";
 import { encodeText } from "./wire.js";
 
 const MAX_PROOF_SIZE = 64 * 2 ** 20;
@@ -32,9 +24,13 @@ export interface ReportBase {
   warnings: string[];
 }
 
-/** A status proof shows only that the destination's validators certify the verdict. */
+/** A status proof shows only that a ledger's validators certify the verdict. */
 export interface StatusReport extends ReportBase {
   kind: "status";
+  /** The message's digest in hexadecimal, if the proof binds one. */
+  digest: string | undefined;
+  /** Whether the source certifies the verdict, and not the destination. */
+  bySource: boolean;
 }
 
 /** A verified hop. Times are milliseconds since the Unix epoch, and `receipt` is hexadecimal. */
@@ -52,6 +48,8 @@ export interface HopReport {
 /** A journey proof shows the message, every hop and the outcome. Times are milliseconds since the Unix epoch. */
 export interface JourneyReport extends ReportBase {
   kind: "journey";
+  /** The message's digest in hexadecimal. */
+  digest: string;
   sender: string;
   channel: string;
   /** 0 for an unordered message. */
@@ -79,23 +77,34 @@ function isVerdictAllowed(verdict: Verdict, { header, attempt: { kind }, checkpo
       return kind === "deliver";
     case "channel_closed":
       return header.channelSequence !== 0n;
+    case "id_conflict":
+      return false;
   }
 }
 
-function buildReportBase(latest: Registry, id: MessageId, verdict: Verdict, attestations: Attestation[], now: number): ReportBase {
+/** `views` starts with the proof's last registry. Each epoch is judged by the latest view that has it. */
+function buildReportBase(
+  views: [RegistryView, ...RegistryView[]],
+  id: MessageId,
+  verdict: Verdict,
+  attestations: Attestation[],
+  now: number,
+): ReportBase {
+  const latestFirst = [...views].sort((left, right) => right.revision - left.revision);
   const warnings = attestations.flatMap(({ keySet, quorum }) => {
-    const current = keySet && latest.records.keySets.get(keySet.name);
-    const epoch = current?.epochs[quorum.epoch - 1];
-    return current && epoch && !isEpochActive(epoch, now)
-      ? [`epoch ${quorum.epoch} of key set ${current.name} is revoked or has ended in revision ${latest.revision}`]
-      : [];
+    for (const { records, revision } of latestFirst) {
+      const epoch = keySet && records.keySets.get(keySet.name)?.epochs[quorum.epoch - 1];
+      if (!epoch) continue;
+      return isEpochActive(epoch, now) ? [] : [`epoch ${quorum.epoch} of key set ${keySet.name} is revoked or has ended in revision ${revision}`];
+    }
+    return [];
   });
-  return { id: latest.formatMessageId(id), status: getVerdictStatus(verdict), verdict, warnings: [...new Set(warnings)] };
+  return { id: views[0].formatMessageId(id), status: getVerdictStatus(verdict), verdict, warnings: [...new Set(warnings)] };
 }
 
-/** Applies rules P4 to P11. */
-function verifyJourney(proof: JourneyProof, { deciding, last }: Registries, latest: Registry): JourneyReport {
-  const journey = openJourney(last.network, proof);
+/** Applies rules P4 to P10. */
+function verifyJourney(proof: JourneyProof, deciding: RegistryView, last: RegistryView, known: Registry): JourneyReport {
+  const journey = openJourney(deciding, proof);
   const {
     header: { id, sender, channel, channelSequence, deadline },
     payload,
@@ -104,7 +113,6 @@ function verifyJourney(proof: JourneyProof, { deciding, last }: Registries, late
   } = journey;
   const { verdict, result } = proof.outcome;
   const hops = checkChain(deciding, journey);
-  checkRule(checkpoint.ledger === id.destination, "wrong_endpoint", "outcome's checkpoint is not of the destination");
   checkRule(checkpoint.height !== 0n && checkpoint.time !== 0, "malformed", "outcome's checkpoint has a zero height or time");
   checkRule((hops.at(-1)?.receivedAt ?? 0) <= checkpoint.time, "invalid_outcome", "outcome precedes the message's arrival", hops.length);
   checkRule(
@@ -116,7 +124,8 @@ function verifyJourney(proof: JourneyProof, { deciding, last }: Registries, late
   checkAttestations([certificate], checkpoint.time);
   return {
     kind: "journey",
-    ...buildReportBase(latest, id, verdict, [...hops.flatMap((hop) => hop.attestations), certificate], checkpoint.time),
+    ...buildReportBase([last, deciding, known], id, verdict, [...hops.flatMap((hop) => hop.attestations), certificate], checkpoint.time),
+    digest: bytesToHex(journey.messageDigest),
     sender,
     channel,
     channelSequence,
@@ -139,7 +148,8 @@ function verifyJourney(proof: JourneyProof, { deciding, last }: Registries, late
 }
 
 /** Applies rules S1 to S3. */
-function verifyStatus({ id, verdict, certificate: quorum }: StatusProof, last: Registry, latest: Registry): StatusReport {
+function verifyStatus(proof: StatusProof, last: RegistryView, known: Registry): StatusReport {
+  const { id, verdict, digest, bySource, certificate: quorum } = proof;
   const { ledgers } = last.records;
   checkRule(
     id.source !== id.destination && ledgers.has(id.source) && ledgers.has(id.destination),
@@ -147,9 +157,9 @@ function verifyStatus({ id, verdict, certificate: quorum }: StatusProof, last: R
     "source and destination must be different known ledgers",
   );
   checkRule(id.sequence !== 0n, "malformed", "sequence is 0");
-  const certificate = { keySet: last.getValidators(id.destination), digest: hashStatus(last.network, id, verdict), quorum };
+  const certificate = { keySet: last.getValidators(bySource ? id.source : id.destination), digest: hashStatus(last.network, proof), quorum };
   checkAttestations([certificate], 0);
-  return { kind: "status", ...buildReportBase(latest, id, verdict, [certificate], Infinity) };
+  return { kind: "status", ...buildReportBase([last, known], id, verdict, [certificate], Infinity), digest: digest && bytesToHex(digest), bySource };
 }
 
 /**
@@ -161,15 +171,11 @@ export function verifyProof(known: Registry, input: Uint8Array | string): Report
   checkRule(bytes.length <= MAX_PROOF_SIZE, "too_large", `proof has ${bytes.length} bytes, the limit is ${MAX_PROOF_SIZE}`);
   const parsed = isJsonForm(bytes) ? parseJsonProof(known.genesis, bytes) : undefined;
   const proof = parsed?.proof ?? decodeProof(bytes);
-  for (const [index, signed] of proof.revisions.slice(0, known.revision).entries()) {
-    checkRule(
-      bytesToHex(sha256(signed)) === known.revisionHashes[index],
-      "invalid_revision",
-      `proof's revision ${index + 1} differs from the known one`,
-    );
-  }
-  if (proof.kind === "journey") checkRevisionCount(proof);
-  const registries = parsed?.registries ?? applyRevisions(known.genesis, proof.revisions, proof.kind === "journey" ? proof.revision : 0n);
-  const latest = known.revision > registries.last.revision ? known : registries.last;
-  return proof.kind === "journey" ? verifyJourney(proof, registries, latest) : verifyStatus(proof, registries.last, latest);
+  // The JSON form's revisions are verified already, but only against the manifest.
+  const registries =
+    parsed && known.revision === 0
+      ? parsed.registries
+      : openRevisions(known, proof.version, proof.revisions, proof.kind === "journey" ? proof.revision : 0n);
+  if (proof.kind === "status") return verifyStatus(proof, registries.last, known);
+  return verifyJourney(proof, getDecidingRegistry(registries, proof), registries.last, known);
 }

@@ -81,9 +81,17 @@ export class Reader {
     return name;
   }
 
-  readVersion(): void {
+  /** Reads a format version from 1 to `newest`. */
+  readVersion(newest = 1): number {
     const version = this.readByte();
-    checkRule(version === 1, "malformed", `format version is ${version}, expected 1`);
+    checkRule(version >= 1 && version <= newest, "malformed", `format version is ${version}, expected 1 to ${newest}`);
+    return version;
+  }
+
+  /** Returns the result of `read` with the bytes that it consumed. */
+  readWithEncoding<T>(read: (reader: Reader) => T): [T, Uint8Array] {
+    const start = this.#offset;
+    return [read(this), this.input.subarray(start, this.#offset)];
   }
 }
 
