@@ -20,6 +20,8 @@ type checkedCheckpoint struct {
 	height uint64
 	time   ir.Time
 	root   ir.Hash
+	// epoch is that of the certificate that was verified.
+	epoch uint32
 }
 
 type pendingCheck struct {
@@ -29,7 +31,7 @@ type pendingCheck struct {
 }
 
 // Checker verifies ledgers' certificates in batches and remembers the checkpoints that passed, at
-// 48 bytes each.
+// 56 bytes each. A checkpoint counts only while the key epoch of its certificate is valid.
 type Checker struct {
 	// Retention is how far behind a ledger's newest checkpoint the others are remembered.
 	Retention ir.Duration
@@ -52,14 +54,20 @@ func (c *Checker) search(checkpoint ir.Checkpoint) (index int, hasHeight bool) {
 	})
 }
 
-// Has reports whether checkpoint is remembered as certified.
+// Has reports whether checkpoint is remembered as certified in an epoch that is valid now.
 func (c *Checker) Has(checkpoint ir.Checkpoint) bool {
+	_, isValid := c.findEpoch(checkpoint)
+	return isValid
+}
+
+func (c *Checker) findEpoch(checkpoint ir.Checkpoint) (epoch uint32, isValid bool) {
 	index, hasHeight := c.search(checkpoint)
-	return hasHeight && c.checked[checkpoint.Ledger][index] == checkedCheckpoint{
-		height: checkpoint.Height,
-		time:   checkpoint.Time,
-		root:   checkpoint.Root,
+	if !hasHeight {
+		return 0, false
 	}
+	found := &c.checked[checkpoint.Ledger][index]
+	isEqual := found.time == checkpoint.Time && found.root == checkpoint.Root
+	return found.epoch, isEqual && c.host.IsValidatorEpochValid(checkpoint.Ledger, found.epoch)
 }
 
 // Observe verifies certificate with the next batch.
@@ -79,19 +87,19 @@ func (c *Checker) Verify(checkpoint ir.Checkpoint, certificate ir.Quorum, done f
 	}
 }
 
-// Confirm succeeds if checkpoint is remembered, and otherwise gets and verifies its certificate. It
-// may call done before it returns.
-func (c *Checker) Confirm(checkpoint ir.Checkpoint, done func(*ir.Error)) {
-	if c.Has(checkpoint) {
-		done(nil)
+// Confirm succeeds if checkpoint is remembered, and otherwise gets and verifies its certificate. done
+// gets the certificate's epoch, and may be called before Confirm returns.
+func (c *Checker) Confirm(checkpoint ir.Checkpoint, done func(epoch uint32, err *ir.Error)) {
+	if epoch, isValid := c.findEpoch(checkpoint); isValid {
+		done(epoch, nil)
 		return
 	}
 	c.host.GetCertificate(checkpoint, func(certificate ir.Quorum, err *ir.Error) {
 		if err != nil {
-			done(err)
+			done(0, err)
 			return
 		}
-		c.Verify(checkpoint, certificate, done)
+		c.Verify(checkpoint, certificate, func(err *ir.Error) { done(certificate.Epoch, err) })
 	})
 }
 
@@ -99,34 +107,41 @@ func (c *Checker) Confirm(checkpoint ir.Checkpoint, done func(*ir.Error)) {
 func (c *Checker) Flush() {
 	pending := c.pending
 	c.pending, c.isScheduled = nil, false
-	batch := c.host.newVerifier().NewBatch(c.host.GetTime())
+	batch := c.host.newVerifier().NewBatch(c.host.getWallTime())
 	results := make([]*verifier.Result, len(pending))
 	for index, check := range pending {
 		results[index] = batch.AddAttestations(verifier.NewCertificate(c.host.Registry(), check.checkpoint.Ledger, check.checkpoint, check.certificate))
 	}
 	batch.Verify()
 	for index, check := range pending {
-		if results[index].Err == nil {
-			c.cacheCheckpoint(check.checkpoint)
+		err := results[index].Err
+		if err == nil && !c.host.isCertificateValid(check.checkpoint, check.certificate) {
+			err = ir.Errorf(ir.CodeInactiveProfile, "epoch %d has ended by the time of ledger %d",
+				check.certificate.Epoch, check.checkpoint.Ledger)
+		}
+		if err == nil {
+			c.cacheCheckpoint(check.checkpoint, check.certificate.Epoch)
 		} else {
 			c.host.DiscardCertificate(check.checkpoint)
 		}
 		if check.done != nil {
-			check.done(results[index].Err)
+			check.done(err)
 		}
 	}
 }
 
-func (c *Checker) cacheCheckpoint(checkpoint ir.Checkpoint) {
-	index, hasHeight := c.search(checkpoint)
-	if hasHeight {
-		return
+func (c *Checker) cacheCheckpoint(checkpoint ir.Checkpoint, epoch uint32) {
+	added := checkedCheckpoint{height: checkpoint.Height, time: checkpoint.Time, root: checkpoint.Root, epoch: epoch}
+	checked := c.checked[checkpoint.Ledger]
+	if index, hasHeight := c.search(checkpoint); hasHeight {
+		checked[index] = added
+	} else {
+		checked = slices.Insert(checked, index, added)
 	}
-	checked := slices.Insert(c.checked[checkpoint.Ledger], index, checkedCheckpoint{
-		height: checkpoint.Height,
-		time:   checkpoint.Time,
-		root:   checkpoint.Root,
-	})
+	// A forged checkpoint with a distant time would otherwise evict every genuine one, even after its revocation.
+	for len(checked) > 1 && !c.host.IsValidatorEpochValid(checkpoint.Ledger, checked[len(checked)-1].epoch) {
+		checked = checked[:len(checked)-1]
+	}
 	for len(checked) > maxCheckedCount || checked[len(checked)-1].time.Sub(checked[0].time) > c.Retention {
 		checked = checked[1:]
 	}

@@ -30,8 +30,8 @@ type SignatureRequest struct {
 }
 
 type quorumKey struct {
-	keySet     string
-	checkpoint ir.Checkpoint
+	role, keySet string
+	checkpoint   ir.Checkpoint
 }
 
 // signerGroup orders a key set's members by preference. A late or faulty member moves to the end.
@@ -74,6 +74,7 @@ type collection struct {
 // asks once for all links, and may call done before it returns.
 func (h *Host) CollectSignatures(request SignatureRequest, done func(ir.Quorum, *ir.Error)) {
 	h.collector.quorums.get(quorumKey{
+		role:       request.Role,
 		keySet:     request.KeySet.Name,
 		checkpoint: request.Checkpoint,
 	}, done, func(finish func(ir.Quorum, *ir.Error)) {
@@ -156,8 +157,10 @@ func (c *collector) handleReply(from string, reader *wire.Reader) {
 		return
 	}
 	pending.answered |= 1 << index
-	epoch := c.host.Registry().GetKeySet(pending.KeySet.Name).GetEpoch(reply.signer.Epoch)
-	if c.isUsable(pending, epoch, index, reply.signer) {
+	keySet := c.host.Registry().GetKeySet(pending.KeySet.Name)
+	epoch := keySet.GetEpoch(reply.signer.Epoch)
+	isEpochValid := c.host.isEpochValid(pending.Checkpoint.Ledger, keySet, reply.signer.Epoch)
+	if isEpochValid && c.isUsable(pending, epoch, index, reply.signer) {
 		if quorum := pending.add(index, reply.signer); len(quorum.Signatures) == epoch.Threshold {
 			c.finishCollection(pending, quorum, nil)
 			return
@@ -175,7 +178,7 @@ func (c *collector) handleReply(from string, reader *wire.Reader) {
 }
 
 func (c *collector) isUsable(pending *collection, epoch *registry.Epoch, memberIndex int, signer ir.Quorum) bool {
-	if epoch == nil || epoch.Revoked || epoch.ValidUntil != 0 && c.host.GetTime() > epoch.ValidUntil || signer.Signers != 1<<memberIndex {
+	if signer.Signers != 1<<memberIndex {
 		return false
 	}
 	if c.host.Env.Elapsed() >= c.verifyUntil {

@@ -75,6 +75,7 @@ func NewHost(env actor.Environment, config Config) *Host {
 		handlers: map[FrameKind]func(string, *wire.Reader){},
 	}
 	host.collector = collector{host: host, groups: map[string]*signerGroup{}, collections: map[uint64]*collection{}}
+	host.certificates.isValid, host.collector.quorums.isValid = host.isCertificateValid, host.isQuorumValid
 	host.Handle(FrameSignReply, host.collector.handleReply)
 	return host
 }
@@ -105,12 +106,10 @@ func (h *Host) Repeat(interval time.Duration, callback func()) {
 	h.Env.After(time.Duration(h.Env.Random().Int64N(int64(interval))), run)
 }
 
-// GetTime returns the process's wall clock.
-func (h *Host) GetTime() ir.Time { return ir.Time(h.Env.Now().UnixMilli()) }
-
 // Start implements actor.Actor.
 func (h *Host) Start() {
 	h.notifyRegistryWatchers()
+	h.pollRevision()
 	h.Repeat(revisionPollInterval, h.pollRevision)
 }
 
@@ -187,7 +186,8 @@ func (h *Host) pollRevision() {
 	}
 	for range h.ledgers {
 		h.pollIndex++
-		if ledger := h.ledgers[h.pollIndex%len(h.ledgers)]; h.Env.Elapsed()-ledger.lastFrameAt >= revisionPollInterval {
+		ledger := h.ledgers[h.pollIndex%len(h.ledgers)]
+		if ledger.lastFrameAt == 0 || h.Env.Elapsed()-ledger.lastFrameAt >= revisionPollInterval {
 			ledger.FetchRevision()
 			return
 		}

@@ -46,6 +46,12 @@ func (l *Ledger) Submit(transaction ir.Transaction, refused func(*ir.Error)) {
 	l.connection.Submit(transaction.Encode(), refused)
 }
 
+// GetTime returns the ledger's current time. Unlike the wall clock, it is the time by which the ledger decides.
+func (l *Ledger) GetTime() time.Time { return l.connection.GetTime() }
+
+// GetBlockTime is GetTime at the resolution of block times.
+func (l *Ledger) GetBlockTime() ir.Time { return ir.Time(l.GetTime().UnixMilli()) }
+
 // WatchLeader calls changed for each new leader or term.
 func (l *Ledger) WatchLeader(changed func()) { l.connection.WatchLeader(changed) }
 

@@ -7,6 +7,8 @@ const memoSize = 2048
 
 // memo caches the recent results of an asynchronous function and merges concurrent calls.
 type memo[K comparable, V any] struct {
+	// isValid reports whether a cached value may still be used.
+	isValid           func(K, V) bool
 	current, previous map[K]V
 	waiting           map[K][]func(V, *ir.Error)
 }
@@ -17,7 +19,7 @@ func (m *memo[K, V]) get(key K, done func(V, *ir.Error), compute func(finish fun
 	if !ok {
 		value, ok = m.previous[key]
 	}
-	if ok {
+	if ok && m.isValid(key, value) {
 		done(value, nil)
 		return
 	}

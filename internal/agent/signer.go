@@ -108,25 +108,42 @@ func (s *signer) handleRequest(from string, reader *wire.Reader) {
 	if request.revision > host.Registry().Revision() && host.Registry().GetLedger(checkpoint.Ledger) != nil {
 		host.Connect(checkpoint.Ledger).FetchRevision()
 	}
-	memberIndex, isServed := s.memberIndices[assignmentKey{keySet: request.keySet, ledger: checkpoint.Ledger}]
+	assignment := assignmentKey{keySet: request.keySet, ledger: checkpoint.Ledger}
 	answer := func(err *ir.Error) {
 		reply := signReply{id: request.id}
 		if err == nil {
+			err = s.checkPermission(assignment) // A revision may have arrived during the verification.
+		}
+		if err == nil {
 			digest := ir.HashForRole(s.role, checkpoint.Hash(host.Registry().Network()))
-			reply.signer, err = host.Sign(host.Registry().GetKeySet(request.keySet), memberIndex, digest)
+			reply.signer, err = host.Sign(host.Registry().GetKeySet(request.keySet), s.memberIndices[assignment], digest)
 		}
 		if err != nil {
 			reply.refusal = err.Error()
 		}
 		host.Env.Send(from, reply.encode())
 	}
-	switch {
-	case !isServed:
-		answer(ir.Errorf(ir.CodeUnauthorized, "%s is not a %s of ledger %d in key set %q",
-			host.Env.Name(), s.role, checkpoint.Ledger, request.keySet))
+	switch err := s.checkPermission(assignment); {
+	case err != nil:
+		answer(err)
 	case request.certificate.Signers == 0:
-		s.checker.Confirm(checkpoint, answer)
+		s.checker.Confirm(checkpoint, func(_ uint32, err *ir.Error) { answer(err) })
 	default:
 		s.checker.Verify(checkpoint, request.certificate, answer)
 	}
+}
+
+// checkPermission fails unless the registry gives this process assignment and is known to be recent.
+func (s *signer) checkPermission(assignment assignmentKey) *ir.Error {
+	host := s.host
+	if _, isServed := s.memberIndices[assignment]; !isServed {
+		return ir.Errorf(ir.CodeUnauthorized, "%s is not a %s of ledger %d in key set %q",
+			host.Env.Name(), s.role, assignment.ledger, assignment.keySet)
+	}
+	if !host.hasRegistryLease() {
+		host.Connect(assignment.ledger).FetchRevision()
+		return ir.Errorf(ir.CodeUnavailable, "no ledger has confirmed registry revision %d of %s within %s",
+			host.Registry().Revision(), host.Env.Name(), registryLease)
+	}
+	return nil
 }

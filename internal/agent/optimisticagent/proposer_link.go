@@ -29,8 +29,10 @@ type candidate struct {
 	// isDue is set while a claim should be submitted.
 	isDue bool
 	// isProbe stands for older batches: if its claim is missing, the whole outbox is scanned.
-	isProbe                  bool
-	isConfirming, isVerified bool
+	isProbe      bool
+	isConfirming bool
+	// verifiedEpoch is the epoch of the checkpoint's verified certificate, or 0.
+	verifiedEpoch uint32
 }
 
 // proposerLink keeps every undelivered batch of one link claimed. It remembers only the checkpoints
@@ -270,7 +272,7 @@ func (l *proposerLink) submitClaims() {
 		case !due.isDue || due.isConfirming:
 		case len(checkpoints) == optimistic.MaxCheckpoints || isStandby && l.host.Env.Elapsed()-due.addedAt < standbyDelay:
 			l.proposer.scheduleFlush()
-		case due.isVerified || l.proposer.checker.Has(due.checkpoint):
+		case l.host.IsValidatorEpochValid(l.sender.ID, due.verifiedEpoch) || l.proposer.checker.Has(due.checkpoint):
 			checkpoints = append(checkpoints, due.checkpoint)
 			due.isDue = false
 		default:
@@ -284,10 +286,10 @@ func (l *proposerLink) submitClaims() {
 
 func (l *proposerLink) confirmCandidate(unverified *candidate) {
 	unverified.isConfirming = true
-	l.proposer.checker.Confirm(unverified.checkpoint, func(err *ir.Error) {
+	l.proposer.checker.Confirm(unverified.checkpoint, func(epoch uint32, err *ir.Error) {
 		unverified.isConfirming = false
-		unverified.isVerified = err == nil
 		if err == nil {
+			unverified.verifiedEpoch = epoch
 			l.proposer.scheduleFlush()
 		}
 	})

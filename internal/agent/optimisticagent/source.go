@@ -13,7 +13,7 @@ import (
 const (
 	// signatureLead is how long before a claim matures its signatures are collected.
 	signatureLead = 300 * time.Millisecond
-	// maturityMargin covers the difference between the relayer's clock and the receiver's.
+	// maturityMargin covers the error of the relayer's estimate of the receiver's time.
 	maturityMargin = 3 * time.Millisecond
 	// A claim that is missing or challenged is polled four times per window, within these limits.
 	minClaimPollInterval = 50 * time.Millisecond
@@ -84,7 +84,7 @@ func (l *sourceLink) queryClaims() {
 
 // isEstimate reports whether status may have an estimated maturity, and there is time to ask again.
 func (l *sourceLink) isEstimate(status optimistic.Status) bool {
-	profile, now := l.getProfile(), l.host.GetTime()
+	profile, now := l.getProfile(), l.receiver.GetBlockTime()
 	postedAt := status.MaturesAt.Add(-profile.Link.ChallengeWindow)
 	return now >= postedAt.Add(-estimatePeriod) && now < postedAt.Add(profile.To.FinalityDelay+estimatePeriod) &&
 		status.MaturesAt.Sub(now).Std() > l.getPollInterval()+2*signatureLead
@@ -104,7 +104,8 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 	}
 	// A passed claim has no maturity: a further batch of its checkpoint is deliverable now.
 	env := l.host.Env
-	remaining := min(status.MaturesAt.Std().Sub(env.Now()), request.Profile.Link.ChallengeWindow.Std()+maxClaimPollInterval)
+	remaining := status.MaturesAt.Std().Sub(l.receiver.GetTime())
+	remaining = min(remaining, request.Profile.Link.ChallengeWindow.Std()+maxClaimPollInterval)
 	maturesAt := env.Elapsed() + max(remaining+maturityMargin, 0)
 	finish := func(evidence []byte) {
 		env.After(max(maturesAt-env.Elapsed(), 0), func() { request.Finish(evidence, nil) })

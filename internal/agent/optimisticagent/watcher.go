@@ -31,6 +31,8 @@ type watcherLink struct {
 	// suspects are the claims that differ from the sender's checkpoints and are not void yet.
 	suspects            []ir.Checkpoint
 	isBusy, needsRewind bool
+	// revokedCount is the number of the sender's revoked validator epochs when logIndex was last 0.
+	revokedCount int
 }
 
 func installWatcher(host *agent.Host) {
@@ -62,6 +64,10 @@ func (l *watcherLink) readLog() {
 		l.logIndex = l.logIndex - min(l.logIndex, logRewindCount)
 		l.needsRewind = false
 	}
+	if count := l.countRevokedEpochs(); count != l.revokedCount {
+		// A claim that was read before may have passed because of a certificate that is revoked now.
+		l.logIndex, l.revokedCount = 0, count
+	}
 	l.isBusy = true
 	l.receiver.QueryProtocol(l.id, optimistic.EncodeLogQuery(l.logIndex), func(encoded []byte, refusal *ir.Error) {
 		page, err := optimistic.DecodeLogPage(encoded)
@@ -84,6 +90,15 @@ func (l *watcherLink) readLog() {
 			}
 		})
 	})
+}
+
+func (l *watcherLink) countRevokedEpochs() (count int) {
+	for _, epoch := range l.getProfile().Validators.Epochs {
+		if epoch.Revoked {
+			count++
+		}
+	}
+	return count
 }
 
 // checkClaims disputes the false ones among claims, and calls done with suspects plus those.
