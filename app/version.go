@@ -1,0 +1,48 @@
+package app
+
+import "fmt"
+
+// Versioned is implemented by an application after its first version. Any other has version 1.
+type Versioned interface{ GetVersion() Version }
+
+// Version describes one version of an application.
+type Version struct {
+	// Number is one more than that of Previous.
+	Number uint32
+	// Previous has the unchanged handlers of the version before. They run until the operator activates
+	// this one, and whenever a replica replays the blocks from before that.
+	Previous Application
+	// Migrate converts the state of Previous. If it is nil, this version continues with that state as it is.
+	Migrate MigrateFunc
+}
+
+// MigrateFunc converts one key of the previous version: it calls set for each key that the new version
+// has in its place. A key for which it sets nothing is dropped. The queue is not converted.
+//
+// The result must depend only on key and value, because the function is called again if the previous
+// version changes the key during the migration. An error, a panic, or a new key that is set twice stops
+// the migration, and the ledger stays at the previous version with its state intact.
+type MigrateFunc func(key string, value []byte, set func(key string, value []byte)) error
+
+// GetVersion returns the version of application.
+func GetVersion(application Application) Version {
+	if versioned, ok := application.(Versioned); ok {
+		return versioned.GetVersion()
+	}
+	return Version{Number: 1}
+}
+
+// ListVersions returns newest and all of its previous versions by their numbers, which are consecutive.
+func ListVersions(newest Application) (map[uint32]Application, error) {
+	versions := map[uint32]Application{}
+	expected := GetVersion(newest).Number
+	for application := newest; application != nil; expected-- {
+		version := GetVersion(application)
+		if version.Number == 0 || version.Number != expected || application.Name() != newest.Name() {
+			return nil, fmt.Errorf("application %q links version %d of %q; its versions must have one name "+
+				"and consecutive positive numbers", newest.Name(), version.Number, application.Name())
+		}
+		versions[expected], application = application, version.Previous
+	}
+	return versions, nil
+}
