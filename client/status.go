@@ -95,7 +95,8 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	}
 	sourceName := c.Registry().GetLedgerName(id.Source)
 	destinationName := c.Registry().GetLedgerName(id.Destination)
-	if sourceErr != nil && destination.GetWaitsFor() == 0 {
+	hasArrived := destination.GetWaitsFor() > 0 || destination.GetDeferralReason() != ""
+	if sourceErr != nil && !hasArrived {
 		if destinationErr != nil {
 			return nil, sourceErr
 		}
@@ -106,7 +107,7 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	if sourceErr == nil {
 		status = convertSourceStatus(source.Status)
 	}
-	if destination.GetWaitsFor() == 0 && locate {
+	if !hasArrived && locate {
 		status = <-located
 	}
 	if destinationErr != nil && !slices.Contains(status.Unreachable, destinationName) {
@@ -126,6 +127,11 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 		status.At = destinationName
 		status.BlockedBy = BlockedByPredecessor
 		status.Reason = fmt.Sprintf("verified at %s; waits for message %d of the ordered channel %q", destinationName, destination.WaitsFor, status.Channel)
+	}
+	if status.State == StatePending && destination.GetDeferralReason() != "" {
+		status.setArrival(destination)
+		status.At, status.BlockedBy = destinationName, BlockedByApplication
+		status.Reason = fmt.Sprintf("verified at %s; deferred because %s", destinationName, destination.DeferralReason)
 	}
 	if status.State == StatePending && destinationErr != nil {
 		status.setOutcomeUnknown(destinationName)

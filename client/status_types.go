@@ -31,6 +31,8 @@ const (
 	BlockedByLink        Blocker = "link"
 	BlockedByUnreachable Blocker = "ledger_unreachable"
 	BlockedByPredecessor Blocker = "channel_predecessor"
+	// BlockedByApplication means that the destination has verified the message, and its application has deferred it.
+	BlockedByApplication Blocker = "application"
 	// BlockedByRetry means that an attempt is lost or overdue, and the source makes further ones.
 	BlockedByRetry  Blocker = "retry"
 	BlockedByNoPath Blocker = "no_path"

@@ -36,6 +36,9 @@ const (
 	Resolved
 	// Advanced: the source skipped the stream's unused sequences below that of ID.
 	Advanced
+	// ChannelDeleted: the source deleted the channel that the failure of ID had closed. It has
+	// Message.Sender and Message.Channel.
+	ChannelDeleted
 )
 
 // Fingerprint is the first 8 bytes of a hash.
@@ -105,6 +108,9 @@ func (e *Event) Append(buffer []byte) []byte {
 		return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, claim.Link), claim.Height), claim.Time), claim.Root[:]...)
 	}
 	buffer = e.ID.Append(buffer)
+	if e.Kind == ChannelDeleted {
+		return wire.AppendBytes(wire.AppendBytes(buffer, e.Message.Sender), e.Message.Channel)
+	}
 	if e.Kind >= OutcomeUnknown {
 		return buffer
 	}
@@ -132,7 +138,7 @@ func readFingerprint(reader *wire.Reader) (fingerprint Fingerprint) {
 
 func readEvent(reader *wire.Reader) Event {
 	e := Event{Kind: Kind(reader.Byte())}
-	if e.Kind < Saved || e.Kind > Advanced {
+	if e.Kind < Saved || e.Kind > ChannelDeleted {
 		reader.Fail("event kind %d", e.Kind)
 	}
 	if e.Kind == Refused {
@@ -145,6 +151,9 @@ func readEvent(reader *wire.Reader) Event {
 		return e
 	}
 	e.ID = ir.ReadMessageID(reader)
+	if e.Kind == ChannelDeleted {
+		e.Message = Message{Sender: ir.ReadName(reader), Channel: ir.ReadName(reader)}
+	}
 	if e.Kind >= OutcomeUnknown {
 		return e
 	}

@@ -23,6 +23,7 @@ func newBlock() event.Block {
 		{Kind: event.OutcomeUnknown, ID: id},
 		{Kind: event.Resolved, ID: id},
 		{Kind: event.Advanced, ID: id},
+		{Kind: event.ChannelDeleted, ID: id, Message: event.Message{Sender: "admin", Channel: "c"}},
 		{Kind: event.Refused, ID: id, Refusal: &ir.Refusal{Err: ir.Error{Code: ir.CodeBrokenChain, Hop: 1, Detail: "d"}, Link: 2, ID: id, Count: 1}},
 		{Kind: event.Claimed, Claim: event.NewClaim(2, ir.Checkpoint{Height: 3, Time: 4, Root: ir.Hash{5}})},
 		{Kind: event.Accepted, Claim: event.NewClaim(6, ir.Checkpoint{Height: 7, Time: 8, Root: ir.Hash{9}})},

@@ -8,7 +8,7 @@ const (
 	MaxTimeout     = 30 * 24 * Hour
 )
 
-// Operation is a *Send, *Call, *Cancel, *Retry, *Archive, *DetachArchive, *AdvanceStream or *Resolve.
+// Operation is a *Send, *Call, *Cancel, *Retry, *Archive, *DetachArchive, *AdvanceStream, *Resolve or *DeleteChannel.
 type Operation interface{ appendOperation(buffer []byte) []byte }
 
 type operationKind uint8
@@ -22,6 +22,7 @@ const (
 	operationDetachArchive
 	operationAdvanceStream
 	operationResolve
+	operationDeleteChannel
 )
 
 // Send saves a message for an application that accepts sends from clients.
@@ -111,6 +112,20 @@ func (r *Resolve) appendOperation(buffer []byte) []byte {
 	return r.Outcome.Append(r.ID.Append(append(buffer, byte(operationResolve))))
 }
 
+// DeleteChannel removes a closed ordered channel whose messages have all settled. Only its sender or
+// an administrator may.
+type DeleteChannel struct {
+	Destination LedgerID
+	Application string
+	// Sender is empty for a channel of the application's own messages.
+	Sender, Channel string
+}
+
+func (d *DeleteChannel) appendOperation(buffer []byte) []byte {
+	buffer = wire.AppendUint(append(buffer, byte(operationDeleteChannel)), d.Destination)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, d.Application), d.Sender), d.Channel)
+}
+
 // AppendLedgers appends the ledgers of a path.
 func AppendLedgers(buffer []byte, ledgers []LedgerID) []byte {
 	buffer = wire.AppendUint(buffer, len(ledgers))
@@ -129,7 +144,7 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 }
 
 func readOperation(reader *wire.Reader) Operation {
-	switch readEnum(reader, operationResolve) {
+	switch readEnum(reader, operationDeleteChannel) {
 	case operationSend:
 		return &Send{
 			Destination: ReadLedgerID(reader),
@@ -153,6 +168,11 @@ func readOperation(reader *wire.Reader) Operation {
 		return &AdvanceStream{Destination: ReadLedgerID(reader), Application: ReadName(reader), Next: reader.Uint()}
 	case operationResolve:
 		return &Resolve{ID: ReadMessageID(reader), Outcome: ReadOutcome(reader)}
+	case operationDeleteChannel:
+		return &DeleteChannel{
+			Destination: ReadLedgerID(reader), Application: ReadName(reader),
+			Sender: ReadName(reader), Channel: ReadName(reader),
+		}
 	default:
 		return &DetachArchive{}
 	}

@@ -150,6 +150,10 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 		a.addViolation(RuleWrongLedger, e.ID, "ledger %s logged an event of kind %d", a.registry.GetLedgerName(ledger), e.Kind)
 		return
 	}
+	if e.Kind == event.ChannelDeleted {
+		a.recordChannelDeletion(e)
+		return
+	}
 	if e.Kind == event.Advanced {
 		a.getStream(e.ID.Stream).advancedTo = e.ID.Sequence
 		return

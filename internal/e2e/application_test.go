@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,10 +108,15 @@ func TestApplicationsThroughCommandLine(t *testing.T) {
 		output := runApplicationScript(t, t.TempDir(), scripts[0], environment...)
 		expectApplicationOutput(t, output, "sent alpha/beta/lending/1: executed\n200\n", "sent beta/alpha/lending/1: executed", `"state": "released"`)
 
-		refused := testnet.RunJSON[struct {
+		result := network.Run("call", "--json", "--ledger", "alpha", "--app", "lending", "--wait",
+			"--input", `{"method":"borrow","ledger":"beta","collateral":10,"amount":200}`)
+		var refused struct {
 			Output   lending.Position
 			Outcomes []client.Status
-		}](network, "call", "--ledger", "alpha", "--app", "lending", "--wait", "--input", `{"method":"borrow","ledger":"beta","collateral":10,"amount":200}`)[0]
+		}
+		if err := json.Unmarshal([]byte(result.Stdout), &refused); err != nil || result.ExitCode != 1 {
+			t.Fatalf("the call whose message has an application error ended with %+v: %v", result, err)
+		}
 		if refused.Output.Loan != "alpha/2" || len(refused.Outcomes) != 1 || refused.Outcomes[0].Verdict != "application_error" {
 			t.Fatalf("the call without enough collateral printed %+v", refused)
 		}

@@ -75,6 +75,7 @@ func (s *ledgerState) emit(output emitter) {
 	s.emitBacklog(output)
 	s.emitLinks(output)
 	s.emitChannels(output)
+	s.emitApplications(output)
 	s.emitHistory(output)
 	s.overhead.emit(output)
 }

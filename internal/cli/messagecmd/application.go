@@ -59,7 +59,7 @@ func describeOutcome(status *client.Status) string {
 // so its output is printed even if the wait is interrupted.
 func waitForCallOutcomes(ctx context.Context, c *command.Context, network *client.Client, result client.CallResult, sent []string) error {
 	var outcomes []*client.Status
-	var failure error
+	failure := checkUnsent(result.Output)
 	for _, id := range result.Sent {
 		status, err := waitForOutcome(ctx, c, network, id)
 		if err != nil {
@@ -67,9 +67,7 @@ func waitForCallOutcomes(ctx context.Context, c *command.Context, network *clien
 			break
 		}
 		outcomes = append(outcomes, status)
-		if status.State == client.StateFailed {
-			failure = command.ErrReported
-		}
+		failure = cmp.Or(failure, checkOutcome(status))
 	}
 	return cmp.Or(printApplicationOutput(c, result.Output, sent, outcomes), failure)
 }
@@ -95,7 +93,7 @@ func newCallCommand(c *command.Context) *cobra.Command {
 	}
 	flags := addApplicationFlags(target)
 	key := target.Flags().String("idempotency-key", "", "run the call only once, however often the command is repeated within 24 hours")
-	wait := target.Flags().Bool("wait", false, "wait for the outcomes of the messages that the call sent")
+	wait := target.Flags().Bool("wait", false, "wait for the call's messages; exit 1 unless all succeed")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
 		input, err := readInput(c, *flags.input, *flags.inputPath)
 		if err != nil {

@@ -1,6 +1,7 @@
 package messagecmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/ir"
@@ -38,7 +40,7 @@ func newSendCommand(c *command.Context) *cobra.Command {
 	flags.DurationVar(&message.Timeout, "timeout", 0, "time until the message's deadline (default 24h)")
 	flags.StringVar(&message.IdempotencyKey, "idempotency-key", "", "save the message only once, however often the command is repeated within 24 hours")
 	path, getPolicy := addPathFlag(flags), addPolicyFlags(flags)
-	wait := flags.Bool("wait", false, "follow the message to its outcome and print its status; exit 1 if it failed")
+	wait := flags.Bool("wait", false, "print the message's outcome; exit 1 unless it executed without an error")
 	batchPath := flags.String("batch", "", "send the messages in this JSON Lines file; - is standard input")
 	send.PreRunE = func(*cobra.Command, []string) error { return checkSendFlags(send) }
 	return runWithClient(c, send, func(ctx context.Context, network *client.Client, _ []string) (err error) {
@@ -89,8 +91,21 @@ func waitForSent(ctx context.Context, c *command.Context, network *client.Client
 	if err != nil {
 		return err
 	}
-	if err := printStatus(c, status); err != nil || status.State != client.StateFailed {
-		return err
+	return cmp.Or(printStatus(c, status), checkOutcome(status))
+}
+
+// checkOutcome fails unless the message's handler has committed and sent all of its messages.
+func checkOutcome(status *client.Status) error {
+	if status.Verdict != ir.VerdictExecuted.String() {
+		return command.ErrReported
 	}
-	return command.ErrReported
+	return checkUnsent(status.Result)
+}
+
+// checkUnsent fails if a handler's output reports messages that it could not send.
+func checkUnsent(output []byte) error {
+	if unsent := app.DecodeUnsent(output); unsent.Count > 0 {
+		return fmt.Errorf("the application could not send %d messages: %s", unsent.Count, command.EscapeText(unsent.Reason))
+	}
+	return nil
 }
