@@ -54,6 +54,7 @@ const (
 	CodePruned              Code = "pruned"
 	CodeCursorAhead         Code = "cursor_ahead"
 	CodeRolledBack          Code = "rolled_back"
+	CodeOutcomeUnknown      Code = "outcome_unknown"
 	CodeNotLeader           Code = "not_leader"
 	CodeUnavailable         Code = "unavailable"
 	CodeOverloaded          Code = "overloaded"

@@ -39,6 +39,14 @@ func convertVerdict(verdict ir.Verdict) string {
 	return verdict.String()
 }
 
+// convertDigest returns "" for zero.
+func convertDigest(digest ir.Hash) string {
+	if digest == (ir.Hash{}) {
+		return ""
+	}
+	return digest.String()
+}
+
 func convertHeader(header *ir.Header, payloadSize int) *hopgatev1.Header {
 	return &hopgatev1.Header{
 		Sender: header.Sender, Channel: header.Channel, ChannelSequence: header.ChannelSequence,
@@ -82,7 +90,9 @@ func (c converter) convertAttempt(attempt inspect.AttemptStatus) *hopgatev1.Atte
 func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.SourceStatus {
 	id := c.FormatMessageID(status.Header.ID)
 	if status.Verdict != 0 {
-		return &hopgatev1.SourceStatus{Id: id, Verdict: status.Verdict.String()}
+		return &hopgatev1.SourceStatus{
+			Id: id, Verdict: status.Verdict.String(), Digest: convertDigest(status.Digest), Resolved: status.IsResolved,
+		}
 	}
 	return &hopgatev1.SourceStatus{
 		Id:         id,
@@ -93,6 +103,9 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		SettleBy:   convertTime(status.SettleBy),
 		OverdueAt:  convertTime(status.OverdueAt),
 		NoPath:     toValidText(status.NoPath),
+		Digest:     convertDigest(status.Digest),
+
+		NeedsResolution: status.NeedsResolution,
 	}
 }
 
@@ -100,6 +113,8 @@ func (c converter) convertDestinationStatus(status inspect.DestinationStatus) *h
 	response := &hopgatev1.GetDestinationStatusResponse{
 		Verdict: convertVerdict(status.Outcome.Verdict), Result: status.Outcome.Result,
 		Height: status.Height, Time: convertTime(status.Time), WaitsFor: status.WaitsFor,
+		Digest: convertDigest(status.GetDigest()), Unbound: status.IsUnbound && status.Packet == nil,
+		HighestDecided:  status.HighestDecided,
 		BlockerSequence: status.BlockerSequence, DeferralReason: status.DeferralReason,
 	}
 	packet := status.Packet
@@ -148,6 +163,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 		Totals: &hopgatev1.Totals{
 			Saved: totals.Saved, Retried: totals.Retried, Forwarded: totals.Forwarded, Executed: totals.Executed, Failed: totals.Failed,
 			Settled: totals.Settled, RepeatedAttempts: totals.RepeatedAttempts, CallbackErrors: totals.CallbackErrors,
+			IdConflicts: totals.IDConflicts,
 		},
 		Outbound: convertAll(overview.Outbound, func(link inspect.OutboundLink) *hopgatev1.OutboundLink {
 			return &hopgatev1.OutboundLink{
@@ -169,6 +185,9 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 				OldestTime:   convertTime(stream.OldestTime),
 				OverdueSince: convertTime(stream.OverdueSince),
 				NoPath:       toValidText(stream.NoPath),
+
+				NeedsResolution:  stream.NeedsResolution,
+				ConflictSequence: stream.ConflictSequence,
 			}
 		}),
 		StalledChannels: convertAll(overview.StalledChannels, func(channel inspect.StalledChannel) *hopgatev1.StalledChannel {

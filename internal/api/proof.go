@@ -62,11 +62,29 @@ func (s *server) encodeProof(ctx context.Context, proof *ir.Proof) ([]byte, *ir.
 
 // buildProof returns the proof that request asks for, without its certificate.
 func (s *server) buildProof(ctx context.Context, request *hopgatev1.GetProofRequest) (*ir.Proof, *ir.Error) {
-	decision, err := s.findDecision(ctx, request.Id)
+	digest, err := parseDigest(request.Digest)
 	if err != nil {
 		return nil, err
 	}
-	return decision.BuildProof()
+	decision, err := s.findDecision(ctx, request.Id)
+	if err == nil {
+		return decision.BuildProof(digest)
+	}
+	if err.Code != ir.CodeInvalidArgument {
+		return nil, err
+	}
+	proof, _, sourceErr := read(ctx, s, func(gateway inspect.Gateway) (*ir.Proof, *ir.Error) {
+		id, sourceErr := s.parseID(gateway, request.Id, true)
+		if sourceErr != nil {
+			return nil, err // this ledger is neither end of the message, and err names the destination
+		}
+		status, sourceErr := gateway.GetSourceStatus(id)
+		if sourceErr != nil {
+			return nil, sourceErr
+		}
+		return status.BuildProof(digest)
+	})
+	return proof, sourceErr
 }
 
 func (s *server) GetProof(

@@ -36,6 +36,14 @@ func (s *server) parseID(gateway inspect.Gateway, text string, isSource bool) (i
 	return id, nil
 }
 
+// parseDigest returns zero for the empty text.
+func parseDigest(text string) (digest ir.Hash, _ *ir.Error) {
+	if text != "" && (digest.UnmarshalText([]byte(text)) != nil || digest == ir.Hash{}) {
+		return digest, ir.Errorf(ir.CodeInvalidArgument, "digest is %.80q, expected 64 hexadecimal digits, not all 0", text)
+	}
+	return digest, nil
+}
+
 func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[hopgatev1.GetSourceStatusRequest]) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.SourceStatus, *ir.Error) {
 		id, err := s.parseID(gateway, request.Msg.Id, true)
@@ -49,11 +57,15 @@ func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[h
 }
 
 func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
+	digest, err := parseDigest(request.Msg.Digest)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
 	decision, err := s.findDecision(ctx, request.Msg.Id)
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(decision.Status)), nil
+	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(decision.Status.Match(digest))), nil
 }
 
 func (s *server) checkInboundLink(gateway inspect.Gateway, link ir.LinkID) *ir.Error {
@@ -111,6 +123,7 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.SourceStatus, *ir.Error) {
 		return gateway.ListUnsettled(after, limit, inspect.UnsettledFilter{
 			Destination: request.Msg.Destination, Application: request.Msg.Application, OverdueOnly: request.Msg.OverdueOnly,
+			NeedsResolutionOnly: request.Msg.NeedsResolutionOnly,
 		}, getNow()), nil
 	}, func(statuses []inspect.SourceStatus, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
 		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(statuses, converter{current}.convertSourceStatus)}

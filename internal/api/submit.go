@@ -110,9 +110,10 @@ func (s *server) Submit(ctx context.Context, request *connect.Request[hopgatev1.
 	}
 	return connect.NewResponse(&hopgatev1.SubmitResponse{Results: convertAll(decoded.Results, func(operation ir.OperationResult) *hopgatev1.OperationResult {
 		return &hopgatev1.OperationResult{
-			Error:  convertError(operation.Err, ""),
-			Output: operation.Output,
-			Sent:   convertAll(operation.Sent, answer.registry.FormatMessageID),
+			Error:   convertError(operation.Err, ""),
+			Output:  operation.Output,
+			Sent:    convertAll(operation.Sent, answer.registry.FormatMessageID),
+			Digests: convertAll(operation.Digests, convertDigest),
 		}
 	})}), nil
 }

@@ -63,7 +63,7 @@ func (g *Gateway) isStatusTrue(claimed ir.Status) bool {
 	}
 	verdict := stream.Decided.get(sequence)
 	if claimed.Digest == (ir.Hash{}) {
-		return verdict == claimed.Verdict
+		return stream.Unbound.Contains(sequence) && verdict == claimed.Verdict
 	}
 	digest, isRetained := stream.Digests.get(sequence)
 	if digest != claimed.Digest {

@@ -153,7 +153,7 @@ func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatu
 
 // BuildProof implements inspect.Gateway.
 func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
-	return g.findDecision(id).BuildProof()
+	return g.findDecision(id).BuildProof(ir.Hash{})
 }
 
 func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {

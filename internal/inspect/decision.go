@@ -58,12 +58,8 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 		if index := candidate.Record.findIndex(found.ID); index >= 0 {
 			history := candidate.Record.History
 			found.record, found.index = candidate.Record, index
-			found.Status = DestinationStatus{
-				Outcome: history.Decisions[index].Outcome,
-				Packet:  history.Decisions[index].Packet,
-				Height:  history.Checkpoint.Height,
-				Time:    history.Checkpoint.Time,
-			}
+			found.Status.Outcome, found.Status.Packet = history.Decisions[index].Outcome, history.Decisions[index].Packet
+			found.Status.Height, found.Status.Time = history.Checkpoint.Height, history.Checkpoint.Time
 			// A response must not keep the record allocated.
 			found.Status.Outcome.Result = bytes.Clone(found.Status.Outcome.Result)
 			return found, nil
@@ -71,15 +67,14 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 	}
 }
 
-// BuildProof is Gateway.BuildProof, on any goroutine.
-func (d *Decision) BuildProof() (*ir.Proof, *ir.Error) {
-	verdict := d.Status.Outcome.Verdict
-	if verdict == 0 {
+// BuildProof is Gateway.BuildProof, on any goroutine. digest is as in DestinationStatus.Match.
+func (d *Decision) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
+	if d.Status.Outcome.Verdict == 0 {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
 			d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))
 	}
-	if d.record == nil {
-		return &ir.Proof{Status: &ir.Status{ID: d.ID, Verdict: verdict}}, nil
+	if d.record == nil || d.Status.Match(digest).Packet == nil {
+		return d.buildStatusProof(digest)
 	}
 	tree, err := d.record.getOutcomeTree()
 	if err != nil {
