@@ -136,7 +136,7 @@ func revokeEpochs(keySet *registry.KeySet, epochNumber uint32) (numbers []uint32
 }
 
 // AddClient creates the keys of a new client and registers it.
-func (o *Operator) AddClient(ctx context.Context, name string, isAdministrator bool) error {
+func (o *Operator) AddClient(ctx context.Context, name string, role registry.ClientRole) error {
 	if err := registry.CheckName(name); err != nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "client %v", err)
 	}
@@ -144,7 +144,9 @@ func (o *Operator) AddClient(ctx context.Context, name string, isAdministrator b
 		return ir.Errorf(ir.CodeInvalidArgument, "client %q exists or was revoked, and names are never reused; choose another name", name)
 	}
 	key := generateKey()
-	changes := registry.Records{Clients: []registry.Client{{Name: name, Key: key.Public(), Administrator: isAdministrator}}}
+	record := registry.Client{Name: name, Key: key.Public()}
+	record.SetRole(role)
+	changes := registry.Records{Clients: []registry.Client{record}}
 	if err := o.saveRevision(ctx, "add client "+name, changes, func() error {
 		authority, err := o.Directory.LoadAuthority()
 		if err != nil {

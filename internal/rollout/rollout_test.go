@@ -111,7 +111,7 @@ func (n *fakeNetwork) runChange(change func(*Operator) error) (*Status, error) {
 }
 
 func (n *fakeNetwork) addClient(name string) error {
-	_, err := n.runChange(func(o *Operator) error { return o.AddClient(n.t.Context(), name, false) })
+	_, err := n.runChange(func(o *Operator) error { return o.AddClient(n.t.Context(), name, registry.ClientWriter) })
 	return err
 }
 
@@ -222,7 +222,7 @@ func TestTwoDirectoriesCannotForkTheRegistry(t *testing.T) {
 	t.Run("each reaches one ledger", func(t *testing.T) {
 		n := newFakeNetwork(t, 0)
 		n.isDown = map[string]bool{"b": true}
-		requireNoError(t, n.openCopy().AddClient(t.Context(), "first", false))
+		requireNoError(t, n.openCopy().AddClient(t.Context(), "first", registry.ClientWriter))
 		n.isDown = map[string]bool{"a": true}
 		err := n.addClient("second")
 		n.isDown = nil
@@ -235,9 +235,9 @@ func TestTwoDirectoriesCannotForkTheRegistry(t *testing.T) {
 		n.isReadOnly["b"] = true
 		other := n.openCopy()
 		_, err := n.runChange(func(o *Operator) error {
-			requireNoError(t, other.AddClient(t.Context(), "first", false))
+			requireNoError(t, other.AddClient(t.Context(), "first", registry.ClientWriter))
 			n.isReadOnly = nil
-			return o.AddClient(t.Context(), "second", false)
+			return o.AddClient(t.Context(), "second", registry.ClientWriter)
 		})
 		requireCode(t, err, ir.CodeInvalidRevision)
 		requireNoError(t, n.addClient("second"))
@@ -249,7 +249,7 @@ func TestTwoDirectoriesCannotForkTheRegistry(t *testing.T) {
 		n.isReadOnly = map[string]bool{"a": true, "b": true}
 		requireCode(t, n.addClient("second"), ir.CodeUnavailable)
 		n.isReadOnly = nil
-		requireNoError(t, other.AddClient(t.Context(), "first", false))
+		requireNoError(t, other.AddClient(t.Context(), "first", registry.ClientWriter))
 		requireCode(t, n.addClient("second"), ir.CodeInvalidRevision) // reports that the interrupted change is discarded
 		requireNoError(t, n.addClient("second"))
 		n.requireAgreement(2)

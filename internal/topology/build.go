@@ -238,11 +238,16 @@ func (b *builder) addClients(clients []Client, clientKeys map[string]signature.P
 		key := b.newKey()
 		foldedNames[strings.ToLower(client.Name)] = true
 		clientKeys[client.Name] = key
-		b.added.Clients = append(b.added.Clients, registry.Client{
-			Name:          client.Name,
-			Key:           key.Public(),
-			Administrator: client.Administrator,
-		})
+		record := registry.Client{Name: client.Name, Key: key.Public(), Administrator: client.Administrator}
+		switch role, err := registry.ParseClientRole(cmp.Or(client.Role, string(record.GetRole()))); {
+		case err != nil:
+			b.problems.add(client.line, "client %q: %s", client.Name, ir.AsError(err, ir.CodeInvalidArgument).Detail)
+		case client.Administrator && role != registry.ClientAdministrator:
+			b.problems.add(client.line, "client %q: administrator is true, but role is %s", client.Name, role)
+		default:
+			record.SetRole(role)
+		}
+		b.added.Clients = append(b.added.Clients, record)
 	}
 }
 

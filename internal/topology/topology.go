@@ -90,6 +90,8 @@ type Policy struct {
 type Client struct {
 	Name          string `yaml:"name" json:"name"`
 	Administrator bool   `yaml:"administrator" json:"administrator,omitempty"`
+	// Role is the name of a registry.ClientRole. The default is writer, or administrator with Administrator.
+	Role string `yaml:"role" json:"role,omitempty"`
 
 	line int
 }

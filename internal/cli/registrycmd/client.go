@@ -14,14 +14,8 @@ import (
 func newClientCommand(c *command.Context) *cobra.Command {
 	list := newListCommand(c, "List the clients",
 		func(current *registry.Registry) ([]registry.Client, error) { return current.Records().Clients, nil },
-		[]string{"NAME", "ADMINISTRATOR", "REVOKED", "KEY"},
-		func(row registry.Client) []any { return []any{row.Name, row.Administrator, row.Revoked, row.Key} })
-
-	var isAdministrator bool
-	add := newChangeCommand(c, "add NAME", "Create and register a client's keys", cobra.ExactArgs(1), func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
-		return operator.AddClient(ctx, arguments[0], isAdministrator)
-	})
-	add.Flags().BoolVar(&isAdministrator, "administrator", false, "let the client cancel and retry any message, and move the archive cursor")
+		[]string{"NAME", "ROLE", "REVOKED", "KEY"},
+		func(row registry.Client) []any { return []any{row.Name, row.GetRole(), row.Revoked, row.Key} })
 
 	revoke := newChangeCommand(c, "revoke NAME", "Refuse all further requests of a client", cobra.ExactArgs(1), func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
 		record := operator.Registry().GetClient(arguments[0])
@@ -36,5 +30,6 @@ func newClientCommand(c *command.Context) *cobra.Command {
 		revoked.Revoked = true
 		return operator.Revise(ctx, "revoke client "+revoked.Name, registry.Records{Clients: []registry.Client{revoked}})
 	})
-	return newGroup("client", "List, add and revoke clients", list, add, revoke)
+	return newGroup("client", "List, add and revoke clients", list,
+		newClientAddCommand(c), newClientRoleCommand(c), revoke)
 }

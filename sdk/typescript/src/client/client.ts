@@ -1,3 +1,4 @@
+import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
@@ -25,6 +26,8 @@ import { createProducer, encodeCall, encodeSend, type Message, type Producer, si
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
 const REVISION_POLL_INTERVAL_MS = 30_000;
+const DISCOVERY_INTERVAL_MS = 1000;
+const DISCOVERY_BATCH_SIZE = 5;
 
 export interface ClientOptions extends Partial<Timeouts> {
   /** The client whose keys are used. The default is `admin`. */
@@ -41,9 +44,11 @@ export class Client {
   #registry: Registry;
   readonly #secureContext: SecureContext;
   readonly #closer = new AbortController();
-  readonly #endpoints: Endpoint[] = [];
-  readonly #replicaSets = new Map<string, ReplicaSet>();
-  readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<void> }>();
+  /** The key is a replica's name and address. */
+  readonly #endpoints = new Map<string, Endpoint>();
+  readonly #replicaSets = new Map<number, ReplicaSet>();
+  #nextDiscoveryAt = 0;
+  readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<unknown> }>();
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
 
@@ -69,24 +74,50 @@ export class Client {
   /** Closes every connection. Requests in flight reject. */
   close(): void {
     this.#closer.abort();
-    for (const endpoint of this.#endpoints) endpoint.close();
+    for (const endpoint of this.#endpoints.values()) endpoint.close();
+  }
+
+  #getEndpoint(name: string): Endpoint {
+    const address = this.#registry.records.processes.get(name)?.api_address ?? "";
+    const key = `${name} ${address}`;
+    let endpoint = this.#endpoints.get(key);
+    if (!endpoint) {
+      endpoint = new Endpoint(name, address, this.#secureContext, () => getGeneration(this.#registry, name));
+      this.#endpoints.set(key, endpoint);
+    }
+    return endpoint;
   }
 
   #getReplicas(ledger: Ledger): ReplicaSet {
-    const members = (this.#registry.getValidators(ledger.id)?.members ?? []).map((name) => ({
-      name,
-      address: this.#registry.records.processes.get(name)?.api_address ?? "",
-    }));
-    const key = JSON.stringify(members);
-    let replicas = this.#replicaSets.get(key);
+    let replicas = this.#replicaSets.get(ledger.id);
     if (!replicas) {
-      const endpoints = members.map(
-        ({ name, address }) => new Endpoint(name, address, this.#secureContext, () => getGeneration(this.#registry, name)),
-      );
-      this.#endpoints.push(...endpoints);
-      this.#replicaSets.set(key, (replicas = new ReplicaSet(ledger.name, endpoints, this.timeouts, this.#closer.signal)));
+      const members = this.#registry.getValidators(ledger.id)?.members ?? [];
+      const getEndpoints = () => members.map((name) => this.#getEndpoint(name));
+      const startDiscovery = () => void this.#discoverAddresses();
+      replicas = new ReplicaSet(ledger.name, getEndpoints, startDiscovery, this.timeouts, this.#closer.signal);
+      this.#replicaSets.set(ledger.id, replicas);
     }
     return replicas;
+  }
+
+  /**
+   * Polls the ledgers in batches until one answers, because an unreachable ledger may have moved. The start is
+   * random, so that a ledger that lacks a revision cannot hide it from every discovery.
+   */
+  async #discoverAddresses(): Promise<void> {
+    if (performance.now() < this.#nextDiscoveryAt) return;
+    this.#nextDiscoveryAt = Infinity;
+    const ledgers = [...this.#registry.records.ledgers.values()];
+    ledgers.push(...ledgers.splice(0, randomInt(ledgers.length)));
+    while (ledgers.length > 0) {
+      const polls = ledgers.splice(0, DISCOVERY_BATCH_SIZE).map((ledger) => this.#pollReplicas(ledger));
+      if ((await Promise.all(polls)).some(({ hasAnswer }) => hasAnswer)) break;
+    }
+    this.#nextDiscoveryAt = performance.now() + DISCOVERY_INTERVAL_MS;
+  }
+
+  #pollReplicas(ledger: Ledger): Promise<{ hasAnswer: boolean }> {
+    return this.#getReplicas(ledger).poll((read) => this.#fetchRevisions((request) => read("ListRevisions", request)));
   }
 
   /** Returns the replicas after the first poll for revisions, and starts a poll if one is due. A revoked replica thus cannot hide its revocation. */
@@ -95,10 +126,10 @@ export class Client {
     return this.#getReplicas(ledger);
   }
 
-  #pollRevisions(ledger: Ledger): Promise<void> {
+  #pollRevisions(ledger: Ledger): Promise<unknown> {
     let poll = this.#revisionPolls.get(ledger.id);
     if (!poll || performance.now() - poll.startedAt >= REVISION_POLL_INTERVAL_MS) {
-      const done = this.#getReplicas(ledger).poll((read) => this.#fetchRevisions((request) => read("ListRevisions", request)));
+      const done = this.#pollReplicas(ledger);
       this.#revisionPolls.set(ledger.id, (poll = { startedAt: performance.now(), firstDone: poll?.firstDone ?? done }));
     }
     return poll.firstDone;
@@ -122,7 +153,7 @@ export class Client {
       if (revisions.length === 0) return;
       const before = this.#registry;
       this.#registry = revisions.slice(before.revision - after).reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
-      for (const endpoint of this.#endpoints) {
+      for (const endpoint of this.#endpoints.values()) {
         if (getGeneration(this.#registry, endpoint.name) > getGeneration(before, endpoint.name)) endpoint.close();
       }
     }

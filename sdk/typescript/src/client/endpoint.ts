@@ -92,7 +92,13 @@ export class Endpoint {
     let isSent = false;
     try {
       await ready;
-      const stream = session.request({ ":method": "POST", ":path": `/hopgate.v1.LedgerService/${method}`, "content-type": contentType });
+      const stream = session.request({
+        ":method": "POST",
+        ":path": `/hopgate.v1.LedgerService/${method}`,
+        "content-type": contentType,
+        // With the length, a replica reserves the body's memory or refuses it before any of it is read.
+        "content-length": body.length,
+      });
       isSent = true;
       let status: unknown;
       const errorChunks: Buffer[] = [];

@@ -36,28 +36,32 @@ export class ReplicaSet {
 
   constructor(
     private readonly ledgerName: string,
-    private readonly endpoints: Endpoint[],
+    /** Returns the replicas at their newest known addresses. */
+    private readonly getEndpoints: () => Endpoint[],
+    /** Starts a search for newer addresses. */
+    private readonly startDiscovery: () => void,
     private readonly timeouts: Timeouts,
     private readonly closed: AbortSignal,
   ) {}
 
   #selectEndpoint(): Endpoint {
-    const endpoint = this.endpoints[this.#preferredIndex];
+    const endpoint = this.getEndpoints()[this.#preferredIndex];
     checkRule(endpoint && !this.closed.aborted, "closed", "the client is closed");
     return endpoint;
   }
 
   /** The timeout grows with every round of failures, so that a slow network still makes progress. */
   #getTimeout(failureCount: number): number {
-    return this.timeouts.failoverTimeoutMs * Math.min(2 ** Math.floor(failureCount / this.endpoints.length), MAX_TIMEOUT_FACTOR);
+    return this.timeouts.failoverTimeoutMs * Math.min(2 ** Math.floor(failureCount / this.getEndpoints().length), MAX_TIMEOUT_FACTOR);
   }
 
   /** Prefers the hinted leader or the next replica, unless a concurrent request has moved on already, and backs off. */
   async #recordFailure(failed: Endpoint, error: HopgateError, failureCount: number): Promise<void> {
-    if (this.endpoints[this.#preferredIndex] === failed) {
-      const leaderIndex = this.endpoints.findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
-      this.#preferredIndex = leaderIndex >= 0 ? leaderIndex : (this.#preferredIndex + 1) % this.endpoints.length;
+    if (this.getEndpoints()[this.#preferredIndex] === failed) {
+      const leaderIndex = this.getEndpoints().findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
+      this.#preferredIndex = leaderIndex >= 0 ? leaderIndex : (this.#preferredIndex + 1) % this.getEndpoints().length;
     }
+    if (error.code === "unavailable" && failureCount + 1 >= this.getEndpoints().length) this.startDiscovery();
     await sleep(Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS));
   }
 
@@ -87,22 +91,23 @@ export class ReplicaSet {
   }
 
   /** Calls `visit` for every replica. It returns when a majority has succeeded, all have finished, or the failover timeout has passed. */
-  async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<void> {
+  async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<{ hasAnswer: boolean }> {
     let timer: NodeJS.Timeout | undefined;
+    let answerCount = 0;
     await new Promise((resolve) => {
       timer = setTimeout(resolve, this.timeouts.failoverTimeoutMs);
-      let answerCount = 0;
-      const visits = this.endpoints.map(async (endpoint) => {
+      const visits = this.getEndpoints().map(async (endpoint) => {
         await visit((method, request) => {
           this.closed.throwIfAborted();
           // A timeout drops the connection, which other requests share.
           return endpoint.call(method, request, this.timeouts.failoverTimeoutMs * MAX_TIMEOUT_FACTOR);
         });
-        if (++answerCount > this.endpoints.length / 2) resolve(undefined);
+        if (++answerCount > this.getEndpoints().length / 2) resolve(undefined);
       });
       void Promise.allSettled(visits).then(resolve);
     });
     clearTimeout(timer);
+    return { hasAnswer: answerCount > 0 };
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
