@@ -14,7 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
-func buildRoutes(t *testing.T, presetName string) *routeTable {
+func buildRoutes(t testing.TB, presetName string) *routeTable {
 	t.Helper()
 	preset, err := topology.GetPreset(presetName)
 	if err != nil {
