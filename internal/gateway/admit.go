@@ -28,6 +28,8 @@ type admission struct {
 	links map[ir.LinkID]*linkAdmission
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
+	// witness has the neighbours' admitted checkpoints.
+	witness witnessState
 	// registry has the admitted revisions, or is nil.
 	registry     *registry.Registry
 	reports      map[reportKey]*reportLimit
@@ -97,7 +99,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	batch := g.newBatch(g.registry, now)
 	prepared := g.decodeTransaction(batch, encoded)
 	batch.Verify()
-	err := prepared.check.Err
+	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
 	var dueAt ir.Time
 	if err == nil {
 		switch transaction := prepared.decoded.(type) {
@@ -113,6 +115,12 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			err = cmp.Or(g.checkOutboxStart(transaction.Start, now), g.checkPause(transaction.Start.Link))
 		case *ir.ProtocolTransaction:
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
+		case *ir.CheckpointTransaction:
+			if err = g.admitCheckpoint(transaction, now); err == nil {
+				return statemachine.Admission{Include: encoded, IsDeferrable: transaction.Checkpoint.Ledger != g.config.Ledger}
+			}
+		case *ir.StreamEndsTransaction:
+			err = g.checkStreamEnds(&transaction.StreamEnds)
 		case *ir.RevisionTransaction:
 			err = g.admitRevision(transaction.Revision)
 		case *ir.RefusalReport:
@@ -197,6 +205,9 @@ func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, now 
 	key := encodeProducer(transaction)
 	last, ok := g.admission.producers[string(key)]
 	if !ok {
+		if err := g.checkProducerIncarnation(transaction, now); err != nil {
+			return err
+		}
 		last = g.loadProducer(key, transaction).last
 	}
 	if err := checkClientTransaction(transaction, last, now); err != nil {

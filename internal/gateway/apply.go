@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"hash"
 	"slices"
@@ -23,6 +24,8 @@ type block struct {
 	// events holds the block's header and eventCount events.
 	events     []byte
 	eventCount int
+	// isIncarnationEnded is set by a revision that restores this ledger.
+	isIncarnationEnded, hasClientTransaction bool
 	// effects hashes the responses and the applications' writes.
 	effects hash.Hash
 }
@@ -33,7 +36,8 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	if prepared.batch.Registry != g.registry {
 		prepared = g.Prepare(input)[0].(*preparedBlock)
 	}
-	g.state.Height, g.state.Time = input.Height, input.Time
+	heightOffset := g.ledger.Incarnation.GetOffset()
+	g.state.Height, g.state.Time = heightOffset+input.Height, input.Time
 	if g.hasRulesV1() && !input.HasRulesV1 {
 		g.migrateState()
 	}
@@ -47,11 +51,13 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		responses[index] = g.applyTransaction(&prepared.transactions[index])
 		g.block.effects.Write(responses[index])
 	}
-	g.drainChannels()
-	g.serviceGroups()
-	g.flushAcknowledgements()
+	if !g.isStopped() {
+		g.drainChannels()
+		g.serviceGroups()
+		g.flushAcknowledgements()
+	}
 	result := g.sealBlock()
-	result.Responses = responses
+	result.Responses, result.HeightOffset = responses, heightOffset
 	g.prune()
 	g.activateRegistry()
 	g.block = block{events: g.block.events, decisions: resetSlice(g.block.decisions)}
@@ -62,15 +68,18 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 func resetSlice[T any](slice []T) []T { return slices.Delete(slice, 0, len(slice)) }
 
 func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []byte) {
-	err := prepared.check.Err
+	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
 	switch transaction := prepared.decoded.(type) {
 	case *ir.ClientTransaction:
-		if err == nil {
+		g.block.hasClientTransaction = true
+		if err = cmp.Or(err, g.checkProducerIncarnation(transaction, g.state.Time)); err == nil {
 			response, err = g.applyClientTransaction(transaction, prepared.operationsHash, prepared.payloadHashes)
 		}
 		g.admission.finishClientTransaction(transaction, err)
 	case *ir.Delivery:
-		err = g.applyDelivery(transaction, prepared)
+		if err == nil {
+			err = g.applyDelivery(transaction, prepared)
+		}
 		g.admission.chargeForgeries(transaction.Link, prepared.forgedSignatureCount, g.state.Time)
 		g.admission.finishDelivery(transaction.Link, g.getCursor(transaction.Link), err)
 	case *ir.CursorTransaction:
@@ -86,6 +95,14 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 			err = prepared.linkChange.Execute(g.newLinkState(transaction.Link))
 		}
 		g.admission.finishProtocolTransaction(transaction.Link)
+	case *ir.CheckpointTransaction:
+		if err == nil {
+			err = g.applyCheckpoint(transaction)
+		}
+	case *ir.StreamEndsTransaction:
+		if err == nil {
+			err = g.applyStreamEnds(&transaction.StreamEnds)
+		}
 	case *ir.RevisionTransaction:
 		err = g.applyRevision(transaction.Revision)
 	case *ir.RefusalReport:
@@ -137,7 +154,8 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 	}
 	g.block.effects.Sum(g.state.Digest[:0])
 	result.Digest = g.state.Digest
-	if current := g.registry; len(deliveries) > 0 {
+	if current := g.registry; !g.isStopped() && (len(deliveries) > 0 || g.isWitnessDue()) {
+		g.state.PublishedAt = g.state.Time
 		result.Statement = statement
 		result.Publish = func(topic statemachine.Topic) []byte { return linkquery.Publish(current, topic, deliveries) }
 	}
@@ -146,6 +164,9 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 
 // GetNextWake implements statemachine.Machine.
 func (g *Gateway) GetNextWake() ir.Time {
+	if g.isStopped() {
+		return ir.Never
+	}
 	if len(g.state.Draining) > 0 || g.needsMigration() {
 		return g.state.Time
 	}

@@ -78,6 +78,7 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	g.store.Set(addPrefix(prefixProducer, key), encodeFields(transaction.Sequence, p.acknowledged, expiresAt))
 	if !p.isKnown {
 		g.state.ProducerCount++
+		g.recordProducerIncarnation(key)
 		g.producerExpiries.Append(append(encodeFields(expiresAt), key...))
 	}
 	return encoded, nil
@@ -113,6 +114,7 @@ func (g *Gateway) expireProducers() {
 			g.store.Delete(getResponseKey(key, sequence))
 		}
 		g.store.Delete(addPrefix(prefixProducer, key))
+		g.deleteProducerIncarnation(key)
 		g.state.ProducerCount--
 	}
 }

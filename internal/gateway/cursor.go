@@ -83,6 +83,9 @@ func (g *Gateway) applyOutboxStart(start ir.OutboxStart) *ir.Error {
 	link := g.openInbound(start.Link)
 	next := link.getCursor() + 1
 	link.SkippedCount += start.Sequence - next
+	if link.AcceptedAt < g.state.Restore.Time {
+		return nil // lost blocks have consumed those batches
+	}
 	g.logRefusal(ir.Refusal{Link: start.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
 		"the sender has released batches %d to %d, which never arrived; revoke both ledgers' validator keys", next, start.Sequence-1)})
 	return nil

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -16,7 +18,7 @@ func (g *Gateway) GetValidators() statemachine.Validators {
 func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 	statement, err := ir.DecodeStatement(encoded)
 	isTrue := false
-	if err == nil {
+	if err == nil && !g.isStopped() {
 		switch claimed := statement.(type) {
 		case ir.Checkpoint:
 			checkpoint, err := g.GetCheckpoint(claimed.Height)
@@ -27,6 +29,9 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 		case ir.OutboxStart:
 			link := g.outbound[claimed.Link]
 			isTrue = link != nil && claimed.Sequence <= link.batches.First()
+		case ir.StreamEnds:
+			recorded, isRecorded := g.state.StreamEnds[claimed.Destination]
+			isTrue = isRecorded && bytes.Equal(recorded.Encode(), encoded)
 		case ir.Status:
 			isTrue = g.isStatusTrue(claimed)
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"strconv"
 
 	"github.com/fallowmere/hopgate/event"
@@ -49,7 +48,7 @@ func (g *Gateway) getCursor(link ir.LinkID) uint64 {
 	if inbound := g.inbound[link]; inbound != nil {
 		return inbound.getCursor()
 	}
-	return 0
+	return g.getLinkOffset(link)
 }
 
 func (g *Gateway) attachOutbound(link *outboundLink) {
@@ -64,7 +63,7 @@ func (g *Gateway) attachInbound(link *inboundLink) {
 
 func (g *Gateway) openOutbound(id ir.LinkID) *outboundLink {
 	if g.outbound[id] == nil {
-		link := &outboundLink{Link: id}
+		link := &outboundLink{Link: id, SkippedCount: g.getLinkOffset(id)}
 		g.state.Outbound = append(g.state.Outbound, link)
 		g.attachOutbound(link)
 	}
@@ -73,7 +72,7 @@ func (g *Gateway) openOutbound(id ir.LinkID) *outboundLink {
 
 func (g *Gateway) openInbound(id ir.LinkID) *inboundLink {
 	if g.inbound[id] == nil {
-		link := &inboundLink{Link: id}
+		link := &inboundLink{Link: id, SkippedCount: g.getLinkOffset(id)}
 		g.state.Inbound = append(g.state.Inbound, link)
 		g.attachInbound(link)
 	}
@@ -137,7 +136,7 @@ func checkSequence(delivery *ir.Delivery, cursor uint64) *ir.Error {
 // applyDelivery accepts a batch, advances the cursor, and forwards or receives each packet, all in
 // one state transition. A packet that is refused does not block the link.
 func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransaction) *ir.Error {
-	if err := cmp.Or(prepared.check.Err, checkSequence(delivery, g.getCursor(delivery.Link))); err != nil {
+	if err := checkSequence(delivery, g.getCursor(delivery.Link)); err != nil {
 		return err
 	}
 	linkState := g.newLinkState(delivery.Link)

@@ -48,6 +48,7 @@ func (g *Gateway) openOutStream(id ir.Stream) *outStream {
 		stream := &outStream{Stream: id, LastAttemptNumber: 1}
 		g.state.OutStreams = append(g.state.OutStreams, stream)
 		g.attachOutStream(stream)
+		g.skipTo(stream, g.ledger.Incarnation.GetOffset()+1)
 	}
 	return g.outStreams[id]
 }

@@ -20,6 +20,8 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Height:          g.state.Height,
 		Time:            g.state.Time,
 		Revision:        g.registry.Revision(),
+		Rollback:        g.CheckRollback(),
+		Restore:         g.describeRestore(),
 		Totals:          g.state.Totals,
 		Refusals:        maps.Clone(g.state.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,

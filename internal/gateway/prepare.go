@@ -141,6 +141,12 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		if err = linkErr; err == nil {
 			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID, transaction.Start, transaction.Certificate))
 		}
+	case *ir.CheckpointTransaction:
+		prepared.check = batch.AddAttestations(verifier.NewCertificate(
+			batch.Registry, transaction.Checkpoint.Ledger, transaction.Checkpoint, transaction.Certificate))
+	case *ir.StreamEndsTransaction:
+		prepared.check = batch.AddAttestations(verifier.NewCertificate(
+			batch.Registry, transaction.StreamEnds.Source, transaction.StreamEnds, transaction.Certificate))
 	case *ir.ProtocolTransaction:
 		profile, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Link)
 		if err = linkErr; err == nil {

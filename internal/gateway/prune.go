@@ -40,11 +40,11 @@ func (g *Gateway) prune() {
 	for _, link := range g.state.Inbound {
 		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
 	}
-	oldestHeight := g.state.Height - min(g.state.Height, retainedCheckpoints)
+	oldestHeight := g.state.Height - min(g.state.Height%ir.IncarnationSpan, retainedCheckpoints)
 	for _, link := range g.state.Outbound {
 		oldestHeight = min(oldestHeight, cmp.Or(link.OldestHeight, oldestHeight))
 	}
-	g.checkpoints.Release(oldestHeight)
+	g.checkpoints.Release(oldestHeight % ir.IncarnationSpan)
 }
 
 // releaseAndPrefetch releases the records below before, and prefetches those that the next release

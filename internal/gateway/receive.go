@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -72,7 +73,11 @@ func (g *Gateway) openInStream(id ir.Stream) *inStream {
 // checkStreamLimits says whether the replay state can take id.
 func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 	stream := g.inStreams[id.Stream]
-	if id.Sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(id.Sequence-maxSequenceLead)) {
+	sequence := id.Sequence
+	if sequence > ir.IncarnationSpan && (stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
+		sequence -= g.getSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
+	}
+	if sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
 			id.Sequence, uint64(maxSequenceLead))
 	}
@@ -99,12 +104,13 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	if attempt.Kind == ir.KindAcknowledge {
 		return g.receiveAcknowledgement(packet, header)
 	}
-	if err := g.checkStreamLimits(header.ID); err != nil {
+	if err := cmp.Or(g.checkSourceRestored(header.ID.Source), g.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
 	stream := g.openInStream(header.ID.Stream)
 	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
 	g.releaseResults(stream, attempt.Settled)
+	g.closeEarlierIncarnations(stream, stream.SourceSettled)
 	if verdict := stream.Decided.get(header.ID.Sequence); verdict != 0 {
 		g.state.Totals.RepeatedAttempts++
 		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)

@@ -13,6 +13,9 @@ const maxRefusals = 8192
 // isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
 func isLogged(transaction ir.Transaction, err *ir.Error) bool {
+	if err.Code == ir.CodeRolledBack {
+		return false
+	}
 	switch transaction.(type) {
 	case *ir.ClientTransaction:
 		return err.Code == ir.CodeUnauthorized || err.Code == ir.CodeInvalidSignature

@@ -65,6 +65,7 @@ func (g *Gateway) applyRevision(signed []byte) *ir.Error {
 		panic(statemachine.Fault{Err: err}) // the leader's binary supports it, so going on would diverge
 	}
 	g.revisions.Append(signed)
+	g.endIncarnation(next)
 	g.block.nextRegistry = next
 	return nil
 }
@@ -85,7 +86,9 @@ func (g *Gateway) activateRegistry() {
 	if g.block.nextRegistry == g.registry {
 		return
 	}
+	before := g.registry
 	g.setRegistry(g.block.nextRegistry)
+	g.startIncarnations(before)
 	for _, link := range g.admission.links {
 		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys
 	}

@@ -10,8 +10,8 @@ import (
 func TestReleaseFindsTheOldestBatchWithAndWithoutItsTimestamp(t *testing.T) {
 	const batchCount, skippedCount = 6, 100
 	g := &Gateway{store: storage.NewMemoryStore(), outbound: map[ir.LinkID]*outboundLink{}}
-	link := g.openOutbound(2)
-	link.SkippedCount = skippedCount
+	link := &outboundLink{Link: 2, SkippedCount: skippedCount}
+	g.attachOutbound(link)
 	for height := uint64(1); height <= batchCount; height++ {
 		delivery := &ir.Delivery{Link: link.Link, Sequence: link.batches.Next(), Body: []byte{1}}
 		ir.SealCheckpoint(&ir.Checkpoint{Ledger: 1, Height: height, Time: ir.Time(10 * height)}, []*ir.Delivery{delivery}, nil)

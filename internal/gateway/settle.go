@@ -99,7 +99,8 @@ func (g *Gateway) finishMessage(
 	application := g.applications[stream.Stream.Application]
 	outcome.Result = bytes.Clone(outcome.Result)
 	if _, _, err := g.runHandler(application, 0, func(ctx app.Context) ([]byte, error) {
-		return nil, application.handlers.OnOutcome(ctx, g.newMessage(header, message.payload), outcome)
+		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, header.ID.Sequence),
+			g.newMessage(header, message.payload), outcome)
 	}); err != nil {
 		g.state.Totals.CallbackErrors++
 		g.logRefusal(ir.Refusal{Err: *ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err), ID: header.ID, Count: 1})

@@ -36,6 +36,15 @@ type state struct {
 	ArchiveCursor uint64
 	PrunedAt      ir.Time
 
+	// PublishedAt is the time of the last published checkpoint.
+	PublishedAt ir.Time
+	Witness     witnessState
+	// Rollbacks is empty unless the ledger is stopped.
+	Rollbacks []rollbackEvidence
+	Restore   restoreState
+	// StreamEnds maps each restored destination to what this ledger certifies for it.
+	StreamEnds map[ir.LedgerID]ir.StreamEnds
+
 	Totals   inspect.Totals
 	Refusals map[ir.Code]uint64
 }
@@ -56,6 +65,8 @@ const (
 	prefixEarly       = 'w' // message: the waiting packet
 	prefixDigest      = 'd' // message: a digestRecord that fits in no queue
 	prefixResult      = 'r' // message: a result that the source may not have yet
+
+	prefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
 )
 
 // appendOrdered appends value so that byte order is numeric order.

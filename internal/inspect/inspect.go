@@ -13,6 +13,8 @@ import (
 type Gateway interface {
 	// GetRegistry returns the registry in force.
 	GetRegistry() *registry.Registry
+	// CheckRollback fails with CodeRolledBack while the ledger is stopped because it lost final blocks.
+	CheckRollback() *ir.Error
 	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.
 	GetSourceStatus(id ir.MessageID) (SourceStatus, *ir.Error)
 	// GetDestinationStatus returns what the destination knows of a message.
@@ -191,6 +193,9 @@ type Overview struct {
 	Time     ir.Time
 	Revision uint64
 	Totals   Totals
+	// Rollback is the result of CheckRollback.
+	Rollback *ir.Error
+	Restore  Restore
 	// Refusals counts refusals by code since the ledger's start.
 	Refusals map[ir.Code]uint64
 	// BacklogBytes is the size of the unsettled messages.

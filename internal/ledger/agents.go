@@ -47,7 +47,7 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 	case request.Ledger != r.config.Ledger:
 		reply(nil, ir.Errorf(ir.CodeUnknownLedger, "replica %s belongs to ledger %d, not %d",
 			r.self.name, r.config.Ledger, request.Ledger))
-	case !r.proposer.isActive || request.Kind == clientwire.KindProbe:
+	case !r.isLeading() || request.Kind == clientwire.KindProbe:
 		// The client repeats other requests at the leader by itself.
 		r.sendToAgent(from, r.encodeStatus())
 		if request.Kind == clientwire.KindSubmit {
@@ -88,7 +88,7 @@ func (r *Replica) answerWhenCurrent(from agentRoute, reply func([]byte, *ir.Erro
 
 func (r *Replica) encodeStatus() []byte {
 	status := clientwire.Status{Term: r.hardState.Term}
-	if r.leader != nil && (r.leader != r.self || r.proposer.isActive) {
+	if r.leader != nil && (r.leader != r.self || r.isLeading()) {
 		status.Leader = uint64(r.leader.index) + 1
 	}
 	if r.proposer.isActive {

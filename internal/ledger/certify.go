@@ -241,10 +241,11 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 	if state.isSignerRequested && r.getQuorumTime()-block.finalAt < certifyTimeout {
 		r.sendSignature(signRequest{requester: r.leader, statement: result.Statement}, true)
 	}
-	if !r.proposer.isActive {
+	if !r.isLeading() {
 		return
 	}
-	queued := &publication{height: block.block.Height, statement: result.Statement, topics: r.collectTopics(result)}
+	height := block.block.Height + result.HeightOffset
+	queued := &publication{height: height, statement: result.Statement, topics: r.collectTopics(result)}
 	if len(queued.topics) == 0 {
 		return
 	}

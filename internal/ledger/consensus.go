@@ -105,7 +105,7 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 			return nil
 		}
 	case pb.MsgReadIndex:
-		if r.leader != r.self {
+		if !r.isLeading() {
 			return nil
 		}
 	}

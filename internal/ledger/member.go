@@ -32,7 +32,9 @@ type member struct {
 	index int
 	// incarnation identifies one start of the member's process. It is 0 until the first frame.
 	incarnation uint64
-	clock       memberClock
+	// servingIncarnation is what incarnation was when a leader was last known to serve.
+	servingIncarnation uint64
+	clock              memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.

@@ -209,6 +209,9 @@ func (r *Replica) applyBlock() {
 		r.applied.corrections = pending.corrections
 		r.applied.digest = result.Digest
 		r.digests.add(r.applied.getHeightDigest())
+		if pending.position.term == r.hardState.Term {
+			r.recordRunningMembers()
+		}
 		r.counters.BlocksApplied++
 		r.counters.TransactionsApplied += uint64(len(pending.block.Transactions))
 		if result.Statement != nil && r.recovery.isCurrent {

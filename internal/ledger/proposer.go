@@ -16,6 +16,9 @@ const (
 	maxAgentApplyLag  = 3 * time.Second
 )
 
+// maxDeferral bounds the wait of a deferrable transaction for a block.
+const maxDeferral = 250 * time.Millisecond
+
 // waiter is a client that waits for the response to the transaction at position in its block.
 type waiter struct {
 	position int
@@ -47,6 +50,8 @@ type proposer struct {
 	transactions [][]byte
 	size         int
 	waiters      []waiter
+	// deferredUntil is the monotonic time until which an open block of only deferrable transactions waits for others.
+	deferredUntil time.Duration
 
 	// The last len(heldEntries) proposals wait for the next replication.
 	proposals   []proposal
@@ -65,6 +70,8 @@ type proposer struct {
 	// wake is the machine's GetNextWake after the last applied block.
 	wake  ir.Time
 	timer deadline
+
+	witnesses *witnessPoll
 }
 
 // Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
@@ -74,7 +81,11 @@ func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.
 	var refusal *ir.Error
 	isAdmitted := false
 	r.runEvent(func() {
-		refusal = r.admitTransaction(transaction, done)
+		if r.isLeading() {
+			refusal = r.admitTransaction(transaction, done)
+		} else {
+			refusal = r.newNotLeaderError()
+		}
 		isAdmitted = refusal == nil
 	})
 	if refusal != nil {
@@ -129,6 +140,11 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	if admission.Err == nil && done != nil {
 		p.waiters = append(p.waiters, waiter{position: len(p.transactions), done: done})
 	}
+	if !admission.IsDeferrable {
+		p.deferredUntil = 0
+	} else if len(p.transactions) == 0 {
+		p.deferredUntil = r.env.Elapsed() + maxDeferral
+	}
 	p.transactions = append(p.transactions, admission.Include)
 	p.size += size
 	p.uncommittedBytes += size
@@ -175,9 +191,17 @@ func (r *Replica) getReplicationDeadline() time.Duration {
 }
 
 func (r *Replica) getProposalDeadline() time.Duration {
+	if p := &r.proposer; len(p.transactions) > 0 {
+		return min(max(p.nextBlockAt, p.deferredUntil), r.getEmptyBlockDeadline())
+	}
+	return r.getEmptyBlockDeadline()
+}
+
+func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	switch p := &r.proposer; {
-	case len(p.transactions) > 0 || r.clock.hasUnsavedStep:
+	case r.clock.hasUnsavedStep:
 		return p.nextBlockAt
+	case p.witnesses.isWaiting():
 	case p.wake <= r.applied.time && r.applied.height > 0:
 		// Work is left over. More blocks do not help a replica that cannot keep up with them.
 		if r.getApplyLag() > maxClientApplyLag {
@@ -207,6 +231,7 @@ func (r *Replica) startProposer() {
 	}
 	r.machine.ResetAdmission(blocks)
 	r.proposer = proposer{isActive: true, lastBlockTime: lastBlockTime, wake: r.machine.GetNextWake()}
+	r.startWitnessPoll()
 	r.notifyWatchers()
 }
 
@@ -268,6 +293,7 @@ func (p *proposer) takeWaiters(position logPosition) []waiter {
 
 func (r *Replica) stopProposer() {
 	r.proposer.timer.stop()
+	r.proposer.witnesses.stop()
 	stopped := r.proposer
 	r.proposer = proposer{}
 	for _, proposed := range stopped.proposals {

@@ -70,7 +70,7 @@ func (r *Replica) Read(done func(machine statemachine.Machine, err *ir.Error)) {
 func (r *Replica) ReadByClock(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error)) {
 	b, blocks := &r.reads, r.pipeline.blocks
 	target := applyTarget{time: r.getReadTime()}
-	if !r.isServing() || r.leader == nil || !r.clock.isKnown || b.count >= maxReadCount ||
+	if !r.isServing() || !r.hasRunningMajority() || r.leader == nil || !r.clock.isKnown || b.count >= maxReadCount ||
 		len(blocks) == 0 || blocks[len(blocks)-1].finalAt <= target.time || toClockValue(callerTime) > target.time {
 		r.Read(done)
 		return
@@ -142,7 +142,9 @@ func (r *Replica) advanceReads() {
 		}
 		if now >= b.retryAt {
 			b.retryAt = now + readRetryInterval
-			r.node.ReadIndex(batch.context)
+			if r.leader != r.self || r.isLeading() {
+				r.node.ReadIndex(batch.context)
+			}
 		}
 		wake = min(wake, b.retryAt)
 		break

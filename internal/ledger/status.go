@@ -89,7 +89,7 @@ type Status struct {
 // GetStatus returns the replica's status.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		Role: RoleFollower, Leader: r.proposer.isActive, Recovering: !r.isServing(), Term: r.hardState.Term,
+		Role: RoleFollower, Leader: r.isLeading(), Recovering: !r.isServing(), Term: r.hardState.Term,
 		AppliedHeight: r.applied.height, AppliedTime: r.applied.time, CommittedHeight: r.pipeline.deliveredHeight,
 		ApplyLag: ir.Duration(r.getApplyLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,

@@ -129,6 +129,16 @@ func (c *Client) QueryProtocol(link ir.LinkID, request []byte, done func(respons
 	call(c, append(wire.AppendUint([]byte{Version, kindProtocol}, link), request...), (*wire.Reader).Rest, done)
 }
 
+// ListPendingSources returns the ledgers whose stream ends the ledger needs after its restore.
+func (c *Client) ListPendingSources(done func([]ir.LedgerID, *ir.Error)) {
+	call(c, []byte{Version, kindPendingSources}, readList(ir.ReadLedgerID), done)
+}
+
+// GetStreamEnds returns the ledger's statement for a restored destination, or zero if it has none yet.
+func (c *Client) GetStreamEnds(destination ir.LedgerID, done func(ir.StreamEnds, *ir.Error)) {
+	call(c, wire.AppendUint([]byte{Version, kindStreamEnds}, destination), ir.ReadStreamEnds, done)
+}
+
 // DecodePublication decodes what Publish returned, with the statement and certificate that came with it.
 func (c *Client) DecodePublication(statement []byte, certificate ir.Quorum, data []byte) (Publication, *ir.Error) {
 	decoded, err := ir.DecodeStatement(statement)

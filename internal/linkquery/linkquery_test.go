@@ -18,6 +18,7 @@ const committeeLink, optimisticLink ir.LinkID = 2, 8
 
 // stubServer has one block, with batches from sequence 1 on.
 type stubServer struct {
+	Server
 	registry   *registry.Registry
 	checkpoint ir.Checkpoint
 	deliveries []*ir.Delivery
@@ -41,6 +42,8 @@ func newStubServer(t *testing.T, bodySize int, links ...ir.LinkID) (*stubServer,
 	ir.SealCheckpoint(&server.checkpoint, server.deliveries, nil)
 	return server, &Client{Querier: server, OnRevision: func(uint64) {}}
 }
+
+func (s *stubServer) CheckRollback() *ir.Error { return nil }
 
 func (s *stubServer) Query(request []byte, done func([]byte, *ir.Error)) { done(Serve(s, request)) }
 func (s *stubServer) GetRegistry() *registry.Registry                    { return s.registry }

@@ -10,6 +10,7 @@ import (
 // Topics of a ledger's publications.
 const (
 	// TopicBatches lists all of a block's batches, with the bodies of those that can be delivered at once.
+	// The list is empty if the checkpoint is published only for the ledger's witnesses.
 	TopicBatches statemachine.Topic = 1 + iota
 	// TopicWindowed lists, without bodies, the batches on links that have a challenge window.
 	TopicWindowed
@@ -57,7 +58,7 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 		}
 		data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, delivery.Link), delivery.Sequence), encoded)
 	}
-	if len(data) == headerSize {
+	if len(data) == headerSize && topic != TopicBatches {
 		return nil
 	}
 	return data

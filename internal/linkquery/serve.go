@@ -17,6 +17,8 @@ const (
 	kindPositions
 	kindCheckpoints
 	kindProtocol
+	kindPendingSources
+	kindStreamEnds
 )
 
 const (
@@ -44,7 +46,11 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 	reader.Version(Version)
 	response := wire.AppendUint(append(make([]byte, 0, 64), Version), server.GetRegistry().Revision())
 	var refusal *ir.Error
-	switch kind := reader.Byte(); kind {
+	kind := reader.Byte()
+	if err := server.CheckRollback(); err != nil && kind != kindRevision {
+		return nil, err
+	}
+	switch kind {
 	case kindRevision:
 		if number, revisions := reader.Uint(), server.GetRegistry().Revisions(); number > 0 && number <= uint64(len(revisions)) {
 			response = append(response, revisions[number-1]...)
@@ -66,6 +72,12 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 		var answer []byte
 		answer, refusal = server.QueryProtocol(ir.LinkID(reader.Uint32()), reader.Rest())
 		response = append(response, answer...)
+	case kindPendingSources:
+		for _, source := range server.ListPendingSources() {
+			response = wire.AppendUint(response, source)
+		}
+	case kindStreamEnds:
+		response = server.GetStreamEnds(ir.ReadLedgerID(reader)).Append(response)
 	default:
 		reader.Fail("unknown kind %d", kind)
 	}

@@ -36,6 +36,12 @@ type Server interface {
 	// GetCheckpoint returns the checkpoint at height. It fails with CodePruned if every batch and
 	// outcome of that height is released, and with CodeUnavailable above the last final height.
 	GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error)
+	// CheckRollback fails while the ledger is stopped because it lost final blocks.
+	CheckRollback() *ir.Error
+	// ListPendingSources returns the ledgers whose stream ends this ledger needs after its restore.
+	ListPendingSources() []ir.LedgerID
+	// GetStreamEnds returns the statement for a restored destination, or zero.
+	GetStreamEnds(destination ir.LedgerID) ir.StreamEnds
 	// QueryProtocol calls protocol.Protocol.Query for a link into this ledger.
 	QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error)
 }

@@ -27,6 +27,11 @@ func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
 		found = &receiver{host: r.host, ledger: r.host.Connect(id)}
 		r.receivers[id] = found
 		found.ledger.WatchLeader(found.handleNewLeader)
+		found.ledger.WatchLeader(func() {
+			for _, served := range r.senders {
+				served.witnessFeed.resubmit(found)
+			}
+		})
 		r.host.Repeat(tickInterval, found.handleTick)
 	}
 	return found

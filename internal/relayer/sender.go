@@ -34,10 +34,14 @@ type sender struct {
 	// next submission, or 0 while the ledger is up to date.
 	submittedRevision uint64
 	revisionDueAt     time.Duration
+
+	witnessFeed witnessFeed
+	restoreFeed restoreFeed
 }
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
 	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
+	created.witnessFeed, created.restoreFeed = witnessFeed{relayer: r}, restoreFeed{host: r.host, restored: created.ledger}
 	created.ledger.WatchLeader(created.listOutboxes)
 	r.host.Repeat(tickInterval, created.handleTick)
 	r.host.Repeat(releaseInterval, func() {
@@ -116,6 +120,7 @@ func (s *sender) handlePublication(publication linkquery.Publication) {
 		}
 		served.addPublished(batch)
 	}
+	s.witnessFeed.addPublication(publication)
 }
 
 func (s *sender) handleTick() {
@@ -126,6 +131,7 @@ func (s *sender) handleTick() {
 	s.tickCount++
 	if s.rank > 0 || s.tickCount%2 == 0 {
 		s.listOutboxes()
+		s.restoreFeed.pollPendingSources()
 	}
 }
 
@@ -136,6 +142,11 @@ func (s *sender) listOutboxes() {
 	s.isListing = true
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
+		if err != nil && err.Code == ir.CodeRolledBack {
+			// A stopped ledger answers only for its revisions, one of which may end the stop.
+			s.ledger.FetchRevision()
+			s.submitRevision()
+		}
 		if err != nil {
 			return
 		}

@@ -34,6 +34,9 @@ type Result struct {
 	// Publish returns what subscribers of topic receive with the certified Statement, or nil for
 	// nothing. It is set with Statement and stays valid after later blocks.
 	Publish func(topic Topic) []byte
+	// HeightOffset is added to the block's height in its publications. It increases when a ledger is
+	// restored after a rollback, so that subscribers do not drop them as repeats.
+	HeightOffset uint64
 	// Digest covers the effects of this and every earlier block. Replicas compare it.
 	Digest ir.Hash
 }
@@ -48,6 +51,8 @@ type Admission struct {
 	// DueAt, unless 0, is the block time after which Include is late. The leader may close the block
 	// early for it.
 	DueAt ir.Time
+	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
+	IsDeferrable bool
 }
 
 // Validators is the key epoch with which a ledger signs now. Keys[i] belongs to replica i.

@@ -40,6 +40,8 @@ func (Protocol) DecodeTransaction(network ir.Hash, profile *registry.Profile, bo
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "a settlement link cannot be frozen; revoke the validators' epoch instead")
 	case first.Ledger != profile.From.ID || second.Ledger != profile.From.ID:
 		return nil, ir.Errorf(ir.CodeWrongEndpoint, "both checkpoints must be of the link's sender %s", profile.From.Name)
+	case min(first.GetIncarnation(), second.GetIncarnation()) < profile.From.Incarnation:
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "a checkpoint precedes the restore of %s", profile.From.Name)
 	case !areConflicting(first, second):
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "the checkpoints at heights %d and %d do not conflict", first.Height, second.Height)
 	}

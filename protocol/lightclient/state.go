@@ -36,7 +36,7 @@ func loadState(link *protocol.Link) *state {
 		unfreezeCount: reader.Uint32(),
 		freezeCount:   reader.Uint(),
 	}
-	if link.Profile.Link.UnfreezeCount > loaded.unfreezeCount {
+	if link.Profile.GetUnfreezeCount() > loaded.unfreezeCount {
 		loaded.frozenReason, loaded.frozenAt = "", 0
 	}
 	return loaded
@@ -63,7 +63,7 @@ func (s *state) freeze(link *protocol.Link, first, second ir.Checkpoint) *ir.Err
 		link.Profile.From.Name, first.Height, first.Time, first.Root, second.Height, second.Time, second.Root)
 	s.last = ir.Checkpoint{}
 	s.frozenAt = link.Now
-	s.unfreezeCount = link.Profile.Link.UnfreezeCount
+	s.unfreezeCount = link.Profile.GetUnfreezeCount()
 	s.freezeCount++
 	s.save(link)
 	link.Store.Set(getConflictKey(first), []byte{version})

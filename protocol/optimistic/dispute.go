@@ -72,6 +72,9 @@ func (s *state) challengeClaims(watcherIndex int, checkpoints []ir.Checkpoint) *
 // resolveHeight reinstates a challenged claim of the certified checkpoint, and removes the proposer
 // of every other claim of its height.
 func (s *state) resolveHeight(certified ir.Checkpoint) *ir.Error {
+	if sender := s.link.Profile.From; certified.GetIncarnation() < sender.Incarnation {
+		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes the restore of %s", certified.Height, sender.Name)
+	}
 	hasChanged := false
 	for _, stored := range s.listClaims(certified.Height, certified.Height) {
 		if stored.checkpoint == certified {
@@ -96,7 +99,7 @@ func (s *state) resolveHeight(certified ir.Checkpoint) *ir.Error {
 }
 
 func (s *state) removeProposer(lie claim, certified ir.Checkpoint) {
-	s.proposers[lie.proposer] = proposerState{generation: lie.generation + 1, removedBelow: uint64(s.link.Profile.Link.UnfreezeCount) + 1}
+	s.proposers[lie.proposer] = proposerState{generation: lie.generation + 1, removedBelow: uint64(s.link.Profile.GetUnfreezeCount()) + 1}
 	s.lastRemovalAt = s.link.Now
 	s.lieCount++
 	s.link.Report(ir.Errorf(ir.CodeClaimChallenged, "proposer %s is removed from the link: it claimed height %d with time %d and root %.16s, but %s certified time %d and root %.16s",

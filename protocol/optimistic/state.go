@@ -99,7 +99,7 @@ func loadState(link *protocol.Link) *state {
 // applyUnfreeze accepts claims of every height again once the link's UnfreezeCount has increased.
 // Otherwise one batch that stolen keys delivered at a huge height would block the link forever.
 func (s *state) applyUnfreeze() {
-	if count := uint64(s.link.Profile.Link.UnfreezeCount); count > s.unfreezeCount {
+	if count := uint64(s.link.Profile.GetUnfreezeCount()); count > s.unfreezeCount {
 		s.unfreezeCount = count
 		s.staleHeight = max(s.staleHeight, s.passedHeight)
 		s.staleIndex = s.logNext
@@ -119,7 +119,7 @@ func (s *state) save() {
 }
 
 func (s *state) isRemoved(proposerIndex int) bool {
-	return uint64(s.link.Profile.Link.UnfreezeCount) < s.proposers[proposerIndex].removedBelow
+	return uint64(s.link.Profile.GetUnfreezeCount()) < s.proposers[proposerIndex].removedBelow
 }
 
 func (s *state) isVoid(stored claim) bool {

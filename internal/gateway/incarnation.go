@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// restoreState is what the start of the ledger's current incarnation left to do and to report.
+type restoreState struct {
+	// Time is 0 in incarnation 0.
+	Time ir.Time
+	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
+	PendingSources []ir.LedgerID
+	// UnknownRanges includes those of earlier restores.
+	UnknownRanges []inspect.SequenceRange
+}
+
+// endIncarnation stops the rest of the block if next restores this ledger. The lost blocks cannot have
+// had messages from ledgers that are added after next.
+func (g *Gateway) endIncarnation(next *registry.Registry) {
+	id := g.config.Ledger
+	if next.GetLedger(id).Incarnation == g.block.nextRegistry.GetLedger(id).Incarnation {
+		return
+	}
+	g.block.isIncarnationEnded = true
+	g.state.Restore.Time, g.state.Restore.PendingSources = g.state.Time, nil
+	for _, source := range next.Records().Ledgers {
+		if source.ID != id {
+			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)
+		}
+	}
+	g.skipLostMessages(next.GetLedger(id).Incarnation.GetOffset())
+}
+
+// startIncarnations handles each ledger whose incarnation has increased since the registry before.
+func (g *Gateway) startIncarnations(before *registry.Registry) {
+	g.dropRollbackEvidence()
+	isRestored := g.block.isIncarnationEnded
+	if isRestored {
+		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
+	}
+	for _, link := range g.state.Inbound {
+		offset := g.getLinkOffset(link.Link)
+		link.SkippedCount += offset - min(offset, link.getCursor())
+	}
+	for _, other := range before.Records().Ledgers {
+		// Ends that this ledger recorded before its own restore may lack the messages of lost blocks.
+		incarnation := g.registry.GetLedger(other.ID).Incarnation
+		if other.ID != g.config.Ledger && (incarnation > other.Incarnation || isRestored && incarnation > 0) {
+			g.recordStreamEnds(other.ID, incarnation)
+		}
+	}
+}
+
+// skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
+func (g *Gateway) skipLostBatches(offset uint64) {
+	for _, link := range g.state.Outbound {
+		if last := link.batches.Next() - 1; last < offset {
+			link.release(last + 1)
+			link.SkippedCount += offset - last
+		}
+	}
+}
+
+// skipLostMessages moves the outbound streams above offset.
+func (g *Gateway) skipLostMessages(offset uint64) {
+	restore := &g.state.Restore
+	for _, stream := range g.state.OutStreams {
+		if next := stream.messages.Next(); next <= offset {
+			lost := inspect.SequenceRange{Stream: stream.Stream, First: next, Last: offset}
+			restore.UnknownRanges = append(restore.UnknownRanges, lost)
+			g.skipTo(stream, offset+1)
+		}
+	}
+}
+
+// getLinkOffset returns the sequence above which the batches of the sender's incarnation start.
+func (g *Gateway) getLinkOffset(link ir.LinkID) uint64 {
+	if profile := g.registry.GetProfile(link); profile != nil {
+		return profile.From.Incarnation.GetOffset()
+	}
+	return 0
+}
+
+// getSequenceOffset returns the offset of the newest known incarnation of source that starts at or below sequence.
+func (g *Gateway) getSequenceOffset(source ir.LedgerID, sequence uint64) uint64 {
+	return min(sequence-sequence%ir.IncarnationSpan, g.registry.GetLedger(source).Incarnation.GetOffset())
+}
+
+// closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has
+// settled all that it kept of its earlier incarnations. No message of a lost block executes after that.
+func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
+	if settled <= stream.Decided.Watermark {
+		return
+	}
+	if offset := g.getSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
+		g.abandonSequences(stream, offset+1)
+	}
+}
+
+// abandonSequences gives the undecided sequences below next an unknown outcome, so that they never execute.
+func (g *Gateway) abandonSequences(stream *inStream, next uint64) {
+	stream.markUnknown(next)
+}
+
+func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incarnation) {
+	recorded := ir.StreamEnds{Source: g.config.Ledger, Destination: destination, Incarnation: incarnation}
+	for _, record := range g.registry.Records().Applications {
+		next := g.ledger.Incarnation.GetOffset() + 1
+		id := ir.Stream{Source: g.config.Ledger, Destination: destination, Application: record.Name}
+		if stream := g.outStreams[id]; stream != nil {
+			next = stream.messages.Next()
+		}
+		if next > 1 {
+			recorded.Ends = append(recorded.Ends, ir.StreamEnd{Application: record.Name, Next: next})
+		}
+	}
+	if g.state.StreamEnds == nil {
+		g.state.StreamEnds = map[ir.LedgerID]ir.StreamEnds{}
+	}
+	g.state.StreamEnds[destination] = recorded
+}
+
+// GetStreamEnds implements linkquery.Server.
+func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
+	return g.state.StreamEnds[destination]
+}
+
+// ListPendingSources implements linkquery.Server.
+func (g *Gateway) ListPendingSources() []ir.LedgerID {
+	return slices.Clone(g.state.Restore.PendingSources)
+}
+
+// checkStreamEnds refuses ends that this incarnation does not wait for.
+func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
+	switch {
+	case ends.Destination != g.config.Ledger || ends.Incarnation != g.ledger.Incarnation:
+		return ir.Errorf(ir.CodeWrongEndpoint, "the stream ends are for incarnation %d of %s",
+			ends.Incarnation, g.registry.GetLedgerName(ends.Destination))
+	case !slices.Contains(g.state.Restore.PendingSources, ends.Source):
+		return ir.Errorf(ir.CodeDuplicateBatch, "the stream ends of %s are known", g.registry.GetLedgerName(ends.Source))
+	}
+	for _, end := range ends.Ends {
+		if g.registry.GetApplication(end.Application) == nil {
+			return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d",
+				end.Application, g.registry.Revision())
+		}
+		if end.Next > maxAdvancedSequence { // no source could advance its stream past it
+			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(maxAdvancedSequence))
+		}
+	}
+	return nil
+}
+
+// applyStreamEnds abandons every message of the source that a lost block may have executed.
+func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
+	if err := g.checkStreamEnds(ends); err != nil {
+		return err
+	}
+	restore := &g.state.Restore
+	restore.PendingSources = slices.DeleteFunc(restore.PendingSources, func(id ir.LedgerID) bool { return id == ends.Source })
+	for _, end := range ends.Ends {
+		stream := g.openInStream(ir.Stream{Source: ends.Source, Destination: g.config.Ledger, Application: end.Application})
+		if first := stream.Decided.Watermark + 1; first < end.Next {
+			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
+			restore.UnknownRanges = append(restore.UnknownRanges, lost)
+			g.abandonSequences(stream, end.Next)
+		}
+	}
+	return nil
+}
+
+// checkSourceRestored refuses the messages of source until its stream ends have arrived.
+func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
+	if !slices.Contains(g.state.Restore.PendingSources, source) {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack, "%s was restored and waits for the stream ends of %s, which will resend the message",
+		g.ledger.Name, g.registry.GetLedgerName(source))
+}
+
+func (g *Gateway) describeRestore() inspect.Restore {
+	return inspect.Restore{
+		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.Time,
+		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
+	}
+}

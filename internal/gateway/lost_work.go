@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A restored ledger must not save again, under a new ID, a message that a lost block has sent. Such a
+// message came from a client's transaction, an outcome callback or an execution. Stream ends cover executions.
+
+// checkProducerIncarnation refuses a new sequence of a producer that started before the restore. The SDKs
+// then report their unanswered transactions and start another producer. Such a producer's record has expired
+// after MaxValidity plus ProducerRetention, and so has every transaction that it signed before the restore.
+func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
+	if restoredAt := g.state.Restore.Time; restoredAt == 0 || now.Sub(restoredAt) > ir.MaxValidity+ir.ProducerRetention {
+		return nil
+	}
+	key := encodeProducer(transaction)
+	p, incarnation := g.loadProducer(key, transaction), uint64(0)
+	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
+	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
+	if isFirst || isRepeat || incarnation == uint64(g.ledger.Incarnation) {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack, "the producer started before %s was restored, and lost blocks may have applied "+
+		"its transactions; reconcile them and use a new producer", g.ledger.Name)
+}
+
+func (g *Gateway) recordProducerIncarnation(key []byte) {
+	if g.ledger.Incarnation > 0 {
+		g.store.Set(addPrefix(prefixProducerIncarnation, key), encodeFields(uint64(g.ledger.Incarnation)))
+	}
+}
+
+func (g *Gateway) deleteProducerIncarnation(key []byte) {
+	if g.ledger.Incarnation > 0 {
+		g.store.Delete(addPrefix(prefixProducerIncarnation, key))
+	}
+}
+
+// restrictCallback returns the context for the outcome callback of the message with sequence.
+func (g *Gateway) restrictCallback(ctx app.Context, sequence uint64) app.Context {
+	if sequence <= g.ledger.Incarnation.GetOffset() {
+		return repeatedCallbackContext{ctx}
+	}
+	return ctx
+}
+
+// repeatedCallbackContext is for a callback that a lost block may have run. Its writes were lost
+// with that block and are needed again, but its messages may have executed.
+type repeatedCallbackContext struct{ app.Context }
+
+func (repeatedCallbackContext) Send(app.Send) (app.MessageID, error) {
+	return app.MessageID{}, ir.Errorf(ir.CodeRolledBack, "the ledger was restored, and a lost block may have made this send")
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// rollbackEvidence is a checkpoint that the ledger's validators certified and that its chain lacks.
+type rollbackEvidence struct {
+	Checkpoint ir.Checkpoint
+	Epoch      uint32
+}
+
+// checkRollbackEvidence refuses a checkpoint of this ledger unless it proves a rollback anew. Validators
+// sign only applied blocks, so a transaction enters a later block than its checkpoint. In Apply the log is
+// therefore the read barrier, and a ledger that lost nothing has the checkpoint.
+func (g *Gateway) checkRollbackEvidence(certified *ir.CheckpointTransaction) *ir.Error {
+	checkpoint := certified.Checkpoint
+	if checkpoint.GetIncarnation() < g.ledger.Incarnation {
+		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes incarnation %d", checkpoint.Height, g.ledger.Incarnation)
+	}
+	if slices.ContainsFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
+		return known.Epoch == certified.Certificate.Epoch && known.Checkpoint.GetIncarnation() >= checkpoint.GetIncarnation()
+	}) {
+		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.ledger.Name)
+	}
+	own, err := g.GetCheckpoint(checkpoint.Height)
+	if err == nil && own == checkpoint || err != nil && err.Code == ir.CodePruned {
+		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one", checkpoint.Height)
+	}
+	return nil
+}
+
+// applyRollbackEvidence stops the ledger. It keeps one checkpoint per epoch, because each epoch is revoked alone.
+func (g *Gateway) applyRollbackEvidence(certified *ir.CheckpointTransaction) *ir.Error {
+	if err := g.checkRollbackEvidence(certified); err != nil {
+		return err
+	}
+	added := rollbackEvidence{Checkpoint: certified.Checkpoint, Epoch: certified.Certificate.Epoch}
+	others := slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool { return known.Epoch == added.Epoch })
+	g.state.Rollbacks = slices.Insert(others, 0, added)
+	return nil
+}
+
+// dropRollbackEvidence drops the evidence of revoked keys and of earlier incarnations. The end of an
+// epoch's grace period does not make its certificates false, so it ends no stop.
+func (g *Gateway) dropRollbackEvidence() {
+	validators := g.registry.GetValidators(g.config.Ledger)
+	g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
+		return validators.GetEpoch(known.Epoch).Revoked || known.Checkpoint.GetIncarnation() < g.ledger.Incarnation
+	})
+}
+
+// isStopped is also true for the rest of the block that installs a new incarnation, whose height may
+// be that of a lost block.
+func (g *Gateway) isStopped() bool { return len(g.state.Rollbacks) > 0 || g.block.isIncarnationEnded }
+
+// CheckRollback implements inspect.Gateway and linkquery.Server.
+func (g *Gateway) CheckRollback() *ir.Error {
+	switch {
+	case len(g.state.Rollbacks) > 0:
+		evidence := g.state.Rollbacks[0]
+		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d that its validators "+
+			"certified in key epoch %[3]d; run `hopgate ledger restore %[1]s`, or revoke that epoch if its keys were stolen",
+			g.ledger.Name, evidence.Checkpoint.Height, evidence.Epoch)
+	case g.block.isIncarnationEnded:
+		return ir.Errorf(ir.CodeRolledBack, "%s starts a new incarnation after this block", g.ledger.Name)
+	}
+	return nil
+}
+
+// checkStopped refuses what a stopped ledger must not apply. Revisions can end the stop, and
+// checkpoints keep it a witness.
+func (g *Gateway) checkStopped(transaction ir.Transaction) *ir.Error {
+	switch transaction.(type) {
+	case *ir.RevisionTransaction, *ir.CheckpointTransaction, *ir.RefusalReport:
+		return nil
+	}
+	return g.CheckRollback()
+}

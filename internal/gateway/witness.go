@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+const (
+	witnessQueryVersion = 1
+	// maxAnswerRevisionBytes is the size after which an answer takes no further revision.
+	maxAnswerRevisionBytes = 1 << 20
+	// witnessInterval is the least time from a published checkpoint to one that is published only for the witnesses.
+	witnessInterval = ir.Second
+	// previousRetention is how long a witness keeps a checkpoint that a newer one has replaced. A ledger
+	// that could not reach the witness may have passed its lost heights, and must still find the conflict.
+	previousRetention = ir.Minute
+)
+
+// witnessedCheckpoints are a neighbour's certified checkpoints, for which this ledger is a witness.
+type witnessedCheckpoints struct {
+	// Newest and Previous are encoded transactions. Epoch and Height are those of Newest.
+	Newest, Previous []byte
+	Epoch            uint32
+	Height           uint64
+	PreviousSince    ir.Time
+}
+
+// witnessState maps neighbours to their retained checkpoints.
+type witnessState map[ir.LedgerID]witnessedCheckpoints
+
+// checkNewer refuses a checkpoint that would not replace the retained one. The epoch is compared first, so
+// that a height that stolen keys certified does not outlast them.
+func (w witnessState) checkNewer(certified *ir.CheckpointTransaction) *ir.Error {
+	retained, height := w[certified.Checkpoint.Ledger], certified.Checkpoint.Height
+	if cmp.Or(cmp.Compare(certified.Certificate.Epoch, retained.Epoch), cmp.Compare(height, retained.Height)) <= 0 {
+		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d is retained already", retained.Height)
+	}
+	return nil
+}
+
+func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction, now ir.Time) *ir.Error {
+	if err := w.checkNewer(certified); err != nil {
+		return err
+	}
+	if *w == nil {
+		*w = witnessState{}
+	}
+	retained := (*w)[certified.Checkpoint.Ledger]
+	if retained.Previous == nil || now.Sub(retained.PreviousSince) >= previousRetention {
+		retained.Previous, retained.PreviousSince = retained.Newest, now
+	}
+	retained.Newest = certified.Encode()
+	retained.Epoch, retained.Height = certified.Certificate.Epoch, certified.Checkpoint.Height
+	(*w)[certified.Checkpoint.Ledger] = retained
+	return nil
+}
+
+func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction, now ir.Time) *ir.Error {
+	if certified.Checkpoint.Ledger == g.config.Ledger {
+		return g.checkRollbackEvidence(certified)
+	}
+	if err := g.state.Witness.checkNewer(certified); err != nil {
+		return err
+	}
+	return g.admission.witness.retainCheckpoint(certified, now)
+}
+
+func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
+	if certified.Checkpoint.Ledger == g.config.Ledger {
+		return g.applyRollbackEvidence(certified)
+	}
+	return g.state.Witness.retainCheckpoint(certified, g.state.Time)
+}
+
+// isWitnessDue reports whether the current block's checkpoint is published even without a batch. Only
+// what clients observe counts, so that a witness's own block does not keep an idle network busy.
+func (g *Gateway) isWitnessDue() bool {
+	isObserved := g.block.hasClientTransaction || len(g.block.decisions) > 0
+	return isObserved && g.state.Time.Sub(g.state.PublishedAt) >= witnessInterval
+}
+
+// getNewestRegistry returns the registry in force, or the one that the process started with if that is
+// newer, as after a rollback. Replicas may differ in it, so Apply must not use it.
+func (g *Gateway) getNewestRegistry() *registry.Registry {
+	if g.config.Genesis.Revision() > g.registry.Revision() {
+		return g.config.Genesis
+	}
+	return g.registry
+}
+
+// ListWitnesses implements statemachine.Witnessed.
+func (g *Gateway) ListWitnesses() (witnesses []statemachine.Witness) {
+	newest := g.getNewestRegistry()
+	for _, id := range newest.ListNeighbours(g.config.Ledger) {
+		witnesses = append(witnesses, statemachine.Witness{Ledger: id, Replicas: newest.GetValidators(id).Members})
+	}
+	return witnesses
+}
+
+// EncodeWitnessQuery implements statemachine.Witnessed.
+func (g *Gateway) EncodeWitnessQuery() []byte {
+	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, g.config.Ledger), g.registry.Revision())
+	query = wire.AppendUint(query, g.ledger.Incarnation)
+	return wire.AppendUint(query, len(g.registry.GetValidators(g.config.Ledger).Epochs))
+}
+
+// AnswerWitnessQuery implements statemachine.Witnessed. Revisions precede the checkpoints if the asking
+// ledger lacks one that restores it, or keys that may have certified the checkpoints.
+func (g *Gateway) AnswerWitnessQuery(query []byte) (transactions [][]byte) {
+	reader := wire.NewReader(query)
+	reader.Version(witnessQueryVersion)
+	id, revision, incarnation, epochCount := ir.ReadLedgerID(reader), reader.Uint(), reader.Uint(), reader.Uint()
+	newest := g.getNewestRegistry()
+	record := newest.GetLedger(id)
+	if reader.Finish() != nil || record == nil {
+		return nil
+	}
+	if uint64(record.Incarnation) > incarnation || uint64(len(newest.GetValidators(id).Epochs)) > epochCount {
+		for size := 0; revision < newest.Revision() && size < maxAnswerRevisionBytes; revision++ {
+			signed := newest.Revisions()[revision]
+			transactions = append(transactions, (&ir.RevisionTransaction{Revision: signed}).Encode())
+			size += len(signed)
+		}
+	}
+	retained := g.state.Witness[id]
+	checkpoints := [][]byte{g.admission.witness[id].Newest, retained.Newest, retained.Previous}
+	return append(transactions, slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })...)
+}
+
+var _ statemachine.Witnessed = (*Gateway)(nil)

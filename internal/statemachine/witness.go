@@ -1,0 +1,20 @@
+package statemachine
+
+import "github.com/fallowmere/hopgate/ir"
+
+// Witness is another ledger that retains a recent certified statement of this one.
+type Witness struct {
+	Ledger   ir.LedgerID
+	Replicas []string
+}
+
+// Witnessed is a Machine that can tell from its witnesses' answers that the ledger has lost final blocks.
+type Witnessed interface {
+	// ListWitnesses returns the ledgers that a new leader asks.
+	ListWitnesses() []Witness
+	// EncodeWitnessQuery returns the query for the witnesses.
+	EncodeWitnessQuery() []byte
+	// AnswerWitnessQuery returns the transactions that the asking ledger should offer to its machine,
+	// which verifies them. A leader also passes it its own query.
+	AnswerWitnessQuery(query []byte) (transactions [][]byte)
+}
