@@ -60,7 +60,10 @@ links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), prot
 	f.World.Filter = func(from, _ string, frame []byte) bool {
 		if clientwire.Kind(frame[0]) == clientwire.KindSubmit {
 			if request, err := clientwire.DecodeRequest(frame); err == nil && request.Ledger == destination {
-				f.submissions[from]++
+				transaction, _ := ir.DecodeTransaction(request.Payload)
+				if _, isForWitness := transaction.(*ir.CheckpointTransaction); !isForWitness {
+					f.submissions[from]++
+				}
 			}
 		}
 		return true

@@ -66,6 +66,7 @@ func (l *link) watchProgress(hasAdvanced bool) {
 		l.distrustUntil = now + distrustPeriod
 	}
 	l.host.Env.Logger().Info("taking over a stalled link", "link", l.host.Registry().FormatLink(l.id), "sequence", l.base)
+	l.window = min(l.window, lossWindow)
 	l.setActive(true)
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// maxWindow bounds the batches that are submitted and not confirmed as admitted.
 	maxWindow = 128
+	// lossWindow bounds the window after a loss or a takeover, when the receiver may drop every batch.
+	lossWindow = 16
 	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
 	pollThreshold = 48
 
@@ -168,6 +170,7 @@ func (l *link) handleLoss() {
 		l.handleRefusal(ir.Errorf(ir.CodeUnavailable, "the leader neither admits nor refuses batch %d", l.base))
 	} else {
 		l.takeBackSubmissions()
+		l.window = min(l.window, lossWindow)
 	}
 	l.hasLostSubmissions = true
 }
