@@ -43,7 +43,7 @@ func RenewCertificates(directory netdir.Directory, names []string, validity time
 	for _, client := range current.Records().Clients {
 		if _, err := os.Stat(directory.GetClientDirectory(client.Name)); err == nil && !client.Revoked {
 			holders = append(holders, certificateHolder{
-				identity:  keys.Identity{Name: client.Name, Kind: keys.KindClient},
+				identity:  netdir.GetClientIdentity(&client),
 				directory: directory.GetClientDirectory(client.Name),
 				host:      "",
 			})

@@ -61,6 +61,17 @@ func (d *Directory) Load(public ir.PublicKey) (signature.PrivateKey, error) {
 	return key, nil
 }
 
+// Delete deletes the files of publicKeys that exist.
+func (d *Directory) Delete(publicKeys ...ir.PublicKey) error {
+	for _, public := range publicKeys {
+		d.cache.Delete(public)
+		if err := os.RemoveAll(d.GetKeyPath(public)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Sign implements ir.Keyring.
 func (d *Directory) Sign(public ir.PublicKey, digest ir.Hash) (ir.Signature, error) {
 	key, err := d.Load(public)

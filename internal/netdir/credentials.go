@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -101,6 +102,32 @@ func (d Directory) SaveClient(authority *keys.Authority, name string, key signat
 	}
 	_, err := authority.IssueCredentials(directory, keys.Identity{Name: name, Kind: keys.KindClient})
 	return err
+}
+
+// ReplaceClient makes key the only signing key of the client with record, and issues its TLS credentials.
+func (d Directory) ReplaceClient(record *registry.Client, key signature.PrivateKey) error {
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	directory := d.GetClientDirectory(record.Name)
+	keyring := keys.NewDirectory(directory)
+	if err := keyring.Save(key); err != nil {
+		return err
+	}
+	publicKeys, err := listKeys(directory)
+	if err == nil {
+		err = keyring.Delete(slices.DeleteFunc(publicKeys, func(public ir.PublicKey) bool { return public == record.Key })...)
+	}
+	if err == nil {
+		_, err = authority.IssueCredentials(directory, GetClientIdentity(record))
+	}
+	return err
+}
+
+// GetClientIdentity returns the subject of a new certificate for the client with record.
+func GetClientIdentity(record *registry.Client) keys.Identity {
+	return keys.Identity{Name: record.Name, Kind: keys.KindClient, Generation: record.Generation}
 }
 
 // SaveProcess adds signingKeys to a process's keyring and issues its TLS credentials, for the

@@ -103,6 +103,12 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 	if err := o.startAddedProcesses(ctx); err != nil {
 		return err
 	}
+	// After a revision of format version 1, proofs carry every revision until one signs a root.
+	if o.current.Revision() > 0 && o.current.GetRevisionDigest() == (ir.Hash{}) {
+		if err := o.Revise(ctx, "sign the registry's root", registry.Records{}); err != nil {
+			return err
+		}
+	}
 	if len(listRemoteHosts(o.current.Records().Processes)) > 0 && !areKeysInstalled {
 		return nil
 	}

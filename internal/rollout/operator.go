@@ -34,7 +34,8 @@ type Config struct {
 	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
 	// Copies of the directory that use different sequencers can fork the registry.
 	Sequencer string
-	// Timeout is the time after which a ledger that does not answer counts as unreachable.
+	// Timeout is the time after which a ledger that does not answer counts as unreachable. Only
+	// the sequencer is also waited for while it refuses connections.
 	Timeout time.Duration
 	// Logf reports progress.
 	Logf func(format string, arguments ...any)
@@ -73,6 +74,9 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 	}
 	if err == nil {
 		err = o.resumeProposal(ctx)
+	}
+	if err == nil {
+		err = o.finishRotations()
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.Close())
@@ -119,7 +123,7 @@ func (o *Operator) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, states, err := Survey(ctx, o.Ledgers, saved)
+	current, states, err := o.surveyWithSequencer(ctx, saved)
 	if err != nil {
 		return err
 	}

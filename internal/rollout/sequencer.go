@@ -9,14 +9,60 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
+func (o *Operator) getSequencerName(current *registry.Registry) string {
+	return cmp.Or(o.Sequencer, current.Genesis().Records().Ledgers[0].Name)
+}
+
+// retrySequencer repeats request, which records a failure in sequencer, while the sequencer is
+// unreachable and less than Timeout has passed since startedAt.
+func (o *Operator) retrySequencer(
+	ctx context.Context, sequencer *LedgerState, startedAt time.Time, request func(context.Context) error,
+) (err error) {
+	ctx, cancel := context.WithDeadline(ctx, startedAt.Add(o.Timeout))
+	defer cancel()
+	if !sequencer.isReachable() && ctx.Err() == nil {
+		o.Logf("Waiting up to %v for the sequencer %s.", o.Timeout, sequencer.Ledger)
+	}
+	for err == nil && !sequencer.isReachable() && timeutil.Sleep(ctx, pollInterval) {
+		sequencer.Error = ""
+		err = request(ctx)
+	}
+	return err
+}
+
+// surveyWithSequencer is Survey, but waits for the sequencer, which may have revisions that the others lack.
+func (o *Operator) surveyWithSequencer(
+	ctx context.Context, saved *registry.Registry,
+) (*registry.Registry, []*LedgerState, error) {
+	startedAt, name := time.Now(), o.getSequencerName(saved)
+	current, states, err := Survey(ctx, o.Ledgers, saved)
+	index := slices.IndexFunc(states, func(state *LedgerState) bool { return state.Ledger == name })
+	if err != nil || index < 0 || states[index].isReachable() {
+		return current, states, err
+	}
+	sequencer := states[index]
+	err = o.retrySequencer(ctx, sequencer, startedAt, func(ctx context.Context) error {
+		if _, _, err := o.Ledgers.ListRevisions(ctx, current, name, current.Revision()); err != nil {
+			return sequencer.recordFailure(err)
+		}
+		return nil
+	})
+	if err != nil || !sequencer.isReachable() {
+		return current, states, cmp.Or(err, ctx.Err())
+	}
+	return Survey(ctx, o.Ledgers, current)
+}
+
 // getSequencer returns the state of the ledger that orders revisions, and fails if it is unreachable.
 func (o *Operator) getSequencer() (*LedgerState, error) {
-	name := cmp.Or(o.Sequencer, o.current.Genesis().Records().Ledgers[0].Name)
+	name := o.getSequencerName(o.current)
 	id, err := o.current.ResolveLedger(name)
 	if err != nil {
 		return nil, err
@@ -33,8 +79,13 @@ func (o *Operator) getSequencer() (*LedgerState, error) {
 // and then saves it. Until then no process can read it, so a refused one can be discarded.
 func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
 	sequencer, err := o.getSequencer()
+	startedAt := time.Now()
+	propose := func(ctx context.Context) error { return installRevisions(ctx, o.Ledgers, next, sequencer) }
 	if err == nil {
-		err = installRevisions(ctx, o.Ledgers, next, sequencer)
+		err = propose(ctx)
+	}
+	if err == nil {
+		err = o.retrySequencer(ctx, sequencer, startedAt, propose)
 	}
 	if err == nil {
 		_, err = o.getSequencer() // installRevisions records a timeout in the state.

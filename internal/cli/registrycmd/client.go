@@ -30,6 +30,10 @@ func newClientCommand(c *command.Context) *cobra.Command {
 		revoked.Revoked = true
 		return operator.Revise(ctx, "revoke client "+revoked.Name, registry.Records{Clients: []registry.Client{revoked}})
 	})
-	return newGroup("client", "List, add and revoke clients", list,
-		newClientAddCommand(c), newClientRoleCommand(c), revoke)
+	rotate := newChangeCommand(c, "rotate NAME", "Replace a client's keys, and lift its revocation", cobra.ExactArgs(1),
+		func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
+			return operator.RotateClient(ctx, arguments[0])
+		})
+	return newGroup("client", "List, add and revoke clients, and rotate their keys", list,
+		newClientAddCommand(c), newClientRoleCommand(c), rotate, revoke)
 }

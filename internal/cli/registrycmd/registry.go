@@ -37,7 +37,11 @@ func newRegistryCommand(c *command.Context) *cobra.Command {
 			return operator.ActivateRules(ctx, version)
 		})
 	activateRules.Flags().Uint32Var(&version, "version", registry.RulesVersion, "the rules version")
-	return newGroup("registry", "Show the revisions and finish their rollout", newShowCommand(c), newStatusCommand(c), resume, activateRules)
+
+	rotateOperator := newChangeCommand(c, "rotate-operator", "Replace the keys that sign revisions", cobra.NoArgs,
+		func(ctx context.Context, operator *rollout.Operator, _ []string) error { return operator.RotateOperators(ctx) })
+	return newGroup("registry", "Show the revisions, finish their rollout and rotate the operator keys",
+		newShowCommand(c), newStatusCommand(c), resume, activateRules, rotateOperator)
 }
 
 func newShowCommand(c *command.Context) *cobra.Command {

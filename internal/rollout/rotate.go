@@ -1,0 +1,109 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// RotateOperators hands the right to sign revisions over to new keys, with the same number and threshold.
+func (o *Operator) RotateOperators(ctx context.Context) error {
+	current, generated := o.current.Records().Operators, signature.Keyring{}
+	next := &registry.Epoch{Threshold: current.Threshold}
+	for range current.Keys {
+		next.Keys = append(next.Keys, generated.Add(generateKey()))
+	}
+	saveKeys := func() (err error) {
+		for _, key := range generated {
+			err = errors.Join(err, o.Directory.GetOperatorKeyring().Save(key))
+		}
+		return err
+	}
+	if err := o.saveRotation(ctx, "rotate the operator keys", registry.Records{Operators: next}, saveKeys); err != nil {
+		return err
+	}
+	o.Logf("Back up %s now, and destroy the earlier backups and copies of it.", o.Directory.GetOperatorDirectory())
+	return o.install(ctx)
+}
+
+// RotateClient gives the client called name a new signing key and TLS certificate, and revokes the
+// earlier ones. It also lifts a revocation, since nothing that was stolen works afterwards.
+func (o *Operator) RotateClient(ctx context.Context, name string) error {
+	record := o.current.GetClient(name)
+	if record == nil {
+		return ir.Errorf(ir.CodeInvalidArgument, "no client is called %q; `hopgate client list` shows the names", name)
+	}
+	key, rotated := generateKey(), *record
+	rotated.Key, rotated.Generation, rotated.Revoked = key.Public(), record.Generation+1, false
+	changes := registry.Records{Clients: []registry.Client{rotated}}
+	stageKey := func() error { return keys.NewDirectory(o.getStagingDirectory()).Save(key) }
+	if err := o.saveRotation(ctx, "rotate the keys of client "+name, changes, stageKey); err != nil {
+		return err
+	}
+	o.Logf("Restart the programs of %s with the new keys; `hopgate bundle --client %[1]s` writes them.", name)
+	return o.install(ctx)
+}
+
+// getStagingDirectory returns where a client's new key is kept until its revision is committed, so
+// that a refused revision leaves the client's directory working.
+func (o *Operator) getStagingDirectory() string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "staged-client-keys")
+}
+
+func (o *Operator) saveRotation(
+	ctx context.Context, description string, changes registry.Records, saveSecrets func() error,
+) error {
+	if err := o.saveRevision(ctx, description, changes, saveSecrets); err != nil {
+		return err
+	}
+	return o.finishRotations()
+}
+
+// finishRotations makes the key files agree with the committed revisions. It is idempotent, and must
+// not run while a proposal is pending.
+func (o *Operator) finishRotations() error {
+	return errors.Join(o.installStagedClientKeys(), o.deleteReplacedOperatorKeys())
+}
+
+func (o *Operator) installStagedClientKeys() error {
+	staged := keys.NewDirectory(o.getStagingDirectory())
+	for _, record := range o.current.Records().Clients {
+		key, err := staged.Load(record.Key)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = o.Directory.ReplaceClient(&record, key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(o.getStagingDirectory())
+}
+
+// deleteReplacedOperatorKeys deletes the keys of earlier operators. The ledgers refuse them, but they
+// could still sign proofs for a verifier that knows only the manifest.
+func (o *Operator) deleteReplacedOperatorKeys() error {
+	replaced := slices.Clone(o.current.Genesis().Records().Operators.Keys)
+	for _, signed := range o.current.Revisions() {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return err
+		}
+		if revision.Operators != nil {
+			replaced = append(replaced, revision.Operators.Keys...)
+		}
+	}
+	return o.Directory.GetOperatorKeyring().Delete(slices.DeleteFunc(replaced, func(key ir.PublicKey) bool {
+		return slices.Contains(o.current.Records().Operators.Keys, key)
+	})...)
+}

@@ -1,0 +1,102 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
+)
+
+// requireClientSecrets checks that the directory has the secrets of admin's record on ledger b.
+func (n *fakeNetwork) requireClientSecrets(expectedGeneration uint32) {
+	n.t.Helper()
+	record := n.registries["b"].GetClient("admin")
+	secrets, err := n.directory.LoadClient("admin")
+	requireNoError(n.t, err)
+	generation := secrets.Credentials.Identity().Generation
+	if secrets.Key.Public() != record.Key || generation != expectedGeneration || record.Generation != generation ||
+		!record.Administrator {
+		n.t.Fatalf("the directory has key %s and generation %d for the record %+v, expected generation %d",
+			secrets.Key.Public(), generation, record, expectedGeneration)
+	}
+}
+
+func TestInterruptedClientRotationKeepsWorkingSecrets(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	rotate := func(o *Operator) error { return o.RotateClient(t.Context(), "admin") }
+	n.isReadOnly["a"] = true
+	_, err := n.runChange(rotate)
+	requireCode(t, err, ir.CodeUnavailable)
+	n.requireClientSecrets(0)
+
+	n.isReadOnly["a"] = false
+	n.resume(false)
+	n.requireClientSecrets(1)
+	_, err = n.runChange(rotate)
+	requireNoError(t, err)
+	n.requireClientSecrets(2)
+}
+
+func TestOperatorKeyIsDeletedOnlyAfterItsHandover(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	oldKey := n.registries["a"].Records().Operators.Keys[0]
+	n.isReadOnly["a"] = true
+	_, err := n.runChange(func(o *Operator) error { return o.RotateOperators(t.Context()) })
+	requireCode(t, err, ir.CodeUnavailable)
+	_, err = n.directory.GetOperatorKeyring().Load(oldKey)
+	requireNoError(t, err)
+
+	n.isReadOnly["a"] = false
+	requireNoError(t, n.addClient("shop"))
+	if current := n.registries["b"]; current.Revision() != 2 || current.Records().Operators.Keys[0] == oldKey {
+		t.Errorf("ledger b has revision %d with the operators %v", current.Revision(), current.Records().Operators)
+	}
+	if _, err := n.directory.GetOperatorKeyring().Load(oldKey); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("loading the replaced key gives %v, expected that it does not exist", err)
+	}
+}
+
+func TestChangeWaitsForTheSequencerUntilTheTimeout(t *testing.T) {
+	const timeout = time.Minute
+	for name, test := range map[string]struct {
+		isReadOnly bool
+		outage     time.Duration
+		expected   ir.Code
+	}{
+		"down, then up":        {false, timeout / 2, ""},
+		"down":                 {false, 2 * timeout, ir.CodeUnavailable},
+		"read-only, then up":   {true, timeout / 2, ""},
+		"read-only throughout": {true, 2 * timeout, ir.CodeUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNetwork(t, 0)
+			n.isDown["a"], n.isReadOnly["a"] = !test.isReadOnly, test.isReadOnly
+			defer time.AfterFunc(test.outage, func() {
+				n.mutex.Lock()
+				defer n.mutex.Unlock()
+				n.isDown["a"], n.isReadOnly["a"] = false, false
+			}).Stop()
+			startedAt := time.Now()
+			requireCode(t, n.rotateOperatorsWithTimeout(t.Context(), timeout), test.expected)
+			if waited, expected := time.Since(startedAt), min(test.outage, timeout); waited.Truncate(time.Second) != expected {
+				t.Errorf("%s: the change took %v of virtual time, expected %v", name, waited, expected)
+			}
+		})
+	}
+}
+
+func (n *fakeNetwork) rotateOperatorsWithTimeout(ctx context.Context, timeout time.Duration) error {
+	operator, err := Open(ctx, Config{
+		Directory: n.directory, Protocols: standard.NewSet(), Ledgers: n, Timeout: timeout, Logf: n.t.Logf,
+	})
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return operator.RotateOperators(ctx)
+}
