@@ -19,9 +19,9 @@ type Application interface {
 	// OnCall handles a client's call and returns at most ir.MaxCallOutputSize bytes.
 	OnCall(ctx Context, call Call) ([]byte, error)
 	// OnMessage executes a verified message, at most once, and returns a result of at most
-	// ir.MaxResultSize bytes for the source. An error is an execution too.
+	// ir.MaxResultSize bytes for the source. An error is an execution too, unless IsDeferral holds for it.
 	OnMessage(ctx Context, message Message) ([]byte, error)
-	// OnOutcome is called exactly once on the source of each saved message. It is not repeated if it fails.
+	// OnOutcome is called once on the source of each saved message. It is repeated only after a deferral.
 	OnOutcome(ctx Context, message Message, outcome Outcome) error
 	// Query answers a read-only request from final state.
 	Query(view View, request []byte) ([]byte, error)
@@ -105,6 +105,8 @@ type Message struct {
 	Ordered  bool
 	Deadline time.Time
 	Payload  []byte
+	// Version is the application's version on the source at the send. It never exceeds the handler's own.
+	Version uint32
 }
 
 // Outcome is the destination's decision. With ir.VerdictApplicationError, Result is the error text.

@@ -79,6 +79,8 @@ type Limits struct {
 	OutboxBytes uint64 `json:"outbox_bytes,omitempty"`
 	// EarlyBytes bounds, per source, the ordered messages that wait for a predecessor.
 	EarlyBytes uint64 `json:"early_bytes,omitempty"`
+	// DeferredBytes bounds, per application, the deferred messages, and apart from them the deferred callbacks.
+	DeferredBytes uint64 `json:"deferred_bytes,omitempty"`
 	// HistoryBytes bounds the journeys kept for proofs.
 	HistoryBytes uint64 `json:"history_bytes,omitempty"`
 	// EventBytes bounds the event log.
@@ -90,7 +92,8 @@ func (l Limits) WithDefaults() Limits {
 	return Limits{
 		PayloadBytes: cmp.Or(l.PayloadBytes, 256<<10), BacklogBytes: cmp.Or(l.BacklogBytes, 8<<30),
 		OutboxBytes: cmp.Or(l.OutboxBytes, 4<<30), EarlyBytes: cmp.Or(l.EarlyBytes, 256<<20),
-		HistoryBytes: cmp.Or(l.HistoryBytes, 128<<20), EventBytes: cmp.Or(l.EventBytes, 64<<20),
+		DeferredBytes: cmp.Or(l.DeferredBytes, 256<<20),
+		HistoryBytes:  cmp.Or(l.HistoryBytes, 128<<20), EventBytes: cmp.Or(l.EventBytes, 64<<20),
 	}
 }
 

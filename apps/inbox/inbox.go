@@ -15,12 +15,12 @@ import (
 // Name is the application's name.
 const Name = "inbox"
 
-// QuotaBytes bounds the uncommitted entries. A message over it executes with an application error.
+// QuotaBytes bounds the uncommitted entries. A message over it is deferred until there is room.
 const QuotaBytes = 1 << 30
 
 const (
 	version      = 1
-	maxPageBytes = 2 << 20
+	maxPageBytes = 512 << 10
 )
 
 // Application implements app.Application.
@@ -38,7 +38,7 @@ func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, erro
 	record = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(record, message.Sender), message.Channel), message.Ordered)
 	record = wire.AppendBytes(wire.AppendUint(record, message.Deadline.UnixMilli()), message.Payload)
 	if ctx.Queue().Size()+uint64(len(record)) > QuotaBytes {
-		return nil, fmt.Errorf("the inbox is full (%d bytes); its consumer must commit a cursor", QuotaBytes)
+		return nil, app.Deferf("the inbox is full (%d bytes); its consumer must commit a cursor", QuotaBytes)
 	}
 	ctx.Append(record)
 	return nil, nil

@@ -18,22 +18,6 @@ import (
 // errPanicked has a fixed text, because a panic's value may differ between replicas.
 var errPanicked = errors.New("the application panicked")
 
-// application is a linked application with its part of the store.
-type application struct {
-	handlers app.Application
-	store    prefixedStore
-	queue    statemachine.Queue
-}
-
-func newApplication(handlers app.Application, store statemachine.Store) *application {
-	name := handlers.Name()
-	return &application{
-		handlers: handlers,
-		store:    prefixedStore{store: store, prefix: wire.AppendBytes([]byte{prefixApplication}, name)},
-		queue:    store.Queue("application/" + name),
-	}
-}
-
 // getApplication returns an application of the registry, all of which are linked.
 func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
 	if g.registry.GetApplication(name) == nil {
@@ -63,31 +47,44 @@ func (g *Gateway) resetHandlerContext(application *application) *handlerContext 
 	return &g.handler
 }
 
-// callHandler turns a panic of handler into an error, unless it is a storage fault.
-func callHandler(ctx *handlerContext, handler func(app.Context) ([]byte, error)) (output []byte, err error) {
+// callApplicationCode turns a panic of code into an error, unless it is a storage fault.
+func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			if fault, ok := recovered.(statemachine.Fault); ok {
 				panic(fault)
 			}
+			if g.config.ObservePanic != nil {
+				g.config.ObservePanic(a.name, recovered)
+			}
 			output, err = nil, errPanicked
 		}
 	}()
-	if output, err = handler(ctx); err != nil {
-		return nil, errors.New(err.Error()) // the application's Error method may panic too
+	// The error is copied here, because the methods of the application's error type may panic too.
+	switch output, err = code(); {
+	case err == nil:
+		return bytes.Clone(output), nil
+	case app.IsDeferral(err):
+		return nil, app.Deferf("%s", err.Error())
 	}
-	return bytes.Clone(output), nil
+	return nil, errors.New(err.Error())
 }
 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
 func (g *Gateway) runHandler(application *application, maxOutputSize int, handler func(app.Context) ([]byte, error)) ([]byte, []ir.MessageID, error) {
 	ctx := g.resetHandlerContext(application)
-	output, err := callHandler(ctx, handler)
+	output, err := g.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
 	if err != nil {
 		return nil, nil, err
 	}
 	if len(output) > maxOutputSize {
 		return nil, nil, fmt.Errorf("the application returned %d bytes, the limit is %d", len(output), maxOutputSize)
+	}
+	if application.state.Migration != nil {
+		g.mirrorWrites(application, &ctx.store)
+	}
+	if ctx.store.writes.Len()+len(ctx.appended) > 0 || ctx.releaseBefore > 0 {
+		application.state.Deferrals.noteChange()
 	}
 	ctx.store.writes.Scan(func(key string, value []byte) bool {
 		if len(value) == 0 {
@@ -114,7 +111,8 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 	if err != nil {
 		return nil, err
 	}
-	response, queryErr := callHandler(g.resetHandlerContext(application), func(ctx app.Context) ([]byte, error) {
+	ctx := g.resetHandlerContext(application)
+	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})
 	return response, ir.AsError(queryErr, ir.CodeApplicationError)
@@ -133,7 +131,7 @@ func (g *Gateway) nameMessage(id ir.MessageID) app.MessageID {
 func (g *Gateway) newMessage(header *ir.Header, payload []byte) app.Message {
 	return app.Message{
 		ID: g.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
-		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload),
+		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload), Version: header.GetApplicationVersion(),
 	}
 }
 
@@ -194,7 +192,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 	}
 	id, refusal := c.gateway.planSend(&c.sends, "", &ir.Send{
 		Destination: ledgers[0],
-		Application: c.application.handlers.Name(),
+		Application: c.application.name,
 		Channel:     send.Channel,
 		Ordered:     send.Ordered,
 		Timeout:     ir.Duration((send.Timeout + time.Millisecond - 1).Milliseconds()),

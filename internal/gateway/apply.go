@@ -52,9 +52,11 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		g.block.effects.Write(responses[index])
 	}
 	if !g.isStopped() {
-		g.drainChannels()
+		g.drainWaiting()
+		g.retryDeferredCallbacks()
 		g.serviceGroups()
 		g.flushAcknowledgements()
+		g.upgradeApplications()
 	}
 	result := g.sealBlock()
 	result.Responses, result.HeightOffset = responses, heightOffset
@@ -170,13 +172,16 @@ func (g *Gateway) GetNextWake() ir.Time {
 	if len(g.state.Draining) > 0 || g.needsMigration() {
 		return g.state.Time
 	}
-	wake := ir.Never
+	wake := g.getApplicationWake()
 	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
 			wake = min(wake, group.CheckAt, group.Expiry.At)
 		}
 	}
 	for _, stream := range g.state.InStreams {
+		if !stream.Waiting.Ready.IsEmpty() {
+			return g.state.Time
+		}
 		for _, pending := range stream.Pending {
 			wake = min(wake, pending.DueAt)
 		}

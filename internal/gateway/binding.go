@@ -7,7 +7,10 @@ import "github.com/fallowmere/hopgate/ir"
 const maxDecidedAboveGap = 1 << 16
 
 // markUnknown gives ir.VerdictUnknown to each undecided sequence below next, which then never executes.
-func (s *inStream) markUnknown(next uint64) { s.Decided.addUnknown(1, next) }
+func (s *inStream) markUnknown(next uint64) {
+	s.Decided.addUnknown(1, next)
+	s.Waiting.recheckAll()
+}
 
 // loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
 // digest that it binds. Only a decision under rules version 1 has an outcome without a digest.

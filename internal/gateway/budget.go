@@ -26,6 +26,8 @@ const (
 	workWaiting
 	// workSettlement is outcomes at their source, with their callbacks.
 	workSettlement
+	// workCallbacks is the outcome callbacks that applications have deferred.
+	workCallbacks
 	// workTimers is probes, resends, requested attempts, expiry and rerouting.
 	workTimers
 	// workAcknowledgements is the acknowledgements that the block sends.
@@ -42,6 +44,7 @@ var workLimits = [workClassCount]int{
 	workExecution:        24 << 20,
 	workWaiting:          8 << 20,
 	workSettlement:       16 << 20,
+	workCallbacks:        4 << 20,
 	workTimers:           8 << 20,
 	workAcknowledgements: 4 << 20,
 	workCleanup:          4 << 20,

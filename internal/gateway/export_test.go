@@ -2,10 +2,11 @@ package gateway
 
 import "testing"
 
-// SetMaxInboundChannels sets the limit until the end of t, which must not be parallel.
-func SetMaxInboundChannels(t *testing.T, limit uint64) {
-	maxInboundChannels = limit
-	t.Cleanup(func() { maxInboundChannels = maxChannels })
+// SetMaxOwnedChannels sets the limit until the end of t, which must not be parallel.
+func SetMaxOwnedChannels(t *testing.T, limit uint64) {
+	previous := maxOwnedChannels
+	maxOwnedChannels = limit
+	t.Cleanup(func() { maxOwnedChannels = previous })
 }
 
 // RetainedDigests is retainedDigests.

@@ -68,6 +68,10 @@ func runScript(ctx app.Context, commands []byte) (output []byte, err error) {
 			output = []byte(argument)
 		case "overflow":
 			output = make([]byte, ir.MaxResultSize+1)
+		case "await":
+			if ctx.Get(argument) == nil {
+				err = app.Deferf("key %s is not set", argument)
+			}
 		case "fail":
 			err = errors.New("scripted failure")
 		case "panic":
@@ -99,6 +103,10 @@ func (script) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 func (script) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
 	key := "outcome/" + message.ID.Destination + "/" + strconv.FormatUint(message.ID.Sequence, 10)
 	ctx.Set(key, slices.Concat(ctx.Get(key), []byte(outcome.Verdict.String()+":"), outcome.Result))
+	if commands, ok := strings.CutPrefix(string(message.Payload), "callback/"); ok {
+		_, err := runScript(ctx, []byte(commands))
+		return err
+	}
 	if string(message.Payload) == "callback_panic" {
 		panic("scripted panic")
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	// ObserveHistory, unless nil, is called with each applied block's decisions, which it must not
 	// keep or modify. It is for local metrics and may differ among replicas.
 	ObserveHistory func(current *registry.Registry, history *ir.History)
+	// ObservePanic, unless nil, is called with the value of an application's panic, on the panicking stack.
+	ObservePanic func(application string, value any)
 }
 
 // Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
@@ -84,7 +86,11 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		producerExpiries: store.Queue("producers"),
 	}
 	for _, handlers := range config.Applications {
-		g.applications[handlers.Name()] = newApplication(handlers, store)
+		linked, err := newApplication(handlers, store)
+		if err != nil {
+			return nil, err
+		}
+		g.applications[linked.name] = linked
 	}
 	if err := g.loadState(); err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 		result.Err = g.retryMessage(client, operation)
 	case *ir.Archive:
 		result.Err = g.moveArchiveCursor(client, operation.Index)
+	case *ir.DeleteChannel:
+		result.Err = g.deleteChannel(client, operation)
 	case *ir.DetachArchive:
 		result.Err = g.removeArchiveCursor(client)
 	case *ir.AdvanceStream:

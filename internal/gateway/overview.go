@@ -10,8 +10,8 @@ import (
 
 const (
 	// releaseSlack is how long relayers may take to bring a cursor back, beyond the link's delays.
-	releaseSlack       = 15 * ir.Second
-	maxStalledChannels = 1000
+	releaseSlack      = 15 * ir.Second
+	maxListedChannels = 1000
 )
 
 // GetOverview implements inspect.Gateway.
@@ -25,7 +25,10 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Totals:          g.state.Totals,
 		Refusals:        maps.Clone(g.state.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,
-		StalledChannels: g.listStalledChannels(maxStalledChannels),
+		StalledChannels: g.listStalledChannels(maxListedChannels),
+		ClosedChannels:  g.listClosedChannels(maxListedChannels),
+		Applications:    g.listApplications(),
+		DeferredStreams: g.listDeferredStreams(),
 		History: inspect.History{
 			First: g.history.First(), Next: g.history.Next(), Bytes: g.history.Size(),
 			ArchiveCursor: g.state.ArchiveCursor, LimitBytes: g.getHistoryLimit(),

@@ -6,22 +6,9 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge"
-	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
-
-func TestChannelBeyondTheSourcesLimitFailsAndOthersContinue(t *testing.T) {
-	gateway.SetMaxInboundChannels(t, 2)
-	f := newSeededFixture(t, 1)
-	executed := append(f.alpha.Send(2, newOrderedSend("first")), f.alpha.Send(2, newOrderedSend("second"))...)
-	refused := f.alpha.Send(1, newOrderedSend("third"))
-	executed = slices.Concat(executed, f.alpha.Send(1, newOrderedSend("first")), f.alpha.Send(1, newSend(beta)), f.hub.Send(1, newOrderedSend("third")))
-	f.Finish(ir.Minute)
-	f.expectVerdict(ir.VerdictExecuted, executed...)
-	f.expectVerdict(ir.VerdictPolicyRefused, refused...)
-	expectEqual(t, "the refusal count", f.countRefusals(beta, ir.CodeBacklogFull), 1)
-}
 
 func TestFullResultQuotaDelaysMessagesAndLosesNone(t *testing.T) {
 	for name, send := range map[string]*ir.Send{"unordered": newSend(beta), "ordered": newOrderedSend("c")} {

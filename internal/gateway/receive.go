@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -40,10 +39,11 @@ type inStream struct {
 	SourceSettled uint64
 	// Results holds the sequences whose result is stored, until the source has settled them.
 	Results sequenceSet
-	// ResultBytes is the size of those results, and ChannelCount the number of stored ordered channels.
+	// ResultBytes is the size of those results, and ChannelCount the number of channelV1 records.
 	ResultBytes, ChannelCount uint64
 	Pending                   []*pendingAcknowledgement
-	// EarlyBytes is the size of the packets that wait for a predecessor.
+	Waiting                   waitingSets
+	// EarlyBytes is the size of the packets that wait on a channelV1.
 	EarlyBytes uint64
 	// HighestDecided is the highest sequence with a verdict.
 	HighestDecided uint64
@@ -131,17 +131,7 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	if g.block.historyErr != nil {
 		return g.block.historyErr
 	}
-	if header.ChannelSequence > 0 {
-		return g.receiveOrdered(stream, packet, header)
-	}
-	failure := g.findFailure(packet, header)
-	if failure == 0 {
-		if err := g.checkResultQuota(stream, header.ID.Sequence); err != nil {
-			return err
-		}
-	}
-	g.decide(stream, packet, header, failure)
-	return nil
+	return g.receiveUndecided(stream, packet, header)
 }
 
 // checkResultQuota says whether a message may execute and store a result. The source releases results
@@ -170,18 +160,17 @@ func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 	return 0
 }
 
-// decide gives an undecided message its one outcome: failure, or if that is 0, its execution.
-func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, failure ir.Verdict) {
+// decide gives an undecided message its one outcome.
+func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
 	sequence := header.ID.Sequence
-	outcome := ir.Outcome{Verdict: failure}
-	if failure == 0 {
-		outcome = g.execute(packet, header)
+	if outcome.Verdict.IsExecuted() {
 		g.state.Totals.Executed++
 	} else {
 		g.state.Totals.Failed++
 	}
 	stream.span.add(sequence, stream.Decided.Watermark)
 	stream.Decided.add(sequence, outcome.Verdict)
+	g.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
 		stream.ResultBytes += resultOverhead + uint64(len(outcome.Result))
@@ -205,17 +194,6 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 		Verdict:       outcome.Verdict,
 		EvidenceBytes: uint32(packet.GetEvidenceSize()),
 	})
-}
-
-func (g *Gateway) execute(packet *ir.Packet, header *ir.Header) ir.Outcome {
-	application := g.applications[header.ID.Application]
-	result, _, err := g.runHandler(application, ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
-		return application.handlers.OnMessage(ctx, g.newMessage(header, packet.Payload))
-	})
-	if err != nil {
-		return ir.Outcome{Verdict: ir.VerdictApplicationError, Result: []byte(ir.TruncateText(err.Error(), ir.MaxResultSize))}
-	}
-	return ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}
 }
 
 // loadOutcome returns the outcome of sequence, without its result once the source has settled it.

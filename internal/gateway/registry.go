@@ -42,8 +42,8 @@ func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
 			version, registry.RulesVersion)
 	}
 	for _, record := range current.Records().Applications {
-		if g.applications[record.Name] == nil {
-			return ir.Errorf(ir.CodeInvalidRevision, "the registry has application %q, which is not linked into this binary", record.Name)
+		if err := g.checkApplicationSupport(&record); err != nil {
+			return err
 		}
 	}
 	return g.config.Protocols.CheckRegistry(current)
@@ -53,6 +53,7 @@ func (g *Gateway) setRegistry(current *registry.Registry) {
 	g.registry, g.ledger = current, current.GetLedger(g.config.Ledger)
 	g.limits = g.ledger.Limits.WithDefaults()
 	g.sharedRegistry.Store(current)
+	g.attachApplications()
 }
 
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
@@ -88,6 +89,9 @@ func (g *Gateway) activateRegistry() {
 	}
 	before := g.registry
 	g.setRegistry(g.block.nextRegistry)
+	for _, application := range g.state.Applications {
+		application.MigrationError = ""
+	}
 	g.startIncarnations(before)
 	for _, link := range g.admission.links {
 		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys

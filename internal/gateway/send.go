@@ -9,13 +9,11 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxChannels bounds the ordered channels that one source opens.
-const maxChannels = 1 << 22
-
 // sendPlan is the sends of one operation or handler. They are checked and numbered, but not saved.
 type sendPlan struct {
-	sends []plannedSend
-	bytes uint64
+	sends           []plannedSend
+	newChannelCount uint64
+	bytes           uint64
 }
 
 type plannedSend struct {
@@ -24,12 +22,18 @@ type plannedSend struct {
 	header      ir.Header
 	payload     []byte
 	payloadHash ir.Hash
+	// channel is the record of an ordered message's channel before the message.
+	channel outChannel
 }
 
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
 func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
 	if err := g.checkSendLimits(plan, send, timeout); err != nil {
+		return ir.MessageID{}, err
+	}
+	application := g.applications[send.Application]
+	if err := g.checkCallbackQuota(application); err != nil {
 		return ir.MessageID{}, err
 	}
 	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application})
@@ -48,25 +52,27 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.messages.Next()}, Sender: sender, Channel: send.Channel,
 		Deadline: g.state.Time.Add(timeout), Policy: send.Policy,
 	}
-	predecessorGroup := group
-	if send.Ordered {
-		if header.ChannelSequence, predecessorGroup, err = g.findChannelEnd(stream, &header); err != nil {
-			return ir.MessageID{}, err
-		}
+	if version := application.state.Version; version > 1 {
+		header.Extension.ApplicationVersion = version
 	}
 	for index := range plan.sends {
-		if earlier := &plan.sends[index]; earlier.stream == stream {
+		if plan.sends[index].stream == stream {
 			header.ID.Sequence++
-			if send.Ordered && earlier.header.ChannelSequence > 0 && earlier.header.Channel == send.Channel {
-				header.ChannelSequence++
-				predecessorGroup = earlier.group
-			}
+		}
+	}
+	predecessorGroup := group
+	var channel outChannel
+	if send.Ordered {
+		if predecessorGroup, err = g.planOrderedSend(plan, stream, &header, &channel); err != nil {
+			return ir.MessageID{}, err
 		}
 	}
 	if predecessorGroup != nil && predecessorGroup != group {
 		group = stream.openChannelGroup(group, sender+"/"+send.Channel)
 	}
-	plan.sends = append(plan.sends, plannedSend{stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash})
+	plan.sends = append(plan.sends, plannedSend{
+		stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash, channel: channel,
+	})
 	plan.bytes += uint64(len(send.Payload))
 	return header.ID, nil
 }
@@ -93,27 +99,6 @@ func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Dura
 	return nil
 }
 
-func getOutChannelKey(header *ir.Header) []byte {
-	return addPrefix(prefixOutChannel, encodeChannel(header.ID.Stream, header.Sender, header.Channel))
-}
-
-// closedChannel is the next channel sequence of a channel that the source knows to be closed.
-const closedChannel = 0
-
-// findChannelEnd returns the next sequence of header's channel, and the group of the channel's last
-// message, or nil if that is settled.
-func (g *Gateway) findChannelEnd(stream *outStream, header *ir.Header) (uint64, *routeGroup, *ir.Error) {
-	next, lastSequence := uint64(1), uint64(0)
-	switch isKnown := decodeFields(g.store.Get(getOutChannelKey(header)), &next, &lastSequence); {
-	case next == closedChannel:
-		return 0, nil, ir.Errorf(ir.CodeChannelClosed, "a message on ordered channel %q has failed, which closed the channel; use a new channel name", header.Channel)
-	case !isKnown && g.state.ChannelCount >= maxChannels:
-		return 0, nil, ir.Errorf(ir.CodeBacklogFull, "%s has opened %d ordered channels, which is the limit; use an existing channel",
-			g.ledger.Name, maxChannels)
-	}
-	return next, stream.findGroup(lastSequence), nil
-}
-
 // commitSends saves the planned messages and makes their first attempts.
 func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
 	for index := range plan.sends {
@@ -135,12 +120,6 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	}
 	g.record = message.appendRecord(g.record[:0])
 	stream.messages.Append(g.record)
-	if header.ChannelSequence > 0 {
-		g.store.Set(getOutChannelKey(header), encodeFields(header.ChannelSequence+1, header.ID.Sequence))
-	}
-	if header.ChannelSequence == 1 {
-		g.state.ChannelCount++
-	}
 	if g.ledger.RateLimit > 0 {
 		g.state.SendBudget.add(-1)
 	}
@@ -148,6 +127,9 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	g.state.Totals.Saved++
 	packet := g.enqueueAttempt(stream, message, send.payloadHash, message.first)
 	g.recordSent(stream, message.sequence, packet.Digest)
+	if header.ChannelSequence > 0 {
+		g.commitOrderedSend(send, packet.Digest)
+	}
 	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
 	g.addToGroup(stream, group, message, header.Deadline)
 	g.testPreferredPath(stream, group)
@@ -179,6 +161,7 @@ func (s *outStream) getAttemptKind(sequence uint64, path ir.Path) ir.AttemptKind
 
 // repeatMessage makes a later attempt of message, unless the first link's outbox is full.
 func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) *ir.Error {
+	stream.cancelAfterFailure(message)
 	attempt.Kind = stream.getAttemptKind(message.sequence, attempt.Path)
 	if err := g.checkOutbound(attempt.Path[0], attempt.Kind); err != nil {
 		return err

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"slices"
 
-	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -89,20 +87,11 @@ func (g *Gateway) finishMessage(
 	if sequence < stream.messages.First() {
 		g.store.Delete(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
-	if header.ChannelSequence > 0 && !outcome.Verdict.IsExecuted() {
-		g.store.Set(getOutChannelKey(header), encodeFields(closedChannel, 0))
+	if header.ChannelSequence > 0 {
+		g.settleOrdered(header, outcome.Verdict)
 	}
 	g.state.BacklogBytes -= message.getSize()
 	g.state.Totals.Settled++
 	g.emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
-
-	application := g.applications[stream.Stream.Application]
-	outcome.Result = bytes.Clone(outcome.Result)
-	if _, _, err := g.runHandler(application, 0, func(ctx app.Context) ([]byte, error) {
-		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, header.ID.Sequence),
-			g.newMessage(header, message.payload), outcome)
-	}); err != nil {
-		g.state.Totals.CallbackErrors++
-		g.logRefusal(ir.Refusal{Err: *ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err), ID: header.ID, Count: 1})
-	}
+	g.runCallback(&callback{header: *header, outcome: outcome, payload: message.payload})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -27,8 +28,13 @@ type state struct {
 	Inbound    []*inboundLink
 	OutStreams []*outStream
 	InStreams  []*inStream
-	// Draining lists the keys of the channels whose waiting messages may be decidable.
+	// Draining lists the keys of the channelV1 records whose waiting messages may be decidable.
 	Draining [][]byte
+	// EarlyBytes has, per source, the size of the messages that wait for a predecessor.
+	EarlyBytes map[ir.LedgerID]*share.Quota
+	// OwnedChannels counts the outChannel records.
+	OwnedChannels share.Quota
+	Applications  map[string]*applicationState
 
 	BacklogBytes, ProducerCount, ChannelCount uint64
 	SendBudget, RetryBudget                   tokenBucket
@@ -66,8 +72,26 @@ const (
 	prefixDigest      = 'd' // message: a digestRecord that fits in no queue
 	prefixResult      = 'r' // message: a result that the source may not have yet
 
+	prefixKeyspace       = 'A' // keyspace, name, the application's key after a migration
+	prefixClosedChannel  = 'O' // channel: its outChannel is closed
+	prefixWaiting        = 'W' // message: a waitingMessage
+	prefixDeferralReason = 'Y' // message: why its application has deferred it
+	prefixStall          = 'G' // channel: the number of its early messages, and since when it has had any
+	prefixSuccessor      = 'E' // channel, predecessor: the early message's sequence, the awaited channel sequence
+
 	prefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
 )
+
+// openEntry returns the value under key, and adds a zero one if there is none.
+func openEntry[K comparable, V any](entries *map[K]*V, key K) *V {
+	if *entries == nil {
+		*entries = map[K]*V{}
+	}
+	if (*entries)[key] == nil {
+		(*entries)[key] = new(V)
+	}
+	return (*entries)[key]
+}
 
 // appendOrdered appends value so that byte order is numeric order.
 func appendOrdered(key []byte, value uint64) []byte { return binary.BigEndian.AppendUint64(key, value) }

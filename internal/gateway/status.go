@@ -120,9 +120,7 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	status.HighestDecided = max(stream.HighestDecided, stream.Decided.Watermark)
 	status.Outcome = g.loadOutcome(stream, id.Sequence)
 	if status.Outcome.Verdict == 0 {
-		if packet, header := g.loadEarly(id.Stream, id.Sequence); packet != nil {
-			status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(id.Stream, header.Sender, header.Channel)).next
-		}
+		g.describeWaiting(stream, id.Sequence, status)
 		return candidate
 	}
 	status.RetainedDigest, _ = stream.Digests.get(id.Sequence)

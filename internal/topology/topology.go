@@ -40,12 +40,13 @@ type Ledger struct {
 
 // Limits has the fields of registry.Limits.
 type Limits struct {
-	PayloadBytes uint64 `yaml:"payload_bytes" json:"payload_bytes,omitempty"`
-	BacklogBytes uint64 `yaml:"backlog_bytes" json:"backlog_bytes,omitempty"`
-	OutboxBytes  uint64 `yaml:"outbox_bytes" json:"outbox_bytes,omitempty"`
-	EarlyBytes   uint64 `yaml:"early_bytes" json:"early_bytes,omitempty"`
-	HistoryBytes uint64 `yaml:"history_bytes" json:"history_bytes,omitempty"`
-	EventBytes   uint64 `yaml:"event_bytes" json:"event_bytes,omitempty"`
+	PayloadBytes  uint64 `yaml:"payload_bytes" json:"payload_bytes,omitempty"`
+	BacklogBytes  uint64 `yaml:"backlog_bytes" json:"backlog_bytes,omitempty"`
+	OutboxBytes   uint64 `yaml:"outbox_bytes" json:"outbox_bytes,omitempty"`
+	EarlyBytes    uint64 `yaml:"early_bytes" json:"early_bytes,omitempty"`
+	DeferredBytes uint64 `yaml:"deferred_bytes" json:"deferred_bytes,omitempty"`
+	HistoryBytes  uint64 `yaml:"history_bytes" json:"history_bytes,omitempty"`
+	EventBytes    uint64 `yaml:"event_bytes" json:"event_bytes,omitempty"`
 }
 
 // Link describes a bidirectional link.

@@ -74,6 +74,7 @@ func mapLimits(limits *registry.Limits) map[string]*uint64 {
 	return map[string]*uint64{
 		"payload-bytes": &limits.PayloadBytes, "backlog-bytes": &limits.BacklogBytes, "outbox-bytes": &limits.OutboxBytes,
 		"early-bytes": &limits.EarlyBytes, "history-bytes": &limits.HistoryBytes, "event-bytes": &limits.EventBytes,
+		"deferred-bytes": &limits.DeferredBytes,
 	}
 }
 

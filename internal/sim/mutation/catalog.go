@@ -48,14 +48,14 @@ func List() []Mutation {
 			},
 			Edit{
 				Path: "internal/gateway/apply.go",
-				Old:  "if len(g.state.Draining) > 0 {",
-				New:  "if len(g.state.Draining)+len(g.verified) > 0 {",
+				Old:  "len(g.state.Draining) > 0",
+				New:  "len(g.state.Draining)+len(g.verified) > 0",
 			},
 			disableCondition(chain, "case", "index > 0 && hops[index-1].ReceivedAt != hop.Checkpoint.Time")),
 		newMutation("saved_before_final", getCheck(audit.RuleReportedBeforeFinal),
 			Edit{Path: "internal/ledger/pipeline.go", Old: "pending.block.Time.Add(r.config.FinalityDelay)", New: "pending.block.Time"}),
 		newMutation("skipped_gap", getCheck(audit.RuleExecutedOutOfOrder),
-			Edit{Path: "internal/gateway/channel.go", Old: "return g.storeEarly(stream, c, packet, header)", New: "c.next = position + 1"}),
+			disableCondition("internal/gateway/execute.go", "case", "predecessor == predecessorUndecided")),
 		newMutation("vote_on_old_disk", sim.CheckDigest,
 			Edit{
 				Path: "internal/ledger/recovery.go",
@@ -80,7 +80,7 @@ func List() []Mutation {
 			Edit{Path: "internal/ledger/clock.go", Old: "c.followMedian(low, high, now)",
 				New: "low, high = r.self.clock.wall.low, r.self.clock.wall.high\nc.clampToMedian(low, high)"}),
 		newMutation("refund_of_granted_loan", sim.CheckLending,
-			Edit{Path: "internal/gateway/settle.go", Old: "outcome.Result = bytes.Clone(outcome.Result)",
-				New: "if outcome.Result = bytes.Clone(outcome.Result); g.state.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}"}),
+			Edit{Path: "internal/gateway/settle.go", Old: "g.runCallback(",
+				New: "if g.state.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}\ng.runCallback("}),
 	}
 }

@@ -35,6 +35,7 @@ export const asLedger = asSparseObject({
     backlog_bytes: asUint,
     outbox_bytes: asUint,
     early_bytes: asUint,
+    deferred_bytes: asUint,
     history_bytes: asUint,
     event_bytes: asUint,
   }),

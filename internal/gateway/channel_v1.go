@@ -6,19 +6,34 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxDrainedPerBlock bounds the waiting messages that one block decides.
-const maxDrainedPerBlock = 1024
+// Rules version 1 ordered a channel by a counter at its destination, which was kept forever. This file
+// serves the blocks of that version, and the messages that were in flight when it ended.
 
-// maxInboundChannels bounds the channels stored per source. A source opens no more, so only its
-// stolen keys reach the limit. It is a variable for tests.
-var maxInboundChannels uint64 = maxChannels
+// maxChannelsV1 bounds the counters per source. A source opened no more, so only its stolen keys reach the limit.
+const maxChannelsV1 = 1 << 22
 
-// channel is the destination's side of an ordered channel.
-type channel struct {
+// isOrderedV1 reports whether header is that of an ordered message which names no predecessor.
+func isOrderedV1(header *ir.Header) bool {
+	return header.ChannelSequence > 0 && header.Extension.ApplicationVersion == 0
+}
+
+func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
+	switch {
+	case c.isClosed():
+		return ir.Errorf(ir.CodeChannelClosed,
+			"a message on ordered channel %q has failed, which closed the channel; use a new channel name", name)
+	case c.last == 0 && g.state.ChannelCount >= maxChannelsV1:
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%s has opened %d ordered channels, which is the limit; use an existing channel", g.ledger.Name, maxChannelsV1)
+	}
+	return nil
+}
+
+// channelV1 is the destination's side of an ordered channel.
+type channelV1 struct {
 	// name is the result of encodeChannel.
 	name []byte
 	// next is the channel sequence that may execute next. closedAt is the lowest that has failed, or 0.
@@ -28,46 +43,47 @@ type channel struct {
 	isStored              bool
 }
 
-func (g *Gateway) loadChannel(name []byte) *channel {
-	c := &channel{name: name, next: 1}
+func (g *Gateway) loadChannel(name []byte) *channelV1 {
+	c := &channelV1{name: name, next: 1}
 	c.isStored = decodeFields(g.store.Get(addPrefix(prefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
 	return c
 }
 
-func (g *Gateway) saveChannel(c *channel) {
+func (g *Gateway) saveChannel(c *channelV1) {
 	g.store.Set(addPrefix(prefixInChannel, c.name), encodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
 }
 
-func (c *channel) isClosedFor(channelSequence uint64) bool {
+func (c *channelV1) isClosedFor(channelSequence uint64) bool {
 	return c.closedAt != 0 && channelSequence > c.closedAt
 }
 
-func (c *channel) getEarlyKey(channelSequence uint64) []byte {
+func (c *channelV1) getEarlyKey(channelSequence uint64) []byte {
 	return appendOrdered(addPrefix(prefixEarlyIndex, c.name), channelSequence)
 }
 
-// receiveOrdered decides an undecided ordered message, or stores it until its predecessors have executed.
-func (g *Gateway) receiveOrdered(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
+// receiveOrderedV1 is tryDecision for a message of isOrderedV1. It stores an early message itself.
+func (g *Gateway) receiveOrderedV1(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
 	c := g.loadChannel(encodeChannel(stream.Stream, header.Sender, header.Channel))
 	if !c.isStored {
-		if g.countChannels(stream.Stream.Source) >= maxInboundChannels {
+		if g.countChannels(stream.Stream.Source) >= maxChannelsV1 {
 			// The count never falls, so no message of this channel will execute and the failure needs no record.
-			g.decide(stream, packet, header, cmp.Or(g.findFailure(packet, header), ir.VerdictPolicyRefused))
-			return ir.Errorf(ir.CodeBacklogFull, "the source has opened %d ordered channels, which is the limit; use an existing channel",
-				maxInboundChannels)
+			verdict := cmp.Or(g.findFailure(packet, header), ir.VerdictPolicyRefused)
+			g.decide(stream, packet, header, ir.Outcome{Verdict: verdict})
+			return 0, ir.Errorf(ir.CodeBacklogFull,
+				"the source has opened %d ordered channels, which is the limit; use an existing channel", maxChannelsV1)
 		}
 		stream.ChannelCount++
 	}
 	if c.waiting > 0 {
 		g.removeEarly(stream, c, header.ChannelSequence) // a newer attempt has fresher evidence
 	}
-	err := g.orderMessage(stream, c, packet, header)
+	reason, err := g.orderMessage(stream, c, packet, header)
 	g.saveChannel(c)
 	isSameChannel := func(name []byte) bool { return bytes.Equal(name, c.name) }
 	if _, ok := g.findDrainable(c); ok && !slices.ContainsFunc(g.state.Draining, isSameChannel) {
 		g.state.Draining = append(g.state.Draining, c.name)
 	}
-	return err
+	return reason, err
 }
 
 func (g *Gateway) countChannels(source ir.LedgerID) (count uint64) {
@@ -79,29 +95,34 @@ func (g *Gateway) countChannels(source ir.LedgerID) (count uint64) {
 	return count
 }
 
-func (g *Gateway) orderMessage(stream *inStream, c *channel, packet *ir.Packet, header *ir.Header) *ir.Error {
+func (g *Gateway) orderMessage(
+	stream *inStream, c *channelV1, packet *ir.Packet, header *ir.Header,
+) (waitReason, *ir.Error) {
 	position := header.ChannelSequence
 	failure := g.findFailure(packet, header)
-	switch {
-	case position < c.next || position == c.closedAt:
-		return ir.Errorf(ir.CodeDuplicateMessage, "another message has taken sequence %d of channel %q", position, header.Channel)
-	case c.isClosedFor(position):
+	switch isTaken := position < c.next || position == c.closedAt; {
+	case isTaken && g.hasRulesV1():
+		return 0, ir.Errorf(ir.CodeDuplicateMessage, "another message has taken sequence %d of channel %q",
+			position, header.Channel)
+	case isTaken || c.isClosedFor(position):
 		failure = ir.VerdictChannelClosed
+		c.closedAt = min(cmp.Or(c.closedAt, position), position)
 	case failure != 0:
 		c.closedAt = position
 	case position > c.next:
-		return g.storeEarly(stream, c, packet, header)
+		return 0, g.storeEarly(stream, c, packet, header)
 	default:
-		if err := g.checkResultQuota(stream, header.ID.Sequence); err != nil {
-			return err
+		reason, err := g.tryExecution(stream, packet, header)
+		if reason == 0 && err == nil {
+			c.next++
 		}
-		c.next++
+		return reason, err
 	}
-	g.decide(stream, packet, header, failure)
-	return nil
+	g.decide(stream, packet, header, ir.Outcome{Verdict: failure})
+	return 0, nil
 }
 
-func (g *Gateway) storeEarly(stream *inStream, c *channel, packet *ir.Packet, header *ir.Header) *ir.Error {
+func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, header *ir.Header) *ir.Error {
 	key := getMessageKey(prefixEarly, stream.Stream, header.ID.Sequence)
 	if g.store.Get(key) != nil {
 		return ir.Errorf(ir.CodeDuplicateMessage, "a different message with this identity waits for its predecessor")
@@ -129,7 +150,7 @@ func (g *Gateway) storeEarly(stream *inStream, c *channel, packet *ir.Packet, he
 }
 
 // removeEarly drops the message that waits at channelSequence, if there is one.
-func (g *Gateway) removeEarly(stream *inStream, c *channel, channelSequence uint64) {
+func (g *Gateway) removeEarly(stream *inStream, c *channelV1, channelSequence uint64) {
 	var sequence, size uint64
 	if !decodeFields(g.store.Get(c.getEarlyKey(channelSequence)), &sequence, &size) {
 		return
@@ -157,7 +178,7 @@ func (g *Gateway) loadEarly(stream ir.Stream, sequence uint64) (*ir.Packet, ir.H
 }
 
 // findDrainable returns the sequence of a waiting message that is next, or behind a failure.
-func (g *Gateway) findDrainable(c *channel) (sequence uint64, ok bool) {
+func (g *Gateway) findDrainable(c *channelV1) (sequence uint64, ok bool) {
 	if c.waiting == 0 {
 		return 0, false
 	}
@@ -172,15 +193,16 @@ func (g *Gateway) findDrainable(c *channel) (sequence uint64, ok bool) {
 	return sequence, ok
 }
 
-// drainChannels decides waiting messages whose turn has come. A channel with more of them goes to
+// drainChannelsV1 decides waiting messages whose turn has come. A channel with more of them goes to
 // the end of the list.
-func (g *Gateway) drainChannels() {
-	for budget := maxDrainedPerBlock; budget > 0 && len(g.state.Draining) > 0; {
+func (g *Gateway) drainChannelsV1() {
+	for budget := maxDrainedPerBlock; budget > 0 && len(g.state.Draining) > 0 && !g.work.isSpent(); {
 		c := g.loadChannel(g.state.Draining[0])
 		g.state.Draining = g.state.Draining[1:]
-		stream := g.inStreams[readStream(wire.NewReader(c.name))]
+		id, _, _ := decodeChannel(c.name)
+		stream := g.inStreams[id]
 		sequence, ok := g.findDrainable(c)
-		for ; ok && budget > 0; budget-- {
+		for ; ok && budget > 0 && !g.work.isSpent(); budget-- {
 			g.drainMessage(stream, c, sequence)
 			sequence, ok = g.findDrainable(c)
 		}
@@ -191,41 +213,34 @@ func (g *Gateway) drainChannels() {
 	}
 }
 
-// drainMessage checks a waiting message's chain again, because a key may have been revoked since.
-func (g *Gateway) drainMessage(stream *inStream, c *channel, sequence uint64) {
+func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) {
 	packet, header := g.loadEarly(stream.Stream, sequence)
 	g.removeEarly(stream, c, header.ChannelSequence)
-	if stream.Decided.get(sequence) != 0 {
+	if stream.Decided.get(sequence) != 0 || stream.Waiting.getReason(sequence) != 0 {
 		return
 	}
-	g.block.batch.AddPacket(packet)
-	g.block.batch.Verify()
-	_, err := g.block.batch.CheckChain(packet, g.config.Ledger)
+	var reason waitReason
+	err := g.checkStoredPacket(packet, &header)
 	if err == nil {
-		err = g.orderMessage(stream, c, packet, &header)
+		reason, err = g.orderMessage(stream, c, packet, &header)
+	}
+	if reason != 0 {
+		err = g.storeWaiting(stream, packet, &header, reason, g.state.Time)
 	}
 	if err != nil {
 		g.refusePacket(packet, header.ID, err)
 	}
 }
 
-func readStream(reader *wire.Reader) ir.Stream {
-	return ir.Stream{Source: ir.ReadLedgerID(reader), Destination: ir.ReadLedgerID(reader), Application: ir.ReadName(reader)}
+func (g *Gateway) describeChannelV1(name []byte) inspect.StalledChannel {
+	c := g.loadChannel(name)
+	stalled := inspect.StalledChannel{WaitsFor: c.next, Waiting: c.waiting, Since: ir.Time(c.stalledSince)}
+	stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
+	return stalled
 }
 
-func (g *Gateway) listStalledChannels(limit int) []inspect.StalledChannel {
-	var names [][]byte
-	g.store.Scan([]byte{prefixStalled}, []byte{prefixStalled + 1}, func(key, _ []byte) bool {
-		names = append(names, bytes.Clone(key[1:]))
-		return len(names) < limit
-	})
-	stalled := make([]inspect.StalledChannel, len(names))
-	for index, name := range names {
-		c, reader := g.loadChannel(name), wire.NewReader(name)
-		stalled[index] = inspect.StalledChannel{
-			Stream: readStream(reader), Sender: ir.ReadName(reader), Channel: ir.ReadName(reader),
-			WaitsFor: c.next, Waiting: c.waiting, Since: ir.Time(c.stalledSince),
-		}
+func (g *Gateway) describeEarlyV1(stream ir.Stream, sequence uint64, status *inspect.DestinationStatus) {
+	if packet, header := g.loadEarly(stream, sequence); packet != nil {
+		status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(stream, header.Sender, header.Channel)).next
 	}
-	return stalled
 }

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// callback is the input of an OnOutcome handler.
+type callback struct {
+	// owner is charged for the handler's sends.
+	owner   string
+	header  ir.Header
+	outcome ir.Outcome
+	payload []byte
+}
+
+func (c *callback) encodeRecord() []byte {
+	record := wire.AppendBytes(wire.AppendBytes(nil, c.owner), c.header.Append(nil))
+	return append(c.outcome.Append(record), c.payload...)
+}
+
+func decodeCallback(record []byte) *callback {
+	reader := wire.NewReader(record)
+	owner := string(reader.Blob())
+	header, err := ir.DecodeHeader(reader.Blob())
+	checkStored(err)
+	outcome := ir.Outcome{Verdict: ir.ReadAnyVerdict(reader), Result: reader.Blob()}
+	decoded := &callback{owner: owner, header: header, outcome: outcome, payload: reader.Rest()}
+	checkStored(reader.Finish())
+	return decoded
+}
+
+// runCallback calls OnOutcome of a settled message. It returns false if the application defers the
+// call, which then waits in a queue of its own: the room that it waits for may be the backlog's.
+func (g *Gateway) runCallback(call *callback) bool {
+	application := g.applications[call.header.ID.Application]
+	_, _, err := g.runHandler(application, 0, func(ctx app.Context) ([]byte, error) {
+		outcome := ir.Outcome{Verdict: call.outcome.Verdict, Result: bytes.Clone(call.outcome.Result)}
+		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, call.header.ID.Sequence),
+			g.newMessage(&call.header, call.payload), outcome)
+	})
+	switch {
+	case err == nil:
+	case g.acceptDeferral(application, err):
+		record := call.encodeRecord()
+		g.work.addWork(keyWork + len(record))
+		application.callbacks.Append(record)
+		application.state.Deferrals.Callbacks.addItem(g.state.Time)
+		return false
+	default:
+		g.state.Totals.CallbackErrors++
+		refusal := ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err)
+		g.logRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1})
+	}
+	return true
+}
+
+func (g *Gateway) retryDeferredCallbacks() {
+	defer g.work.setClass(g.work.setClass(workCallbacks))
+	for application := range g.rotateApplications() {
+		queue, schedule := application.callbacks, &application.state.Deferrals.Callbacks
+		schedule.runPass(g.state.Time, &g.work, func() bool {
+			record := bytes.Clone(queue.Read(queue.First()))
+			g.work.addWork(messageWork + len(record))
+			queue.Release(queue.First() + 1)
+			schedule.Count--
+			return g.runCallback(decodeCallback(record))
+		})
+	}
+}
+
+// checkCallbackQuota refuses new messages of an application while its deferred callbacks exceed the
+// limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
+func (g *Gateway) checkCallbackQuota(application *application) *ir.Error {
+	if application.state.Deferrals.Callbacks.Count == 0 || g.work.class == workCallbacks ||
+		application.callbacks.Size() < g.limits.DeferredBytes {
+		return nil
+	}
+	return ir.Errorf(ir.CodeBacklogFull, "application %q has deferred %d bytes of outcome callbacks, the limit is %d",
+		application.name, application.callbacks.Size(), g.limits.DeferredBytes)
+}

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// tryDecision decides a verified, undecided message, or returns either why it waits or why the attempt is dropped.
+func (g *Gateway) tryDecision(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
+	if isOrderedV1(header) {
+		return g.receiveOrderedV1(stream, packet, header)
+	}
+	failure := g.findFailure(packet, header)
+	switch predecessor := stream.getPredecessorState(header, &packet.Attempt); {
+	case predecessor == predecessorFailed:
+		failure = ir.VerdictChannelClosed
+	case failure != 0:
+	case predecessor == predecessorUndecided:
+		return waitPredecessor, nil
+	case predecessor == predecessorUnconfirmed:
+		return 0, ir.Errorf(ir.CodeSequenceGap,
+			"the digest of the predecessor with sequence %d is not retained; the source will resend the message",
+			header.Extension.Predecessor)
+	default:
+		return g.tryExecution(stream, packet, header)
+	}
+	g.decide(stream, packet, header, ir.Outcome{Verdict: failure})
+	return 0, nil
+}
+
+// tryExecution is tryDecision for a message that no rule fails or holds back.
+func (g *Gateway) tryExecution(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
+	if err := g.checkResultQuota(stream, header.ID.Sequence); err != nil {
+		return 0, err
+	}
+	if g.work.class == workExecution && g.work.isSpent() { // a loop over waiting messages checks its own budget
+		return waitBudget, nil
+	}
+	application := g.applications[header.ID.Application]
+	result, _, err := g.runHandler(application, ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
+		if version := header.GetApplicationVersion(); version > application.state.Version {
+			return nil, app.Deferf("the message is from version %d of the application, and %s still runs version %d",
+				version, g.ledger.Name, application.state.Version)
+		}
+		return application.handlers.OnMessage(ctx, g.newMessage(header, packet.Payload))
+	})
+	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}
+	if err != nil {
+		if g.acceptDeferral(application, err) {
+			return waitApplication, nil
+		}
+		text := ir.TruncateText(err.Error(), ir.MaxResultSize)
+		outcome = ir.Outcome{Verdict: ir.VerdictApplicationError, Result: []byte(text)}
+	}
+	g.decide(stream, packet, header, outcome)
+	return 0, nil
+}

@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// maxOwnedChannels bounds the channel records of one client or application on a source. Owners share no
+// limit, so none can use up another's channels. It is a variable for tests.
+var maxOwnedChannels uint64 = 1 << 20
+
+// outChannel is a source's record of an ordered channel that has unsettled messages or is closed. Any
+// other channel needs none: all of its messages have executed, so the next one has no predecessor to wait for.
+type outChannel struct {
+	// name is the result of encodeChannel.
+	name  []byte
+	owner string
+	// next is the next channel sequence, or 0 if the channel is closed. last is a stream sequence: that
+	// of the last message, or of the first failed one if the channel is closed.
+	next, last uint64
+	// isCounted is set if the record counts against its owner. One of rules version 1 does not, and lacks
+	// the other fields. Messages of that version are never in unsettledCount.
+	isCounted      bool
+	unsettledCount uint64
+	lastDigest     ir.Hash
+}
+
+func (c *outChannel) isClosed() bool { return c.next == 0 }
+
+func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
+	c := outChannel{name: encodeChannel(stream, sender, channel), owner: sender, next: 1}
+	if sender == "" {
+		c.owner = "application/" + stream.Application
+	}
+	if record := g.store.Get(addPrefix(prefixOutChannel, c.name)); record != nil {
+		reader := wire.NewReader(record)
+		c.next, c.last = reader.Uint(), reader.Uint()
+		if c.isCounted = reader.Remaining() > 0; c.isCounted {
+			c.unsettledCount, c.lastDigest = reader.Uint(), reader.Hash()
+		}
+		checkStored(reader.Finish())
+	}
+	return c
+}
+
+func (g *Gateway) saveOutChannel(c *outChannel) {
+	record := wire.AppendUint(wire.AppendUint(make([]byte, 0, 64), c.next), c.last)
+	if !g.hasRulesV1() {
+		record = append(wire.AppendUint(record, c.unsettledCount), c.lastDigest[:]...)
+		if !c.isCounted {
+			g.state.OwnedChannels.Add(c.owner, 1)
+		}
+	}
+	g.store.Set(addPrefix(prefixOutChannel, c.name), record)
+}
+
+func (g *Gateway) removeOutChannel(c *outChannel) {
+	g.store.Delete(addPrefix(prefixOutChannel, c.name))
+	if c.isCounted {
+		g.state.OwnedChannels.Release(c.owner, 1)
+	}
+}
+
+// planOrderedSend loads c and sets the channel's part of header. It returns the group of the
+// predecessor, or nil if that is settled.
+func (g *Gateway) planOrderedSend(
+	plan *sendPlan, stream *outStream, header *ir.Header, c *outChannel,
+) (*routeGroup, *ir.Error) {
+	var group *routeGroup
+	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
+		*c, group = earlier.channel, earlier.group
+		c.addMessage(&earlier.header, ir.HashMessage(g.network, earlier.header.Append(nil), earlier.payloadHash))
+		c.isCounted = true
+	} else {
+		*c = g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
+		if err := g.checkOutChannel(plan, c, header); err != nil {
+			return nil, err
+		}
+		group = stream.findGroup(c.last)
+		if !c.isCounted && !g.hasRulesV1() {
+			plan.newChannelCount++
+			g.convertOutChannelV1(stream, c, group != nil)
+		}
+	}
+	header.ChannelSequence = c.next
+	if !g.hasRulesV1() {
+		header.Extension = ir.HeaderExtension{
+			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: c.lastDigest,
+		}
+	}
+	return group, nil
+}
+
+// findChannelEnd returns the plan's last message on an ordered channel, or nil.
+func (p *sendPlan) findChannelEnd(stream *outStream, channel string) *plannedSend {
+	for index := len(p.sends) - 1; index >= 0; index-- {
+		earlier := &p.sends[index]
+		if earlier.stream == stream && earlier.header.ChannelSequence > 0 && earlier.header.Channel == channel {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// convertOutChannelV1 completes a record of rules version 1, or resets it if its channel is idle.
+func (g *Gateway) convertOutChannelV1(stream *outStream, c *outChannel, isUnsettled bool) {
+	if isUnsettled {
+		c.lastDigest, _ = g.findSentDigest(stream, c.last)
+	} else {
+		c.next, c.last = 1, 0
+	}
+}
+
+func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Header) *ir.Error {
+	switch {
+	case g.hasRulesV1():
+		return g.checkOutChannelV1(c, header.Channel)
+	case c.isClosed():
+		failed := "a message"
+		if c.last > 0 {
+			failed = g.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last})
+		}
+		return ir.Errorf(ir.CodeChannelClosed,
+			"%s has failed, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
+			failed, header.Channel)
+	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
+		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
+			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`", c.owner, maxOwnedChannels)
+	}
+	return nil
+}
+
+func (c *outChannel) addMessage(header *ir.Header, digest ir.Hash) {
+	c.next, c.last, c.lastDigest = header.ChannelSequence+1, header.ID.Sequence, digest
+	c.unsettledCount++
+}
+
+func (g *Gateway) commitOrderedSend(send *plannedSend, digest ir.Hash) {
+	if g.hasRulesV1() && send.header.ChannelSequence == 1 {
+		g.state.ChannelCount++
+	}
+	send.channel.addMessage(&send.header, digest)
+	g.saveOutChannel(&send.channel)
+}
+
+// settleOrdered closes the channel of a failed message, and forgets one whose messages have all executed.
+func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
+	if isOrderedV1(header) && verdict.IsExecuted() {
+		return
+	}
+	c := g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
+	if !isOrderedV1(header) {
+		c.unsettledCount--
+	}
+	switch {
+	case verdict.IsExecuted():
+	case g.hasRulesV1():
+		c.next, c.last = 0, 0
+	case c.isClosed():
+		c.last = min(c.last, header.ID.Sequence)
+	default:
+		c.next, c.last = 0, header.ID.Sequence
+		g.store.Set(addPrefix(prefixClosedChannel, c.name), []byte{1})
+	}
+	if c.isClosed() || c.unsettledCount > 0 {
+		g.saveOutChannel(&c)
+	} else {
+		g.removeOutChannel(&c)
+	}
+}
+
+// cancelAfterFailure allows only cancel attempts of a message whose predecessor has failed. The
+// destination may have executed another message under that ID, and may have released its digest.
+// A deliver attempt whose watermark covers its predecessor therefore proves that the predecessor executed.
+func (s *outStream) cancelAfterFailure(message *savedMessage) {
+	predecessor := message.decodeHeader().Extension.Predecessor
+	if verdict := s.Settled.get(predecessor); verdict != 0 && !verdict.IsExecuted() {
+		s.Cancelled.Add(message.sequence)
+	}
+}
+
+// deleteChannel removes the record of a closed channel, whose name is then free. It waits for every
+// outcome, because an undecided message could otherwise execute after a later one with the same channel name.
+func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteChannel) *ir.Error {
+	if operation.Sender != client.Name && !client.Administrator {
+		return ir.Errorf(ir.CodeUnauthorized, "only its sender or an administrator may delete a channel")
+	}
+	stream := ir.Stream{Source: g.config.Ledger, Destination: operation.Destination, Application: operation.Application}
+	c := g.loadOutChannel(stream, operation.Sender, operation.Channel)
+	g.work.addWork(messageWork)
+	switch {
+	case !c.isClosed():
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has no closed channel %q of application %q to %s",
+			cmp.Or(operation.Sender, g.ledger.Name), operation.Channel, stream.Application,
+			g.registry.GetLedgerName(stream.Destination))
+	case c.unsettledCount > 0:
+		return ir.Errorf(ir.CodeInvalidArgument, "channel %q has %d unsettled messages; delete it once they have settled",
+			operation.Channel, c.unsettledCount)
+	case g.outStreams[stream].Settled.Watermark < g.outStreams[stream].UnboundThrough:
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"the stream has unsettled messages from before the upgrade; delete the channel once they have settled")
+	}
+	g.removeOutChannel(&c)
+	g.store.Delete(addPrefix(prefixClosedChannel, c.name))
+	g.emit(&event.Event{
+		Kind: event.ChannelDeleted, ID: ir.MessageID{Stream: stream, Sequence: c.last},
+		Message: event.Message{Sender: operation.Sender, Channel: operation.Channel},
+	})
+	return nil
+}
+
+func (g *Gateway) listClosedChannels(limit int) []inspect.ClosedChannel {
+	return listChannels(g.store, prefixClosedChannel, limit, func(name []byte) (closed inspect.ClosedChannel) {
+		closed.Stream, closed.Sender, closed.Channel = decodeChannel(name)
+		closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
+		return closed
+	})
+}

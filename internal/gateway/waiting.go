@@ -1,0 +1,226 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// maxDrainedPerBlock bounds the waiting messages that one loop of a block decides.
+	maxDrainedPerBlock = 1024
+	// hopWork is the work of checking a stored hop again. Packets of one batch share its signature checks.
+	hopWork = messageWork
+)
+
+// waitReason says why a verified message is still undecided. Zero means that it does not wait.
+type waitReason uint8
+
+const (
+	// waitPredecessor is an early message: it follows an undecided one on an ordered channel.
+	waitPredecessor waitReason = 1 + iota
+	// waitApplication is a message that its application has deferred.
+	waitApplication
+	// waitBudget is a message for which the block had no work left.
+	waitBudget
+)
+
+// waitingSets is the in-memory index of a stream's waiting messages, so that a message which meets
+// none of them costs no key lookup. A waiting message is only a cache of an attempt: the source
+// repeats one that is dropped.
+type waitingSets struct {
+	// Early and Deferred hold the messages of waitPredecessor and waitApplication.
+	Early, Deferred sequenceSet
+	// Awaited holds the predecessors of Early.
+	Awaited sequenceSet
+	// Ready holds the messages to examine next, which include all of waitBudget.
+	Ready sequenceSet
+}
+
+func (w *waitingSets) getReason(sequence uint64) waitReason {
+	switch {
+	case w.Early.Contains(sequence):
+		return waitPredecessor
+	case w.Deferred.Contains(sequence):
+		return waitApplication
+	case w.Ready.Contains(sequence):
+		return waitBudget
+	}
+	return 0
+}
+
+// recheckAll schedules every waiting message, for verdicts that were added without a decision.
+func (w *waitingSets) recheckAll() {
+	w.Ready.Or(&w.Early.Bitmap)
+	w.Ready.Or(&w.Deferred.Bitmap)
+}
+
+// waitingMessage is a stored attempt. It counts size bytes against owner's share of a quota.
+type waitingMessage struct {
+	reason waitReason
+	owner  string
+	size   uint64
+	packet *ir.Packet
+	header ir.Header
+}
+
+// loadWaiting returns the waiting message with sequence, or nil.
+func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage {
+	reason := stream.Waiting.getReason(sequence)
+	if reason == 0 {
+		return nil
+	}
+	record := g.store.Get(getMessageKey(prefixWaiting, stream.Stream, sequence))
+	reader := wire.NewReader(record)
+	owner := string(reader.Blob())
+	packets, err := ir.DecodeBundle(g.network, reader.Rest())
+	checkStored(err)
+	header, err := ir.DecodeHeader(packets[0].Header)
+	checkStored(err)
+	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packets[0], header: header}
+}
+
+// getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
+func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
+	if reason != waitPredecessor {
+		return &g.applications[stream.Application].state.Deferrals.Bytes, g.limits.DeferredBytes
+	}
+	return openEntry(&g.state.EarlyBytes, stream.Source), g.limits.EarlyBytes
+}
+
+// storeWaiting keeps a verified message that has waited since the given time.
+func (g *Gateway) storeWaiting(
+	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
+) *ir.Error {
+	owner := header.Sender
+	if g.registry.GetClient(owner) == nil {
+		owner = "ledger/" + g.registry.GetLedgerName(header.ID.Source)
+	}
+	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
+	quota, limit := g.getWaitingQuota(stream.Stream, reason)
+	if !quota.Allows(owner, uint64(len(record)), limit) {
+		awaited := "application " + header.ID.Application
+		if reason == waitPredecessor {
+			awaited = "a predecessor"
+		}
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%d bytes from %s wait for %s, its share of the limit is %d; the source will resend the message",
+			quota.Used[owner], owner, awaited, quota.GetShare(owner, limit))
+	}
+	quota.Add(owner, uint64(len(record)))
+	sequence := header.ID.Sequence
+	g.store.Set(getMessageKey(prefixWaiting, stream.Stream, sequence), record)
+	switch reason {
+	case waitPredecessor:
+		stream.Waiting.Early.Add(sequence)
+		stream.Waiting.Awaited.Add(header.Extension.Predecessor)
+		g.getStalledChannel(header).addMessage(header, since)
+	case waitApplication:
+		stream.Waiting.Deferred.Add(sequence)
+		g.applications[header.ID.Application].state.Deferrals.Messages.addItem(g.state.Time)
+		g.storeDeferralReason(header.ID)
+	case waitBudget:
+		stream.Waiting.Ready.Add(sequence)
+	}
+	return nil
+}
+
+// removeWaiting undoes storeWaiting. It returns since when an early message's channel was stalled, or 0.
+func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stalledSince ir.Time) {
+	sequence := message.header.ID.Sequence
+	quota, _ := g.getWaitingQuota(stream.Stream, message.reason)
+	quota.Release(message.owner, message.size)
+	g.store.Delete(getMessageKey(prefixWaiting, stream.Stream, sequence))
+	stream.Waiting.Ready.Remove(sequence)
+	if stream.Waiting.Deferred.CheckedRemove(sequence) {
+		g.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
+		g.store.Delete(getMessageKey(prefixDeferralReason, stream.Stream, sequence))
+	}
+	if !stream.Waiting.Early.CheckedRemove(sequence) {
+		return 0
+	}
+	stream.Waiting.Awaited.Remove(message.header.Extension.Predecessor)
+	return g.getStalledChannel(&message.header).removeMessage(&message.header)
+}
+
+// receiveUndecided decides or stores a new attempt. It replaces a stored one, because its evidence is fresher.
+func (g *Gateway) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
+	since := g.state.Time
+	if stored := g.loadWaiting(stream, header.ID.Sequence); stored != nil {
+		since = cmp.Or(g.removeWaiting(stream, stored), since)
+	}
+	reason, err := g.tryDecision(stream, packet, header)
+	if reason == 0 {
+		return err
+	}
+	return g.storeWaiting(stream, packet, header, reason, since)
+}
+
+// checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.
+func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+	g.work.addWork(messageWork + len(packet.Payload) + hopWork*len(packet.Hops()))
+	g.block.batch.AddPacket(packet)
+	g.block.batch.Verify()
+	_, err := g.block.batch.CheckChain(packet, g.config.Ledger)
+	return cmp.Or(err, g.checkSourceRestored(header.ID.Source))
+}
+
+// resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.
+func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
+	message := g.loadWaiting(stream, sequence)
+	stream.Waiting.Ready.Remove(sequence)
+	var reason waitReason
+	err := g.checkStoredPacket(message.packet, &message.header)
+	if err == nil && stream.Decided.get(sequence) == 0 {
+		reason, err = g.tryDecision(stream, message.packet, &message.header)
+	}
+	if reason == message.reason {
+		if reason == waitApplication {
+			g.storeDeferralReason(message.header.ID)
+		}
+		return false
+	}
+	g.removeWaiting(stream, message)
+	if reason != 0 {
+		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.state.Time)
+	}
+	if err != nil {
+		g.refusePacket(message.packet, message.header.ID, err)
+	}
+	return true
+}
+
+// drainWaiting examines the waiting messages whose turn has come. The first stream rotates, so all share the budget.
+func (g *Gateway) drainWaiting() {
+	defer g.work.setClass(g.work.setClass(workWaiting))
+	g.retryDeferredMessages()
+	g.drainChannelsV1()
+	streams, remaining := g.state.InStreams, maxDrainedPerBlock
+	for offset := range streams {
+		stream := streams[(g.state.Height+uint64(offset))%uint64(len(streams))]
+		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.isSpent(); remaining-- {
+			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
+		}
+	}
+}
+
+// describeWaiting completes the status of an undecided message.
+func (g *Gateway) describeWaiting(stream *inStream, sequence uint64, status *inspect.DestinationStatus) {
+	message := g.loadWaiting(stream, sequence)
+	if message == nil {
+		g.describeEarlyV1(stream.Stream, sequence, status)
+		return
+	}
+	status.Packet = message.packet
+	switch message.reason {
+	case waitPredecessor:
+		status.BlockerSequence, status.WaitsFor = g.getStalledChannel(&message.header).findGap()
+	case waitApplication:
+		status.DeferralReason = string(g.store.Get(getMessageKey(prefixDeferralReason, stream.Stream, sequence)))
+	case waitBudget:
+		status.DeferralReason = "earlier messages have used the block's work budget"
+	}
+}
