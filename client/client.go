@@ -64,7 +64,8 @@ type Client struct {
 	// revisionMutex serializes the changes of registry.
 	revisionMutex sync.Mutex
 
-	verdicts verdictCache
+	sent     messageCache[sentMessage]
+	verdicts messageCache[returnedVerdict]
 	// hedges has a delay for each method that a follower can answer without its leader.
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 

@@ -18,7 +18,7 @@ const relayTolerance = 2 * time.Second
 // At, BlockedBy, Reason and the passed hops.
 func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arrivals *arrivalReader) *Status {
 	status := convertSourceStatus(source)
-	if status.State != StatePending {
+	if status.State != StatePending || source.NeedsResolution {
 		return status
 	}
 	now := time.Now()

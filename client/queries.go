@@ -21,20 +21,6 @@ func (c *Client) Query(ctx context.Context, ledgerName, application string, requ
 	return response.GetResponse(), err
 }
 
-// GetProof returns the proof of a message's outcome from its destination, or
-// ir.CodeUnknownMessage while there is no outcome. It does not verify the proof.
-func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
-	text, err := c.resolveMessageID(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	response, err := readHedged(ctx, c, id.Destination, &c.hedges.proof, service.GetProof, &hopgatev1.GetProofRequest{Id: text})
-	if err != nil {
-		return nil, err
-	}
-	return ir.DecodeProof(response.Proof)
-}
-
 // CertifyHistory returns a certificate for the checkpoint of the history record at index, and the
 // signed revisions that a proof from that record needs.
 func (c *Client) CertifyHistory(ctx context.Context, ledgerName string, index uint64) (certificate ir.Quorum, revisions [][]byte, err error) {

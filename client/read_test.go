@@ -63,7 +63,7 @@ func (r namedReplica) GetDestinationStatus(ctx context.Context, _ *connect.Reque
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return connect.NewResponse(&hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictExecuted.String(), Result: []byte(r.name)}), nil
+	return connect.NewResponse(&hopgatev1.GetDestinationStatusResponse{Digest: ir.Hash{1}.String(), Verdict: ir.VerdictExecuted.String(), Result: []byte(r.name)}), nil
 }
 
 // startNamedReplicas returns a client that never fails over after a timeout.
@@ -130,7 +130,11 @@ func TestPreferFollowers(t *testing.T) {
 
 func TestStatusIsHedgedToSecondReplica(t *testing.T) {
 	_, sdk := startNamedReplicas(t, client.Options{})
-	if status := getStatus(t, sdk, "A/B/inbox/1"); string(status.Result) != "B-r2" {
+	id, err := sdk.ParseMessageID(t.Context(), "A/B/inbox/1")
+	mustSucceed(t, err)
+	status, err := sdk.GetStatusByDigest(t.Context(), id, ir.Hash{1})
+	mustSucceed(t, err)
+	if string(status.Result) != "B-r2" {
 		t.Errorf("the status is %+v, expected the result B-r2", status)
 	}
 	expectReaders(t, sdk, "B-r1")

@@ -180,6 +180,7 @@ func (p *Producer) finish(operations []*operation, results []ir.OperationResult,
 		case results[index].Err != nil:
 			finished.done(ir.OperationResult{}, results[index].Err)
 		default:
+			p.client.recordSent(&results[index])
 			finished.done(results[index], nil)
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,61 +31,69 @@ func isUnreachable(err error) bool {
 	return err != nil && (&replicaError{cause: ir.AsError(err, ir.CodeInternal)}).isRetryable()
 }
 
-// GetStatus returns a message's outcome, or where it is and what it waits for. It reports an outcome
-// only from the destination's decision or from a source that has learned it. It fails with
-// ir.CodeUnknownMessage for an unsaved ID, and with ir.CodeUnavailable if the source does not answer
-// and the destination has no record of the message. While the destination does not answer, it returns
-// a verdict that this Client has recently returned, or else a pending status with OutcomeUnknown.
+// GetStatus returns a message's outcome, or where it is and what it waits for. The message is the one that
+// this Client recently saved as id, or else the one that the source has. An outcome is the destination's
+// decision for that message's digest, or the source's settlement.
+//
+// It fails with ir.CodeUnknownMessage for an unsaved ID, and with ir.CodeUnavailable if the source does
+// not answer, unless the destination has the message that this Client saved. While the destination does not
+// answer, it returns a verdict that this Client has recently returned, or else a status with OutcomeUnknown.
 func (c *Client) GetStatus(ctx context.Context, id ir.MessageID) (*Status, error) {
-	return c.composeStatus(ctx, id, true)
+	return c.GetStatusByDigest(ctx, id, ir.Hash{})
 }
 
+// GetStatusByDigest is GetStatus for the message with digest, unless that is zero. It fails with
+// ir.CodePruned once neither ledger retains the digest.
+func (c *Client) GetStatusByDigest(ctx context.Context, id ir.MessageID, digest ir.Hash) (*Status, error) {
+	query, err := c.newMessageQuery(ctx, id, digest)
+	if err != nil {
+		return nil, err
+	}
+	return c.composeStatus(ctx, query, true)
+}
+
+// returnedVerdict is a verdict that a Client has returned, with the digest of its message.
+type returnedVerdict struct{ digest, verdict string }
+
 // composeStatus is GetStatus. Without locate it asks only the two ends.
-func (c *Client) composeStatus(ctx context.Context, id ir.MessageID, locate bool) (*Status, error) {
-	text, err := c.resolveMessageID(ctx, id)
+func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate bool) (*Status, error) {
+	status, err := c.readStatus(ctx, query, locate)
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.readStatus(ctx, id, text, locate)
-	if err != nil {
-		return nil, err
-	}
-	if status.OutcomeUnknown {
-		if verdict := c.verdicts.getVerdict(id); verdict != "" {
-			status = &Status{ID: text, Hops: []Hop{}, Unreachable: status.Unreachable}
-			status.setVerdict(verdict, nil)
-		}
+	returned := c.verdicts.getValue(query.id)
+	if status.OutcomeUnknown && returned.verdict != "" && returned.digest == status.Digest {
+		status = &Status{ID: query.text, Digest: status.Digest, Hops: []Hop{}, Unreachable: status.Unreachable}
+		status.setVerdict(returned.verdict, nil)
 	}
 	status.markLate()
 	if status.Verdict != "" {
-		c.verdicts.addVerdict(id, status.Verdict)
+		c.verdicts.setValue(query.id, returnedVerdict{digest: status.Digest, verdict: status.Verdict})
 	}
 	return status, nil
 }
 
-// readStatus returns what the ledgers report now about id, whose formatted form is text.
-func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, locate bool) (*Status, error) {
+// readStatus returns what the ledgers report now.
+func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool) (*Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var source *hopgatev1.GetSourceStatusResponse
+	id, text := query.id, query.text
+	var source *hopgatev1.SourceStatus
 	sourceDone, located := make(chan error, 1), make(chan *Status, 1)
 	go func() {
 		arrivals := newArrivalReader(c)
-		if locate && c.verdicts.getVerdict(id) == "" {
+		if locate && c.verdicts.getValue(id).verdict == "" {
 			arrivals.prefetchPreferredPath(ctx, id)
 		}
 		var err error
-		source, err = readForStatus(ctx, c, id.Source, c.selectClockHedge(&c.hedges.sourceStatus), service.GetSourceStatus, &hopgatev1.GetSourceStatusRequest{Id: text})
+		source, err = c.readSource(ctx, query)
 		sourceDone <- err
 		if err == nil && locate {
-			located <- c.locate(ctx, source.Status, arrivals)
+			located <- c.locate(ctx, source, arrivals)
 		}
 	}()
-	readDestination := func() (*hopgatev1.GetDestinationStatusResponse, error) {
-		return readForStatus(ctx, c, id.Destination, &c.hedges.destinationStatus, service.GetDestinationStatus, &hopgatev1.GetDestinationStatusRequest{Id: text})
-	}
-	destination, destinationErr := readDestination()
-	if destination.GetVerdict() != "" {
+	destination, destinationErr := c.readDestination(ctx, query)
+	if query.hasDecided(destination) {
 		return convertDecision(text, destination), nil
 	}
 	sourceErr := <-sourceDone
@@ -93,19 +102,29 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 			return nil, err
 		}
 	}
+	query.digest = cmp.Or(query.digest, source.GetDigest())
+	if query.digest == "" && source.GetVerdict() != "" && source.Verdict == destination.GetVerdict() && !source.Resolved {
+		query.digest = destination.Digest // the source matched it before it pruned its own
+	}
+	isSameMessage := destination.GetDigest() == query.digest
+	if !isSameMessage && query.digest != "" && destination.GetDigest() != "" {
+		destination, destinationErr = c.readDestination(ctx, query)
+	}
+	if query.hasDecided(destination) {
+		return convertDecision(text, destination), nil
+	}
 	sourceName := c.Registry().GetLedgerName(id.Source)
 	destinationName := c.Registry().GetLedgerName(id.Destination)
-	hasArrived := destination.GetWaitsFor() > 0 || destination.GetDeferralReason() != ""
+	hasArrived := isSameMessage && (destination.GetWaitsFor() > 0 || destination.GetDeferralReason() != "")
 	if sourceErr != nil && !hasArrived {
 		if destinationErr != nil {
 			return nil, sourceErr
 		}
-		return nil, ir.Errorf(ir.CodeUnavailable, "%s has no outcome of %s, and the source %s does not answer, so it is unknown whether the message was saved; `hopgate health` shows why",
-			destinationName, text, sourceName)
+		return nil, c.newUnconfirmedError(query, destination)
 	}
-	status := &Status{ID: text, State: StatePending, Unreachable: []string{sourceName}}
+	status := &Status{ID: text, Digest: query.digest, State: StatePending, Unreachable: []string{sourceName}}
 	if sourceErr == nil {
-		status = convertSourceStatus(source.Status)
+		status = convertSourceStatus(source)
 	}
 	if !hasArrived && locate {
 		status = <-located
@@ -115,11 +134,11 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 	}
 	if destinationErr == nil && (status.State != StatePending || status.At == destinationName) {
 		// The message may have arrived since the first read.
-		if again, err := readDestination(); err == nil {
+		if again, err := c.readDestination(ctx, query); err == nil {
 			destination = again
 		}
 	}
-	if destination.GetVerdict() != "" {
+	if query.hasDecided(destination) {
 		return convertDecision(text, destination), nil
 	}
 	if status.State == StatePending && destination.GetWaitsFor() > 0 {
@@ -133,7 +152,7 @@ func (c *Client) readStatus(ctx context.Context, id ir.MessageID, text string, l
 		status.At, status.BlockedBy = destinationName, BlockedByApplication
 		status.Reason = fmt.Sprintf("verified at %s; deferred because %s", destinationName, destination.DeferralReason)
 	}
-	if status.State == StatePending && destinationErr != nil {
+	if status.State == StatePending && destinationErr != nil && !status.OutcomeUnknown {
 		status.setOutcomeUnknown(destinationName)
 	}
 	return status, ctx.Err()
@@ -149,23 +168,40 @@ func (s *Status) setOutcomeUnknown(destinationName string) {
 }
 
 func convertDecision(id string, destination *hopgatev1.GetDestinationStatusResponse) *Status {
-	status := &Status{ID: id, DecidedAt: convertTime(destination.Time)}
+	status := &Status{ID: id, Digest: destination.Digest, DecidedAt: convertTime(destination.Time)}
 	status.setVerdict(destination.Verdict, destination.Result)
 	status.setArrival(destination)
 	return status
 }
 
 // WaitForOutcome polls until the message has an outcome or ctx ends. It outlasts unreachable
-// ledgers. If onPending is not nil, it is called with each pending status.
+// ledgers. If onPending is not nil, it is called with each pending status. It fails with
+// ir.CodeOutcomeUnknown for a message that is blocked by BlockedByOperator.
 func (c *Client) WaitForOutcome(ctx context.Context, id ir.MessageID, onPending func(*Status)) (*Status, error) {
+	return c.WaitForOutcomeByDigest(ctx, id, ir.Hash{}, onPending)
+}
+
+// WaitForOutcomeByDigest is WaitForOutcome for the message with digest, unless that is zero.
+func (c *Client) WaitForOutcomeByDigest(
+	ctx context.Context, id ir.MessageID, digest ir.Hash, onPending func(*Status),
+) (*Status, error) {
+	query, err := c.newMessageQuery(ctx, id, digest)
+	if err != nil {
+		return nil, err
+	}
 	for interval := minPollInterval; ; interval = min(interval*5/4, maxPollInterval) {
-		status, err := c.composeStatus(ctx, id, onPending != nil)
+		status, err := c.composeStatus(ctx, query, onPending != nil)
 		switch {
 		case err == nil && status.State != StatePending:
 			return status, nil
-		case err == nil && onPending != nil:
-			onPending(status)
-		case err != nil && !isUnreachable(err):
+		case err == nil && status.BlockedBy == BlockedByOperator:
+			return nil, ir.Errorf(ir.CodeOutcomeUnknown, "%s: %s", status.ID, status.Reason)
+		case err == nil:
+			query.digest = status.Digest // the wait stays with this message if the source reuses its ID
+			if onPending != nil {
+				onPending(status)
+			}
+		case !isUnreachable(err):
 			return nil, err
 		}
 		if !timeutil.Sleep(ctx, interval) {

@@ -17,7 +17,8 @@ import (
 )
 
 func (l *fakeLedger) GetSourceStatus(_ context.Context, request *connect.Request[hopgatev1.GetSourceStatusRequest]) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
-	return connect.NewResponse(&hopgatev1.GetSourceStatusResponse{Status: &hopgatev1.SourceStatus{Id: request.Msg.Id}}), nil
+	status := &hopgatev1.SourceStatus{Id: request.Msg.Id, Digest: ir.Hash{1}.String()}
+	return connect.NewResponse(&hopgatev1.GetSourceStatusResponse{Status: status}), nil
 }
 
 func (l *fakeLedger) GetDestinationStatus(_ context.Context, request *connect.Request[hopgatev1.GetDestinationStatusRequest]) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
@@ -27,7 +28,7 @@ func (l *fakeLedger) GetDestinationStatus(_ context.Context, request *connect.Re
 	response := &hopgatev1.GetDestinationStatusResponse{}
 	sequence, err := strconv.ParseUint(path.Base(request.Msg.Id), 10, 64)
 	if sequence <= l.decidedCount.Load() {
-		response.Verdict = ir.VerdictExecuted.String()
+		response.Verdict, response.Digest = ir.VerdictExecuted.String(), ir.Hash{1}.String()
 	}
 	return connect.NewResponse(response), err
 }

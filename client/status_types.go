@@ -38,6 +38,8 @@ const (
 	BlockedByNoPath Blocker = "no_path"
 	// BlockedByDeadline means that the deadline has passed, and the destination has yet to decide.
 	BlockedByDeadline Blocker = "deadline"
+	// BlockedByOperator means that no ledger can tell the outcome, so the message waits for Client.Resolve.
+	BlockedByOperator Blocker = "operator"
 )
 
 // Link is one direction of a link.
@@ -82,6 +84,10 @@ type Status struct {
 	Reason string `json:"reason"`
 	// Verdict is the name of the destination's ir.Verdict, or empty while the message is pending.
 	Verdict string `json:"verdict,omitempty"`
+	// Digest is the message digest in hexadecimal. It is empty once the ledgers have pruned it.
+	Digest string `json:"digest,omitempty"`
+	// Resolved marks a verdict that an administrator chose, because the outcome was unknown.
+	Resolved bool `json:"resolved,omitempty"`
 	// Result is the application's result.
 	Result    []byte    `json:"result,omitempty"`
 	DecidedAt time.Time `json:"decided_at,omitzero"`
@@ -158,7 +164,7 @@ func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse)
 
 // convertSourceStatus returns the status as far as the source knows it.
 func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
-	status := &Status{ID: source.Id, State: StatePending, Hops: []Hop{}}
+	status := &Status{ID: source.Id, State: StatePending, Digest: source.Digest, Resolved: source.Resolved, Hops: []Hop{}}
 	if source.Verdict != "" {
 		status.setVerdict(source.Verdict, nil)
 		return status
@@ -172,6 +178,11 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 		for _, link := range attempt.Path {
 			status.Hops = append(status.Hops, Hop{Link: convertLink(link)})
 		}
+	}
+	if source.NeedsResolution {
+		status.OutcomeUnknown, status.Late, status.BlockedBy, status.ExpectedBy = true, true, BlockedByOperator, time.Time{}
+		status.Reason = "the destination cannot tell whether this message executed, and will not execute it now; " +
+			"an administrator checks the application there and runs `hopgate resolve`"
 	}
 	return status
 }

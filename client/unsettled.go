@@ -30,6 +30,8 @@ type MessageFilter struct {
 	MinSequence uint64 `json:"min_sequence,omitempty,string"`
 	// OverdueOnly selects the messages whose outcome the source should have learned by now.
 	OverdueOnly bool `json:"overdue,omitempty"`
+	// UnknownOnly selects the messages that are blocked by BlockedByOperator.
+	UnknownOnly bool `json:"unknown,omitempty"`
 }
 
 // matchStatus applies the fields that no ledger applies.
@@ -128,7 +130,7 @@ func (t *listTracer) readPage(
 		return nil, nil, err
 	}
 	response, err := readByName(ctx, t.client, filter.Source, service.ListUnsettled, &hopgatev1.ListUnsettledRequest{
-		PageToken: token, Limit: uint32(limit),
+		PageToken: token, Limit: uint32(limit), NeedsResolutionOnly: filter.UnknownOnly,
 		OverdueOnly: filter.OverdueOnly, Destination: filter.Destination, Application: filter.Application,
 	})
 	if err != nil {
@@ -145,6 +147,9 @@ func (t *listTracer) readPage(
 	}
 	traceBudget := maxTracesPerPage
 	for index, status := range matches {
+		if sources[index].NeedsResolution {
+			continue
+		}
 		status.OutcomeUnknown, status.Reason = true, "waits for the outcome of its latest attempt"
 		if status.Cancelling {
 			status.Reason = "waits for the outcome of its cancellation"

@@ -80,6 +80,18 @@ groups:
         annotations:
           summary: "Messages from {{ $labels.ledger }} to {{ $labels.destination }} are overdue."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
+      - alert: HopgateIDConflict
+        expr: max by (ledger) (increase(hopgate_id_conflicts_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Messages from {{ $labels.ledger }} fail because their destination decided others under their IDs."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
+      - alert: HopgateOutcomeUnknown
+        expr: max by (ledger) (hopgate_unknown_outcomes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Messages from {{ $labels.ledger }} have an unknown outcome and wait for an administrator."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
       - alert: HopgateNoPath
         expr: max by (ledger, destination) (hopgate_backlog_no_path) == 1
         for: 2m

@@ -71,6 +71,8 @@ const (
 	CauseMigrationFailed     Cause = "migration_failed"
 	CauseNoPath              Cause = "no_path"
 	CauseOverdue             Cause = "overdue"
+	CauseIDConflict          Cause = "id_conflict"
+	CauseOutcomeUnknown      Cause = "outcome_unknown"
 	CauseChannelStalled      Cause = "channel_stalled"
 	CauseChannelClosed       Cause = "channel_closed"
 )

@@ -33,7 +33,8 @@ func (d *diagnosis) formatMessageID(query *MessageQuery, sequence uint64) string
 
 func (d *diagnosis) diagnoseStreams(source *registry.Ledger) (findings []Finding) {
 	for _, stream := range d.Ledgers[source.Name].Overview.GetStreams() {
-		if client.IsStreamStuck(stream) {
+		findings = append(findings, d.diagnoseOutcomes(source, stream)...)
+		if stream.OverdueSince != nil || stream.NoPath != "" {
 			finding := newStreamFinding(KindStream, source.Name, stream.Destination, stream.Application)
 			finding.Since = cmp.Or(stream.OverdueSince, stream.OldestTime).AsTime()
 			finding.Problem = *d.explainStream(source, stream).addPrefix("%s unsettled: ", formatMessageCount(stream.Unsettled))

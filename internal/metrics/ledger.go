@@ -89,6 +89,7 @@ func (s *ledgerState) emitTotals(output emitter) {
 	output.emitCounter("packets_forwarded_total", "Packets forwarded as an intermediate ledger.", s.Totals.Forwarded)
 	output.emitCounter("duplicate_attempts_total", "Verified attempts of messages that had an outcome already.", s.Totals.RepeatedAttempts)
 	output.emitCounter("callback_errors_total", "Outcome callbacks that failed.", s.Totals.CallbackErrors)
+	output.emitCounter("id_conflicts_total", "Messages of this source that failed with id_conflict.", s.Totals.IDConflicts)
 	refusals := map[ir.Code]uint64{}
 	for _, code := range alertedRefusals {
 		refusals[code] = 0
@@ -111,13 +112,16 @@ func (s *ledgerState) emitBacklog(output emitter) {
 		hasNoPath             bool
 	}
 	backlogs := map[ir.LedgerID]backlog{}
+	var unknownCount uint64
 	for _, stream := range s.Streams {
+		unknownCount += stream.NeedsResolution
 		merged := backlogs[stream.Stream.Destination]
 		backlogs[stream.Stream.Destination] = backlog{
 			messageCount: merged.messageCount + stream.Unsettled, oldestAge: max(merged.oldestAge, s.getAge(stream.OldestTime)),
 			overdueAge: max(merged.overdueAge, s.getAge(stream.OverdueSince)), hasNoPath: merged.hasNoPath || stream.NoPath != "",
 		}
 	}
+	output.emitGauge("unknown_outcomes", "Unsettled messages that wait for an administrator.", float64(unknownCount))
 	for id, merged := range backlogs {
 		destination := output.withLabels(prometheus.Labels{"destination": s.registry.GetLedgerName(id)})
 		destination.emitGauge("backlog_messages", "Unsettled messages.", float64(merged.messageCount))

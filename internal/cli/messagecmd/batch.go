@@ -20,11 +20,12 @@ import (
 // maxPendingLines bounds the lines that are read but not yet reported.
 const maxPendingLines = 1 << 19
 
-// pendingLine is the result of one line. id and err are set when finished is closed.
+// pendingLine is the result of one line. id, digest and err are set when finished is closed.
 type pendingLine struct {
 	number   int
 	finished chan struct{}
 	id       ir.MessageID
+	digest   ir.Hash
 	err      error
 }
 
@@ -36,6 +37,7 @@ func (l *pendingLine) finish(id ir.MessageID, err error) {
 type lineOutput struct {
 	Line        int     `json:"line"`
 	ID          string  `json:"id,omitempty"`
+	Digest      ir.Hash `json:"digest,omitzero"`
 	Error       string  `json:"error,omitempty"`
 	Code        ir.Code `json:"code,omitempty"`
 	UnknownFate bool    `json:"unknown_fate,omitempty"`
@@ -119,7 +121,10 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		}
 		b.producers[source] = producer
 	}
-	return producer.Send(ctx, message, line.finish)
+	return producer.Send(ctx, message, func(id ir.MessageID, err error) {
+		line.digest = b.network.GetSentDigest(id)
+		line.finish(id, err)
+	})
 }
 
 // takeLine returns the next line once it has finished, or nil at the end. It flushes output before it waits.
@@ -154,7 +159,7 @@ func (b *batch) reportLines(ctx context.Context, c *command.Context) (lineCount,
 	for line := b.takeLine(ctx, output); line != nil; line = b.takeLine(ctx, output) {
 		result := lineOutput{Line: line.number}
 		if line.err == nil {
-			result.ID = b.network.FormatMessageID(line.id)
+			result.ID, result.Digest = b.network.FormatMessageID(line.id), line.digest
 		} else {
 			errorCount++
 			result.Error, result.Code, result.UnknownFate = fmt.Sprintf("line %d: %v", line.number, line.err), ir.GetCode(line.err), errors.Is(line.err, client.ErrUnknownFate)

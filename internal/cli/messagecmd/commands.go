@@ -3,6 +3,7 @@ package messagecmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -21,7 +22,7 @@ func NewCommands(c *command.Context) []*cobra.Command {
 	return []*cobra.Command{
 		newRouteCommand(c), newSendCommand(c), newStatusCommand(c), newMessagesCommand(c), newCancelCommand(c), newRetryCommand(c),
 		newCallCommand(c), newQueryCommand(c), newProofCommand(c), newInboxCommand(c), newRefusalsCommand(c), newHealthCommand(c),
-		newChannelCommand(c),
+		newChannelCommand(c), newResolveCommand(c), newStreamCommand(c),
 	}
 }
 
@@ -64,6 +65,18 @@ func addRequiredFlag(target *cobra.Command, name, usage string) *string {
 // splitList returns the elements of a comma-separated list.
 func splitList(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' })
+}
+
+// addDigestFlag returns the flag's value, which is zero without the flag.
+func addDigestFlag(flags *pflag.FlagSet) *ir.Hash {
+	digest := new(ir.Hash)
+	flags.Func("digest", "the message's `digest` from send --json; then the source may be down", func(text string) error {
+		if err := digest.UnmarshalText([]byte(strings.TrimSpace(text))); err != nil || *digest != (ir.Hash{}) {
+			return err
+		}
+		return errors.New("zero is the digest of no message")
+	})
+	return digest
 }
 
 func addPathFlag(flags *pflag.FlagSet) *string {

@@ -20,6 +20,7 @@ import (
 func newProofCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{Use: "proof ID", Short: "Print self-contained evidence of a message's outcome, for `hopgate verify`"}
 	format := target.Flags().String("format", "json", "json or binary")
+	digest := addDigestFlag(target.Flags())
 	target.PreRunE = func(*cobra.Command, []string) error {
 		if *format != "json" && *format != "binary" {
 			return command.UsageErrorf("--format is %q, expected json or binary", *format)
@@ -27,7 +28,7 @@ func newProofCommand(c *command.Context) *cobra.Command {
 		return nil
 	}
 	runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) error {
-		proof, err := network.GetProof(ctx, id)
+		proof, err := network.GetProofByDigest(ctx, id, *digest)
 		if err != nil {
 			return err
 		}
@@ -39,12 +40,12 @@ func newProofCommand(c *command.Context) *cobra.Command {
 		if !running.Flags().Changed("archive") {
 			return runOnline(running, arguments)
 		}
-		return printArchivedProof(c, *format, *archiveDirectory, strings.TrimSpace(arguments[0]))
+		return printArchivedProof(c, *format, *archiveDirectory, strings.TrimSpace(arguments[0]), *digest)
 	}
 	return target
 }
 
-func printArchivedProof(c *command.Context, format, directory, idText string) error {
+func printArchivedProof(c *command.Context, format, directory, idText string, digest ir.Hash) error {
 	reader, err := archive.OpenReader(directory)
 	if err != nil {
 		return err
@@ -56,6 +57,14 @@ func printArchivedProof(c *command.Context, format, directory, idText string) er
 	proof, err := reader.BuildProof(id, standard.NewSet())
 	if err != nil {
 		return err
+	}
+	packets, err := ir.DecodeBundle(reader.Registry.Network(), proof.Journey.Bundle)
+	if err != nil {
+		return err
+	}
+	if archived := packets[0].Digest; digest != (ir.Hash{}) && archived != digest {
+		return ir.Errorf(ir.CodeUnknownMessage, "the archive's message %s has the digest %s, expected %s",
+			idText, archived, digest)
 	}
 	return printProof(c, format, reader.Registry, proof)
 }

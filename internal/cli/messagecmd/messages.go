@@ -31,6 +31,7 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 	flags.StringVar(&query.Channel, "channel", "", "list only this channel's messages")
 	via := flags.String("via", "", "list only the messages whose path has this ledger X, or this link A,B")
 	flags.BoolVar(&query.OverdueOnly, "overdue", false, "list only the messages whose outcome is overdue")
+	flags.BoolVar(&query.UnknownOnly, "unknown", false, "list only the messages that wait for hopgate resolve")
 	flags.Uint64Var(&query.MinSequence, "min-sequence", 0, "list only the failed messages from this sequence on")
 	flags.BoolVar(&query.Failed, "failed", false, "list failed messages instead; needs --ledger and --to")
 	printsBatch := flags.Bool("batch", false, "print the failed messages as input for send --batch")
@@ -42,6 +43,8 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 			return command.UsageErrorf("--batch and --min-sequence need --failed, and --new-channel needs --batch")
 		case query.Failed && (query.Source == "" || query.Destination == "" || query.OverdueOnly || len(query.Via) > 0):
 			return command.UsageErrorf("--failed needs --ledger and --to, and takes neither --overdue nor --via")
+		case query.Failed && query.UnknownOnly:
+			return command.UsageErrorf("--failed and --unknown exclude each other: an unknown outcome is no failure")
 		case query.Failed:
 			return printFailed(ctx, c, network, query.MessageFilter, *printsBatch, *newChannel)
 		}

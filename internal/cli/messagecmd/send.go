@@ -17,7 +17,8 @@ import (
 )
 
 type idOutput struct {
-	ID string `json:"id"`
+	ID     string  `json:"id"`
+	Digest ir.Hash `json:"digest,omitzero"`
 }
 
 func newSendCommand(c *command.Context) *cobra.Command {
@@ -60,7 +61,7 @@ func newSendCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		if text := network.FormatMessageID(id); !*wait {
-			return c.Print(idOutput{text}, "%s", text)
+			return c.Print(idOutput{ID: text, Digest: network.GetSentDigest(id)}, "%s", text)
 		}
 		return waitForSent(ctx, c, network, id)
 	})

@@ -16,12 +16,13 @@ import (
 func newStatusCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{Use: "status ID", Short: "Show a message's outcome, or where it is and what it waits for"}
 	wait := target.Flags().Bool("wait", false, "wait for the outcome")
+	digest := addDigestFlag(target.Flags())
 	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) (err error) {
 		var status *client.Status
 		if *wait {
-			status, err = waitForOutcome(ctx, c, network, id)
+			status, err = waitForDigest(ctx, c, network, id, *digest)
 		} else {
-			status, err = network.GetStatus(ctx, id)
+			status, err = network.GetStatusByDigest(ctx, id, *digest)
 		}
 		if err != nil {
 			return err
@@ -32,8 +33,15 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 
 // waitForOutcome shows the message's progress meanwhile.
 func waitForOutcome(ctx context.Context, c *command.Context, network *client.Client, id ir.MessageID) (*client.Status, error) {
+	return waitForDigest(ctx, c, network, id, ir.Hash{})
+}
+
+// waitForDigest is waitForOutcome for the message with digest, unless that is zero.
+func waitForDigest(
+	ctx context.Context, c *command.Context, network *client.Client, id ir.MessageID, digest ir.Hash,
+) (*client.Status, error) {
 	defer c.ShowProgress("")
-	status, err := network.WaitForOutcome(ctx, id, func(pending *client.Status) {
+	status, err := network.WaitForOutcomeByDigest(ctx, id, digest, func(pending *client.Status) {
 		c.ShowProgress("at %s, blocked by %s, expected by %s", pending.At, pending.BlockedBy, formatTime(pending.ExpectedBy))
 	})
 	if err != nil && ctx.Err() != nil {
@@ -57,6 +65,9 @@ func printStatus(c *command.Context, status *client.Status) error {
 	if status.OutcomeUnknown {
 		addRow("outcome", "unknown")
 	}
+	if status.Resolved {
+		addRow("outcome", "resolved by an administrator")
+	}
 	addRow("reason", status.Reason)
 	addRow("result", string(status.Result))
 	addRow("decided at", formatTime(status.DecidedAt))
@@ -64,6 +75,7 @@ func printStatus(c *command.Context, status *client.Status) error {
 	addRow("blocked by", string(status.BlockedBy))
 	addRow("expected by", formatTime(status.ExpectedBy))
 	addRow("channel", status.Channel)
+	addRow("digest", status.Digest)
 	addRow("unreachable", strings.Join(status.Unreachable, ", "))
 	if status.State == client.StatePending {
 		addRow("deadline", formatTime(status.Deadline))

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+// GetProof returns the proof of the outcome of the message that GetStatus describes, or
+// ir.CodeUnknownMessage while there is no outcome. The proof is the destination's, or the source's once
+// the destination has pruned the message's digest. GetProof does not verify it.
+func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
+	return c.GetProofByDigest(ctx, id, ir.Hash{})
+}
+
+// GetProofByDigest is GetProof for the message with digest, unless that is zero.
+func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest ir.Hash) (*ir.Proof, error) {
+	query, err := c.newMessageQuery(ctx, id, digest)
+	if err != nil {
+		return nil, err
+	}
+	if query.digest != "" {
+		if proof, err := c.readProof(ctx, id.Destination, query); ir.GetCode(err) != ir.CodePruned {
+			return proof, err
+		}
+	}
+	source, err := c.readSource(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	// A source that settled on a match vouches for the destination's decision after its own digest is pruned.
+	isMatched := !source.Resolved && source.Verdict != ir.VerdictIDConflict.String()
+	isUnasked := query.digest == ""
+	if query.digest = source.Digest; isUnasked && (query.digest != "" || isMatched) {
+		if proof, err := c.readProof(ctx, id.Destination, query); ir.GetCode(err) != ir.CodePruned {
+			return proof, err
+		}
+	}
+	return c.readProof(ctx, id.Source, query)
+}
+
+func (c *Client) readProof(ctx context.Context, ledger ir.LedgerID, query messageQuery) (*ir.Proof, error) {
+	request := &hopgatev1.GetProofRequest{Id: query.text, Digest: query.digest}
+	response, err := readHedged(ctx, c, ledger, &c.hedges.proof, service.GetProof, request)
+	if err != nil {
+		return nil, err
+	}
+	return ir.DecodeProof(response.Proof)
+}
