@@ -54,12 +54,13 @@ func Open(directory netdir.Directory, options Options) (*Injector, error) {
 	if err != nil {
 		return nil, err
 	}
+	if process := netdir.FindRemoteProcess(current); process != nil {
+		return nil, ir.Errorf(ir.CodeUnauthorized,
+			"process %s at %s is not on loopback only; chaos is for networks that `hopgate init` made without --hosts",
+			process.Name, process.Address)
+	}
 	keyring := directoryKeyring{}
 	for _, process := range current.Records().Processes {
-		if !netdir.IsLoopback(process.Address) || process.APIAddress != "" && !netdir.IsLoopback(process.APIAddress) {
-			return nil, ir.Errorf(ir.CodeUnauthorized, "process %s at %s is not on loopback only; chaos is for networks that `hopgate init` made without --hosts",
-				process.Name, process.Address)
-		}
 		if _, err := os.Stat(directory.GetProcessDirectory(process.Name)); err != nil {
 			return nil, ir.Errorf(ir.CodeUnauthorized, "%s lacks the keys of process %s; chaos needs the directory that `hopgate init` made, not a bundle",
 				directory, process.Name)

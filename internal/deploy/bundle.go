@@ -11,7 +11,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -102,6 +101,11 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 		return err
 	}
 	return b.writeBundle(output, func(staging netdir.Directory) error {
+		if b.source.HasFaultHooks() {
+			if err := staging.EnableFaultHooks(); err != nil {
+				return err
+			}
+		}
 		var dependencies strings.Builder
 		for _, process := range processes {
 			fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
@@ -113,7 +117,7 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 			forEach(processes, func(process registry.Process) error {
 				err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
 				if err == nil && process.Role == registry.RoleReplica && !options.IsReplacement {
-					err = storage.Format(staging.GetDataDirectory(process.Name))
+					err = formatDataDirectory(staging, b.current.Network(), b.current.Records(), process.Name)
 				}
 				return err
 			}))

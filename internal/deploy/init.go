@@ -119,7 +119,7 @@ func writeNetwork(directory netdir.Directory, network *topology.Network) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, network.Manifest.Processes, network.ProcessKeys)
+	return saveProcesses(directory, authority, network.Registry.Records(), network.ProcessKeys)
 }
 
 // SaveExtension writes the keys, credentials and initial data directories of the processes that
@@ -129,15 +129,36 @@ func SaveExtension(directory netdir.Directory, extension *topology.Extension) er
 	if err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, extension.Records.Processes, extension.ProcessKeys)
+	return saveProcesses(directory, authority, &extension.Records, extension.ProcessKeys)
 }
 
-func saveProcesses(directory netdir.Directory, authority *keys.Authority, processes []registry.Process, processKeys map[string]signature.Keyring) error {
-	return forEach(processes, func(process registry.Process) error {
+// saveProcesses requires that directory has its manifest.
+func saveProcesses(
+	directory netdir.Directory, authority *keys.Authority, records *registry.Records,
+	processKeys map[string]signature.Keyring,
+) error {
+	genesis, err := directory.LoadGenesis()
+	if err != nil {
+		return err
+	}
+	return forEach(records.Processes, func(process registry.Process) error {
 		err := directory.SaveProcess(authority, &process, processKeys[process.Name])
 		if err == nil && process.Role == registry.RoleReplica {
-			err = storage.Format(directory.GetDataDirectory(process.Name))
+			err = formatDataDirectory(directory, genesis.Network(), records, process.Name)
 		}
 		return err
 	})
+}
+
+// formatDataDirectory creates the initial data directory of replica, whose ledger and key set are in records.
+func formatDataDirectory(directory netdir.Directory, network ir.Hash, records *registry.Records, replica string) error {
+	for _, ledger := range records.Ledgers {
+		if slices.ContainsFunc(records.KeySets, func(keySet registry.KeySet) bool {
+			return keySet.Name == ledger.Validators && slices.Contains(keySet.Members, replica)
+		}) {
+			identity := storage.Identity{Network: network, Ledger: ledger.ID, Replica: replica}
+			return storage.Format(directory.GetDataDirectory(replica), identity)
+		}
+	}
+	return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", replica)
 }

@@ -39,7 +39,7 @@ func newRealGroup(t testing.TB, size int, configure func(*Config)) *realGroup {
 	g := &realGroup{testGroup: newStoppedGroup(t, size, configure), authority: authority, runtimes: make([]*transport.Runtime, size), stops: make([]func(), size)}
 	for index := range size {
 		g.directories = append(g.directories, t.TempDir())
-		checkError(storage.Format(g.directories[index]))
+		checkError(storage.Format(g.directories[index], storage.Identity{}))
 		g.startReplica(index)
 	}
 	agent := &testAgent{}
@@ -143,7 +143,7 @@ func TestRestartsOnSocketsAndFiles(t *testing.T) {
 	for index := range g.replicas {
 		g.stops[index]()
 		if index == 0 {
-			checkError(storage.Erase(g.directories[index]))
+			checkError(storage.Erase(g.directories[index], storage.Identity{}))
 		}
 		g.startReplica(index)
 		g.pollUntil("recovery", func() bool { return !g.getStatus(index).Recovering })

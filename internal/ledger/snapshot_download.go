@@ -63,9 +63,9 @@ func (r *Replica) writeChunk(peer *member, chunk snapshotChunk) {
 			download.writer.Abort()
 			return
 		}
-		if errors.Is(err, storage.ErrCorrupt) {
-			// The stream is damaged, not this replica's disk.
-			r.env.Logger().Warn("received a corrupt snapshot", "ledger", r.config.Ledger, "from", peer.name, "error", err)
+		if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrForeign) {
+			// The stream is invalid, not this replica's disk.
+			r.env.Logger().Warn("refused a snapshot", "ledger", r.config.Ledger, "from", peer.name, "error", err)
 			r.abortDownload()
 			r.sendSnapshotAck(peer, chunk.transferID, 0, snapshotFailed)
 			return

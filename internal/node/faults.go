@@ -35,7 +35,7 @@ type linkFilter struct {
 
 func (f linkFilter) Receive(from string, frame []byte) {
 	if halted := *f.haltedLinks.Load(); len(halted) > 0 {
-		if request, err := clientwire.DecodeRequest(frame); err == nil && request.Kind == clientwire.KindSubmit {
+		if request, err := decodeRequest(frame); err == nil && request.Kind == clientwire.KindSubmit {
 			if delivery, err := ir.DecodeDelivery(request.Payload); err == nil && slices.Contains(halted, delivery.Link) {
 				refusal := ir.Errorf(ir.CodeUnavailable, "link %d is halted by fault injection; `hopgate chaos heal` resumes it", delivery.Link)
 				f.env.Send(from, clientwire.Reply{ID: request.ID, Err: refusal}.Encode())
@@ -46,13 +46,21 @@ func (f linkFilter) Receive(from string, frame []byte) {
 	f.Actor.Receive(from, frame)
 }
 
+// decodeRequest decodes a request, which may be in an envelope for another replica.
+func decodeRequest(frame []byte) (clientwire.Request, error) {
+	if envelope, err := clientwire.DecodeEnvelope(frame); err == nil && envelope.Kind == clientwire.KindForward {
+		frame = envelope.Frame
+	}
+	return clientwire.DecodeRequest(frame)
+}
+
 func parseJSON[T any](contents []byte) (value T, err error) {
 	err = json.Unmarshal(contents, &value)
 	return value, err
 }
 
 // loadFaults sets the clock offset and the halted links, and returns the blocked peers. A missing or
-// invalid file injects no fault.
+// invalid file injects no fault, nor does any file on a production network.
 func (n *node) loadFaults() netdir.BlockedPeers {
 	offset := loadFaultFile(n, n.Directory.GetClockPath(n.Name), func(contents []byte) (time.Duration, error) {
 		return time.ParseDuration(strings.TrimSpace(string(contents)))
@@ -65,6 +73,9 @@ func (n *node) loadFaults() netdir.BlockedPeers {
 
 func loadFaultFile[T any](n *node, path string, parse func([]byte) (T, error)) (none T) {
 	contents, err := os.ReadFile(path)
+	if err == nil && !n.Directory.HasFaultHooks() && netdir.FindRemoteProcess(n.newest.Load()) != nil {
+		err = errors.New("the network is not on loopback, and was created without --fault-hooks")
+	}
 	if err == nil {
 		var fault T
 		if fault, err = parse(contents); err == nil {
@@ -73,7 +84,7 @@ func loadFaultFile[T any](n *node, path string, parse func([]byte) (T, error)) (
 		}
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Error("ignoring an invalid fault file", "file", path, "error", err)
+		n.logger.Error("ignoring a fault file", "file", path, "error", err)
 	}
 	return none
 }

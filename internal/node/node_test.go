@@ -38,6 +38,9 @@ func (fixedClock) Now() time.Time { return time.Unix(100, 0) }
 
 func TestFaultFiles(t *testing.T) {
 	n := &node{Config: Config{Directory: netdir.Directory(t.TempDir()), Name: "a"}, logger: slog.New(slog.DiscardHandler)}
+	if err := n.Directory.EnableFaultHooks(); err != nil {
+		t.Fatal(err)
+	}
 	for _, test := range []struct {
 		clock, blocked  string
 		expectedSeconds int64

@@ -32,7 +32,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	if record == nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", n.Name)
 	}
-	disk, err := n.openDisk(storage.Options{CacheBytes: limits.diskCacheBytes})
+	disk, err := n.openDisk(record.ID, limits)
 	if err != nil {
 		return err
 	}
@@ -69,18 +69,13 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	return errors.Join(err, n.runtime.Close())
 }
 
-// openDisk erases a corrupt data directory. The replica then recovers from its peers.
-func (n *node) openDisk(options storage.Options) (storage.Disk, error) {
-	path := n.Directory.GetDataDirectory(n.Name)
-	disk, err := storage.Open(path, options)
-	if !errors.Is(err, storage.ErrCorrupt) {
-		return disk, err
-	}
-	n.logger.Error("erasing the corrupt data directory to recover from the other replicas", "directory", path, "error", err)
-	if err := storage.Erase(path); err != nil {
-		return nil, err
-	}
-	return storage.Open(path, options)
+func (n *node) openGateway(
+	id ir.LedgerID, current *registry.Registry, store statemachine.Store,
+) (*gateway.Gateway, error) {
+	return gateway.Open(gateway.Config{
+		Ledger: id, Genesis: current, Protocols: n.Protocols, Applications: n.Applications,
+		Signatures: n.signatures, ObserveHistory: n.overhead.ObserveHistory,
+	}, store)
 }
 
 func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) *ledger.Replica {
@@ -90,10 +85,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
-			machine, err := gateway.Open(gateway.Config{
-				Ledger: record.ID, Genesis: current, Protocols: n.Protocols, Applications: n.Applications, Signatures: n.signatures,
-				ObserveHistory: n.overhead.ObserveHistory,
-			}, store)
+			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
 				return nil, err
 			}

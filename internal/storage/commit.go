@@ -77,7 +77,7 @@ func (s *fileState) loadCommit() error {
 		}
 	}
 	s.lastDataFile = s.table.getLastNumber()
-	return s.table.reconcileFiles()
+	return nil
 }
 
 func (c *commit) write() error {

@@ -44,3 +44,17 @@ func checkRead(low, high, base, last uint64) error {
 	}
 	return nil
 }
+
+// catchFault returns the error of operation or of the Fault that it panics with.
+func catchFault(operation func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			fault, isFault := value.(statemachine.Fault)
+			if !isFault {
+				panic(value)
+			}
+			err = fault.Err
+		}
+	}()
+	return operation()
+}

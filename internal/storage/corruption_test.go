@@ -72,7 +72,7 @@ func TestFlippedBytesNeverChangeResults(t *testing.T) {
 				t.Fatalf("%s, offset %d: error %q does not wrap ErrCorrupt", path, offset, err)
 			}
 			detections[filepath.Ext(path)]++
-			requireNoError(t, eraseDirectory(fs, testDirectory))
+			requireNoError(t, eraseDirectory(testDirectory, Options{fs: fs}))
 		}
 	}
 	for _, extension := range []string{"", ".log", ".data", ".sst"} {
@@ -92,7 +92,7 @@ func TestMissingFilesAreCorruption(t *testing.T) {
 		if _, err := Open(testDirectory, makeSmallOptions(fs)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("without %s: error %v does not wrap ErrCorrupt", name, err)
 		}
-		requireNoError(t, eraseDirectory(fs, testDirectory))
+		requireNoError(t, eraseDirectory(testDirectory, Options{fs: fs}))
 		disk := openSmallDisk(t, fs)
 		requireEqual(t, "erased disk", describeDisk(disk), describeDisk(NewMemoryDisk(false)))
 		requireNoError(t, disk.Close())
@@ -101,7 +101,7 @@ func TestMissingFilesAreCorruption(t *testing.T) {
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	fs := vfs.NewMem()
-	requireNoError(t, formatDirectory(fs, testDirectory))
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: fs}))
 	writeFile(t, fs, filepath.Join(testDirectory, manifestName), appendChecksum([]byte(manifestMagic+"\x07future fields"), 0))
 	_, err := Open(testDirectory, makeSmallOptions(fs))
 	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 7") {

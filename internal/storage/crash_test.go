@@ -114,7 +114,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 	var crashes []crash
 	var completedCount atomic.Int64
 	memory, random := vfs.NewCrashableMem(), newRandom(1)
-	requireNoError(t, formatDirectory(memory, testDirectory))
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: memory}))
 	fs := errorfs.Wrap(serializedLockFS{memory, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -150,7 +150,7 @@ func TestFullDiskAtEveryWrite(t *testing.T) {
 	steps, descriptions := makeHistory(t, 2)
 	for failingWrite := int64(1); ; failingWrite++ {
 		memory := vfs.NewCrashableMem()
-		requireNoError(t, formatDirectory(memory, testDirectory))
+		requireNoError(t, formatDirectory(testDirectory, Options{fs: memory}))
 		var writeCount atomic.Int64
 		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			switch operation.Kind {

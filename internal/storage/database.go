@@ -46,6 +46,7 @@ func openDatabase(directory string, options Options, mustExist bool) (*database,
 	settings := &pebble.Options{
 		FS:                    haltingFS{FS: options.fs, db: db},
 		Logger:                db,
+		ReadOnly:              options.isReadOnly,
 		DisableWAL:            true,
 		ErrorIfNotExists:      mustExist,
 		FormatMajorVersion:    pebble.FormatTableFormatV6,

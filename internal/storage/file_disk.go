@@ -1,13 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // fileDisk is a Disk in a directory. Each generation is a subdirectory with a log and a state.
@@ -26,6 +25,12 @@ type fileDisk struct {
 // lockDirectory creates directory if necessary and returns it locked, without a log or a state.
 func lockDirectory(directory string, options Options) (*fileDisk, error) {
 	options = options.applyDefaults()
+	// Locking writes to the directory, so its owner is checked first. loadManifest reports any other error.
+	if stored, err := readManifest(options.fs, directory); err == nil {
+		if err := stored.checkOwner(options.Identity); err != nil {
+			return nil, fmt.Errorf("open %s: %w", directory, err)
+		}
+	}
 	if err := createDirectory(options.fs, directory); err != nil {
 		return nil, fmt.Errorf("storage: create %s: %w", directory, err)
 	}
@@ -42,10 +47,12 @@ func lockDirectory(directory string, options Options) (*fileDisk, error) {
 
 // Format creates the data directory of a new ledger's replica. It refuses a directory in which
 // Format or Open has run before.
-func Format(directory string) error { return formatDirectory(vfs.Default, directory) }
+func Format(directory string, identity Identity) error {
+	return formatDirectory(directory, Options{Identity: identity})
+}
 
-func formatDirectory(fs vfs.FS, directory string) error {
-	disk, err := lockDirectory(directory, Options{fs: fs})
+func formatDirectory(directory string, options Options) error {
+	disk, err := lockDirectory(directory, options)
 	if err != nil {
 		return err
 	}
@@ -61,10 +68,12 @@ func formatDirectory(fs vfs.FS, directory string) error {
 
 // Erase discards the log and the state in directory, even if they are corrupt, so that it opens as
 // empty and not as a genesis. It leaves files that this package did not create.
-func Erase(directory string) error { return eraseDirectory(vfs.Default, directory) }
+func Erase(directory string, identity Identity) error {
+	return eraseDirectory(directory, Options{Identity: identity})
+}
 
-func eraseDirectory(fs vfs.FS, directory string) error {
-	disk, err := lockDirectory(directory, Options{fs: fs})
+func eraseDirectory(directory string, options Options) error {
+	disk, err := lockDirectory(directory, options)
 	if err != nil {
 		return err
 	}
@@ -93,6 +102,13 @@ func (d *fileDisk) load() error {
 	if _, err := d.loadManifest(); err != nil {
 		return err
 	}
+	if d.manifest.identity != nil || d.manifest.generation == 0 {
+		return d.openGeneration()
+	}
+	return d.adoptUnnamed()
+}
+
+func (d *fileDisk) openGeneration() error {
 	// A process that was killed may have left the manifest's rename unsynced.
 	if err := syncDirectory(d.options.fs, d.generations.directory); err != nil {
 		return err
@@ -107,7 +123,7 @@ func (d *fileDisk) load() error {
 	}
 	d.lastGeneration = d.manifest.generation
 	if d.lastGeneration == 0 {
-		return d.switchToEmpty(d.manifest.isGenesis)
+		return d.switchToEmpty(d.manifest.isGenesis, HardState{})
 	}
 	var err error
 	path := d.generations.getPath(d.manifest.generation)
@@ -126,7 +142,7 @@ func (d *fileDisk) load() error {
 func (d *fileDisk) loadManifest() (exists bool, err error) {
 	d.manifest, err = readManifest(d.options.fs, d.generations.directory)
 	if !errors.Is(err, os.ErrNotExist) {
-		return true, err
+		return true, cmp.Or(err, d.manifest.checkOwner(d.options.Identity))
 	}
 	numbers, err := d.generations.listNumbers()
 	if len(numbers) > 0 {
@@ -136,6 +152,7 @@ func (d *fileDisk) loadManifest() (exists bool, err error) {
 }
 
 func (d *fileDisk) storeManifest(value manifest) error {
+	value.identity = &d.options.Identity
 	if err := writeManifest(d.options.fs, d.generations.directory, value); err != nil {
 		return fmt.Errorf("storage: write the manifest of %s: %w", d.generations.directory, err)
 	}
@@ -153,13 +170,13 @@ func (d *fileDisk) removeUnusedGenerations() error {
 	return err
 }
 
-func (d *fileDisk) switchToEmpty(isGenesis bool) error {
+func (d *fileDisk) switchToEmpty(isGenesis bool, hardState HardState) error {
 	d.lastGeneration++
 	state, err := createState(d.generations.getPath(d.lastGeneration), d.options)
 	if err != nil {
 		return err
 	}
-	return d.switchGeneration(manifest{isGenesis: isGenesis, generation: d.lastGeneration}, state, HardState{})
+	return d.switchGeneration(manifest{isGenesis: isGenesis, generation: d.lastGeneration}, state, hardState)
 }
 
 // switchGeneration takes ownership of state, adds an empty log, and makes both current.
@@ -200,7 +217,9 @@ func (d *fileDisk) ClearGenesis() error {
 	return d.storeManifest(manifest{generation: d.manifest.generation})
 }
 
-func (d *fileDisk) OpenSnapshot() (Position, io.ReadCloser, error) { return d.state.openSnapshot() }
+func (d *fileDisk) OpenSnapshot() (Position, io.ReadCloser, error) {
+	return d.state.openSnapshot(d.options.Identity)
+}
 
 func (d *fileDisk) ReceiveSnapshot() (SnapshotWriter, error) {
 	d.discardStaged()
@@ -218,7 +237,7 @@ func (d *fileDisk) discardStaged() {
 
 func (d *fileDisk) Reset() error {
 	d.discardStaged()
-	return d.switchToEmpty(false)
+	return d.switchToEmpty(false, HardState{})
 }
 
 func (d *fileDisk) Close() error {

@@ -16,12 +16,12 @@ import (
 func TestDirectoryLifecycle(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "ledger", "replica")
-	requireNoError(t, Format(directory))
-	requireEqual(t, "second Format fails", Format(directory) != nil, true)
+	requireNoError(t, Format(directory, Identity{}))
+	requireEqual(t, "second Format fails", Format(directory, Identity{}) != nil, true)
 	disk, err := Open(directory, Options{})
 	requireNoError(t, err)
 	requireEqual(t, "genesis", disk.IsGenesis(), true)
-	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || Erase(directory) == nil {
+	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || Erase(directory, Identity{}) == nil {
 		t.Fatalf("a locked directory was not refused: %v", err)
 	}
 	large := makeBytes(newRandom(1), 2<<20)
@@ -35,7 +35,7 @@ func TestDirectoryLifecycle(t *testing.T) {
 	disk, err = Open(directory, Options{})
 	requireNoError(t, err)
 	requireEqual(t, "reopened disk", describeDisk(disk), expected)
-	requireNoError(t, errors.Join(disk.Close(), Erase(directory)))
+	requireNoError(t, errors.Join(disk.Close(), Erase(directory, Identity{})))
 	for _, empty := range []string{directory, directory + "-missing"} {
 		disk, err = Open(empty, Options{})
 		requireNoError(t, err)

@@ -5,11 +5,9 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/fallowmere/hopgate/internal/statemachine"
 )
 
-func (s *fileState) openSnapshot() (Position, io.ReadCloser, error) {
+func (s *fileState) openSnapshot(identity Identity) (Position, io.ReadCloser, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var view *pebble.Iterator
@@ -23,7 +21,7 @@ func (s *fileState) openSnapshot() (Position, io.ReadCloser, error) {
 		return Position{}, nil, s.db.wrapError(err)
 	}
 	output, input := io.Pipe()
-	encoder := newSnapshotEncoder(input, s.position)
+	encoder := newSnapshotEncoder(input, identity, s.position)
 	s.snapshots[input] = s.lastDataFile
 	s.background.Go(func() {
 		reader := &chunkReader{db: s.db, files: s.files, iterator: view}
@@ -99,19 +97,10 @@ func (w *fileSnapshotWriter) runStep(step func() error) (err error) {
 	if w.err != nil {
 		return w.err
 	}
-	defer func() {
-		if value := recover(); value != nil {
-			fault, isFault := value.(statemachine.Fault)
-			if !isFault {
-				panic(value)
-			}
-			err = fault.Err
-		}
-		if err != nil {
-			w.err = err
-		}
-	}()
-	return step()
+	if err = catchFault(step); err != nil {
+		w.err = err
+	}
+	return err
 }
 
 func (w *fileSnapshotWriter) Write(data []byte) (written int, err error) {
@@ -120,7 +109,7 @@ func (w *fileSnapshotWriter) Write(data []byte) (written int, err error) {
 			if w.state, err = createState(w.disk.generations.getPath(w.generation), w.disk.options); err != nil {
 				return err
 			}
-			w.decoder.target = w.state
+			w.decoder.target, w.decoder.identity = w.state, w.disk.options.Identity
 		}
 		written, err = w.decoder.Write(data)
 		if err != nil || int64(w.state.dirtyBytes) < w.disk.options.dataFileBytes/2 {

@@ -93,7 +93,10 @@ func openState(generationDirectory string, options Options) (*fileState, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := state.loadCommit(); err != nil {
+	if err = state.loadCommit(); err == nil && !options.isReadOnly {
+		err = state.table.reconcileFiles()
+	}
+	if err != nil {
 		_ = state.close() // The first error names the cause.
 		return nil, err
 	}

@@ -69,20 +69,6 @@ func commitState(state State, position Position) error {
 	return err
 }
 
-// catchFault returns the error of operation or of the Fault that it panics with.
-func catchFault(operation func() error) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			fault, isFault := value.(statemachine.Fault)
-			if !isFault {
-				panic(value)
-			}
-			err = fault.Err
-		}
-	}()
-	return operation()
-}
-
 // describeStore returns a text that is equal for stores with equal content.
 func describeStore(store statemachine.Store) string {
 	var text strings.Builder

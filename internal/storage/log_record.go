@@ -95,7 +95,8 @@ func hasRecordHeader(data []byte, salt uint64) bool {
 	return len(data) >= recordHeaderSize && binary.LittleEndian.Uint64(data) == salt && hasValidChecksum(data[:recordHeaderSize])
 }
 
-// decodeRecords reads the valid records at the start of a segment's data and sets source.length.
+// decodeRecords reads the valid records at the start of a segment's data and sets source.length, and
+// source.syncedLength to what the last record shows as synced.
 // What follows them is a torn write, unless a later record proves that it had been synced.
 func decodeRecords(data []byte, source *segment) (summary logSummary, locations []entryLocation, err error) {
 	offset := segmentHeaderSize
@@ -116,13 +117,13 @@ func decodeRecords(data []byte, source *segment) (summary logSummary, locations 
 		if err := reader.Finish(); err != nil {
 			return summary, nil, newCorruptionError("%s: record at offset %d: %v", source.path, offset, err)
 		}
+		source.syncedLength = int64(min(binary.LittleEndian.Uint32(data[offset+12:]), uint32(offset)))
 		offset = end
 	}
 	if offset == segmentHeaderSize || wasSynced(data, offset, source.salt) {
 		return summary, nil, newCorruptionError("%s: the synced record at offset %d fails its checksum", source.path, offset)
 	}
 	source.length = int64(offset)
-	source.syncedLength = int64(offset)
 	return summary, locations, nil
 }
 

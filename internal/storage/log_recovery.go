@@ -35,16 +35,21 @@ func createLog(generationDirectory string, options Options, position Position, s
 // openLog verifies and indexes an existing log.
 func openLog(generationDirectory string, options Options) (*fileLog, error) {
 	log := newFileLog(generationDirectory, options)
-	if err := log.load(); err != nil {
+	tail, err := log.load()
+	if err == nil && !options.isReadOnly {
+		err = log.rewriteTail(tail)
+	}
+	if err != nil {
 		_ = log.close() // The first error names the cause.
 		return nil, err
 	}
 	return log, nil
 }
 
-func (l *fileLog) load() error {
+// load returns the valid bytes at the end of the newest segment that are not known to be synced.
+func (l *fileLog) load() (tail []byte, _ error) {
 	if err := l.openSegments(); err != nil {
-		return err
+		return nil, err
 	}
 	// The newest segment says how far back the log goes.
 	var buffer []byte
@@ -52,23 +57,24 @@ func (l *fileLog) load() error {
 	for next := (*segment)(nil); next == nil || next.sequence > l.summary.firstSequence; {
 		count := len(l.pool.free)
 		if count == 0 || l.pool.free[count-1].sequence == 0 || next != nil && l.pool.free[count-1].sequence != next.sequence-1 {
-			return newCorruptionError("%s: a segment is missing", l.pool.files.directory)
+			return nil, newCorruptionError("%s: a segment is missing", l.pool.files.directory)
 		}
 		current := l.pool.free[count-1]
 		l.pool.free = l.pool.free[:count-1]
 		l.segments = append(l.segments, current)
 		buffer = slices.Grow(buffer[:0], int(current.capacity))[:current.capacity]
 		if err := current.readAt(buffer, 0); err != nil {
-			return err
+			return nil, err
 		}
 		summary, locations, err := decodeRecords(buffer, current)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if next == nil {
-			l.summary = summary
+			l.summary, tail = summary, slices.Clone(buffer[current.syncedLength:current.length])
 		} else if current.length != next.previousLength {
-			return newCorruptionError("%s has %d valid bytes, expected %d", current.path, current.length, next.previousLength)
+			return nil, newCorruptionError("%s has %d valid bytes, expected %d",
+				current.path, current.length, next.previousLength)
 		}
 		history, next = append(history, locations), current
 	}
@@ -77,10 +83,20 @@ func (l *fileLog) load() error {
 		l.indexEntries(locations)
 	}
 	if last := l.summary.baseIndex + uint64(len(l.entries)); last != l.summary.lastIndex {
-		return newCorruptionError("%s ends at index %d, expected %d", l.pool.files.directory, last, l.summary.lastIndex)
+		return nil, newCorruptionError("%s ends at index %d, expected %d",
+			l.pool.files.directory, last, l.summary.lastIndex)
 	}
-	// A process that was killed may have left valid records, and a new file, unsynced.
-	if err := l.getActive().file.SyncData(); err != nil {
+	return tail, nil
+}
+
+// rewriteTail makes tail durable, because the replica will acknowledge it. A sync alone is enough after a kill,
+// but not after a failed sync: Linux then keeps the unwritten pages in its cache and marks them clean.
+func (l *fileLog) rewriteTail(tail []byte) error {
+	active := l.getActive()
+	if _, err := active.file.WriteAt(tail, active.syncedLength); err != nil {
+		return err
+	}
+	if err := active.sync(); err != nil {
 		return err
 	}
 	return syncDirectory(l.pool.files.fs, l.pool.files.directory)

@@ -17,7 +17,9 @@ const (
 	manifestMagic   = "hopgate disk"
 	maxManifestSize = 4096
 	// diskVersion covers every file in a data directory.
-	diskVersion = 1
+	diskVersion = 2
+	// unnamedDiskVersion differs only in that its manifest has no Identity.
+	unnamedDiskVersion = 1
 )
 
 // manifest is the root of a data directory. Replacing it switches the log and the state at once.
@@ -25,6 +27,8 @@ type manifest struct {
 	isGenesis bool
 	// generation numbers the subdirectory that is in use. It is 0 before the first Open.
 	generation uint64
+	// identity is nil in unnamedDiskVersion.
+	identity *Identity
 }
 
 func readManifest(fs vfs.FS, directory string) (manifest, error) {
@@ -42,11 +46,15 @@ func readManifest(fs vfs.FS, directory string) (manifest, error) {
 		return manifest{}, newCorruptionError("%s fails its checksum", path)
 	}
 	reader := wire.NewReader(data[len(manifestMagic) : len(data)-checksumSize])
-	if version := reader.Uint(); version != diskVersion {
+	version := reader.Uint()
+	if version != diskVersion && version != unnamedDiskVersion {
 		return manifest{}, fmt.Errorf("storage: %s has format version %d, but this program reads version %d: run the release that wrote it",
 			directory, version, diskVersion)
 	}
 	result := manifest{isGenesis: reader.Bool(), generation: reader.Uint()}
+	if version == diskVersion {
+		result.identity = new(readIdentity(reader))
+	}
 	if err := reader.Finish(); err != nil {
 		return manifest{}, newCorruptionError("%s: %v", path, err)
 	}
@@ -56,7 +64,7 @@ func readManifest(fs vfs.FS, directory string) (manifest, error) {
 // writeManifest replaces the manifest atomically. After an error, either one may be durable.
 func writeManifest(fs vfs.FS, directory string, value manifest) error {
 	data := wire.AppendUint([]byte(manifestMagic), diskVersion)
-	data = wire.AppendUint(wire.AppendBool(data, value.isGenesis), value.generation)
+	data = value.identity.append(wire.AppendUint(wire.AppendBool(data, value.isGenesis), value.generation))
 	path := filepath.Join(directory, manifestName)
 	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {

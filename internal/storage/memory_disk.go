@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -16,8 +17,10 @@ var ErrInjected = errors.New("injected write failure")
 // function may overlap with calls to the Store, but not with other calls to the disk.
 type MemoryDisk struct {
 	isGenesis bool
-	log       *memoryLog
-	state     *memoryState
+	// identity is zero until CheckOwner.
+	identity Identity
+	log      *memoryLog
+	state    *memoryState
 	// committed is the immutable state at position.
 	committed *memoryStore
 	position  Position
@@ -40,6 +43,13 @@ func (d *MemoryDisk) load(committed *memoryStore, position Position, image logIm
 	d.state = &memoryState{memoryStore: committed.clone(), disk: d}
 }
 
+// CheckOwner is the check of Open: it stores identity on a new disk, and fails with ErrForeign on a disk, or
+// the clone of a disk, that has another.
+func (d *MemoryDisk) CheckOwner(identity Identity) error {
+	d.identity = cmp.Or(d.identity, identity)
+	return checkIdentity(d.identity, identity)
+}
+
 // Crash simulates a power loss and a restart. It drops uncommitted state and keeps a prefix of the
 // unsynced log writes, drawn from random; a nil random keeps none. It also cancels FailWrite.
 func (d *MemoryDisk) Crash(random *rand.Rand) {
@@ -53,7 +63,7 @@ func (d *MemoryDisk) Crash(random *rand.Rand) {
 
 // Clone returns an independent disk with the synced log and the committed state, like a backup.
 func (d *MemoryDisk) Clone() *MemoryDisk {
-	clone := &MemoryDisk{isGenesis: d.isGenesis}
+	clone := &MemoryDisk{isGenesis: d.isGenesis, identity: d.identity}
 	clone.load(d.committed, d.position, d.log.recoverable[0])
 	return clone
 }
@@ -113,7 +123,7 @@ func (d *MemoryDisk) Close() error { return nil }
 // OpenSnapshot implements Disk.
 func (d *MemoryDisk) OpenSnapshot() (Position, io.ReadCloser, error) {
 	var stream bytes.Buffer
-	encoder := newSnapshotEncoder(&stream, d.position)
+	encoder := newSnapshotEncoder(&stream, d.identity, d.position)
 	d.committed.pairs.Scan(func(key string, value []byte) bool {
 		encoder.addPair([]byte(key), value)
 		return true
@@ -132,7 +142,8 @@ func (d *MemoryDisk) OpenSnapshot() (Position, io.ReadCloser, error) {
 // ReceiveSnapshot implements Disk.
 func (d *MemoryDisk) ReceiveSnapshot() (SnapshotWriter, error) {
 	store := newMemoryStore()
-	d.staged = &memorySnapshotWriter{snapshotDecoder: snapshotDecoder{target: store}, disk: d, store: store}
+	decoder := snapshotDecoder{target: store, identity: d.identity}
+	d.staged = &memorySnapshotWriter{snapshotDecoder: decoder, disk: d, store: store}
 	return d.staged, nil
 }
 

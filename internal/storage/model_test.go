@@ -27,7 +27,7 @@ func TestFileDiskMatchesMemoryDisk(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelTest{fs: vfs.NewMem(), model: NewMemoryDisk(true)}
-		requireNoError(t, formatDirectory(m.fs, testDirectory))
+		requireNoError(t, formatDirectory(testDirectory, Options{fs: m.fs}))
 		m.disk = openSmallDisk(t, m.fs)
 		defer func() { requireNoError(t, m.disk.Close()) }()
 		actions := []func(*rapid.T){

@@ -11,6 +11,13 @@ type Options struct {
 	// CacheBytes bounds each read cache: database blocks, chunk index entries and queue records.
 	// The default is 8 MiB.
 	CacheBytes int
+	// Identity is the directory's owner. A directory that names another one is refused with ErrForeign.
+	Identity Identity
+	// CheckUnnamed, if set, examines a directory of format version 1, which names no owner, before it gets
+	// Identity. After an error the directory is unchanged. Unless keepsLog is true, only its term is kept.
+	CheckUnnamed func(Log, State) (keepsLog bool, err error)
+
+	isReadOnly bool
 
 	// Tests replace the file system and shrink the sizes.
 	fs vfs.FS

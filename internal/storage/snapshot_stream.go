@@ -15,7 +15,7 @@ import (
 // A snapshot stream is a sequence of frames: payload length, checksum, payload. A checksum covers
 // every payload so far, so it also detects a missing or repeated frame. A payload holds whole items.
 const (
-	snapshotVersion     = 1
+	snapshotVersion     = 2
 	frameHeaderSize     = 8
 	targetFrameSize     = 128 << 10
 	maxSnapshotFrameLen = 256 << 20
@@ -52,8 +52,8 @@ type snapshotEncoder struct {
 	err      error
 }
 
-func newSnapshotEncoder(output io.Writer, position Position) *snapshotEncoder {
-	frame := append(make([]byte, frameHeaderSize), itemPosition, snapshotVersion)
+func newSnapshotEncoder(output io.Writer, identity Identity, position Position) *snapshotEncoder {
+	frame := identity.withoutReplica().append(append(make([]byte, frameHeaderSize), itemPosition, snapshotVersion))
 	return &snapshotEncoder{output: output, frame: appendPosition(frame, position)}
 }
 
@@ -104,6 +104,7 @@ type snapshotTarget interface {
 // snapshotDecoder verifies a snapshot stream and applies it to target, one frame at a time.
 type snapshotDecoder struct {
 	target                  snapshotTarget
+	identity                Identity
 	pending                 []byte
 	checksum                uint32
 	position                Position
@@ -153,6 +154,9 @@ func (d *snapshotDecoder) applyFrame(payload []byte, expectedChecksum uint32) er
 		case kind == itemPosition:
 			if version := reader.Byte(); version != snapshotVersion {
 				return fmt.Errorf("storage: snapshot has format version %d, but this program reads version %d", version, snapshotVersion)
+			}
+			if err := checkIdentity(readIdentity(reader), d.identity.withoutReplica()); err != nil {
+				return fmt.Errorf("storage: snapshot: %w", err)
 			}
 			d.position, d.hasPosition = readPosition(reader), true
 		default:

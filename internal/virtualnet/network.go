@@ -138,6 +138,10 @@ func (n *Network) newReplica(env actor.Environment) *ledger.Replica {
 			n.members[record.ID] = members
 		}
 	}
+	identity := storage.Identity{Network: current.Network(), Ledger: config.Ledger, Replica: name}
+	if err := n.Disks[name].CheckOwner(identity); err != nil {
+		env.Fail(err)
+	}
 	config.Open = func(store statemachine.Store) (statemachine.Machine, error) {
 		return gateway.Open(gateway.Config{
 			Ledger: config.Ledger, Genesis: current, Protocols: n.Protocols, Applications: n.options.Applications, Signatures: n.Signatures,

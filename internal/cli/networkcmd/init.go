@@ -25,6 +25,7 @@ type initFlags struct {
 	challengeWindow, blockInterval  time.Duration
 	spreadTolerance                 time.Duration
 	historyBytes, eventBytes        uint64
+	hasFaultHooks                   bool
 }
 
 var defaultInitFlags = initFlags{preset: topology.PresetDemo, basePort: topology.DefaultBasePort}
@@ -40,6 +41,8 @@ func addInitFlags(target *cobra.Command) *initFlags {
 	flags.DurationVar(&f.spreadTolerance, "spread-tolerance", 0, "replace the floor that every ledger may add to spread load over more paths")
 	flags.Uint64Var(&f.historyBytes, "history-bytes", 0, "replace every ledger's bound on the history kept for proofs")
 	flags.Uint64Var(&f.eventBytes, "event-bytes", 0, "replace every ledger's bound on its event log")
+	flags.BoolVar(&f.hasFaultHooks, "fault-hooks", false,
+		"let files in run/ inject faults on several machines too; only for test networks")
 	target.MarkFlagsMutuallyExclusive("topology", "preset")
 	_ = target.RegisterFlagCompletionFunc("preset", cobra.FixedCompletions( // It fails only for an unknown flag.
 		[]string{topology.PresetDemo, topology.PresetFallowmere}, cobra.ShellCompDirectiveNoFileComp))
@@ -122,6 +125,13 @@ func (f *initFlags) buildNetwork(c *command.Context) (network *topology.Network,
 	return network, nil
 }
 
+func (f *initFlags) saveNetwork(c *command.Context, network *topology.Network) error {
+	if err := deploy.Save(c.Directory, network); err != nil || !f.hasFaultHooks {
+		return err
+	}
+	return c.Directory.EnableFaultHooks()
+}
+
 func describeNetwork(c *command.Context, manifest *registry.Manifest) string {
 	return fmt.Sprintf("Created %s: %d ledgers, %d links, %d processes.", c.Directory, len(manifest.Ledgers), len(manifest.Links), len(manifest.Processes))
 }
@@ -135,7 +145,7 @@ func newInitCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("writing the keys of %d processes", len(network.ProcessKeys))
-		if err := deploy.Save(c.Directory, network); err != nil {
+		if err := flags.saveNetwork(c, network); err != nil {
 			return err
 		}
 		c.ShowProgress("")

@@ -40,7 +40,7 @@ func ensureNetwork(c *command.Context, flags *initFlags, selection deploy.Select
 		err = deploy.CheckPorts(network.Manifest.Processes)
 	}
 	if err == nil {
-		err = deploy.Save(c.Directory, network)
+		err = flags.saveNetwork(c, network)
 	}
 	if err == nil {
 		c.Logf("%s", describeNetwork(c, network.Manifest))

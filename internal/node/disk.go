@@ -1,0 +1,82 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// openDisk refuses a data directory of another replica, and erases a corrupt one. The replica then recovers
+// from its peers.
+func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) {
+	path, current := n.Directory.GetDataDirectory(n.Name), n.newest.Load()
+	open := func(store statemachine.Store) (statemachine.Machine, error) { return n.openGateway(id, current, store) }
+	options := storage.Options{
+		CacheBytes: limits.diskCacheBytes,
+		Identity:   storage.Identity{Network: current.Network(), Ledger: id, Replica: n.Name},
+		CheckUnnamed: func(log storage.Log, state storage.State) (bool, error) {
+			return checkUnnamedDisk(open, log, state)
+		},
+	}
+	disk, err := storage.Open(path, options)
+	if errors.Is(err, storage.ErrForeign) {
+		return nil, fmt.Errorf("%w; restore this replica's own directory, "+
+			"or move this one away to recover from the other replicas", err)
+	}
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return disk, err
+	}
+	n.logger.Error("erasing the corrupt data directory to recover from the other replicas",
+		"directory", path, "error", err)
+	if err := storage.Erase(path, options.Identity); err != nil {
+		return nil, err
+	}
+	return storage.Open(path, options)
+}
+
+// checkUnnamedDisk implements storage.Options.CheckUnnamed for the ledger whose machine open creates.
+//
+// A committed state names its network and ledger. Without one the log starts at the first block, and a leader
+// has admitted each of its transactions. Their signatures bind the network and the ledger, so no other ledger
+// admits any. A log without such a transaction proves nothing, and nothing is lost by discarding it.
+func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.State) (keepsLog bool, err error) {
+	if state.GetPosition().Index > 0 {
+		_, err := open(state)
+		return true, err
+	}
+	machine, err := open(storage.NewMemoryStore())
+	if err != nil {
+		return false, err
+	}
+	var isProved bool
+	var refusal *ir.Error
+	err = ledger.ScanBlocks(log, func(block statemachine.Block) bool {
+		for _, encoded := range block.Transactions {
+			transaction, _ := ir.DecodeTransaction(encoded) // Admit refuses one that is malformed.
+			if _, isReport := transaction.(*ir.RefusalReport); isReport {
+				continue
+			}
+			if err := machine.Admit(encoded, block.Time).Err; err != nil {
+				refusal = cmp.Or(refusal, err)
+				continue
+			}
+			// Every ledger of the network admits a revision, so only the later transactions can tell them apart.
+			_, isRevision := transaction.(*ir.RevisionTransaction)
+			keepsLog, isProved = true, !isRevision
+			if isProved {
+				return false
+			}
+		}
+		machine.Apply(block, machine.Prepare(block)[0])
+		return true
+	})
+	if err == nil && refusal != nil && !isProved {
+		err = fmt.Errorf("%w: this ledger refuses the transactions in its log: %w", storage.ErrForeign, refusal)
+	}
+	return keepsLog, err
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/internal/virtualnet"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Ledger a has a client's transaction in its log, b has a delivery, and c has neither.
+func TestUnnamedDiskIsCheckedByItsContents(t *testing.T) {
+	applications := []app.Application{inbox.Application{}}
+	startNetwork := func(seed uint64) *virtualnet.Network {
+		network, err := virtualnet.New(&topology.Topology{
+			Ledgers: []topology.Ledger{{Name: "a", Replicas: 4}, {Name: "b", Replicas: 4}, {Name: "c", Replicas: 4}},
+			Links:   []topology.Link{{Between: []string{"a", "b"}, Protocol: "light_client"}},
+		}, virtualnet.Options{Seed: seed, Applications: applications})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return network
+	}
+	own, other := startNetwork(1), startNetwork(2)
+	checkDisk := func(replica string, network *virtualnet.Network, id ir.LedgerID) (bool, error) {
+		config := Config{Protocols: network.Protocols, Applications: applications}
+		n, disk := &node{Config: config, signatures: network.Signatures}, own.Disks[replica].Clone()
+		return checkUnnamedDisk(func(store statemachine.Store) (statemachine.Machine, error) {
+			return n.openGateway(id, network.Registry, store)
+		}, disk.Log(), disk.State())
+	}
+	own.Submit(1, own.SignOperations(1, &ir.Send{Destination: 2, Application: inbox.Name}), func(ir.Response) {})
+	own.World.RunFor(3 * time.Second)
+	if keepsLog, err := checkDisk("c-r1", own, 3); keepsLog || err != nil {
+		t.Errorf("a log without transactions gives %t and %v, expected false and no error", keepsLog, err)
+	}
+	for _, hasCommit := range []bool{false, true} {
+		for id, replica := range map[ir.LedgerID]string{1: "a-r1", 2: "b-r1"} {
+			if index := own.Disks[replica].State().GetPosition().Index; (index > 0) != hasCommit {
+				t.Fatalf("%s has its state at index %d, expected a commit: %t", replica, index, hasCommit)
+			}
+			if keepsLog, err := checkDisk(replica, own, id); !keepsLog || err != nil {
+				t.Errorf("%s gets %t and %v for its own disk", replica, keepsLog, err)
+			}
+			_, networkErr := checkDisk(replica, other, id)
+			_, ledgerErr := checkDisk(replica, own, 3-id)
+			for _, err := range []error{networkErr, ledgerErr} {
+				if err == nil || errors.Is(err, storage.ErrCorrupt) {
+					t.Errorf("the disk of %s gives %v elsewhere, expected a refusal that erases nothing", replica, err)
+				}
+			}
+		}
+		own.World.RunFor(time.Minute)
+	}
+}
