@@ -116,7 +116,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.ProtocolTransaction:
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
 		case *ir.CheckpointTransaction:
-			if err = g.admitCheckpoint(transaction, now); err == nil {
+			if err = g.admitCheckpoint(transaction); err == nil {
 				return statemachine.Admission{Include: encoded, IsDeferrable: transaction.Checkpoint.Ledger != g.config.Ledger}
 			}
 		case *ir.StreamEndsTransaction:

@@ -16,18 +16,20 @@ const (
 	maxAnswerRevisionBytes = 1 << 20
 	// witnessInterval is the least time from a published checkpoint to one that is published only for the witnesses.
 	witnessInterval = ir.Second
-	// previousRetention is how long a witness keeps a checkpoint that a newer one has replaced. A ledger
-	// that could not reach the witness may have passed its lost heights, and must still find the conflict.
-	previousRetention = ir.Minute
+	// A ledger that could not reach a witness may pass its lost heights, and must still find the conflict
+	// later. Its wait has left a gap in its block times, so a witness keeps the checkpoints before the last gaps.
+	minGapDuration = 4 * ir.Second
+	maxGapCount    = 4
 )
 
 // witnessedCheckpoints are a neighbour's certified checkpoints, for which this ledger is a witness.
 type witnessedCheckpoints struct {
-	// Newest and Previous are encoded transactions. Epoch and Height are those of Newest.
-	Newest, Previous []byte
-	Epoch            uint32
-	Height           uint64
-	PreviousSince    ir.Time
+	// Newest and BeforeGaps are encoded transactions. Epoch, Height and Time are those of Newest.
+	Newest     []byte
+	BeforeGaps [][]byte
+	Epoch      uint32
+	Height     uint64
+	Time       ir.Time
 }
 
 // witnessState maps neighbours to their retained checkpoints.
@@ -43,7 +45,7 @@ func (w witnessState) checkNewer(certified *ir.CheckpointTransaction) *ir.Error 
 	return nil
 }
 
-func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction, now ir.Time) *ir.Error {
+func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
 	if err := w.checkNewer(certified); err != nil {
 		return err
 	}
@@ -51,30 +53,31 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction, now
 		*w = witnessState{}
 	}
 	retained := (*w)[certified.Checkpoint.Ledger]
-	if retained.Previous == nil || now.Sub(retained.PreviousSince) >= previousRetention {
-		retained.Previous, retained.PreviousSince = retained.Newest, now
+	if retained.Newest != nil && certified.Checkpoint.Time.Sub(retained.Time) >= minGapDuration {
+		kept := retained.BeforeGaps[max(len(retained.BeforeGaps)+1-maxGapCount, 0):]
+		retained.BeforeGaps = slices.Concat(kept, [][]byte{retained.Newest})
 	}
-	retained.Newest = certified.Encode()
+	retained.Newest, retained.Time = certified.Encode(), certified.Checkpoint.Time
 	retained.Epoch, retained.Height = certified.Certificate.Epoch, certified.Checkpoint.Height
 	(*w)[certified.Checkpoint.Ledger] = retained
 	return nil
 }
 
-func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction, now ir.Time) *ir.Error {
+func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
 	if certified.Checkpoint.Ledger == g.config.Ledger {
 		return g.checkRollbackEvidence(certified)
 	}
 	if err := g.state.Witness.checkNewer(certified); err != nil {
 		return err
 	}
-	return g.admission.witness.retainCheckpoint(certified, now)
+	return g.admission.witness.retainCheckpoint(certified)
 }
 
 func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
 	if certified.Checkpoint.Ledger == g.config.Ledger {
 		return g.applyRollbackEvidence(certified)
 	}
-	return g.state.Witness.retainCheckpoint(certified, g.state.Time)
+	return g.state.Witness.retainCheckpoint(certified)
 }
 
 // isWitnessDue reports whether the current block's checkpoint is published even without a batch. Only
@@ -128,7 +131,7 @@ func (g *Gateway) AnswerWitnessQuery(query []byte) (transactions [][]byte) {
 		}
 	}
 	retained := g.state.Witness[id]
-	checkpoints := [][]byte{g.admission.witness[id].Newest, retained.Newest, retained.Previous}
+	checkpoints := append([][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps...)
 	return append(transactions, slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })...)
 }
 

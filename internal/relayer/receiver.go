@@ -29,7 +29,7 @@ func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
 		found.ledger.WatchLeader(found.handleNewLeader)
 		found.ledger.WatchLeader(func() {
 			for _, served := range r.senders {
-				served.witnessFeed.resubmit(found)
+				served.witnessFeed.resubmit(found.ledger)
 			}
 		})
 		r.host.Repeat(tickInterval, found.handleTick)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -46,9 +47,10 @@ func (f *witnessFeed) submitToAll() {
 	})
 }
 
-// resubmit repeats the newest checkpoint to a receiver whose previous leader may have lost it.
-func (f *witnessFeed) resubmit(to *receiver) {
-	if f.newest != nil && slices.Contains(f.listNeighbours(), to.ledger.ID) {
-		to.ledger.Submit(f.newest, nil)
+// resubmit repeats the newest checkpoint to a new leader. A neighbour may have lost it with the previous
+// leader, and the sender itself in a rollback.
+func (f *witnessFeed) resubmit(to *agent.Ledger) {
+	if f.newest != nil && (to.ID == f.newest.Checkpoint.Ledger || slices.Contains(f.listNeighbours(), to.ID)) {
+		to.Submit(f.newest, nil)
 	}
 }

@@ -126,6 +126,8 @@ func (s *simulation) getServingStatus(name string) (ledger.Status, bool) {
 
 // checkBlock compares a block with its first application, or as the first records its events.
 func (s *simulation) checkBlock(l *ledgerState, replica string, block statemachine.Block, result *statemachine.Result) {
+	s.checkStop(l, replica)
+	s.rollback.followFork(l, block.Height, result.Digest)
 	if block.Height <= uint64(len(l.digests)) {
 		if result.Digest != l.digests[block.Height-1] {
 			s.fail(CheckDigest, "%s has another digest at height %d than the replica that applied it first", replica, block.Height)
@@ -142,6 +144,12 @@ func (s *simulation) checkBlock(l *ledgerState, replica string, block statemachi
 			panic(err)
 		}
 		l.lastEventIndex = events.Index
+		if s.rollback != nil {
+			for index := range events.Events {
+				s.checkRollbackEvent(l, &events.Events[index])
+			}
+			continue
+		}
 		s.auditor.RecordBlock(l.id, &events)
 		for index := range events.Events {
 			s.recordEvent(l, &events.Events[index])

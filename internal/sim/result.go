@@ -31,6 +31,9 @@ const (
 	CheckInbox           Check = "inbox_mismatch"
 	CheckLending         Check = "lending_invariant"
 	CheckGovernance      Check = "governance_invariant"
+	CheckFalseStop       Check = "false_stop"
+	CheckFalseOutcome    Check = "false_outcome"
+	CheckRollback        Check = "rollback"
 	CheckAuditIncomplete Check = "audit_incomplete"
 )
 

@@ -54,6 +54,8 @@ type simulation struct {
 	workload  workload
 	operator  operator
 	adversary adversary
+	// rollback is nil until the audit has finished.
+	rollback *rollback
 }
 
 // Run simulates seed. If log is not nil, it receives the faults, the events and the processes' logs.
@@ -80,6 +82,7 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 		s.checkFinalState()
 	}
 	s.finishAudit()
+	s.runRollback()
 	return result
 }
 

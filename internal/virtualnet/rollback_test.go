@@ -332,6 +332,9 @@ func TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater(t *testing.T) {
 			}
 			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
 			n.restartFrom(disks)
+			for _, name := range n.Registry.GetLedger(alpha).Relayers {
+				n.Start(name) // A relayer that keeps running has a certificate too.
+			}
 			n.World.RunFor(2 * time.Second)
 			var errs []error
 			for _, name := range n.listReplicas(alpha) {
