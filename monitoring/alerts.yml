@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has no leader that answers."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#replicas-and-machines
+      - alert: HopgateClockStep
+        expr: hopgate_replica_refused_clock_step_seconds != 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of ledger {{ $labels.ledger }} are {{ $value }} s from its block time."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#replicas-and-machines
       - alert: HopgateReplicaDown
         expr: up{job="hopgate"} == 0
         for: 5m

@@ -75,10 +75,12 @@ func loadAllCredentials(directory netdir.Directory) iter.Seq2[*keys.Credentials,
 	}
 }
 
-func (p *prober) get(ctx context.Context, replica *registry.Process, path string) ([]byte, error) {
+func (p *prober) sendRequest(
+	ctx context.Context, method string, replica *registry.Process, path string,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+replica.APIAddress+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+replica.APIAddress+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +104,7 @@ func (p *prober) get(ctx context.Context, replica *registry.Process, path string
 // checkHealth fails unless a replica can serve a linearizable read, or an agent accepts connections.
 func (p *prober) checkHealth(ctx context.Context, process *registry.Process) error {
 	if process.Role == registry.RoleReplica {
-		_, err := p.get(ctx, process, "/healthz")
+		_, err := p.sendRequest(ctx, http.MethodGet, process, "/healthz")
 		return err
 	}
 	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", process.Address)
@@ -134,7 +136,7 @@ func (p *prober) waitUntilHealthy(ctx context.Context, process *registry.Process
 }
 
 func (p *prober) getStatus(ctx context.Context, replica *registry.Process) (status netdir.ReplicaStatus, err error) {
-	body, err := p.get(ctx, replica, netdir.StatusPath)
+	body, err := p.sendRequest(ctx, http.MethodGet, replica, netdir.StatusPath)
 	if err == nil {
 		err = json.Unmarshal(body, &status)
 	}

@@ -16,6 +16,13 @@ func (e emitter) emitReplica(status ledger.Status) {
 	e.emitGauge("replica_committed_height", "Height of the last committed block.", float64(status.CommittedHeight))
 	e.emitGauge("replica_applied_height", "Height of the last applied block.", float64(status.AppliedHeight))
 	e.emitGauge("replica_apply_lag_seconds", "How long the oldest block that is not applied has been final.", status.ApplyLag.Std().Seconds())
+	e.emitGauge("replica_refused_clock_step_seconds",
+		"On a leader, the median of the wall clocks minus block time, if block time does not follow it.",
+		status.ClockOffset.Std().Seconds())
+	e.emitGauge("replica_clock_offset_seconds", "The replica's wall clock minus block time.",
+		status.OwnClockOffset.Std().Seconds())
+	e.emitGauge("replica_forwarded_agents", "Agents that reach this leader only through another replica.",
+		float64(len(status.ForwardedAgents)))
 	e.emitGauge("replica_uncommitted_bytes", "Size of the proposed blocks that are not committed.", float64(status.UncommittedBytes))
 	e.emitGauge("replica_pending_bytes", "Size of the committed blocks that are not applied.", float64(status.PendingBytes))
 	e.emitGauge("replica_subscribers", "Subscriptions of agents to the replica's checkpoints.", float64(status.SubscriberCount))

@@ -11,6 +11,9 @@ import (
 // StatusPath is the path on a replica's API address that returns its ReplicaStatus as JSON.
 const StatusPath = "/process"
 
+// ClockPath is the path on a leader's API address at which OperatorTool posts an accepted clock offset.
+const ClockPath = "/clock"
+
 // ReplicaStatus is what a replica reports without contacting its peers.
 type ReplicaStatus struct {
 	Name   string `json:"name"`

@@ -127,7 +127,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 		},
 		Handlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
-			api.ProfilePath: http.HandlerFunc(pprof.Index), api.ProfilePath + "profile": http.HandlerFunc(pprof.Profile),
+			"POST " + netdir.ClockPath: n.newClockHandler(replica),
+			api.ProfilePath:            http.HandlerFunc(pprof.Index), api.ProfilePath + "profile": http.HandlerFunc(pprof.Profile),
 			api.ProfilePath + "trace": http.HandlerFunc(pprof.Trace),
 		},
 	}, n.credentials.ServerConfig())

@@ -32,6 +32,7 @@ func newLedgerCommand(c *command.Context) *cobra.Command {
 		newLedgerEditCommand(c, "pause", "Delay all traffic into a ledger and refuse its sends", func(ledger *registry.Ledger) { ledger.Paused = true }),
 		newLedgerEditCommand(c, "resume", "Lift a ledger's pause", func(ledger *registry.Ledger) { ledger.Paused = false }),
 		newLedgerSetCommand(c),
+		newAcceptClockCommand(c),
 		newLedgerRestoreCommand(c),
 	)
 }
