@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -11,22 +13,38 @@ import (
 
 // FailedMessage is a message that its destination decided not to execute.
 type FailedMessage struct {
-	ID     ir.MessageID
-	Status *Status
+	*Status
 	// Message sends it again. It has neither the original's timeout nor its pinned path.
-	Message Message
-	// HistoryIndex is the index of the destination's history record with the decision.
-	HistoryIndex uint64
+	Message Message `json:"-"`
+
+	id ir.MessageID
 }
 
 var errEndOfLog = errors.New("the end of the log is reached")
 
-// ListFailed calls visit for each matching failed message in the history records after the index after, in
-// the order of the decisions. filter needs a Source and a Destination. The result is false if the destination
-// has pruned some of those records, which may have had further matches.
+// ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
+// filter needs a Source and a Destination. It reads the destination's whole history; isComplete is false if a
+// part of that is pruned, which may have had further matches.
 func (c *Client) ListFailed(
-	ctx context.Context, filter MessageFilter, after uint64, visit func(FailedMessage) error,
-) (isComplete bool, err error) {
+	ctx context.Context, filter MessageFilter, includesPayloads bool,
+) (failures []FailedMessage, isComplete bool, err error) {
+	isComplete, err = c.scanFailures(ctx, filter, func(failure FailedMessage) {
+		if !includesPayloads {
+			failure.Message.Payload = nil
+		}
+		failure.Message.Payload = bytes.Clone(failure.Message.Payload) // It would keep its whole record in memory.
+		failures = append(failures, failure)
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	slices.SortFunc(failures, func(a, b FailedMessage) int {
+		return cmp.Or(a.id.Compare(b.id.Stream), cmp.Compare(a.id.Sequence, b.id.Sequence))
+	})
+	return failures, isComplete, nil
+}
+
+func (c *Client) scanFailures(ctx context.Context, filter MessageFilter, visit func(FailedMessage)) (bool, error) {
 	if filter.Source == "" || filter.Destination == "" {
 		return false, ir.Errorf(ir.CodeInvalidArgument, "a list of failed messages needs a source and a destination")
 	}
@@ -34,7 +52,7 @@ func (c *Client) ListFailed(
 		return false, err
 	}
 	bounds, err := c.GetLogBounds(ctx, filter.Destination, LogHistory)
-	isComplete = true
+	isComplete, after := true, uint64(0)
 	// A busy destination can prune the oldest records while they are read.
 	for end := bounds.Next; err == nil; bounds, err = c.GetLogBounds(ctx, filter.Destination, LogHistory) {
 		if bounds.First > after+1 {
@@ -61,7 +79,7 @@ func (c *Client) ListFailed(
 }
 
 func visitFailures(
-	current *registry.Registry, filter *MessageFilter, index uint64, record []byte, visit func(FailedMessage) error,
+	current *registry.Registry, filter *MessageFilter, index uint64, record []byte, visit func(FailedMessage),
 ) error {
 	history, err := ir.DecodeHistory(current.Network(), record)
 	if err != nil {
@@ -89,12 +107,10 @@ func visitFailures(
 		for _, excluded := range header.Policy.ExcludedLedgers {
 			policy.ExcludedLedgers = append(policy.ExcludedLedgers, current.GetLedgerName(excluded))
 		}
-		if err := visit(FailedMessage{ID: header.ID, Status: status, HistoryIndex: index, Message: Message{
-			Destination: filter.Destination, Application: header.ID.Application, Payload: bytes.Clone(packet.Payload),
+		visit(FailedMessage{id: header.ID, Status: status, Message: Message{
+			Destination: filter.Destination, Application: header.ID.Application, Payload: packet.Payload,
 			Channel: header.Channel, Ordered: status.Ordered, Policy: policy,
-		}}); err != nil {
-			return err
-		}
+		}})
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const (
 	// responseTimeout is how long a request waits for its reads. Later results go into the next response.
 	responseTimeout = 350 * time.Millisecond
 	// maxAge is the age above which a result is no longer shown as current.
-	maxAge = 10 * time.Second
+	maxAge = 15 * time.Second
 )
 
 // result is a cache's content. Value is the zero value if IsLoading or Error is set.
@@ -119,7 +119,10 @@ func (s *server) getCaches(ledgerName string) *ledgerCaches {
 		reader := ledgerReader{network: s.network, name: ledgerName}
 		created := &ledgerCaches{}
 		created.overview.fetch, created.replicas.fetch, created.unsettled.fetch = reader.fetchOverview, reader.fetchReplicas, reader.fetchUnsettled
-		created.executions.fetch, created.refusals.fetch = reader.fetchExecutions, reader.fetchRefusals
+		created.executions.fetch = reader.fetchExecutions
+		created.refusals.fetch = func(ctx context.Context, _ []client.Refusal) ([]client.Refusal, error) {
+			return s.observer.ReadRefusals(ctx, ledgerName)
+		}
 		entry, _ = s.caches.LoadOrStore(ledgerName, created)
 	}
 	return entry.(*ledgerCaches)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -19,7 +20,8 @@ const maxPreviewBytes = 4096
 
 type messageView struct {
 	*client.Status
-	Hops []hopView `json:"hops"`
+	Hops   []hopView      `json:"hops"`
+	Advice *health.Advice `json:"advice,omitempty"`
 	// Now is the server's clock, against which the page counts down.
 	Now time.Time `json:"now"`
 }
@@ -44,7 +46,9 @@ func (s *server) getMessage(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return messageView{Status: status, Hops: describeHops(s.network.Registry(), status), Now: time.Now()}, nil
+	return messageView{
+		Status: status, Hops: describeHops(s.network.Registry(), status), Advice: health.GetAdvice(status), Now: time.Now(),
+	}, nil
 }
 
 func describeHops(current *registry.Registry, status *client.Status) []hopView {
@@ -100,6 +104,7 @@ type verification struct {
 	Kind         verifier.ProofKind   `json:"kind,omitempty"`
 	ID           string               `json:"id,omitempty"`
 	Verdict      string               `json:"verdict,omitempty"`
+	BySource     bool                 `json:"by_source,omitempty"`
 	SentAt       ir.Time              `json:"sent_at,omitempty"`
 	Time         ir.Time              `json:"time,omitempty"`
 	Hops         []verifier.HopReport `json:"hops,omitempty"`
@@ -113,7 +118,13 @@ func (s *server) getEvidence(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verifyProof(s.network.Registry(), proof), nil
+	id, _ := s.parseID(r) // fetchProof has parsed it.
+	checked, expectedID := verifyProof(s.network.Registry(), proof), s.network.FormatMessageID(id)
+	if checked.Error == nil && checked.ID != expectedID {
+		failure := ir.Errorf(ir.CodeWrongEndpoint, "the proof is of message %s, expected %s", checked.ID, expectedID)
+		return verification{Error: failure}, nil
+	}
+	return checked, nil
 }
 
 func (s *server) verifyUpload(r *http.Request) (any, error) {
@@ -137,7 +148,7 @@ func verifyProof(trusted *registry.Registry, proof *ir.Proof) verification {
 	}
 	checked := verification{
 		Kind: report.Kind, ID: report.Registry.FormatMessageID(report.ID), Verdict: report.Outcome.Verdict.String(),
-		Time: report.Checkpoint.Time, Hops: report.Hops, Warnings: report.Warnings,
+		Time: report.Checkpoint.Time, Hops: report.Hops, Warnings: report.Warnings, BySource: report.BySource,
 	}
 	if report.Packet != nil {
 		checked.SentAt = report.Packet.Hops()[0].Checkpoint.Time

@@ -1,23 +1,19 @@
 package explorer
 
 import (
-	"encoding/json"
 	"net/http"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const (
-	// snapshotLifetime is how long all viewers get the same encoded networkView.
-	snapshotLifetime = 500 * time.Millisecond
-	// replicaProbeInterval is how often the networkView causes a request to every replica.
-	replicaProbeInterval = 5 * time.Second
-)
+// maxFrontPageProblems bounds networkView.Problems.
+const maxFrontPageProblems = 8
 
 // overviews are by ledger name.
 type overviews = map[string]result[samples]
@@ -27,15 +23,31 @@ type networkView struct {
 	Ledgers  []ledgerView `json:"ledgers"`
 	// Links has both directions of each link.
 	Links []linkView `json:"links"`
+	// Problems has the first of ProblemCount findings that need attention.
+	Problems     []health.Finding `json:"problems"`
+	ProblemCount int              `json:"problem_count"`
+	IsDiagnosing bool             `json:"diagnosing,omitempty"`
+}
+
+func (v *networkView) setProblems(findings []health.Finding) {
+	v.Problems = []health.Finding{}
+	for _, finding := range findings {
+		if finding.Condition != health.OK {
+			if v.ProblemCount++; v.ProblemCount <= maxFrontPageProblems {
+				v.Problems = append(v.Problems, finding)
+			}
+		}
+	}
 }
 
 type ledgerView struct {
-	Name       string      `json:"name"`
-	FinalityMs ir.Duration `json:"finality_ms"`
-	IsPaused   bool        `json:"paused,omitempty"`
-	IsLoading  bool        `json:"loading,omitempty"`
-	Error      string      `json:"error,omitempty"`
-	Height     uint64      `json:"height"`
+	Name       string       `json:"name"`
+	FinalityMs ir.Duration  `json:"finality_ms"`
+	IsPaused   bool         `json:"paused,omitempty"`
+	IsLoading  bool         `json:"loading,omitempty"`
+	Error      string       `json:"error,omitempty"`
+	Height     uint64       `json:"height"`
+	Cause      health.Cause `json:"cause,omitempty"`
 
 	SavedRate     *float64 `json:"saved_rate"`
 	ForwardedRate *float64 `json:"forwarded_rate"`
@@ -57,56 +69,44 @@ type linkView struct {
 	// Rate counts packets, acknowledgements included.
 	Rate *float64 `json:"rate"`
 	// Batches and Bytes are the outbox, whose oldest batch is of OldestTime.
-	Batches    uint64    `json:"batches"`
-	Bytes      uint64    `json:"bytes"`
-	OldestTime time.Time `json:"oldest_time,omitzero"`
-	Problem    string    `json:"problem,omitempty"`
-}
-
-func (s *server) loadOverviews() overviews {
-	return loadAll(s, func(caches *ledgerCaches) *cache[samples] { return &caches.overview })
+	Batches    uint64       `json:"batches"`
+	Bytes      uint64       `json:"bytes"`
+	OldestTime time.Time    `json:"oldest_time,omitzero"`
+	Problem    health.Cause `json:"problem,omitempty"`
 }
 
 func (s *server) getNetwork(*http.Request) (any, error) {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	if time.Since(s.snapshotAt) > snapshotLifetime {
-		all := s.loadOverviews()
-		s.probeReplicas()
-		encoded, err := json.Marshal(s.describeNetwork(all))
-		if err != nil {
-			return nil, err
-		}
-		s.snapshot, s.snapshotAt = encoded, time.Now()
+	current, err := s.loadSnapshot()
+	if err != nil {
+		return nil, err
 	}
-	return s.snapshot, nil
+	return current.encoded, nil
 }
 
-// probeReplicas starts the probes that are due, and does not wait for them. It requires snapshotMutex.
-func (s *server) probeReplicas() {
-	if time.Since(s.probedAt) >= replicaProbeInterval {
-		s.probedAt = time.Now()
-		for _, ledger := range s.network.Registry().Records().Ledgers {
-			s.getCaches(ledger.Name).replicas.refresh(s.lifetime)
+func (s *server) describeNetwork(all overviews, findings result[[]health.Finding]) networkView {
+	ledgerFindings, linkCauses := map[string]health.Finding{}, map[ir.LinkID]health.Cause{}
+	for _, finding := range findings.Value {
+		switch finding.Kind {
+		case health.KindLedger:
+			ledgerFindings[finding.Name] = finding
+		case health.KindLink:
+			linkCauses[finding.Link] = finding.Cause
 		}
 	}
-}
-
-func (s *server) describeNetwork(all overviews) networkView {
 	current := s.network.Registry()
-	view := networkView{Revision: current.Revision(), Links: []linkView{}}
+	view := networkView{Revision: current.Revision(), Links: []linkView{}, IsDiagnosing: findings.IsLoading}
 	for _, ledger := range current.Records().Ledgers {
-		view.Ledgers = append(view.Ledgers, describeLedger(&ledger, all[ledger.Name], s.getCaches(ledger.Name).replicas.getResult().Value))
+		view.Ledgers = append(view.Ledgers, describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name]))
 		for _, profile := range current.GetOutbound(ledger.ID) {
 			if !profile.Link.Removed {
-				view.Links = append(view.Links, describeLink(profile, all))
+				view.Links = append(view.Links, describeLink(profile, all[ledger.Name].Value, linkCauses[profile.ID]))
 			}
 		}
 	}
 	return view
 }
 
-func describeLedger(ledger *registry.Ledger, polled result[samples], replicas []replicaView) ledgerView {
+func describeLedger(ledger *registry.Ledger, polled result[samples], finding health.Finding) ledgerView {
 	history, overview := polled.Value, polled.Value.getLatest()
 	view := ledgerView{
 		Name:            ledger.Name,
@@ -114,6 +114,8 @@ func describeLedger(ledger *registry.Ledger, polled result[samples], replicas []
 		IsPaused:        ledger.Paused,
 		IsLoading:       overview == nil && polled.Error == "",
 		Error:           polled.Error,
+		Cause:           finding.Cause,
+		ReplicasDown:    finding.SilentReplicaCount,
 		Height:          overview.GetHeight(),
 		Executed:        overview.GetTotals().GetExecuted(),
 		Failed:          overview.GetTotals().GetFailed(),
@@ -122,11 +124,6 @@ func describeLedger(ledger *registry.Ledger, polled result[samples], replicas []
 		SavedRate:       history.getRate(func(o *client.Overview) uint64 { return o.GetTotals().GetSaved() }),
 		ForwardedRate:   history.getRate(func(o *client.Overview) uint64 { return o.GetTotals().GetForwarded() }),
 		ExecutedRate:    history.getRate(func(o *client.Overview) uint64 { return o.GetTotals().GetExecuted() }),
-	}
-	for _, replica := range replicas {
-		if replica.Role == roleUnreachable {
-			view.ReplicasDown++
-		}
 	}
 	for _, stream := range overview.GetStreams() {
 		view.Unsettled += stream.Unsettled
@@ -137,25 +134,15 @@ func describeLedger(ledger *registry.Ledger, polled result[samples], replicas []
 	return view
 }
 
-func describeLink(profile *registry.Profile, all overviews) linkView {
-	sender := all[profile.From.Name].Value
+func describeLink(profile *registry.Profile, sender samples, cause health.Cause) linkView {
 	outbound := client.FindOutboundLink(sender.getLatest(), profile.ID)
-	inbound := client.FindInboundLink(all[profile.To.Name].Value.getLatest(), profile.ID)
-	view := linkView{
+	return linkView{
+		Problem:  cause,
 		Link:     client.Link{From: profile.From.Name, To: profile.To.Name, Protocol: profile.Link.Protocol},
 		WindowMs: profile.Link.ChallengeWindow, Batches: outbound.GetNext() - outbound.GetFirst(), Bytes: outbound.GetBytes(),
 		OldestTime: convertTime(outbound.GetOldestTime()),
 		Rate:       sender.getRate(func(o *client.Overview) uint64 { return client.FindOutboundLink(o, profile.ID).GetPackets() }),
 	}
-	switch {
-	case profile.Link.Paused:
-		view.Problem = "paused"
-	case inbound.GetBlocked() != "":
-		view.Problem = inbound.Blocked
-	case outbound.GetStalled():
-		view.Problem = "stalled"
-	}
-	return view
 }
 
 // convertTime returns the zero time for nil.

@@ -4,7 +4,6 @@ package explorer
 
 import (
 	"context"
-	"embed"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -16,67 +15,68 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-//go:embed assets
-var assets embed.FS
 
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 const (
-	// maxConcurrentLookups and maxConcurrentVerifications bound the requests that no cache serves.
+	// These bound the requests that no cache serves.
 	maxConcurrentLookups       = 32
 	maxConcurrentVerifications = 2
+	maxConcurrentScans         = 4
 	// queueTimeout is how long a request waits for one of those slots.
 	queueTimeout = 5 * time.Second
 )
 
 type server struct {
-	network *client.Client
+	network  *client.Client
+	observer *health.Observer
+	findings cache[[]health.Finding]
 	// lifetime bounds the reads that outlive the request that started them.
 	lifetime context.Context
 	// caches maps a ledger's name to its *ledgerCaches.
 	caches sync.Map
 
 	snapshotMutex sync.Mutex
-	snapshot      json.RawMessage
+	snapshot      *snapshot
 	probedAt      time.Time
-	snapshotAt    time.Time
 }
 
-// NewHandler returns the explorer of network. It reads from the ledgers only on demand, until ctx
-// ends. It serves requests whose Host is an IP address, localhost or one of allowedHosts.
-func NewHandler(ctx context.Context, network *client.Client, allowedHosts []string) http.Handler {
-	s := &server{network: network, lifetime: ctx}
+// NewHandler returns the explorer of observer's network. It reads from the ledgers only on demand, until
+// ctx ends. It serves requests whose Host is an IP address, localhost or one of allowedHosts.
+func NewHandler(ctx context.Context, observer *health.Observer, allowedHosts []string) http.Handler {
+	s := &server{network: observer.Client, observer: observer, lifetime: ctx}
+	s.findings.fetch = s.fetchFindings
 	mux := http.NewServeMux()
-	for _, page := range []string{"/{$}", "/ledger/{name}", "/message/{id...}", "/search", "/refusals", "/channels", "/verify"} {
-		mux.Handle("GET "+page, newAssetHandler("index.html"))
-	}
-	for _, name := range []string{"app.js", "app.css", "icon.svg"} {
-		mux.Handle("GET /assets/"+name, newAssetHandler(name))
-	}
+	addPages(mux)
+	scans := make(chan struct{}, maxConcurrentScans)
 	lookups := make(chan struct{}, maxConcurrentLookups)
 	verifications := make(chan struct{}, maxConcurrentVerifications)
 	mux.Handle("GET /api/network", endpoint(s.getNetwork))
 	mux.Handle("GET /api/ledger", endpoint(s.getLedger))
 	mux.Handle("GET /api/refusals", endpoint(s.listRefusals))
-	mux.Handle("GET /api/channels", endpoint(s.listChannels))
+	mux.Handle("GET /api/problems", endpoint(s.listProblems))
+	mux.Handle("GET /api/messages", limitConcurrency(scans, s.listUnsettled))
+	mux.Handle("GET /api/failed", limitConcurrency(scans, s.listFailed))
+	mux.Handle("GET /api/decisions", limitConcurrency(scans, s.listDecisions))
 	mux.Handle("GET /api/message", limitConcurrency(lookups, s.getMessage))
 	mux.Handle("GET /api/evidence", limitConcurrency(lookups, s.getEvidence))
 	mux.Handle("GET /api/proof", limitConcurrency(lookups, s.getProof))
 	mux.Handle("POST /api/verify", limitConcurrency(verifications, s.verifyUpload))
-	return addGuards(http.NewCrossOriginProtection().Handler(mux), allowedHosts)
+	return addGuards(mux, allowedHosts)
 }
 
-func newAssetHandler(name string) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, assets, "assets/"+name) }
+func containsHost(hosts []string, host string) bool {
+	return slices.ContainsFunc(hosts, func(listed string) bool { return strings.EqualFold(listed, host) })
 }
 
 // addGuards sets the security headers and checks the Host header, which defeats DNS rebinding.
 func addGuards(next http.Handler, allowedHosts []string) http.HandlerFunc {
-	allowedHosts = append([]string{"localhost"}, allowedHosts...)
+	servedHosts := append([]string{"localhost"}, allowedHosts...)
+	sameOriginOnly := http.NewCrossOriginProtection().Handler(next)
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", contentSecurityPolicy)
@@ -85,13 +85,17 @@ func addGuards(next http.Handler, allowedHosts []string) http.HandlerFunc {
 		header.Set("Cross-Origin-Resource-Policy", "same-origin")
 		header.Set("Cache-Control", "no-store")
 		host := (&url.URL{Host: r.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err != nil && !slices.ContainsFunc(allowedHosts, func(allowed string) bool {
-			return strings.EqualFold(allowed, host)
-		}) {
+		if _, err := netip.ParseAddr(host); err != nil && !containsHost(servedHosts, host) {
 			writeError(w, ir.Errorf(ir.CodeUnauthorized, "the Host header %.100q is not allowed; start the explorer with --allow-host to allow it", host))
 			return
 		}
-		next.ServeHTTP(w, r)
+		// A reverse proxy may replace the Host header, which then differs from the Origin of the explorer's own pages.
+		if origin, err := url.Parse(r.Header.Get("Origin")); err == nil && r.Header.Get("Sec-Fetch-Site") == "" &&
+			containsHost(allowedHosts, origin.Hostname()) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		sameOriginOnly.ServeHTTP(w, r)
 	}
 }
 

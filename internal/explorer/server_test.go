@@ -13,17 +13,23 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 func TestHandlerWithStoppedNetwork(t *testing.T) {
-	network, err := client.Open(string(testnet.Init(t, testnet.Options{}).Directory), client.Options{})
+	directory := testnet.Init(t, testnet.Options{}).Directory
+	network, err := client.Open(string(directory), client.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer network.Close()
-	handler := NewHandler(t.Context(), network, []string{"explorer.example"})
+	observer, err := health.NewObserver(directory, network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler := NewHandler(t.Context(), observer, []string{"explorer.example"})
 	for _, test := range []struct {
 		method, url, fetchSite string
 		expectedStatus         int
@@ -31,13 +37,19 @@ func TestHandlerWithStoppedNetwork(t *testing.T) {
 	}{
 		{"GET", "http://localhost:1/message/alpha/beta/inbox/1", "", http.StatusOK, "/assets/app.js"},
 		{"GET", "http://[::1]:1/api/network", "", http.StatusOK, `"name":"rollup"`},
-		{"GET", "http://Explorer.Example/api/channels?ledger=hub", "", http.StatusOK, `"missing":["hub"]`},
+		{"GET", "http://Explorer.Example/api/problems?ledger=hub", "", http.StatusOK, `"missing":["hub"]`},
 		{"GET", "http://other.example/api/network", "", http.StatusForbidden, "--allow-host"},
 		{"GET", "http://localhost.other.example/", "", http.StatusForbidden, "--allow-host"},
 		{"GET", "http://127.0.0.1/api/ledger?name=absent", "", http.StatusNotFound, "unknown_ledger"},
 		{"GET", "http://127.0.0.1/api/refusals?ledger=absent", "", http.StatusNotFound, "unknown_ledger"},
 		{"GET", "http://127.0.0.1/api/message?id=alpha", "", http.StatusBadRequest, "invalid_argument"},
 		{"GET", "http://127.0.0.1/api/message?id=alpha/beta/inbox/1", "", http.StatusServiceUnavailable, "does not answer"},
+		{"GET", "http://127.0.0.1/api/messages?via=hub,absent", "", http.StatusNotFound, "unknown_ledger"},
+		{"GET", "http://127.0.0.1/api/messages?ledger=hub", "", http.StatusOK, `"missing":["hub"]`},
+		{"GET", "http://127.0.0.1/api/messages?cursor=hub/!", "", http.StatusBadRequest, "cursor"},
+		{"GET", "http://127.0.0.1/api/refusals?cursor=-1", "", http.StatusBadRequest, "cursor"},
+		{"GET", "http://127.0.0.1/api/failed?ledger=hub", "", http.StatusBadRequest, "a source and a destination"},
+		{"GET", "http://127.0.0.1/no/such/page", "", http.StatusNotFound, `"./../../assets/app.js"`},
 		{"POST", "http://127.0.0.1/api/network", "", http.StatusMethodNotAllowed, ""},
 		{"POST", "http://127.0.0.1/api/verify", "same-origin", http.StatusOK, `"error":{"code":"malformed"`},
 		{"POST", "http://127.0.0.1/api/verify", "cross-site", http.StatusForbidden, ""},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // Condition is the severity of a Finding.
@@ -68,6 +69,7 @@ const (
 	CauseFalseClaim          Cause = "false_claim"
 	CauseRepeatedBatches     Cause = "repeated_batches"
 	CauseDeferred            Cause = "deferred"
+	CauseMigrating           Cause = "migrating"
 	CauseMigrationFailed     Cause = "migration_failed"
 	CauseNoPath              Cause = "no_path"
 	CauseOverdue             Cause = "overdue"
@@ -86,6 +88,9 @@ type Finding struct {
 	Problem
 	// Ledgers lists the subject's ledgers: its own, or the two ends.
 	Ledgers []string `json:"ledgers,omitempty"`
+	// Link is set for KindLink, and SilentReplicaCount for KindLedger.
+	Link               ir.LinkID `json:"-"`
+	SilentReplicaCount int       `json:"-"`
 	// Messages selects the affected messages.
 	Messages *MessageQuery `json:"messages,omitempty"`
 	// MessageID is the message that stalls or has closed a channel, or the first one that an application defers.

@@ -24,6 +24,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 			leader = replica.Name
 		}
 	}
+	finding.SilentReplicaCount = len(observed.Replicas) - answerCount
 	affected := &MessageQuery{MessageFilter: client.MessageFilter{Via: finding.Ledgers}}
 	if observed.Err != nil {
 		problem := d.explainUnavailability(record)

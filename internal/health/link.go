@@ -37,7 +37,9 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 	outbound := client.FindOutboundLink(d.Ledgers[profile.From.Name].Overview, profile.ID)
 	inbound := client.FindInboundLink(d.Ledgers[profile.To.Name].Overview, profile.ID)
 	ends := []string{profile.From.Name, profile.To.Name}
-	finding := Finding{Kind: KindLink, Name: d.Registry.FormatLink(profile.ID), Condition: Degraded, Ledgers: ends}
+	finding := Finding{
+		Kind: KindLink, Name: d.Registry.FormatLink(profile.ID), Condition: Degraded, Ledgers: ends, Link: profile.ID,
+	}
 	var problem *Problem
 	switch {
 	case inbound.GetBlocked() != "":

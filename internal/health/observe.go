@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -19,6 +21,8 @@ const (
 	DefaultWindow = 5 * time.Minute
 	// probeTimeout is how long a ledger or a process may take to answer. It exceeds probe.PingTimeout.
 	probeTimeout = 5 * time.Second
+	// maxRefusalCount is the length of a ledger's refusal log.
+	maxRefusalCount = 8192
 	// ledgerConcurrency and processConcurrency bound the open connections.
 	ledgerConcurrency, processConcurrency = 32, 256
 )
@@ -38,7 +42,6 @@ type LedgerObservation struct {
 	Overview *client.Overview
 	Err      error
 	Replicas []client.ReplicaStatus
-	// Refusals is empty if the client may not read them.
 	Refusals []client.Refusal
 }
 
@@ -53,6 +56,8 @@ type Observer struct {
 	Client       *client.Client
 	directory    netdir.Directory
 	newTLSConfig func(processName string) *tls.Config
+	// refusals maps a ledger's name to the last result of ReadRefusals.
+	refusals sync.Map
 }
 
 // NewObserver returns an Observer for network, which was opened from directory.
@@ -68,7 +73,7 @@ func NewObserver(directory netdir.Directory, network *client.Client) (*Observer,
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
 	var group sync.WaitGroup
-	group.Go(func() { observed.Processes = o.ObserveProcesses(ctx) })
+	group.Go(func() { observed.Processes = o.observeProcesses(ctx) })
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
 		func(ledger registry.Ledger) (string, LedgerObservation) {
 			return ledger.Name, o.observeLedger(ctx, ledger.Name)
@@ -84,14 +89,35 @@ func (o *Observer) observeLedger(ctx context.Context, name string) (observed Led
 	group.Go(func() { observed.Replicas, _ = o.Client.ListReplicas(ctx, name) }) // name is in the registry.
 	observed.Overview, observed.Err = o.Client.GetOverview(ctx, name)
 	if len(observed.Overview.GetRefusals()) > 0 {
-		observed.Refusals, _ = o.Client.ListRefusals(ctx, name, 0)
+		observed.Refusals, _ = o.ReadRefusals(ctx, name)
 	}
 	group.Wait()
 	return observed
 }
 
-// ObserveProcesses returns Observation.Processes.
-func (o *Observer) ObserveProcesses(ctx context.Context) map[string]ProcessObservation {
+// ReadRefusals returns the refusal log of the ledger called name, oldest first. It fetches only the entries
+// that its last result lacks. The caller must not modify the result.
+func (o *Observer) ReadRefusals(ctx context.Context, name string) ([]client.Refusal, error) {
+	stored, _ := o.refusals.Load(name)
+	known, _ := stored.([]client.Refusal)
+	var after uint64
+	if len(known) > 0 {
+		after = known[len(known)-1].Index
+	}
+	added, err := o.Client.ListRefusals(ctx, name, after)
+	if code := ir.GetCode(err); code == ir.CodePruned || code == ir.CodeCursorAhead {
+		known = nil
+		added, err = o.Client.ListRefusals(ctx, name, 0)
+	}
+	if len(added) > 0 {
+		known = slices.Concat(known, added)
+		known = known[max(len(known)-maxRefusalCount, 0):]
+	}
+	o.refusals.Store(name, known)
+	return known, err
+}
+
+func (o *Observer) observeProcesses(ctx context.Context) map[string]ProcessObservation {
 	processes := o.Client.Registry().Records().Processes
 	return collectByName(processes, processConcurrency, func(process registry.Process) (string, ProcessObservation) {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -92,7 +92,7 @@ func (d *diagnosis) diagnoseApplications(ledger *registry.Ledger) (findings []Fi
 			finding.Problem = *describeDeferral(ledger.Name, state)
 		case state.Version < state.TargetVersion:
 			finding.Condition = OK
-			finding.Problem = *newProblem("", "migrates from version %d to %d; %d keys are done",
+			finding.Problem = *newProblem(CauseMigrating, "migrates from version %d to %d; %d keys are done",
 				state.Version, state.TargetVersion, state.MigratedKeys)
 		default:
 			continue

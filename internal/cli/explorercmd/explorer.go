@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/explorer"
+	"github.com/fallowmere/hopgate/internal/health"
 )
 
 const defaultAddress = "127.0.0.1:8480"
@@ -43,6 +44,10 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 		return err
 	}
 	defer network.Close()
+	observer, err := health.NewObserver(c.Directory, network)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return fmt.Errorf("%w; select another address with --listen", err)
@@ -60,7 +65,7 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 	if err := c.Print(map[string]string{"url": url}, "The explorer is at %s (Ctrl-C stops it).", url); err != nil {
 		return err
 	}
-	return explorer.Serve(ctx, listener, explorer.NewHandler(ctx, network, allowedHosts))
+	return explorer.Serve(ctx, listener, explorer.NewHandler(ctx, observer, allowedHosts))
 }
 
 func restrictToOwnUser(c *command.Context, listener net.Listener) net.Listener {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -84,21 +83,10 @@ func printFailed(
 	ctx context.Context, c *command.Context, network *client.Client,
 	filter client.MessageFilter, printsBatch bool, newChannel string,
 ) error {
-	var failures []client.FailedMessage
-	isComplete, err := network.ListFailed(ctx, filter, 0, func(failure client.FailedMessage) error {
-		if !printsBatch {
-			failure.Message.Payload = nil
-		}
-		failures = append(failures, failure)
-		return nil
-	})
+	failures, isComplete, err := network.ListFailed(ctx, filter, printsBatch)
 	if err != nil {
 		return err
 	}
-	// The destination decides a channel's failures in any order, and sending again must keep the sender's.
-	slices.SortFunc(failures, func(a, b client.FailedMessage) int {
-		return cmp.Or(a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
-	})
 	if !isComplete {
 		c.Logf("warning: %s has pruned its older history, so the list lacks any message that failed there before", filter.Destination)
 	}
@@ -111,11 +99,8 @@ func printFailed(
 		}
 		return nil
 	}
-	statuses := make([]*client.Status, len(failures))
-	for index, failure := range failures {
-		statuses[index] = failure.Status
-	}
-	return command.PrintList(c, statuses, []string{"ID", "CHANNEL", "FAILED AT", "REASON"}, func(status *client.Status) []any {
+	header := []string{"ID", "CHANNEL", "FAILED AT", "REASON"}
+	return command.PrintList(c, failures, header, func(status client.FailedMessage) []any {
 		return []any{status.ID, cmp.Or(status.Channel, "-"), formatTime(status.DecidedAt), status.Reason}
 	})
 }

@@ -17,16 +17,14 @@ export function convertError(error: unknown): ApiError {
   return error instanceof ApiError ? error : new ApiError("The explorer's server does not answer. Check that `hopgate explorer` is running.", 0);
 }
 
-export function buildUrl(path: string, parameters: Record<string, string>): string {
-  return `${path}?${new URLSearchParams(parameters).toString()}`;
-}
-
 /** Sends a GET request, or a POST request with `body`. */
 export async function sendRequest(url: string, signal: AbortSignal, body?: BodyInit): Promise<Response> {
   const response = await fetch(url, { method: body === undefined ? "GET" : "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) });
   if (response.ok) return response;
   const isJson = response.headers.get("Content-Type") === "application/json";
-  throw new ApiError(isJson ? ((await response.json()) as Failure).detail : await response.text(), response.status);
+  // Any other body is a reverse proxy's error page.
+  const detail = isJson ? ((await response.json()) as Failure).detail : `The request failed with HTTP status ${response.status}.`;
+  throw new ApiError(detail, response.status);
 }
 
 export async function fetchJson<T>(url: string, signal: AbortSignal, body?: BodyInit): Promise<T> {
@@ -39,8 +37,14 @@ export interface Resource<T> {
   error?: ApiError;
 }
 
-/** Loads a resource once per second while the tab is visible, until `signal` aborts or `isFinal` accepts the value. */
-export function pollResource<T>(load: () => Promise<T>, signal: AbortSignal, onChange: () => void, isFinal?: (value: T) => boolean): Resource<T> {
+/** Loads a resource every `intervalMs` while the tab is visible, until `signal` aborts or `isFinal` accepts the value. */
+export function pollResource<T>(
+  load: () => Promise<T>,
+  signal: AbortSignal,
+  onChange: () => void,
+  isFinal?: (value: T) => boolean,
+  intervalMs = POLL_INTERVAL_MS,
+): Resource<T> {
   const resource: Resource<T> = {};
   const refresh = async () => {
     if (document.hidden && (resource.value ?? resource.error)) {
@@ -55,7 +59,8 @@ export function pollResource<T>(load: () => Promise<T>, signal: AbortSignal, onC
     }
     if (signal.aborted) return;
     onChange();
-    if (resource.value === undefined || !isFinal?.(resource.value)) setTimeout(() => void refresh(), POLL_INTERVAL_MS);
+    if (resource.value === undefined) setTimeout(() => void refresh(), POLL_INTERVAL_MS);
+    else if (!isFinal?.(resource.value)) setTimeout(() => void refresh(), intervalMs);
   };
   void refresh();
   return resource;

@@ -1,13 +1,13 @@
 // The entry point: routing, search and the theme.
-import { buildUrl } from "./api";
 import { type Page, renderNotice } from "./components";
 import { createElement, patchContent, requireElement, setAttributes } from "./dom";
 import { showLedger } from "./pages/ledger";
-import { showChannels, showRefusals } from "./pages/lists";
+import { showChannels, showDecisions, showFailed, showMessages, showProblems, showRefusals } from "./pages/lists";
 import { showMessage } from "./pages/message";
 import { showNetwork } from "./pages/network";
 import { showSearch } from "./pages/search";
 import { showVerify } from "./pages/verify";
+import { buildUrl, ROOT_PATH } from "./urls";
 
 /** Routes by the path's first segment. The rest of the path is the page's argument, and its title if there is one. */
 const ROUTES = new Map<string, [title: string, showPage: (page: Page, argument: string) => void]>([
@@ -16,7 +16,11 @@ const ROUTES = new Map<string, [title: string, showPage: (page: Page, argument: 
   ["message", ["Message", showMessage]],
   ["search", ["Search", showSearch]],
   ["refusals", ["Refusals", showRefusals]],
-  ["channels", ["Stalled channels", showChannels]],
+  ["problems", ["Problems", showProblems]],
+  ["messages", ["Unsettled messages", showMessages]],
+  ["failed", ["Failed messages", showFailed]],
+  ["decisions", ["Decisions", showDecisions]],
+  ["channels", ["Channels", showChannels]],
   ["verify", ["Verify a proof", showVerify]],
 ]);
 
@@ -25,7 +29,9 @@ const query = requireElement("query", HTMLInputElement);
 let pageController = new AbortController();
 
 function showNotFound({ root }: Page): void {
-  patchContent(root, renderNotice("bad", "Not found", "This address is not a page of the explorer."));
+  const home = createElement("a", { href: ROOT_PATH }, "open the network page");
+  const text = "This address is not a page of the explorer. Search for a message ID or a ledger, or ";
+  patchContent(root, renderNotice("bad", "Not found", text, home, "."));
 }
 
 function decodePath(path: string): string {
@@ -39,7 +45,7 @@ function decodePath(path: string): string {
 function showLocation(): void {
   pageController.abort();
   pageController = new AbortController();
-  const [, section = "", ...rest] = location.pathname.split("/");
+  const [section = "", ...rest] = location.pathname.slice(ROOT_PATH.length).split("/");
   const argument = decodePath(rest.join("/"));
   const [title, showPage] = ROUTES.get(section) ?? ["Not found", showNotFound];
   document.title = `${argument || title} · Hopgate`;
@@ -50,7 +56,8 @@ function showLocation(): void {
     history.replaceState(null, "", url);
     showLocation();
   };
-  showPage({ root, parameters: new URLSearchParams(location.search), signal: pageController.signal, redirect }, argument);
+  const parameters = new URLSearchParams(location.search);
+  showPage({ root, parameters, signal: pageController.signal, redirect, navigate: navigateTo }, argument);
 }
 
 function navigateTo(url: string): void {
@@ -75,7 +82,7 @@ document.addEventListener("keydown", (event) => {
 
 requireElement("search", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
-  navigateTo(buildUrl("/search", { q: query.value }));
+  navigateTo(buildUrl("search", { q: query.value }));
   query.value = "";
 });
 

@@ -2,6 +2,7 @@ import type { Resource } from "./api";
 import { type Child, createElement } from "./dom";
 import { decodeBytes, escapeControls, formatBytes, formatIdentifier } from "./format";
 import type { Direction } from "./types";
+import { getLedgerUrl, getMessageUrl } from "./urls";
 
 export type Tone = "good" | "warning" | "bad" | "active" | "neutral";
 
@@ -12,14 +13,7 @@ export interface Page {
   signal: AbortSignal;
   /** Replaces the page with the one at `url`, without a new history entry. */
   redirect: (url: string) => void;
-}
-
-export function getLedgerUrl(name: string): string {
-  return `/ledger/${encodeURIComponent(name)}`;
-}
-
-export function getMessageUrl(id: string): string {
-  return `/message/${id.split("/").map(encodeURIComponent).join("/")}`;
+  navigate: (url: string) => void;
 }
 
 export function renderLedgerLink(name: string): Child {
@@ -81,12 +75,13 @@ export function renderFields(...fields: [label: string, value: Child][]): Child 
   return createElement("dl", "fields", fields.map(([label, value]) => value && [createElement("dt", "", label), createElement("dd", "", value)]));
 }
 
-export type Column<T> = [title: string, renderCell: (row: T) => Child, className?: "number" | "nowrap"];
+export type Column<T> = [title: string, renderCell: (row: T) => Child, className?: "number" | "nowrap" | "wide" | "identifier"];
 
 export function renderTable<T>(rows: T[], emptyText: string, ...columns: Column<T>[]): Child {
   if (rows.length === 0) return renderEmpty(emptyText);
   const head = createElement("tr", "", columns.map(([title, , className]) => createElement("th", { scope: "col", class: className }, title)));
-  const body = rows.map((row) => createElement("tr", "", columns.map(([, renderCell, className]) => createElement("td", className, renderCell(row)))));
+  const body = rows.map((row) => createElement("tr", "", columns.map(([title, renderCell, className]) =>
+    createElement("td", { class: className, "data-label": title }, renderCell(row)))));
   return createElement("div", "scroll", createElement("table", "", createElement("thead", "", head), createElement("tbody", "", body)));
 }
 

@@ -36,7 +36,7 @@ export function patchContent(parent: Element, ...children: Child[]): void {
 
 function patchChildren(parent: Element, template: Element): void {
   // Rows must not move while the user is about to follow a message link in them.
-  if (parent.matches("tbody:has(a.code:is(:hover, :focus-visible))")) return;
+  if (parent.matches("tbody:has(a.code:is(:hover, :focus-visible)), .problems:has(a:is(:hover, :focus-visible))")) return;
   const expectedNodes = [...template.childNodes];
   const currentNodes = [...parent.childNodes];
   for (const surplus of currentNodes.slice(expectedNodes.length)) surplus.remove();

@@ -87,7 +87,7 @@ export function renderGraph(network: Network, focus: string | undefined, selecti
   const renderVertex = (ledger: Ledger) => {
     const { name, unsettled } = ledger;
     const { x, y } = getPosition(name);
-    const { tone, label } = getCondition(ledger);
+    const { tone, labels } = getCondition(ledger);
     const radius = (isSparse || tone === "bad" ? 13 : 6) + 13 * Math.sqrt(getActivity(ledger) / peakActivity);
     const isDimmed = focus !== undefined && name !== focus && !neighbors.has(name);
     const hasBacklogLabel = unsettled > 0 && (focus ? !isDimmed : largestBacklogs.includes(ledger));
@@ -95,7 +95,7 @@ export function renderGraph(network: Network, focus: string | undefined, selecti
       "g",
       {
         class: `vertex ${tone}${isDimmed ? " dimmed" : ""}`, transform: `translate(${x} ${y})`, "data-ledger": name,
-        tabindex: 0, role: "button", "aria-pressed": String(name === selection), "aria-label": `${name}, ${label}`,
+        tabindex: 0, role: "button", "aria-pressed": String(name === selection), "aria-label": [name, ...labels].join(", "),
       },
       createShape("circle", { class: "halo", r: (radius + 6).toFixed(1) }),
       createShape("circle", { class: "disc", r: radius.toFixed(1) }),

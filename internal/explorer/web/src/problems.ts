@@ -1,34 +1,67 @@
-import type { Tone } from "./components";
-import { formatAge, formatQuantity } from "./format";
-import type { Ledger, Network } from "./types";
+import { renderBadge, renderMessageLink, renderUserText, type Tone } from "./components";
+import { type Child, createElement } from "./dom";
+import { formatAge, formatIdentifier, formatQuantity } from "./format";
+import { renderReason } from "./reason";
+import type { Finding, Ledger, MessageQuery } from "./types";
+import { buildUrl, getLedgerUrl, getMessagesUrl } from "./urls";
 
 export interface Condition {
   tone: Tone;
-  label: string;
+  labels: string[];
 }
 
+const TONES: Record<Finding["status"], Tone> = { ok: "neutral", degraded: "warning", stuck: "bad" };
+
+/** Returns every symptom of a ledger, so that none hides another. */
 export function getCondition(ledger: Ledger): Condition {
-  if (ledger.error) return { tone: "bad", label: "unreachable" };
-  if (ledger.loading) return { tone: "neutral", label: "connecting" };
-  if (ledger.paused) return { tone: "warning", label: "paused" };
-  if (ledger.overdue_streams) return { tone: "warning", label: formatQuantity(ledger.overdue_streams, "overdue stream") };
-  if (ledger.stalled_channels) return { tone: "warning", label: formatQuantity(ledger.stalled_channels, "stalled channel") };
-  if (ledger.replicas_down) return { tone: "warning", label: `${formatQuantity(ledger.replicas_down, "replica")} down` };
-  return { tone: "good", label: "live" };
+  if (ledger.error) return { tone: "bad", labels: [ledger.cause === "rolled_back" ? "rolled back" : "unreachable"] };
+  if (ledger.loading) return { tone: "neutral", labels: ["connecting"] };
+  const labels = [
+    ledger.paused && "paused",
+    ledger.replicas_down > 0 && `${formatQuantity(ledger.replicas_down, "replica")} down`,
+    ledger.replicas_down === 0 && !ledger.paused && ledger.cause && formatIdentifier(ledger.cause),
+    ledger.overdue_streams > 0 && formatQuantity(ledger.overdue_streams, "overdue stream"),
+    ledger.stalled_channels > 0 && formatQuantity(ledger.stalled_channels, "stalled channel"),
+  ].filter((label) => typeof label === "string");
+  return labels.length > 0 ? { tone: "warning", labels } : { tone: "good", labels: ["live"] };
 }
 
-export interface Problem extends Condition {
-  subject: string;
-  /** The ledger whose page has the details. */
-  ledger: string;
+export function renderCondition(ledger: Ledger): Child {
+  const { tone, labels } = getCondition(ledger);
+  return labels.map((label) => [renderBadge(tone, label), " "]);
 }
 
-/** Lists unreachable ledgers, then links, then ledgers with delayed traffic: causes before their effects. */
-export function listProblems({ ledgers, links }: Network): Problem[] {
-  const conditions = ledgers.map((ledger) => ({ ...getCondition(ledger), subject: ledger.name, ledger: ledger.name }));
-  const linkProblems = links.flatMap(({ from, to, problem, batches, oldest_time }): Problem[] => {
-    const backlog = batches ? `: ${formatQuantity(batches, "batch", "batches")} for ${formatAge(oldest_time)}` : "";
-    return problem ? [{ tone: "bad", label: problem + backlog, subject: `${from} → ${to}`, ledger: from }] : [];
-  });
-  return [...conditions.filter(({ tone }) => tone === "bad"), ...linkProblems, ...conditions.filter(({ tone }) => tone === "warning")];
+export function renderMessagesLink(query: MessageQuery): Child {
+  return createElement("a", { href: getMessagesUrl(query) }, query.failed ? "List the failed messages" : "List the messages");
+}
+
+function renderFinding(finding: Finding): Child {
+  const { kind, name, status, since, reason, remedy, messages, message_id: messageId } = finding;
+  const [ledger] = finding.ledgers ?? [];
+  const subject = renderUserText(kind === "link" ? name.replace("->", " → ") : name);
+  return createElement(
+    "li",
+    TONES[status],
+    createElement(
+      "div",
+      "finding-title",
+      createElement("span", "muted", kind),
+      createElement("strong", "", ledger ? createElement("a", { href: getLedgerUrl(ledger) }, subject) : subject),
+      renderBadge(TONES[status], formatIdentifier(finding.cause)),
+      createElement("span", "muted", status !== "ok" && status, since && ` for ${formatAge(since)}`),
+    ),
+    createElement("div", "", renderReason(reason)),
+    remedy && createElement("div", "muted", "Remedy: ", renderReason(remedy)),
+    createElement(
+      "div",
+      "actions",
+      messageId && createElement("span", "", "Starts at ", renderMessageLink(messageId)),
+      messages && renderMessagesLink(messages),
+      kind === "evidence" && createElement("a", { href: buildUrl("refusals", { ledger }) }, "List the refusals"),
+    ),
+  );
+}
+
+export function renderFindings(findings: Finding[]): Child {
+  return createElement("ul", "problems", findings.map(renderFinding));
 }

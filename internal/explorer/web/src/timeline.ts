@@ -1,4 +1,4 @@
-import { renderDirection, renderEmpty, renderLedgerLink, renderProtocol, renderUserText } from "./components";
+import { renderCard, renderDirection, renderEmpty, renderLedgerLink, renderProtocol, renderUserText } from "./components";
 import { type Child, createElement } from "./dom";
 import { formatDuration, formatIdentifier, formatQuantity, formatTime } from "./format";
 import type { Hop, Status, ValidProof } from "./types";
@@ -31,8 +31,26 @@ function describeHop(hop: Hop, isCurrent: boolean, threshold: number | undefined
   return [state, threshold && `threshold of ${formatQuantity(threshold, "signature")}`, hop.window_ms && `challenge window of ${formatDuration(hop.window_ms)}`].filter(Boolean).join(" · ");
 }
 
-/** Renders the journey of the deciding or the latest attempt as of `now`. */
-export function renderTimeline(status: Status, proof: ValidProof | undefined, now: number): Child {
+/** Names the attempts that are requests about a message, and cannot execute it. */
+const REQUEST_NAMES: Record<string, string> = { expire: "Expiry request", cancel: "Cancellation request" };
+
+export function getRequestName({ attempts }: Status): string | undefined {
+  return REQUEST_NAMES[attempts?.at(-1)?.kind ?? ""];
+}
+
+/** Renders the deciding or the latest attempt as of `now`. The path of a request is not the message's journey. */
+export function renderJourney(status: Status, proof: ValidProof | undefined, now: number): Child {
+  const requestName = getRequestName(status);
+  const timeline = renderTimeline(status, proof, now);
+  if (!requestName) return renderCard("Journey", "block times", timeline);
+  const path = status.attempts?.find(({ kind }) => kind === "deliver")?.path.join(" → ");
+  const summary = path
+    ? `The message was sent over ${path}, and no delivery has led to an outcome.`
+    : "No delivery led to an outcome. The ledgers do not keep the paths of those attempts.";
+  return [renderCard("Journey", "", renderEmpty(summary)), renderCard(requestName, "it cannot execute the message", timeline)];
+}
+
+function renderTimeline(status: Status, proof: ValidProof | undefined, now: number): Child {
   const { hops, verdict } = status;
   if (hops.length === 0) return renderEmpty("The path is not available: it was pruned, or the ledger that knows it does not answer.");
   const [source = "", destination = ""] = status.id.split("/");
@@ -49,11 +67,11 @@ export function renderTimeline(status: Status, proof: ValidProof | undefined, no
     index === currentIndex && renderCountdown(hop, now),
   );
   const outcomeState = !verdict ? (currentIndex < 0 ? "current" : "future") : status.status === "failed" ? "failed" : "done";
-  const outcome = !verdict ? "Execution" : status.status === "executed" ? "Executed" : `Failed (${formatIdentifier(verdict)})`;
+  const outcome = !verdict ? (getRequestName(status) ? "Decision" : "Execution") : status.status === "executed" ? "Executed" : `Failed (${formatIdentifier(verdict)})`;
   return createElement(
     "ol",
     "timeline",
-    renderStep("done", createElement("span", "", "Sent from ", renderLedgerLink(source)), sentAt, undefined, attempt && createElement("div", "muted", `Attempt ${attempt.number}, ${attempt.kind}`)),
+    renderStep("done", createElement("span", "", getRequestName(status) ? "Requested by " : "Sent from ", renderLedgerLink(source)), sentAt, undefined, attempt && createElement("div", "muted", `Attempt ${attempt.number}, ${attempt.kind}`)),
     hops.map(renderHop),
     renderStep(outcomeState, createElement("span", "", `${outcome} on `, renderLedgerLink(destination)), status.decided_at, undefined, verdict === "application_error" && createElement("div", "muted", renderUserText(status.reason))),
   );

@@ -6,6 +6,7 @@ export interface Ledger {
   paused?: boolean;
   loading?: boolean;
   error?: string;
+  cause?: string;
   height: number;
   saved_rate: number | null;
   forwarded_rate: number | null;
@@ -35,10 +36,37 @@ export interface Link extends Direction {
   problem?: string;
 }
 
+export interface MessageQuery {
+  ledger?: string;
+  to?: string;
+  app?: string;
+  sender?: string;
+  channel?: string;
+  via?: string[];
+  min_sequence?: string;
+  failed?: boolean;
+}
+
+export interface Finding {
+  kind: string;
+  name: string;
+  status: "ok" | "degraded" | "stuck";
+  since?: string;
+  cause: string;
+  reason: string;
+  remedy?: string;
+  ledgers?: string[];
+  messages?: MessageQuery;
+  message_id?: string;
+}
+
 export interface Network {
   revision: number;
   ledgers: Ledger[];
   links: Link[];
+  problems: Finding[];
+  problem_count: number;
+  diagnosing?: boolean;
 }
 
 export interface Hop extends Direction {
@@ -58,7 +86,10 @@ export interface Status {
   hops: Hop[];
   attempts?: { number: number; kind: string; path: string[]; time?: string }[];
   at?: string;
+  late?: boolean;
   blocked_by?: string;
+  blocker_id?: string;
+  advice?: { explanation: string; remedy: string; messages?: MessageQuery };
   expected_by?: string;
   cancelling?: boolean;
   sender?: string;
@@ -78,12 +109,17 @@ export interface LedgerDetails {
   replicas: Result<{ name: string; host: string; role: string; height: number; apply_lag_ms: number }[]>;
   streams: Result<{ destination: string; application: string; unsettled: number; oldest_time: string; overdue?: boolean; no_path?: string }[]>;
   unsettled: Result<Status[]>;
-  executions: Result<{ entries: { id: string; verdict: string; time: string; hop_count: number; channel: string; payload_bytes: number }[] | null }>;
+  executions: Result<{ entries: Decision[] | null }>;
 }
 
 export interface List<T> {
   rows: T[];
-  truncated: boolean;
+  total: number;
+  upper_bound?: boolean;
+  next?: string;
+  loading?: boolean;
+  pruned?: boolean;
+  counts: Record<string, number>;
   missing: string[];
 }
 
@@ -96,17 +132,14 @@ export interface Refusal {
   id: string;
   hop: number;
   count: number;
+  forgery?: boolean;
 }
 
-export interface Channel {
-  source: string;
-  destination: string;
-  application: string;
-  sender: string;
-  channel: string;
-  waits_for: number;
-  waiting: number;
-  since: string;
+export interface Decision {
+  id: string;
+  verdict: string;
+  time: string;
+  channel?: string;
 }
 
 export interface Failure {
@@ -120,6 +153,7 @@ export interface ValidProof {
   kind: string;
   id: string;
   verdict: string;
+  by_source?: boolean;
   sent_at?: number;
   time?: number;
   hops?: (Direction & { threshold: number; received_at: number })[];

@@ -1,16 +1,22 @@
-import { buildUrl, fetchJson, pollResource } from "../api";
+import { fetchJson, pollResource } from "../api";
 import {
-  type Page, renderBadge, renderCard, renderEmpty, renderHeading, renderLedgerLink, renderLoading, renderMessageLink, renderNotice,
-  renderProtocol, renderResource, renderStatistics, renderTable, renderUserText, renderVerdict, type Tone,
+  type Page, renderBadge, renderCard, renderEmpty, renderHeading, renderLedgerLink, renderLoading, renderNotice,
+  renderProtocol, renderResource, renderStatistics, renderTable, type Tone,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
-import { formatAge, formatBytes, formatCount, formatDuration, formatIdentifier, formatRate, formatTime, UNKNOWN } from "../format";
-import { getCondition } from "../problems";
-import type { Ledger, LedgerDetails, Link, Network, Result } from "../types";
+import { formatAge, formatBytes, formatCount, formatDuration, formatIdentifier, formatRate, UNKNOWN } from "../format";
+import { renderCondition } from "../problems";
+import { renderReason } from "../reason";
+import type { Ledger, LedgerDetails, Link, Network, Result, Status } from "../types";
+import { buildUrl, getMessagesUrl } from "../urls";
+import { DECISION_COLUMNS, MESSAGE_COLUMNS, renderLateness } from "./lists";
 import { formatReported } from "./network";
 
 export function showLedger({ root, signal }: Page, name: string): void {
-  const load = () => Promise.all([fetchJson<Network>("/api/network", signal), fetchJson<LedgerDetails>(buildUrl("/api/ledger", { name }), signal)]);
+  const load = () => Promise.all([
+    fetchJson<Network>(buildUrl("api/network"), signal),
+    fetchJson<LedgerDetails>(buildUrl("api/ledger", { name }), signal),
+  ]);
   const render = () => {
     patchContent(root, renderResource(resource, ([{ ledgers, links }, details]) => {
       const ledger = ledgers.find((candidate) => candidate.name === name);
@@ -28,17 +34,17 @@ function renderResult<T>({ value, error, loading }: Result<T>, renderValue: (val
 
 function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Child {
   const { name } = ledger;
-  const { tone, label } = getCondition(ledger);
-  const renderShortcut = (path: string, parameter: string, text: string) => [" · ", createElement("a", { href: buildUrl(path, { [parameter]: name }) }, text)];
+  const renderShortcut = (path: string, text: string) => [" · ", createElement("a", { href: buildUrl(path, { ledger: name }) }, text)];
   const subtitle = [
     `Final after ${formatDuration(ledger.finality_ms)} · height ${formatReported(ledger, formatCount(ledger.height))}`,
-    renderShortcut("/", "ledger", "Show in the graph"),
-    renderShortcut("/refusals", "ledger", "Refusals"),
-    renderShortcut("/channels", "ledger", "Stalled channels"),
+    renderShortcut("", "Show in the graph"),
+    renderShortcut("problems", "Problems"),
+    renderShortcut("channels", "Channels"),
+    renderShortcut("refusals", "Refusals"),
   ];
   return [
-    renderHeading(name, subtitle, renderBadge(tone, label)),
-    createElement("div", "notices", ledger.error && renderNotice("bad", "The ledger does not answer", ledger.error)),
+    renderHeading(name, subtitle, renderCondition(ledger)),
+    createElement("div", "notices", ledger.error && renderNotice("bad", "The ledger does not answer", renderReason(ledger.error))),
     renderStatistics(
       ["Sent", formatRate(ledger.saved_rate)],
       ["Forwarded", formatRate(ledger.forwarded_rate)],
@@ -50,8 +56,8 @@ function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Ch
     createElement(
       "div",
       "columns even",
-      createElement("div", "stack", renderReplicas(details), renderLinks(ledger, links), renderStreams(details)),
-      createElement("div", "stack", renderExecutions(details), renderUnsettled(details)),
+      createElement("div", "stack", renderReplicas(details), renderLinks(ledger, links), renderStreams(name, details)),
+      createElement("div", "stack", renderUnsettled(ledger, details), renderExecutions(ledger, details)),
     ),
   ];
 }
@@ -73,7 +79,7 @@ function renderLinks(ledger: Ledger, links: Link[]): Child {
   const findInbound = (outbound: Link) => links.find(({ from, to, protocol }) => from === outbound.to && to === outbound.from && protocol === outbound.protocol);
   const renderPeer = (link: Link) => {
     const inboundProblem = findInbound(link)?.problem;
-    return [renderLedgerLink(link.to), link.problem && [" ", renderBadge("bad", `out: ${link.problem}`)], inboundProblem && [" ", renderBadge("bad", `in: ${inboundProblem}`)]];
+    return [renderLedgerLink(link.to), link.problem && [" ", renderBadge("bad", `out: ${formatIdentifier(link.problem)}`)], inboundProblem && [" ", renderBadge("bad", `in: ${formatIdentifier(inboundProblem)}`)]];
   };
   return renderCard("Links", "packets include acknowledgements", renderTable(
     links.filter(({ from }) => from === ledger.name),
@@ -87,35 +93,37 @@ function renderLinks(ledger: Ledger, links: Link[]): Child {
   ));
 }
 
-function renderStreams({ streams }: LedgerDetails): Child {
+function renderStreams(ledger: string, { streams }: LedgerDetails): Child {
   return renderCard("Streams", "with unsettled messages", renderResult(streams, (rows) => renderTable(
     rows ?? [],
     "Every stream is settled.",
     ["Destination", ({ destination }) => renderLedgerLink(destination)],
     ["Application", ({ application }) => application],
     ["State", ({ overdue, no_path }) => [overdue ? renderBadge("warning", no_path ? "no path" : "overdue") : "on time", no_path && ` ${no_path}`]],
-    ["Unsettled", ({ unsettled }) => formatCount(unsettled), "number"],
+    ["Unsettled", ({ unsettled, destination: to, application: app }) =>
+      createElement("a", { href: getMessagesUrl({ ledger, to, app }) }, formatCount(unsettled)), "number"],
     ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],
   )));
 }
 
-function renderUnsettled({ unsettled }: LedgerDetails): Child {
-  return renderCard("Unsettled messages", "sent here, oldest first", renderResult(unsettled, (rows) => renderTable(
+/** Renders the note of a card that shows the start of the list at `path`. */
+function renderListNote(order: string, path: string, ledger: string, total: number): Child {
+  return [order, total > 0 && createElement("a", { href: buildUrl(path, { ledger }) }, `Show all ${formatCount(total)}`)];
+}
+
+function renderUnsettled(ledger: Ledger, { unsettled }: LedgerDetails): Child {
+  const note = renderListNote("sent here, oldest first", "messages", ledger.name, ledger.unsettled);
+  return renderCard("Unsettled messages", note, renderResult(unsettled, (rows) => renderTable<Status>(
     rows ?? [],
     "The ledger knows the outcome of every message that it sent.",
-    ["Message", ({ id }) => renderMessageLink(id)],
-    ["State", ({ blocked_by, cancelling }) => (blocked_by ? renderBadge("warning", formatIdentifier(blocked_by)) : cancelling ? "cancelling" : "on time")],
+    ...MESSAGE_COLUMNS,
+    ["State", renderLateness, "nowrap"],
     ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
   )));
 }
 
-function renderExecutions({ executions }: LedgerDetails): Child {
-  return renderCard("Recent executions", "decided here, newest first", renderResult(executions, (log) => renderTable(
-    log?.entries?.toReversed() ?? [],
-    "No message was decided in the latest blocks.",
-    ["Message", ({ id }) => renderMessageLink(id)],
-    ["Channel", ({ channel }) => createElement("div", "truncate", renderUserText(channel))],
-    ["Verdict", ({ verdict }) => renderVerdict(verdict)],
-    ["Time", ({ time }) => formatTime(time), "number"],
-  )));
+function renderExecutions(ledger: Ledger, { executions }: LedgerDetails): Child {
+  const note = renderListNote("decided here, newest first", "decisions", ledger.name, ledger.executed + ledger.failed);
+  return renderCard("Recent executions", note, renderResult(executions, (log) =>
+    renderTable(log?.entries?.toReversed() ?? [], "No message was decided in the latest blocks.", ...DECISION_COLUMNS)));
 }

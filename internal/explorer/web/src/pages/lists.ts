@@ -1,71 +1,145 @@
-import { buildUrl, fetchJson, pollResource } from "../api";
 import {
-  type Column, type Page, renderBadge, renderCard, renderDirection, renderHeading, renderLedgerLink, renderMessageLink, renderNotice,
-  renderResource, renderTable, renderUserText,
+  type Column, type Page, renderBadge, renderDirection, renderLedgerLink, renderMessageLink, renderTable, renderUserText,
+  renderVerdict,
 } from "../components";
-import { createElement, patchContent } from "../dom";
-import { formatAge, formatCount, formatQuantity, formatTime, UNKNOWN } from "../format";
-import type { Channel, List, Refusal } from "../types";
+import { type Child, createElement } from "../dom";
+import { formatAge, formatCount, formatIdentifier, formatTime, UNKNOWN } from "../format";
+import { type Field, showList } from "../list";
+import { renderFindings } from "../problems";
+import { renderReason } from "../reason";
+import type { Decision, Finding, Refusal, Status } from "../types";
+import { buildUrl } from "../urls";
 
-interface ListDefinition<T> {
-  path: string;
-  title: string;
-  description: string;
-  order: string;
-  emptyText: string;
-  columns: Column<T>[];
+/** Each update of an uncached list is a search on the ledgers. */
+const UNCACHED_POLL_INTERVAL_MS = 5000;
+const SEARCH_FIELDS: Field[] = [["ledger", "Ledger"], ["q", "Text"]];
+const MESSAGE_FIELDS: Field[] = [
+  ["ledger", "Source"], ["to", "Destination"], ["app", "Application"], ["sender", "Sender"], ["channel", "Channel"],
+];
+
+export const MESSAGE_COLUMNS: Column<{ id: string; channel?: string }>[] = [
+  ["Message", ({ id }) => renderMessageLink(id), "identifier"],
+  ["Channel", ({ channel }) => (channel ? renderUserText(channel) : UNKNOWN)],
+];
+
+export const DECISION_COLUMNS: Column<Decision>[] = [
+  ...MESSAGE_COLUMNS,
+  ["Verdict", ({ verdict }) => renderVerdict(verdict), "nowrap"],
+  ["Time", ({ time }) => formatTime(time), "number"],
+];
+
+export function renderLateness({ late, blocked_by: blocker, cancelling }: Status): Child {
+  if (late) return renderBadge("warning", `late: ${formatIdentifier(blocker ?? "retry")}`);
+  return cancelling ? "cancelling" : "on time";
 }
 
-function showList<T>({ root, parameters, signal }: Page, { path, title, description, order, emptyText, columns }: ListDefinition<T>): void {
-  const ledger = parameters.get("ledger") ?? "";
-  const renderList = ({ rows, truncated, missing }: List<T>) => [
-    createElement("div", "notices", missing.length > 0 && renderNotice("warning", "The list may be incomplete", `No answer yet from ${missing.join(", ")}.`)),
-    renderCard(
-      ledger ? `At ${ledger}` : "All ledgers",
-      [`${truncated ? "first " : ""}${formatQuantity(rows.length, "entry", "entries")}, ${order}`, ledger && createElement("a", { href: path }, "Show all ledgers")],
-      renderTable(rows, emptyText, ...columns),
-    ),
-  ];
-  const render = () => {
-    patchContent(root, renderHeading(title, description), renderResource(list, renderList));
-  };
-  const list = pollResource(() => fetchJson<List<T>>(buildUrl(`/api${path}`, { ledger }), signal), signal, render);
-  render();
-}
-
-export function showRefusals(page: Page): void {
-  showList<Refusal>(page, {
-    path: "/refusals",
-    title: "Refusals",
-    description: "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged.",
-    order: "newest first",
-    emptyText: "No refusals.",
-    columns: [
-      ["Time", ({ time }) => formatTime(time), "nowrap"],
-      ["Ledger", ({ ledger }) => renderLedgerLink(ledger)],
-      ["Code", ({ code }) => renderBadge("bad", code), "nowrap"],
-      ["Link", ({ link }) => (link ? renderDirection(link) : UNKNOWN)],
-      ["Detail", ({ id, detail, hop }) => [id && createElement("div", "", renderMessageLink(id)), hop > 0 && `hop ${hop}: `, renderUserText(detail)]],
-      ["Count", ({ count }) => formatCount(count), "number"],
-    ],
+export function showProblems(page: Page): void {
+  showList<Finding>(page, {
+    path: "problems",
+    title: "Problems",
+    description: "What hopgate health reports: each fault with its cause, its remedy and the messages behind it.",
+    order: "causes first",
+    emptyText: "No problems found.",
+    fields: SEARCH_FIELDS,
+    countedParameter: "kind",
+    renderRows: renderFindings,
   });
 }
 
 export function showChannels(page: Page): void {
-  showList<Channel>(page, {
-    path: "/channels",
-    title: "Stalled channels",
-    description: "Ordered channels whose messages have reached the destination and wait there for an earlier one, which the source retries.",
-    order: "oldest first",
-    emptyText: "No channel is stalled.",
-    columns: [
-      ["Channel", ({ channel }) => renderUserText(channel)],
-      ["Route", ({ source, destination }) => renderDirection({ from: source, to: destination })],
-      ["Application", ({ application }) => renderUserText(application)],
-      ["Sender", ({ sender }) => renderUserText(sender)],
-      ["Missing sequence", ({ waits_for }) => formatCount(waits_for), "number"],
-      ["Waiting messages", ({ waiting }) => formatCount(waiting), "number"],
-      ["Stalled for", ({ since }) => formatAge(since), "number"],
+  showList<Finding>(page, {
+    path: "channels",
+    source: ["api/problems", { kind: "channel" }],
+    title: "Channels",
+    description: "Ordered channels that wait for an earlier message, or that a failed message has closed.",
+    order: "by ledger",
+    emptyText: "No channel is stalled or closed.",
+    fields: SEARCH_FIELDS,
+    renderRows: renderFindings,
+  });
+}
+
+export function showMessages(page: Page): void {
+  const shared = Object.fromEntries(MESSAGE_FIELDS.map(([name]) => [name, page.parameters.get(name) ?? ""]));
+  showList<Status>(page, {
+    path: "messages",
+    title: "Unsettled messages",
+    description: [
+      "Messages whose outcome the source has not learned yet. ",
+      createElement("a", { href: buildUrl("failed", shared) }, "Show failed messages instead"),
     ],
+    order: "by source, oldest first",
+    emptyText: "No unsettled message matches.",
+    fields: [...MESSAGE_FIELDS, ["via", "Via X or A,B"], ["overdue", "Overdue", "checkbox"]],
+    pollIntervalMs: UNCACHED_POLL_INTERVAL_MS,
+    renderRows: (rows) => renderTable<Status>(
+      rows,
+      "",
+      ...MESSAGE_COLUMNS,
+      ["State", renderLateness, "nowrap"],
+      ["Reason", ({ reason }) => renderReason(reason), "wide"],
+      ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
+    ),
+  });
+}
+
+export function showFailed(page: Page): void {
+  showList<Status>(page, {
+    path: "failed",
+    title: "Failed messages",
+    description: renderReason(
+      "Messages that the destination decided not to execute. `hopgate messages --failed --batch` prints them for sending again.",
+    ),
+    order: "in the order of sending",
+    emptyText: "No failed message matches.",
+    fields: [...MESSAGE_FIELDS, ["min_sequence", "From sequence"]],
+    required: ["ledger", "to"],
+    pollIntervalMs: Infinity,
+    renderRows: (rows) => renderTable(
+      rows.map(({ id, channel, verdict = "", decided_at: time = "" }) => ({ id, channel, verdict, time })),
+      "",
+      ...DECISION_COLUMNS,
+    ),
+  });
+}
+
+export function showDecisions(page: Page): void {
+  showList<Decision>(page, {
+    path: "decisions",
+    title: "Decisions",
+    description: "Messages that a ledger executed or failed. The text is searched in their IDs, channels and verdicts.",
+    order: "newest first",
+    emptyText: "No decision matches.",
+    fields: SEARCH_FIELDS,
+    required: ["ledger"],
+    pollIntervalMs: Infinity,
+    renderRows: (rows) => renderTable(rows, "", ...DECISION_COLUMNS),
+  });
+}
+
+export function showRefusals(page: Page): void {
+  const renderDetail = ({ id, detail, hop }: Refusal) => [
+    id && createElement("div", "", renderMessageLink(id)),
+    hop > 0 && `hop ${hop}: `,
+    renderReason(detail),
+  ];
+  showList<Refusal>(page, {
+    path: "refusals",
+    title: "Refusals",
+    description: "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged.",
+    order: "newest first",
+    emptyText: "No refusals.",
+    fields: SEARCH_FIELDS,
+    countedParameter: "code",
+    renderRows: (rows) => renderTable(
+      rows,
+      "",
+      ["Time", ({ time }) => formatTime(time), "nowrap"],
+      ["Ledger", ({ ledger }) => renderLedgerLink(ledger)],
+      ["Code", ({ code, forgery }) => renderBadge(forgery ? "bad" : "neutral", formatIdentifier(code)), "nowrap"],
+      ["Link", ({ link }) => (link ? renderDirection(link) : UNKNOWN)],
+      ["Detail", renderDetail, "wide"],
+      ["Count", ({ count }) => formatCount(count), "number"],
+    ),
   });
 }

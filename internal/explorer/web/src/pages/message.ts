@@ -1,17 +1,19 @@
-import { buildUrl, convertError, fetchJson, pollResource, type Resource, sendRequest } from "../api";
+import { convertError, fetchJson, pollResource, type Resource, sendRequest } from "../api";
 import {
-  type Page, renderBadge, renderBytes, renderCard, renderDirection, renderEmpty, renderFields, renderHeading, renderLoading, renderNotice,
-  renderResource, renderTable, renderUserText, renderVerdict,
+  type Page, renderBadge, renderBytes, renderCard, renderDirection, renderEmpty, renderFields, renderHeading, renderLoading,
+  renderMessageLink, renderNotice, renderResource, renderTable, renderUserText, renderVerdict,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import { formatDuration, formatQuantity, formatTime } from "../format";
-import { renderTimeline } from "../timeline";
+import { renderMessagesLink } from "../problems";
+import { renderReason } from "../reason";
+import { getRequestName, renderJourney } from "../timeline";
 import type { Status, Verification } from "../types";
+import { buildUrl } from "../urls";
 import { renderPayload, renderValidity } from "./verify";
 
 const COUNTDOWN_INTERVAL_MS = 100;
 
-/** Titles by blocker. Those in EXPECTED_BLOCKERS are part of a healthy journey. */
 const BLOCKER_TITLES: Record<string, string> = {
   finality: "Waiting for finality",
   challenge_window: "Waiting for a challenge window",
@@ -19,11 +21,11 @@ const BLOCKER_TITLES: Record<string, string> = {
   link: "The next link is closed",
   ledger_unreachable: "A ledger does not answer",
   channel_predecessor: "Waiting for an earlier message of its channel",
+  application: "The application cannot execute it yet",
   retry: "Waiting for a retry",
   no_path: "There is no path",
   deadline: "The deadline has passed",
 };
-const EXPECTED_BLOCKERS = new Set(["finality", "challenge_window"]);
 
 export function showMessage({ root, signal }: Page, id: string): void {
   let clockOffsetMs = 0;
@@ -31,12 +33,12 @@ export function showMessage({ root, signal }: Page, id: string): void {
   let downloadError: string | undefined;
   const render = () => {
     if (status.value?.verdict) {
-      evidence ??= pollResource(() => fetchJson<Verification>(buildUrl("/api/evidence", { id }), signal), signal, render, () => true);
+      evidence ??= pollResource(() => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal), signal, render, () => true);
     }
     patchContent(root, renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)));
   };
   const loadStatus = async () => {
-    const value = await fetchJson<Status & { now: string }>(buildUrl("/api/message", { id }), signal);
+    const value = await fetchJson<Status & { now: string }>(buildUrl("api/message", { id }), signal);
     clockOffsetMs = Date.parse(value.now) - Date.now();
     return value;
   };
@@ -54,7 +56,7 @@ export function showMessage({ root, signal }: Page, id: string): void {
 }
 
 async function downloadProof(id: string, signal: AbortSignal): Promise<void> {
-  const url = URL.createObjectURL(await (await sendRequest(buildUrl("/api/proof", { id }), signal)).blob());
+  const url = URL.createObjectURL(await (await sendRequest(buildUrl("api/proof", { id }), signal)).blob());
   createElement("a", { href: url, download: `${id.replaceAll("/", "_")}.proof.json` }).click();
   URL.revokeObjectURL(url);
 }
@@ -64,9 +66,26 @@ function formatRelativeTime(time: string, now: number): string {
   return `${formatTime(time)} (${remainingMs >= 0 ? `in ${formatDuration(remainingMs)}` : `${formatDuration(-remainingMs)} ago`})`;
 }
 
-function renderWaitReason({ blocked_by: blocker = "", reason, expected_by: expectedBy }: Status, now: number): Child {
-  const expectation = expectedBy && createElement("div", "", `${Date.parse(expectedBy) >= now ? "Expected" : "Was expected"} by ${formatRelativeTime(expectedBy, now)}`);
-  return renderNotice(EXPECTED_BLOCKERS.has(blocker) ? "active" : "warning", BLOCKER_TITLES[blocker] ?? "Waiting", renderUserText(reason), expectation);
+function renderWaitReason(status: Status, now: number): Child {
+  const { late, blocked_by: blocker = "", blocker_id: blockerId, reason, expected_by: expectedBy } = status;
+  const expectation = !late && expectedBy && createElement("div", "", `${Date.parse(expectedBy) >= now ? "Expected" : "Was expected"} by ${formatRelativeTime(expectedBy, now)}`);
+  const title = BLOCKER_TITLES[blocker] ?? "Waiting";
+  const links = late && createElement(
+    "div",
+    "actions",
+    blockerId && createElement("span", "", "Waits for ", renderMessageLink(blockerId)),
+    createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
+  );
+  return renderNotice(late ? "warning" : "active", title, renderReason(reason), expectation, links);
+}
+
+function renderAdvice({ advice, status }: Status): Child {
+  return advice && renderNotice(
+    status === "failed" ? "bad" : "warning",
+    advice.explanation,
+    renderReason(advice.remedy),
+    advice.messages && createElement("div", "", renderMessagesLink(advice.messages)),
+  );
 }
 
 function renderEvidence(evidence: Resource<Verification> | undefined, downloadError: string | undefined): Child {
@@ -90,19 +109,21 @@ function renderMessage(status: Status, evidence: Resource<Verification> | undefi
   return [
     renderHeading(
       createElement("span", "code", id),
-      [renderDirection({ from, to }), hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency],
+      [renderDirection({ from, to }), !getRequestName(status) && [hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency]],
       verdict ? renderVerdict(verdict) : renderBadge("active", status.cancelling ? "cancelling" : "pending"),
+      status.late && renderBadge("warning", "late"),
     ),
     createElement(
       "div",
       "notices",
       !verdict && renderWaitReason(status, now),
+      renderAdvice(status),
       unreachable && renderNotice("warning", "Details may be missing", `No answer from ${unreachable.join(", ")}.`),
     ),
     createElement(
       "div",
       "columns",
-      createElement("div", "stack", renderCard("Journey", "block times", renderTimeline(status, proof, now)), proof && renderPayload(proof), status.result && renderBytes("Result", status.result)),
+      createElement("div", "stack", renderJourney(status, proof, now), proof && renderPayload(proof), status.result && renderBytes("Result", status.result)),
       createElement(
         "div",
         "stack",

@@ -1,13 +1,14 @@
-import { buildUrl, fetchJson, pollResource } from "../api";
+import { fetchJson, pollResource } from "../api";
 import {
-  getLedgerUrl, type Page, renderBadge, renderCard, renderDirection, renderEmpty, renderFields, renderLedgerLink, renderProtocol,
-  renderResource, renderStatistics, renderTable,
+  type Page, renderBadge, renderCard, renderDirection, renderEmpty, renderFields, renderLedgerLink, renderNotice,
+  renderProtocol, renderResource, renderStatistics, renderTable,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
-import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate, sumBy, UNKNOWN } from "../format";
+import { formatBytes, formatCount, formatDuration, formatIdentifier, formatQuantity, formatRate, sumBy, UNKNOWN } from "../format";
 import { renderGraph } from "../graph";
-import { getCondition, listProblems } from "../problems";
+import { renderCondition, renderFindings } from "../problems";
 import type { Ledger, Link, Network } from "../types";
+import { buildUrl, getLedgerUrl } from "../urls";
 
 const RANKING_LENGTH = 7;
 
@@ -21,7 +22,7 @@ export function showNetwork({ root, parameters, signal }: Page): void {
   const render = () => {
     patchContent(root, renderResource(network, (value) => renderNetwork(value, hovered ?? selection, selection)));
   };
-  const network = pollResource(() => fetchJson<Network>("/api/network", signal), signal, render);
+  const network = pollResource(() => fetchJson<Network>(buildUrl("api/network"), signal), signal, render);
   const setHovered = (name: string | undefined) => {
     if (name === hovered) return;
     hovered = name;
@@ -30,7 +31,7 @@ export function showNetwork({ root, parameters, signal }: Page): void {
   const toggleSelection = (name: string | undefined) => {
     selection = name === selection ? undefined : name;
     hovered = undefined;
-    history.replaceState(null, "", selection ? buildUrl("/", { ledger: selection }) : "/");
+    history.replaceState(null, "", buildUrl("", { ledger: selection }));
     render();
   };
   for (const type of ["pointerover", "focusin"]) {
@@ -53,7 +54,10 @@ export function showNetwork({ root, parameters, signal }: Page): void {
 function renderNetwork(network: Network, focusName: string | undefined, selection: string | undefined): Child {
   const { ledgers, links } = network;
   const focus = ledgers.find(({ name }) => name === focusName);
-  const liveCount = ledgers.filter(({ error, loading }) => !error && !loading).length;
+  const silentNames = ledgers.filter(({ error, loading }) => error ?? loading).map(({ name }) => name);
+  const liveCount = ledgers.length - silentNames.length;
+  const markPartial = (total: string) => (silentNames.length > 0 && total !== UNKNOWN ? `≥ ${total}` : total);
+  const omission = `They omit the messages of ${silentNames.join(", ")}, from which there is no answer.`;
   const formatTotalRate = (getRate: (ledger: Ledger) => number | null) => formatRate(ledgers.some((ledger) => getRate(ledger) !== null) ? sumBy(ledgers, getRate) : null);
   const legend = [...new Set(links.map(({ protocol }) => protocol))].sort().map((protocol) => renderProtocol({ protocol }));
   return [
@@ -61,14 +65,15 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
     renderStatistics(
       ["Ledgers live", `${liveCount} of ${ledgers.length}`, ledgers.some(({ error }) => error) ? "bad" : undefined],
       ["Links", formatCount(links.length / 2)],
-      ["Sent", formatTotalRate((ledger) => ledger.saved_rate)],
-      ["Executed", formatTotalRate((ledger) => ledger.executed_rate)],
-      ["Unsettled", formatCount(sumBy(ledgers, (ledger) => ledger.unsettled))],
-      ["Backlog", formatBytes(sumBy(ledgers, (ledger) => ledger.backlog_bytes))],
+      ["Sent", markPartial(formatTotalRate((ledger) => ledger.saved_rate))],
+      ["Executed", markPartial(formatTotalRate((ledger) => ledger.executed_rate))],
+      ["Unsettled", markPartial(formatCount(sumBy(ledgers, (ledger) => ledger.unsettled)))],
+      ["Backlog", markPartial(formatBytes(sumBy(ledgers, (ledger) => ledger.backlog_bytes)))],
     ),
+    createElement("div", "notices", ledgers.some(({ error }) => error) && renderNotice("warning", "The totals are incomplete", omission)),
     createElement(
       "div",
-      "columns",
+      "columns front",
       renderCard(
         "Topology",
         legend,
@@ -86,20 +91,16 @@ function rankLinks(links: Link[], getValue: (link: Link) => number): Link[] {
 }
 
 function renderSummary(network: Network): Child {
-  const problems = listProblems(network);
-  const items = problems.map(({ tone, subject, ledger, label }) => createElement("li", tone, createElement("a", { href: getLedgerUrl(ledger) }, subject), createElement("span", "", label)));
+  const { problems, problem_count: problemCount } = network;
+  const allProblems = problemCount > 0 && createElement("a", { href: buildUrl("problems") }, `Show all ${formatCount(problemCount)}`);
+  const emptyText = network.diagnosing ? "Checking…" : "No problems found.";
   const busiest = rankLinks(network.links, ({ rate }) => rate ?? 0);
   const fullest = rankLinks(network.links, ({ bytes }) => bytes);
   return [
-    renderCard("Problems", problems.length > 0 && formatCount(problems.length), items.length > 0 ? createElement("ul", "problems", items) : renderEmpty("No problems found.")),
+    renderCard("Problems", allProblems, problemCount > 0 ? renderFindings(problems) : renderEmpty(emptyText)),
     renderCard("Busiest links", "", renderTable(busiest, "No traffic.", ["Link", renderDirection], ["Packets", ({ rate }) => formatRate(rate), "number"])),
     renderCard("Largest outboxes", "", renderTable(fullest, "All outboxes are empty.", ["Link", renderDirection], ["Size", ({ bytes }) => formatBytes(bytes), "number"])),
   ];
-}
-
-function renderCondition(ledger: Ledger): Child {
-  const { tone, label } = getCondition(ledger);
-  return renderBadge(tone, label);
 }
 
 /** Returns `text`, unless the ledger has not reported its state. */
@@ -123,7 +124,7 @@ function renderFocus(ledger: Ledger, links: Link[]): Child {
       "No links.",
       ["Link to", ({ to }) => renderLedgerLink(to)],
       ["Protocol", renderProtocol],
-      ["Out", ({ rate, problem }) => (problem ? renderBadge("bad", problem) : formatRate(rate)), "number"],
+      ["Out", ({ rate, problem }) => (problem ? renderBadge("bad", formatIdentifier(problem)) : formatRate(rate)), "number"],
     ),
   );
 }

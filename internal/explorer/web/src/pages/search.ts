@@ -1,7 +1,8 @@
 import { fetchJson, pollResource } from "../api";
-import { getLedgerUrl, getMessageUrl, type Page, renderCard, renderHeading, renderResource, renderUserText } from "../components";
+import { type Page, renderCard, renderHeading, renderResource, renderUserText } from "../components";
 import { patchContent } from "../dom";
 import type { Network } from "../types";
+import { buildUrl, getLedgerUrl, getMessageUrl } from "../urls";
 import { renderLedgerTable } from "./network";
 
 /** Opens the message or the ledger that the query names, or lists the ledgers whose names contain it. */
@@ -24,6 +25,6 @@ export function showSearch({ root, parameters, signal, redirect }: Page): void {
       renderResource(network, () => renderCard("Ledgers", "", renderLedgerTable(matches))),
     );
   };
-  const network = pollResource(() => fetchJson<Network>("/api/network", signal), signal, render);
+  const network = pollResource(() => fetchJson<Network>(buildUrl("api/network"), signal), signal, render);
   render();
 }

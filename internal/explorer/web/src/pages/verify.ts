@@ -4,37 +4,51 @@ import {
   renderResource, renderTable, renderUserText, renderVerdict,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
-import { formatTime } from "../format";
+import { formatBytes, formatTime } from "../format";
+import { renderReason } from "../reason";
 import type { ValidProof, Verification } from "../types";
+import { buildUrl } from "../urls";
 
 export function showVerify({ root, signal }: Page): void {
   const text = createElement("textarea", { "aria-label": "Proof as JSON", placeholder: "Paste the output of hopgate proof", spellcheck: "false", required: "", rows: 9 });
-  const file = createElement("input", { type: "file" });
-  const form = createElement("form", "proof-form", text, createElement("div", "actions", createElement("button", "primary", "Verify"), createElement("label", "muted", "or upload a JSON or binary proof ", file)));
+  const file = createElement("input", { type: "file", class: "visually-hidden" });
+  const upload = createElement("label", "upload", "Upload a JSON or binary proof", file);
+  const actions = createElement("div", "actions", createElement("button", "primary", "Verify"), upload);
+  const form = createElement("form", "proof-form", text, actions);
   const output = createElement("div", { class: "stack", "aria-live": "polite" });
+  // Only the verification of the latest input is shown, under that input's description.
   let latest: Resource<Verification> | undefined;
-  const verifyProof = async (body: BodyInit) => {
+  const verifyProof = async (body: BodyInit, description: Child) => {
     const resource: Resource<Verification> = (latest = {});
-    patchContent(output, renderResource(resource, renderVerification));
+    const render = () => {
+      const input = createElement("p", "muted", "Input: ", description);
+      if (resource === latest) patchContent(output, input, renderResource(resource, renderVerification));
+    };
+    render();
     try {
-      resource.value = await fetchJson<Verification>("/api/verify", signal, body);
+      resource.value = await fetchJson<Verification>(buildUrl("api/verify"), signal, body);
     } catch (error) {
       resource.error = convertError(error);
     }
-    if (resource === latest) patchContent(output, renderResource(resource, renderVerification));
+    render();
+  };
+  const clearVerdict = () => {
+    latest = undefined;
+    patchContent(output);
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    file.value = "";
-    void verifyProof(text.value);
+    void verifyProof(text.value, "the text above");
   });
-  text.addEventListener("input", () => {
-    latest = undefined;
-    patchContent(output);
-  });
+  text.addEventListener("input", clearVerdict);
+  file.addEventListener("click", clearVerdict);
   file.addEventListener("change", () => {
+    const chosen = file.files?.[0];
+    // A browser reports no change if the selected path is chosen again, even though the contents may differ.
+    file.value = "";
+    if (!chosen) return;
     text.value = "";
-    if (file.files?.[0]) void verifyProof(file.files[0]);
+    void verifyProof(chosen, [renderUserText(chosen.name), `, ${formatBytes(chosen.size)}, as read at ${formatTime(Date.now())}`]);
   });
   patchContent(root, renderHeading("Verify a proof", "The explorer's server checks every signature and receipt against this network's registry, as hopgate verify does."), renderCard("Proof", "", form), output);
 }
@@ -43,10 +57,13 @@ export function showVerify({ root, signal }: Page): void {
 export function renderValidity(verification: Verification): Child {
   if (verification.error) {
     const { code, hop, detail } = verification.error;
-    return renderNotice("bad", "Invalid proof", renderUserText(`${code}${hop ? ` at hop ${hop}` : ""}: ${detail}`));
+    return renderNotice("bad", "Invalid proof", renderReason(`${code}${hop ? ` at hop ${hop}` : ""}: ${detail}`));
   }
-  const scope = verification.hops ? "Every hop's evidence and the destination's certificate are verified." : "The destination's validators certify the verdict. This kind of proof has no hops and no payload.";
-  return [renderNotice("good", "Valid proof", scope), verification.warnings?.map((warning) => renderNotice("warning", "Warning", warning))];
+  const certifier = verification.by_source ? "source" : "destination";
+  const scope = verification.hops
+    ? "Every hop's evidence and the destination's certificate are verified."
+    : `The ${certifier}'s validators certify the verdict. This kind of proof has no hops and no payload.`;
+  return [renderNotice("good", "Valid proof", scope), verification.warnings?.map((warning) => renderNotice("warning", "Warning", renderReason(warning)))];
 }
 
 export function renderPayload({ hops, payload, payload_bytes }: ValidProof): Child {

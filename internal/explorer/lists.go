@@ -1,0 +1,172 @@
+package explorer
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	pageLength = 50
+	// codeForgeries selects the refusals of all codes that pass health.IsForgery.
+	codeForgeries = "forgeries"
+)
+
+// listView is one page of a list.
+type listView[T any] struct {
+	Rows []T `json:"rows"`
+	// Total counts the rows of all pages. With IsUpperBound it counts those to which the filter is applied.
+	Total        uint64 `json:"total"`
+	IsUpperBound bool   `json:"upper_bound,omitempty"`
+	// Next is the cursor parameter of the next page, or empty.
+	Next string `json:"next,omitempty"`
+	// Missing lists the ledgers that have not answered.
+	Missing []string `json:"missing"`
+	// IsLoading is set until the first diagnosis is complete.
+	IsLoading bool `json:"loading,omitempty"`
+	// IsPruned is set if older rows may have existed.
+	IsPruned bool `json:"pruned,omitempty"`
+	// Counts has the number of rows for each value of the list's main filter.
+	Counts map[string]int `json:"counts"`
+}
+
+func newList[T any]() listView[T] {
+	return listView[T]{Rows: []T{}, Missing: []string{}, Counts: map[string]int{}}
+}
+
+// setPage takes the page at offset from rows, which are at least the first offset + pageLength of Total.
+func (l *listView[T]) setPage(rows []T, offset int) {
+	l.Rows = append(l.Rows, rows[min(offset, len(rows)):min(offset+pageLength, len(rows))]...)
+	if uint64(offset+pageLength) < l.Total {
+		l.Next = strconv.Itoa(offset + pageLength)
+	}
+}
+
+// listRequest has the parameters that the lists in memory share.
+type listRequest struct {
+	textFilter
+	ledger string
+	offset int
+}
+
+// parseNumber returns the value of the optional parameter called name, which has at most bitSize bits.
+func parseNumber(r *http.Request, name string, bitSize int) (uint64, error) {
+	text := cmp.Or(r.URL.Query().Get(name), "0")
+	number, err := strconv.ParseUint(text, 10, bitSize)
+	if err != nil {
+		return 0, ir.Errorf(ir.CodeInvalidArgument, "%s is %.40q, expected a number below 2^%d", name, text, bitSize)
+	}
+	return number, nil
+}
+
+func (s *server) parseListRequest(r *http.Request) (listRequest, error) {
+	offset, err := parseNumber(r, "cursor", 30)
+	request := listRequest{ledger: r.URL.Query().Get("ledger"), textFilter: newTextFilter(r), offset: int(offset)}
+	if err == nil && request.ledger != "" {
+		_, err = s.network.Registry().ResolveLedger(request.ledger)
+	}
+	return request, err
+}
+
+func (r listRequest) matchLedger(names ...string) bool {
+	return r.ledger == "" || slices.Contains(names, r.ledger)
+}
+
+// textFilter is the parameter q in lower case.
+type textFilter string
+
+func newTextFilter(r *http.Request) textFilter {
+	return textFilter(strings.ToLower(r.URL.Query().Get("q")))
+}
+
+func (f textFilter) matchText(fields ...string) bool {
+	return f == "" || slices.ContainsFunc(fields, func(field string) bool {
+		return strings.Contains(strings.ToLower(field), string(f))
+	})
+}
+
+func (s *server) listProblems(r *http.Request) (any, error) {
+	request, err := s.parseListRequest(r)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.loadSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	list, kind := newList[health.Finding](), health.Kind(r.URL.Query().Get("kind"))
+	for _, ledger := range current.view.Ledgers {
+		if (ledger.IsLoading || ledger.Error != "") && request.matchLedger(ledger.Name) {
+			list.Missing = append(list.Missing, ledger.Name)
+		}
+	}
+	var rows []health.Finding
+	for _, finding := range current.problems {
+		if request.matchLedger(finding.Ledgers...) && request.matchText(finding.Name, finding.Reason, string(finding.Cause)) {
+			list.Counts[string(finding.Kind)]++
+			if kind == "" || finding.Kind == kind {
+				rows = append(rows, finding)
+			}
+		}
+	}
+	list.Total, list.IsLoading = uint64(len(rows)), current.view.IsDiagnosing
+	list.setPage(rows, request.offset)
+	return list, nil
+}
+
+type refusalView struct {
+	*client.Refusal
+	Ledger    string `json:"ledger"`
+	IsForgery bool   `json:"forgery,omitempty"`
+}
+
+func (s *server) listRefusals(r *http.Request) (any, error) {
+	request, err := s.parseListRequest(r)
+	if err != nil {
+		return nil, err
+	}
+	results := loadAll(s, func(caches *ledgerCaches) *cache[[]client.Refusal] { return &caches.refusals })
+	return buildRefusalList(results, request, r.URL.Query().Get("code")), nil
+}
+
+// buildRefusalList lists the newest refusals first. A code other than "" selects refusals.
+func buildRefusalList(results map[string]result[[]client.Refusal], request listRequest, code string) listView[refusalView] {
+	list := newList[refusalView]()
+	var rows []refusalView
+	for name, polled := range results {
+		if !request.matchLedger(name) {
+			continue
+		}
+		if polled.IsLoading || polled.Error != "" {
+			list.Missing = append(list.Missing, name)
+		}
+		rowLimit := len(rows) + request.offset + pageLength
+		for index := range slices.Backward(polled.Value) {
+			row := refusalView{Refusal: &polled.Value[index], Ledger: name}
+			if !request.matchText(row.ID, row.Detail) {
+				continue
+			}
+			list.Counts[string(row.Code)]++
+			if row.IsForgery = row.Link != nil && health.IsForgery(row.Code); row.IsForgery {
+				list.Counts[codeForgeries]++
+			}
+			if code == "" || code == string(row.Code) || code == codeForgeries && row.IsForgery {
+				if list.Total++; len(rows) < rowLimit {
+					rows = append(rows, row)
+				}
+			}
+		}
+	}
+	slices.Sort(list.Missing)
+	slices.SortFunc(rows, func(a, b refusalView) int {
+		return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(b.Index, a.Index))
+	})
+	list.setPage(rows, request.offset)
+	return list
+}
