@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -76,6 +77,11 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	}
 	var outage, partition, recovery *Problem
 	for _, name := range members {
+		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
+			return newProblem(CauseDiskEmpty, "most replicas started on empty data directories, so final blocks may be lost").
+				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s",
+					"down "+record.Name, "up --force-recovery "+record.Name)
+		}
 		if replica := d.findReplica(name); replica != nil && replica.Recovering {
 			recovery = cmp.Or(recovery, d.outages[name])
 		} else {

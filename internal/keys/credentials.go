@@ -79,7 +79,15 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 }
 
 func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+	options := x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}}
+	if _, err := certificate.Verify(options); err != nil {
+		// The name goes into a command only if the authority has signed it.
+		options.CurrentTime = certificate.NotAfter
+		if _, errAtExpiry := certificate.Verify(options); errAtExpiry == nil && time.Now().After(certificate.NotAfter) {
+			return Identity{}, ir.Errorf(ir.CodeUnauthorized,
+				"certificate of %[1]q has expired; run `hopgate certificate renew %[1]s` in the operator's directory",
+				certificate.Subject.CommonName)
+		}
 		return Identity{}, ir.Errorf(ir.CodeUnauthorized, "certificate of %q is not valid in this network; issue a new one from its authority: %v",
 			certificate.Subject.CommonName, err)
 	}

@@ -37,6 +37,8 @@ type member struct {
 	clock              memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
+	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
+	indexBeforeRestart uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
 	verifiedKey ir.PublicKey
 	// reportedDigest is the member's last answer in a dispute about the state digest.
@@ -165,7 +167,9 @@ func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
 		return
 	}
 	r.handlePeerLoss(peer)
+	peer.indexBeforeRestart = 0
 	if r.node != nil && r.leader == r.self {
+		peer.indexBeforeRestart = r.node.Status().Progress[peer.getRaftID()].Match
 		r.abortUpload(peer)
 		peer.follower = followerState{silentTickCount: peer.follower.silentTickCount}
 		r.resetProgress(peer)

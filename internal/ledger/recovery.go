@@ -40,6 +40,7 @@ type recovery struct {
 	hasTarget    bool
 	// isDiskReset is set from a corruption until the replica is current again.
 	isDiskReset bool
+	diskAtStart DiskStatus
 	// needsFence is set from a partial poll until the floor is a fence.
 	needsFence         bool
 	nextFenceRequestAt time.Duration
@@ -68,6 +69,7 @@ func (r *Replica) startIncarnation() {
 	if r.config.Disk.IsGenesis() {
 		r.hardState.Term = max(r.hardState.Term, genesisTerm)
 	}
+	r.recovery.diskAtStart = DiskStatus{WasEmpty: r.hardState.Term == 0, StartIndex: r.log.last.index}
 	r.recovery.startedAt, r.recovery.loggedAt = r.env.Elapsed(), r.env.Elapsed()
 	r.startPoll()
 	r.handlePollTimer()

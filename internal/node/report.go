@@ -88,7 +88,15 @@ func (r *reporter) completeReport(report *probe.Report) {
 			report.LinkFailures = role.ListLinkFailures()
 		}
 	case *ledger.Replica:
-		report.Replica.WasDiskCorrupt = r.node.wasDiskErased || role.GetStatus().DiskResets > 0
+		status, disk := role.GetStatus(), role.GetDiskStatus()
+		report.Replica = probe.Replica{
+			RecoveryWait:        string(status.RecoveryWait),
+			ClockOffset:         status.ClockOffset.Std(),
+			WasDiskCorrupt:      r.node.wasDiskErased || status.DiskResets > 0,
+			WasDiskEmpty:        disk.WasEmpty,
+			StartIndex:          disk.StartIndex,
+			AcknowledgedIndices: disk.AcknowledgedIndices,
+		}
 	}
 	report.Refusals, report.Uptime, report.SentAt = r.monitor.ListRefusals(), r.monitor.Elapsed(), r.monitor.Now()
 }
