@@ -46,3 +46,26 @@ func ListVersions(newest Application) (map[uint32]Application, error) {
 	}
 	return versions, nil
 }
+
+// VersionRange is the versions from First to Last. The zero value is empty.
+type VersionRange struct {
+	First uint32 `json:"first"`
+	Last  uint32 `json:"last"`
+}
+
+// Contains reports whether the positive version is in the range.
+func (r VersionRange) Contains(version uint32) bool { return r.First <= version && version <= r.Last }
+
+// GetVersionRanges returns the versions of applications by name. A range is empty if ListVersions fails.
+func GetVersionRanges(applications []Application) map[string]VersionRange {
+	ranges := map[string]VersionRange{}
+	for _, application := range applications {
+		var linked VersionRange
+		if versions, err := ListVersions(application); err == nil {
+			linked.Last = GetVersion(application).Number
+			linked.First = linked.Last + 1 - uint32(len(versions))
+		}
+		ranges[application.Name()] = linked
+	}
+	return ranges
+}

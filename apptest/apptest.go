@@ -50,18 +50,21 @@ type Options struct {
 	// AllowOutcomeErrors lets OnOutcome fail. By default that fails the test, because a ledger does
 	// not repeat the callback.
 	AllowOutcomeErrors bool
+	// Versions has, by application name, the version with which the network starts. The default is the newest.
+	Versions map[string]uint32
 }
 
 // Network is a set of ledgers on a fake clock.
 type Network struct {
-	t       testing.TB
-	harness *gatewaytest.Network
+	t        testing.TB
+	harness  *gatewaytest.Network
+	versions map[string]app.VersionRange
 }
 
 // New returns a network with applications deployed on every ledger.
 func New(t testing.TB, options Options, applications ...app.Application) *Network {
 	t.Helper()
-	n := &Network{t: t}
+	n := &Network{t: t, versions: app.GetVersionRanges(applications)}
 	description, err := topology.GetPreset(cmp.Or(options.Preset, topology.PresetDemo))
 	if options.Topology != "" {
 		description, err = topology.Parse([]byte(options.Topology))
@@ -70,7 +73,7 @@ func New(t testing.TB, options Options, applications ...app.Application) *Networ
 	for _, name := range options.Clients {
 		description.Clients = append(description.Clients, topology.Client{Name: name})
 	}
-	config := gatewaytest.Config{Seed: options.Seed, Topology: description}
+	config := gatewaytest.Config{Seed: options.Seed, Topology: description, Versions: options.Versions}
 	checker := &runChecker{t: t, allowsOutcomeErrors: options.AllowOutcomeErrors}
 	for _, application := range applications {
 		config.Applications = append(config.Applications, traceApplication(application, checker.recordRun))
@@ -125,6 +128,16 @@ func (n *Network) Settle() {
 		n.t.Fatalf("apptest: messages are unsettled after %s of fake time, such as %q; restore their ledgers and links, or Advance past their deadlines",
 			waitTimeout.Std(), n.listOldestUnsettled())
 	}
+	for _, ledger := range n.harness.Ledgers {
+		hasCallbacks := func() bool {
+			return slices.ContainsFunc(ledger.GetOverview(n.harness.Now).Applications,
+				func(state inspect.Application) bool { return state.DeferredCallbackCount > 0 })
+		}
+		if hasCallbacks() {
+			n.AdvanceUntil("every deferred OnOutcome has run", func() bool { return !hasCallbacks() })
+			n.Settle()
+		}
+	}
 }
 
 // listOldestUnsettled returns the ID of each ledger's oldest unsettled message.
@@ -161,6 +174,8 @@ type Status struct {
 	Path []string
 	// IsSettled is set once the source has the outcome and has called OnOutcome.
 	IsSettled bool
+	// DeferralReason is set while the destination holds the message because OnMessage has deferred it.
+	DeferralReason string
 }
 
 // GetStatus returns the status of a saved message, even while its ledgers are stopped.
@@ -172,8 +187,9 @@ func (n *Network) GetStatus(id app.MessageID) Status {
 	n.check(convertRefusal(refusal))
 	destination := n.harness.GetLedger(id.Destination).GetDestinationStatus(resolved)
 	status := Status{
-		Outcome:   app.Outcome{Verdict: destination.Outcome.Verdict, Result: slices.Clone(destination.Outcome.Result)},
-		IsSettled: source.Verdict != 0,
+		Outcome:        app.Outcome{Verdict: destination.Outcome.Verdict, Result: slices.Clone(destination.Outcome.Result)},
+		IsSettled:      source.Verdict != 0,
+		DeferralReason: destination.DeferralReason,
 	}
 	if status.Verdict != 0 && destination.Packet != nil {
 		status.Path = []string{id.Source}

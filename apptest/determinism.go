@@ -73,6 +73,35 @@ func traceApplication(application app.Application, report func(handlerRun)) app.
 	return traced
 }
 
+// GetVersion implements app.Versioned.
+func (a tracedApplication) GetVersion() app.Version {
+	version := app.GetVersion(a.Application)
+	if version.Previous != nil {
+		version.Previous = traceApplication(version.Previous, a.report)
+	}
+	if version.Migrate != nil {
+		version.Migrate = a.migrateKey
+	}
+	return version
+}
+
+func (a tracedApplication) migrateKey(key string, value []byte, set func(string, []byte)) (err error) {
+	run := handlerRun{subject: fmt.Sprintf("Migrate of %s for key %q", a.Name(), key)}
+	defer func() {
+		recovered := recover()
+		if recovered != nil {
+			run.panicText = fmt.Sprintf("%v\n%s", recovered, debug.Stack())
+			defer panic(recovered)
+		}
+		run.effects = append(run.effects, fmt.Sprintf("returns %v", err))
+		a.report(run)
+	}()
+	return app.GetVersion(a.Application).Migrate(key, value, func(newKey string, newValue []byte) {
+		run.effects = append(run.effects, fmt.Sprintf("sets %q to %q", newKey, newValue))
+		set(newKey, newValue)
+	})
+}
+
 func (a tracedApplication) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	return a.runHandler(ctx, "OnCall", fmt.Sprintf("input %.200q", call.Input), func(ctx app.Context) ([]byte, error) {
 		return a.Application.OnCall(ctx, call)
@@ -104,11 +133,11 @@ func (a tracedApplication) runHandler(ctx app.Context, handlerName, input string
 			err = fmt.Errorf("panic: %v", recovered)
 			run.effects, run.panicText = []string{"panics"}, fmt.Sprintf("%v\n%s", recovered, debug.Stack())
 		case err != nil:
-			run.effects = []string{fmt.Sprintf("fails with %q", err)}
+			run.effects = []string{fmt.Sprintf("fails with %q (deferral: %t)", err, app.IsDeferral(err))}
 		default:
 			run.effects = append(traced.listEffects(), fmt.Sprintf("returns %q", output))
 		}
-		if handlerName == outcomeHandler {
+		if handlerName == outcomeHandler && !app.IsDeferral(err) {
 			run.outcomeErr = err
 		}
 		a.report(run)

@@ -48,20 +48,40 @@ func executeAction(ctx app.Context, home string, execution Execution) {
 	app.Store(ctx, getExecutedKey(home, execution.Proposal), append(indices, execution.Index))
 }
 
-func startFanOut(ctx app.Context, proposal Proposal) {
+// fanOut is the sends of one handler.
+type fanOut struct {
+	sentCount int
+	unsent    app.Unsent
+	// transientErr is a refusal that ends by itself, or nil.
+	transientErr error
+}
+
+// reportFanOut returns the handler's result. If nothing could be sent for now, the handler is rolled back,
+// so that a deciding vote waits. Otherwise the refused ledgers must not hold up the others, and are reported.
+func (a Application) reportFanOut(sends *fanOut) ([]byte, error) {
+	switch {
+	case a.isVersion1:
+		return nil, nil
+	case sends.sentCount == 0 && sends.transientErr != nil:
+		return nil, fmt.Errorf("the proposal's actions cannot be sent: %w", sends.transientErr)
+	}
+	return sends.unsent.Encode(), nil
+}
+
+func (f *fanOut) startProposal(ctx app.Context, proposal Proposal) {
 	for index, action := range proposal.Actions {
 		executeAction(ctx, ctx.Ledger(), Execution{Proposal: proposal.Number, Rank: proposal.Rank, Index: index, Action: action})
 	}
 	for _, ledger := range ctx.Ledgers() {
 		if ledger != ctx.Ledger() {
-			sendActions(ctx, proposal, Progress{Ledger: ledger})
+			f.sendActions(ctx, proposal, Progress{Ledger: ledger})
 		}
 	}
 }
 
 // sendActions sends the actions that a ledger has not executed, on a new ordered channel. A refusal
 // stops only that ledger's fan-out.
-func sendActions(ctx app.Context, proposal Proposal, progress Progress) {
+func (f *fanOut) sendActions(ctx app.Context, proposal Proposal, progress Progress) {
 	progress.Round, progress.Failure = progress.Round+1, ""
 	for index := progress.Executed; index < len(proposal.Actions); index++ {
 		if _, err := ctx.Send(app.Send{
@@ -75,9 +95,14 @@ func sendActions(ctx app.Context, proposal Proposal, progress Progress) {
 			}}),
 		}); err != nil {
 			progress.Failure = fmt.Sprintf("action %d: %v", index+1, err)
+			f.unsent.Add(len(proposal.Actions)-index, progress.Ledger, err)
+			if app.IsDeferral(err) {
+				f.transientErr = err
+			}
 			break
 		}
 		progress.Pending++
+		f.sentCount++
 	}
 	app.Store(ctx, getProgressKey(proposal.Number, progress.Ledger), progress)
 }
@@ -96,18 +121,20 @@ func listProgress(view app.View, proposal Proposal) (list []Progress) {
 
 // resumeFanOut continues with each ledger that lacks actions and has none pending. The request
 // may replace the timeout, because one below a path's floor would be refused on every resume.
-func resumeFanOut(ctx app.Context, request Request) error {
+func (a Application) resumeFanOut(ctx app.Context, request Request) ([]byte, error) {
 	proposal, err := loadProposal(ctx, request.Proposal)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	proposal.TimeoutMS = cmp.Or(request.TimeoutMS, proposal.TimeoutMS)
-	err = errors.New("no ledger's fan-out has stopped")
+	var sends fanOut
 	for _, progress := range listProgress(ctx, proposal) {
 		if progress.Pending == 0 && progress.Executed < len(proposal.Actions) {
-			sendActions(ctx, proposal, progress)
-			err = nil
+			sends.sendActions(ctx, proposal, progress)
 		}
 	}
-	return err
+	if sends.sentCount+sends.unsent.Count == 0 {
+		return nil, errors.New("no ledger's fan-out has stopped")
+	}
+	return a.reportFanOut(&sends)
 }

@@ -113,19 +113,31 @@ func loadProposal(view app.View, number uint64) (Proposal, error) {
 }
 
 // Application implements app.Application.
-type Application struct{}
+type Application struct {
+	// isVersion1 selects the first version. There a client without a weight has weight 1, and only the
+	// proposal query shows a refused fan-out.
+	isVersion1 bool
+}
+
+// GetVersion implements app.Versioned.
+func (a Application) GetVersion() app.Version {
+	if a.isVersion1 {
+		return app.Version{Number: 1}
+	}
+	return app.Version{Number: 2, Previous: Application{isVersion1: true}}
+}
 
 // Name implements app.Application.
 func (Application) Name() string { return Name }
 
 // OnCall implements app.Application.
-func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
+func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	request, err := app.DecodeJSON[Request](call.Input)
 	switch {
 	case err != nil:
 		return nil, err
 	case request.Method == "vote":
-		return nil, castVote(ctx, call.Sender, request)
+		return a.castVote(ctx, call.Sender, request)
 	case request.Method != "propose" && request.Method != "set_weight" && request.Method != "resume":
 		return nil, fmt.Errorf("method %q is not propose, vote, set_weight or resume", request.Method)
 	case !call.Administrator:
@@ -137,7 +149,7 @@ func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	case request.Method == "propose":
 		return propose(ctx, request)
 	case request.Method == "resume":
-		return nil, resumeFanOut(ctx, request)
+		return a.resumeFanOut(ctx, request)
 	case request.Account == "" || request.Weight > MaxWeight:
 		return nil, fmt.Errorf("set_weight needs an account and a weight of at most %d", uint64(MaxWeight))
 	}
@@ -167,60 +179,63 @@ func propose(ctx app.Context, request Request) ([]byte, error) {
 	return app.EncodeJSON(map[string]uint64{"proposal": proposal.Number}), nil
 }
 
-// castVote uses the voter's weight on this ledger, which is 1 unless an administrator has set it.
-func castVote(ctx app.Context, voter string, request Request) error {
-	if request.Support == nil {
-		return errors.New("vote needs support: true or false")
+// castVote uses the weight that an administrator has given the voter on this ledger.
+func (a Application) castVote(ctx app.Context, voter string, request Request) ([]byte, error) {
+	weight, isSet := app.Load[uint64](ctx, prefixWeight+voter)
+	switch {
+	case request.Support == nil:
+		return nil, errors.New("vote needs support: true or false")
+	case request.Proposal == 0:
+		return nil, errors.New("vote needs a proposal number")
+	case weight == 0 && !a.isVersion1:
+		return nil, fmt.Errorf("%s is not a voter on %s; an administrator adds one with set_weight", voter, ctx.Ledger())
+	case !isSet:
+		weight = 1
 	}
-	cast := vote{Proposal: request.Proposal, Voter: voter, Weight: 1, Support: *request.Support}
-	if weight, ok := app.Load[uint64](ctx, prefixWeight+voter); ok {
-		cast.Weight = weight
-	}
-	if request.Proposal == 0 {
-		return errors.New("vote needs a proposal number")
-	}
+	cast := vote{Proposal: request.Proposal, Voter: voter, Weight: weight, Support: *request.Support}
 	if home := cmp.Or(request.Home, ctx.Ledger()); home != ctx.Ledger() {
 		_, err := ctx.Send(app.Send{Destination: home, Payload: app.EncodeJSON(payload{Vote: &cast})})
-		return err
+		return nil, err
 	}
-	return countVote(ctx, ctx.Ledger(), cast)
+	return a.countVote(ctx, ctx.Ledger(), cast)
 }
 
 // countVote counts one vote per voter and ledger.
-func countVote(ctx app.Context, ledger string, cast vote) error {
+func (a Application) countVote(ctx app.Context, ledger string, cast vote) ([]byte, error) {
 	key := fmt.Sprintf("1/vote/%d/%s/%s", cast.Proposal, ledger, cast.Voter)
 	proposal, err := loadProposal(ctx, cast.Proposal)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case proposal.State != StateVoting:
-		return fmt.Errorf("proposal %d is %s already", proposal.Number, proposal.State)
+		return nil, fmt.Errorf("proposal %d is %s already", proposal.Number, proposal.State)
 	case ctx.Get(key) != nil:
-		return fmt.Errorf("%s on %s has voted on proposal %d already", cast.Voter, ledger, proposal.Number)
+		return nil, fmt.Errorf("%s on %s has voted on proposal %d already", cast.Voter, ledger, proposal.Number)
 	case cast.Support:
 		proposal.Yes += min(cast.Weight, MaxWeight)
 	default:
 		proposal.No += min(cast.Weight, MaxWeight)
 	}
+	var sends fanOut
 	if proposal.Yes >= proposal.Threshold {
 		proposal.State, proposal.Rank = StatePassed, incrementCounter(ctx, keyPassedCount)
-		startFanOut(ctx, proposal)
+		sends.startProposal(ctx, proposal)
 	} else if proposal.No >= proposal.Threshold {
 		proposal.State = StateRejected
 	}
 	app.Store(ctx, key, cast.Support)
 	app.Store(ctx, getProposalKey(proposal.Number), proposal)
-	return nil
+	return a.reportFanOut(&sends)
 }
 
 // OnMessage counts a vote or executes an action.
-func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 	received, err := app.DecodeJSON[payload](message.Payload)
 	switch {
 	case err != nil:
 		return nil, err
 	case received.Vote != nil:
-		return nil, countVote(ctx, message.ID.Source, *received.Vote)
+		return a.countVote(ctx, message.ID.Source, *received.Vote)
 	case received.Execution == nil:
 		return nil, errors.New("the payload has neither a vote nor an execution")
 	}

@@ -22,8 +22,14 @@ type fixture struct {
 
 func newFixture(t *testing.T, options apptest.Options, homeName string) fixture {
 	t.Parallel()
-	options.Clients = []string{"alice", "bob"}
+	options.Clients = []string{"alice", "bob", "monitor"}
 	network := apptest.New(t, options, governance.Application{})
+	for _, name := range network.ListLedgers() {
+		for _, voter := range options.Clients[:2] {
+			request := governance.Request{Method: "set_weight", Account: voter, Weight: 1}
+			network.GetLedger(name).MustCall(governance.Name, request)
+		}
+	}
 	return fixture{network, t, network.GetLedger(homeName), homeName}
 }
 

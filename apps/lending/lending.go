@@ -239,7 +239,11 @@ func settleRelease(ctx app.Context, id string, outcome app.Outcome) error {
 	case err != nil || loan.IsReleased:
 		return err
 	case outcome.Verdict == ir.VerdictExpired:
-		return sendRelease(ctx, loan)
+		// The missing path that made the release expire may outlast it.
+		if err = sendRelease(ctx, loan); ir.GetCode(err) == ir.CodeNoPath {
+			return app.Deferf("%v", err)
+		}
+		return err
 	case outcome.Verdict == ir.VerdictExecuted:
 		loan.IsReleased = true
 		app.Store(ctx, prefixLoan+id, loan)

@@ -33,6 +33,9 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 	if err != nil {
 		return 0, err
 	}
+	if err := l.checkBinary(ctx); err != nil {
+		return 0, fmt.Errorf("no process was restarted: %w", err)
+	}
 	stopped, err := l.listStopped()
 	if err != nil {
 		return 0, err

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -27,6 +28,10 @@ type ReplicaStatus struct {
 	RulesVersion uint32 `json:"rules_version"`
 	// Applications names the applications that are linked into the replica's binary.
 	Applications []string `json:"applications"`
+	// ApplicationVersions has their linked versions.
+	ApplicationVersions map[string]app.VersionRange `json:"application_versions"`
+	// MinRulesVersion is the oldest rules version with which the binary can run in one network.
+	MinRulesVersion uint32 `json:"min_rules_version"`
 }
 
 // IsLoopback reports whether address is a loopback IP address with a port.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/gateway"
@@ -74,7 +75,7 @@ func (n *node) openGateway(
 ) (*gateway.Gateway, error) {
 	return gateway.Open(gateway.Config{
 		Ledger: id, Genesis: current, Protocols: n.Protocols, Applications: n.Applications,
-		Signatures: n.signatures, ObserveHistory: n.overhead.ObserveHistory,
+		Signatures: n.signatures, ObserveHistory: n.overhead.ObserveHistory, ObservePanic: newPanicLogger(n.logger),
 	}, store)
 }
 
@@ -114,6 +115,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 		writeStatus(response, netdir.ReplicaStatus{
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
+			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -103,20 +103,6 @@ func (o *Operator) checkBinaries(ctx context.Context, feature string, hasFeature
 	})
 }
 
-// SetApplication replaces an application's policy, or registers an application that every replica has.
-func (o *Operator) SetApplication(ctx context.Context, application registry.Application) error {
-	description := "set the policy of application " + application.Name
-	if o.current.GetApplication(application.Name) == nil {
-		description = "register application " + application.Name
-		if err := o.checkBinaries(ctx, "application "+application.Name, func(status netdir.ReplicaStatus) bool {
-			return slices.Contains(status.Applications, application.Name)
-		}); err != nil {
-			return err
-		}
-	}
-	return o.Revise(ctx, description, registry.Records{Applications: []registry.Application{application}})
-}
-
 // ActivateRules switches every ledger to the rules version, once every replica implements it.
 func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 	var changes registry.Records

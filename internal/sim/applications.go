@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/apps/lending"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -54,6 +55,9 @@ func (s *simulation) fundLedger(l *ledgerState) {
 	operations := []operation{
 		newCall(lending.Name, lending.Request{Method: "mint", Account: userClient, Amount: initialBalance}, nil),
 		newCall(lending.Name, lending.Request{Method: "fund", Amount: initialPool}, nil),
+		newCall(governance.Name, governance.Request{
+			Method: "set_weight", Account: topology.AdministratorClient, Weight: 1,
+		}, nil),
 	}
 	for _, other := range s.ledgers {
 		operations = append(operations, newCall(lending.Name, lending.Request{

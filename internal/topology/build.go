@@ -23,6 +23,8 @@ type Options struct {
 	Random io.Reader
 	// Applications are the names of the binary's applications. Extend ignores it.
 	Applications []string
+	// ApplicationVersions has the versions with which those above 1 are deployed.
+	ApplicationVersions map[string]uint32
 	// ChallengeWindow, unless 0, replaces the window of every link that has one.
 	ChallengeWindow ir.Duration
 	// BasePort is the first port on each host; 0 is DefaultBasePort. Extend ignores it.
@@ -265,7 +267,7 @@ func (b *builder) addApplications(applications []Application) {
 	}
 	for _, name := range b.options.Applications {
 		record := records[name]
-		record.Name = name
+		record.Name, record.Version = name, b.options.ApplicationVersions[name]
 		b.added.Applications = append(b.added.Applications, record)
 	}
 }

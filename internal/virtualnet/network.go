@@ -66,9 +66,7 @@ func New(description *topology.Topology, options Options) (*Network, error) {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], options.Seed)
 	buildOptions := topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8(seed), ChallengeWindow: options.ChallengeWindow}
-	for _, application := range options.Applications {
-		buildOptions.Applications = append(buildOptions.Applications, application.Name())
-	}
+	buildOptions.SetApplications(options.Applications)
 	built, err := topology.Build(description, buildOptions)
 	if err != nil {
 		return nil, err

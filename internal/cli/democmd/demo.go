@@ -84,9 +84,7 @@ func runDemo(ctx context.Context, c *command.Context, basePort int) (err error) 
 // buildNetwork returns the demo preset on the ports from basePort on.
 func buildNetwork(c *command.Context, basePort int) (*topology.Network, error) {
 	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader, BasePort: basePort}
-	for _, application := range c.Applications {
-		options.Applications = append(options.Applications, application.Name())
-	}
+	options.SetApplications(c.Applications)
 	description, err := topology.GetPreset(topology.PresetDemo)
 	if err != nil {
 		return nil, err

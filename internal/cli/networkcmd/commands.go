@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -29,8 +31,11 @@ func newVersionCommand(c *command.Context) *cobra.Command {
 			if info, ok := debug.ReadBuildInfo(); ok {
 				version = info.Main.Version
 			}
-			return c.Print(map[string]any{"version": version, "rules_version": registry.RulesVersion, "go": runtime.Version()},
-				"hopgate %s, rules version %d, %s", version, registry.RulesVersion, runtime.Version())
+			binary := deploy.Binary{
+				Version: version, Go: runtime.Version(), RulesVersion: registry.RulesVersion,
+				MinRulesVersion: registry.MinRulesVersion, Applications: app.GetVersionRanges(c.Applications),
+			}
+			return c.Print(binary, "hopgate %s, rules version %d, %s", version, binary.RulesVersion, binary.Go)
 		},
 	}
 }

@@ -104,9 +104,7 @@ func (f *initFlags) buildNetwork(c *command.Context) (network *topology.Network,
 		return nil, command.UsageErrorf("--base-port is %d, expected 1 to 65535", f.basePort)
 	}
 	options := topology.Options{Protocols: standard.NewSet(), Random: rand.Reader, BasePort: f.basePort}
-	for _, application := range c.Applications {
-		options.Applications = append(options.Applications, application.Name())
-	}
+	options.SetApplications(c.Applications)
 	if options.ChallengeWindow, err = convertDuration("challenge-window", f.challengeWindow, registry.MaxWindow); err != nil {
 		return nil, err
 	}

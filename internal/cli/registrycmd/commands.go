@@ -22,7 +22,7 @@ const defaultTimeout = 10 * time.Second
 // NewCommands returns the package's commands.
 func NewCommands(c *command.Context) []*cobra.Command {
 	return []*cobra.Command{
-		newLedgerCommand(c), newLinkCommand(c), newProfileCommand(c), newPolicyCommand(c),
+		newLedgerCommand(c), newLinkCommand(c), newProfileCommand(c), newPolicyCommand(c), newApplicationCommand(c),
 		newClientCommand(c), newRegistryCommand(c), newReplicaCommand(c), newCertificateCommand(c),
 	}
 }

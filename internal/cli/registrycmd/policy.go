@@ -57,13 +57,12 @@ func newPolicySetCommand(c *command.Context) (set *cobra.Command) {
 			current := operator.Registry()
 			application := topology.Application{Name: arguments[0]}
 			options := topology.Options{Protocols: operator.Protocols}
-			for _, linked := range c.Applications {
-				options.Applications = append(options.Applications, linked.Name())
-			}
+			options.SetApplications(c.Applications)
 			before := current.GetApplication(application.Name)
 			if before != nil {
 				application = describeApplication(current, before)
 				options.Applications = []string{before.Name}
+				options.ApplicationVersions[before.Name] = before.Version
 			}
 			copyIfChanged(set, "protocols", &application.Policy.Protocols, given.Policy.Protocols)
 			copyIfChanged(set, "min-threshold", &application.Policy.MinThreshold, given.Policy.MinThreshold)
@@ -75,6 +74,7 @@ func newPolicySetCommand(c *command.Context) (set *cobra.Command) {
 			if err != nil {
 				return err
 			}
+			after.Version = options.ApplicationVersions[after.Name]
 			if reflect.DeepEqual(&after, before) {
 				c.Logf("The policy of %s is unchanged.", after.Name)
 				return nil

@@ -53,6 +53,8 @@ type Config struct {
 	Applications []app.Application
 	// ShadowApplications are the shadows' counterparts of Applications.
 	ShadowApplications []app.Application
+	// Versions has the initial version of each application that does not start with its newest.
+	Versions map[string]uint32
 }
 
 // New returns the network of a topology file's text, with applications deployed.
@@ -73,9 +75,8 @@ func NewFromConfig(t testing.TB, config Config) *Network {
 	source := rand.NewChaCha8(seed)
 	n := &Network{Now: startTime, Random: rand.New(source), t: t, keys: signature.Keyring{}, links: map[ir.LinkID]*Link{}}
 	options := topology.Options{Protocols: standard.NewSet(), Random: source}
-	for _, application := range config.Applications {
-		options.Applications = append(options.Applications, application.Name())
-	}
+	options.SetApplications(config.Applications)
+	maps.Copy(options.ApplicationVersions, config.Versions)
 	var err error
 	n.built, err = topology.Build(config.Topology, options)
 	n.check(err)

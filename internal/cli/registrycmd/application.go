@@ -1,0 +1,88 @@
+package registrycmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/rollout"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func newApplicationCommand(c *command.Context) *cobra.Command {
+	upgrade := newChangeCommand(c, "upgrade APPLICATION", "Activate this binary's newest version of an application",
+		cobra.ExactArgs(1), func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
+			linked := app.GetVersionRanges(c.Applications)
+			versions, ok := linked[arguments[0]]
+			if !ok {
+				return ir.Errorf(ir.CodeUnknownApplication, "this binary has no application %q, only %v",
+					arguments[0], slices.Sorted(maps.Keys(linked)))
+			}
+			return operator.UpgradeApplication(ctx, arguments[0], versions.Last)
+		})
+	list := &cobra.Command{
+		Use: "list", Short: "List each ledger's application versions and migrations", Args: cobra.NoArgs,
+	}
+	timeout := addTimeoutFlag(list)
+	list.RunE = func(running *cobra.Command, _ []string) error {
+		if err := checkTimeout(*timeout); err != nil {
+			return err
+		}
+		network, err := client.Open(string(c.Directory), client.Options{Name: c.Client, RequestTimeout: *timeout})
+		if err != nil {
+			return err
+		}
+		defer network.Close()
+		rows, listErr := listApplications(running.Context(), network)
+		header := []string{"LEDGER", "APPLICATION", "VERSION", "MIGRATION"}
+		return errors.Join(command.PrintList(c, rows, header, applicationRow.getCells), listErr)
+	}
+	return newGroup("application", "List and upgrade the applications' versions", list, upgrade)
+}
+
+type applicationRow struct {
+	Ledger         string `json:"ledger"`
+	Application    string `json:"application"`
+	Version        uint32 `json:"version"`
+	TargetVersion  uint32 `json:"target_version"`
+	MigratedKeys   uint64 `json:"migrated_keys,omitempty"`
+	MigrationError string `json:"migration_error,omitempty"`
+}
+
+func (r applicationRow) getCells() []any {
+	migration := cmp.Or(r.MigrationError, "-")
+	if r.Version < r.TargetVersion && r.MigrationError == "" {
+		migration = fmt.Sprintf("to version %d, %d keys done", r.TargetVersion, r.MigratedKeys)
+	}
+	return []any{r.Ledger, r.Application, r.Version, migration}
+}
+
+// listApplications returns the rows of the ledgers that answer, and the error of one that does not.
+func listApplications(ctx context.Context, network *client.Client) ([]applicationRow, error) {
+	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
+	rows := make([][]applicationRow, len(ledgers))
+	var group errgroup.Group
+	for index, ledger := range ledgers {
+		group.Go(func() error {
+			overview, err := network.GetOverview(ctx, ledger.Name)
+			for _, state := range overview.GetApplications() {
+				rows[index] = append(rows[index], applicationRow{
+					Ledger: ledger.Name, Application: state.Name, Version: state.Version, TargetVersion: state.TargetVersion,
+					MigratedKeys: state.MigratedKeys, MigrationError: state.MigrationError,
+				})
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(rows...), err
+}
