@@ -28,7 +28,8 @@ func readForStatus[Request, Response any](ctx context.Context, c *Client, ledger
 
 // isUnreachable reports whether err says nothing about the request itself.
 func isUnreachable(err error) bool {
-	return err != nil && (&replicaError{cause: ir.AsError(err, ir.CodeInternal)}).isRetryable()
+	return ir.GetCode(err) == ir.CodeRolledBack ||
+		err != nil && (&replicaError{cause: ir.AsError(err, ir.CodeInternal)}).isRetryable()
 }
 
 // GetStatus returns a message's outcome, or where it is and what it waits for. The message is the one that

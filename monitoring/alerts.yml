@@ -63,6 +63,12 @@ groups:
         annotations:
           summary: "Link {{ $labels.from }} to {{ $labels.to }} ({{ $labels.protocol }}) delivers nothing. Check its agents and its receiver."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
+      - alert: HopgateLedgerRolledBack
+        expr: max by (ledger) (hopgate_ledger_rolled_back) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} has stopped because it lacks a block that its validators certified."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#backup-and-restore
       - alert: HopgateLinkFrozen
         expr: max by (link, from, to, protocol) (hopgate_link_frozen) == 1
         labels: {severity: critical}

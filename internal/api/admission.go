@@ -152,6 +152,10 @@ func (c *caller) authorize(machine statemachine.Machine) (inspect.Gateway, *ir.E
 		return nil, errRecovering
 	}
 	gateway := machine.(inspect.Gateway)
+	// A stopped ledger still serves health and revisions. Its machine refuses the other transactions.
+	if err := gateway.CheckRollback(); err != nil && c.procedure.role == registry.ClientReader {
+		return nil, err
+	}
 	if err := checkRevocation(c.Identity, gateway.GetRegistry()); err != nil || c.Kind == keys.KindProcess {
 		return gateway, err
 	}

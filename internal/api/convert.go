@@ -160,6 +160,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 	return &hopgatev1.GetOverviewResponse{
 		Ledger: c.GetLedgerName(ledger), Height: overview.Height, Time: convertTime(overview.Time), Revision: overview.Revision,
 		Refusals: refusals, BacklogBytes: overview.BacklogBytes,
+		Rollback: convertError(overview.Rollback, ""), Restore: c.convertRestore(overview.Restore),
 		Totals: &hopgatev1.Totals{
 			Saved: totals.Saved, Retried: totals.Retried, Forwarded: totals.Forwarded, Executed: totals.Executed, Failed: totals.Failed,
 			Settled: totals.Settled, RepeatedAttempts: totals.RepeatedAttempts, CallbackErrors: totals.CallbackErrors,

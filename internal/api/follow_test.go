@@ -29,6 +29,7 @@ func (r *advancingReplica) WatchBlocks(changed func()) (cancel func()) {
 type emptyGateway struct{ *gateway.Gateway }
 
 func (emptyGateway) GetRegistry() *registry.Registry { return &registry.Registry{} }
+func (emptyGateway) CheckRollback() *ir.Error        { return nil }
 
 func (r *advancingReplica) Inspect(visit func(statemachine.Machine)) bool {
 	visit(emptyGateway{})

@@ -24,7 +24,7 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// HealthPath answers GET with a Health, and with status 200 only if a linearizable read works.
+// HealthPath answers GET with a Health, and with status 200 only if the replica serves linearizable reads.
 const HealthPath = "/healthz"
 
 // MetricsPath is the path of a replica's Prometheus metrics.
@@ -128,7 +128,9 @@ type Health struct {
 }
 
 func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) {
-	_, _, readErr := read(request.Context(), s, func(inspect.Gateway) (struct{}, *ir.Error) { return struct{}{}, nil })
+	_, _, readErr := read(request.Context(), s, func(gateway inspect.Gateway) (struct{}, *ir.Error) {
+		return struct{}{}, gateway.CheckRollback()
+	})
 	status, statusErr := s.getStatus(request.Context())
 	health := Health{
 		Leader:     status.Leader,

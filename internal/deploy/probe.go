@@ -104,7 +104,11 @@ func (p *prober) sendRequest(
 // checkHealth fails unless a replica can serve a linearizable read, or an agent accepts connections.
 func (p *prober) checkHealth(ctx context.Context, process *registry.Process) error {
 	if process.Role == registry.RoleReplica {
-		_, err := p.sendRequest(ctx, http.MethodGet, process, "/healthz")
+		body, err := p.sendRequest(ctx, http.MethodGet, process, "/healthz")
+		var health struct{ Error ir.Error }
+		if json.Unmarshal(body, &health) == nil && health.Error.Code == ir.CodeRolledBack {
+			return nil // The replica is ready for the revision that restores its ledger.
+		}
 		return err
 	}
 	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", process.Address)

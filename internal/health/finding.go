@@ -59,6 +59,8 @@ const (
 	CauseRecovering          Cause = "recovering"
 	CauseApplyLag            Cause = "apply_lag"
 	CauseNoLeader            Cause = "no_leader"
+	CauseRolledBack          Cause = "rolled_back"
+	CauseRestorePending      Cause = "restore_pending"
 	CausePaused              Cause = "paused"
 	CauseRevisionMissing     Cause = "revision_missing"
 	CauseLinkFrozen          Cause = "link_frozen"

@@ -36,7 +36,15 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		}
 		return finding
 	}
+	if problem := diagnoseRollback(observed.Overview); problem != nil {
+		d.ledgerFaults[record.Name] = problem
+		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
+		return finding
+	}
 	var problems []*Problem
+	if problem := diagnoseRestore(observed.Overview); problem != nil {
+		problems = append(problems, problem)
+	}
 	if record.Paused {
 		paused := newProblem(CausePaused, "ledger %s is paused", record.Name).setRemedy("run %s", "ledger resume "+record.Name)
 		d.ledgerFaults[record.Name], finding.Messages, problems = paused, affected, append(problems, paused)

@@ -71,6 +71,8 @@ func (s *ledgerState) getAge(since ir.Time) float64 {
 }
 
 func (s *ledgerState) emit(output emitter) {
+	output.emitFlag("ledger_rolled_back", "1 while the ledger is stopped because it has lost final blocks.",
+		s.Rollback != nil)
 	s.emitTotals(output)
 	s.emitBacklog(output)
 	s.emitLinks(output)

@@ -7,8 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/rollout"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -37,4 +39,50 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 	}
 	return newChangeCommand(c, "restore LEDGER...", "Start a new incarnation of ledgers that lost final blocks",
 		cobra.MinimumNArgs(1), restore)
+}
+
+// lossRow is a range of a stream that the lost blocks of a restored ledger may have saved or executed.
+type lossRow struct {
+	Stream string `json:"stream"`
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last"`
+	// Unknown is "saved" for an outbound stream and "executed" for an inbound one.
+	Unknown string `json:"unknown"`
+}
+
+func newLedgerLossesCommand(c *command.Context) *cobra.Command {
+	listLosses := func(running *cobra.Command, arguments []string) error {
+		connection, err := client.Open(string(c.Directory), client.Options{Name: c.Client})
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		overview, err := connection.GetOverview(running.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		if stop := overview.Rollback; stop != nil {
+			return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
+		}
+		if pending := overview.Restore.GetPendingSources(); len(pending) > 0 {
+			c.Logf("The streams from %s are not known yet.", strings.Join(pending, ", "))
+		}
+		var rows []lossRow
+		for _, lost := range overview.Restore.GetUnknownRanges() {
+			row := lossRow{
+				Stream: lost.Source + "/" + lost.Destination + "/" + lost.Application,
+				First:  lost.First, Last: lost.Last, Unknown: "executed",
+			}
+			if lost.Source == overview.Ledger {
+				row.Unknown = "saved"
+			}
+			rows = append(rows, row)
+		}
+		return command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
+			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })
+	}
+	return &cobra.Command{
+		Use: "losses LEDGER", Short: "List the sequences that a restored ledger's lost blocks may have saved or executed",
+		Args: cobra.ExactArgs(1), RunE: listLosses,
+	}
 }

@@ -1960,8 +1960,12 @@ type GetOverviewResponse struct {
 	ClosedChannels  []*ClosedChannel    `protobuf:"bytes,12,rep,name=closed_channels,json=closedChannels,proto3" json:"closed_channels,omitempty"`
 	Applications    []*ApplicationState `protobuf:"bytes,13,rep,name=applications,proto3" json:"applications,omitempty"`
 	DeferredStreams []*DeferredStream   `protobuf:"bytes,14,rep,name=deferred_streams,json=deferredStreams,proto3" json:"deferred_streams,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while the ledger is stopped because it has lost final blocks.
+	Rollback *Error `protobuf:"bytes,15,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// Absent unless the ledger was ever restored.
+	Restore       *Restore `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -2092,6 +2096,167 @@ func (x *GetOverviewResponse) GetDeferredStreams() []*DeferredStream {
 	return nil
 }
 
+func (x *GetOverviewResponse) GetRollback() *Error {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+func (x *GetOverviewResponse) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+type Restore struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Time        *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The ledgers whose messages are refused until their next sequences are certified.
+	PendingSources []string `protobuf:"bytes,3,rep,name=pending_sources,json=pendingSources,proto3" json:"pending_sources,omitempty"`
+	// The outbound sequences that lost blocks may have saved, and the inbound ones that they may have executed.
+	UnknownRanges []*SequenceRange `protobuf:"bytes,4,rep,name=unknown_ranges,json=unknownRanges,proto3" json:"unknown_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Restore) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Restore) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Restore) GetPendingSources() []string {
+	if x != nil {
+		return x.PendingSources
+	}
+	return nil
+}
+
+func (x *Restore) GetUnknownRanges() []*SequenceRange {
+	if x != nil {
+		return x.UnknownRanges
+	}
+	return nil
+}
+
+type SequenceRange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Source      string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Application string                 `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	First       uint64                 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	// Inclusive.
+	Last          uint64 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequenceRange) Reset() {
+	*x = SequenceRange{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequenceRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequenceRange) ProtoMessage() {}
+
+func (x *SequenceRange) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
+func (*SequenceRange) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *SequenceRange) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *SequenceRange) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *SequenceRange) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *SequenceRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SequenceRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type ListRevisionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -2101,7 +2266,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2278,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2291,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -2148,7 +2313,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2325,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2338,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -2198,7 +2363,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2375,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2388,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2243,7 +2408,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2420,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2433,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2423,7 +2588,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\x95\x06\n" +
+	"\x12GetOverviewRequest\"\xf3\x06\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -2439,10 +2604,23 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x10stalled_channels\x18\v \x03(\v2\x1a.hopgate.v1.StalledChannelR\x0fstalledChannels\x12B\n" +
 	"\x0fclosed_channels\x18\f \x03(\v2\x19.hopgate.v1.ClosedChannelR\x0eclosedChannels\x12@\n" +
 	"\fapplications\x18\r \x03(\v2\x1c.hopgate.v1.ApplicationStateR\fapplications\x12E\n" +
-	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x1a;\n" +
+	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x12-\n" +
+	"\brollback\x18\x0f \x01(\v2\x11.hopgate.v1.ErrorR\brollback\x12-\n" +
+	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\",\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\aRestore\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
+	"\x0fpending_sources\x18\x03 \x03(\tR\x0ependingSources\x12@\n" +
+	"\x0eunknown_ranges\x18\x04 \x03(\v2\x19.hopgate.v1.SequenceRangeR\runknownRanges\"\x95\x01\n" +
+	"\rSequenceRange\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\",\n" +
 	"\x14ListRevisionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"Q\n" +
 	"\x15ListRevisionsResponse\x12\x1c\n" +
@@ -2497,7 +2675,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                             // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
@@ -2535,99 +2713,105 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
 	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
-	(*ListRevisionsRequest)(nil),         // 36: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 37: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 38: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 39: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 40: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 41: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 42: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 43: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 44: google.protobuf.Timestamp
-	(*Header)(nil),                       // 45: hopgate.v1.Header
-	(*Attempt)(nil),                      // 46: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 47: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 48: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 49: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 50: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 51: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 52: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 53: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 54: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                // 55: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),             // 56: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),               // 57: hopgate.v1.DeferredStream
+	(*Restore)(nil),                      // 36: hopgate.v1.Restore
+	(*SequenceRange)(nil),                // 37: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),         // 38: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),        // 39: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),      // 40: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),     // 41: hopgate.v1.GetReplicaStatusResponse
+	nil,                                  // 42: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),              // 43: hopgate.v1.OperationResult
+	(*Error)(nil),                        // 44: hopgate.v1.Error
+	(*SourceStatus)(nil),                 // 45: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),        // 46: google.protobuf.Timestamp
+	(*Header)(nil),                       // 47: hopgate.v1.Header
+	(*Attempt)(nil),                      // 48: hopgate.v1.Attempt
+	(*Hop)(nil),                          // 49: hopgate.v1.Hop
+	(*Refusal)(nil),                      // 50: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                   // 51: hopgate.v1.InboxEntry
+	(*Totals)(nil),                       // 52: hopgate.v1.Totals
+	(*OutboundLink)(nil),                 // 53: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                  // 54: hopgate.v1.InboundLink
+	(*Stream)(nil),                       // 55: hopgate.v1.Stream
+	(*StalledChannel)(nil),               // 56: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                // 57: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),             // 58: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),               // 59: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	41, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	42, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	43, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	44, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	45, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	46, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	47, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	44, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	44, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	43, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	44, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	45, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	46, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	47, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	48, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	49, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	46, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	46, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
 	12, // 9: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	43, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	48, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	49, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	49, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	45, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	50, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	51, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	51, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
 	0,  // 14: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
 	0,  // 15: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	44, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	50, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	40, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	51, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	52, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	53, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	54, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	55, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	56, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	57, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	1,  // 26: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 27: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 28: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 29: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 30: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 31: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 32: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 33: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 34: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 35: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 36: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 37: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 38: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 39: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 40: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 41: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 42: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	36, // 43: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	38, // 44: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 45: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 46: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 47: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 48: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 49: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 50: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 51: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 52: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 53: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 54: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 55: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 56: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 57: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 58: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 59: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 60: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 61: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	37, // 62: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	39, // 63: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	45, // [45:64] is the sub-list for method output_type
-	26, // [26:45] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	46, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	52, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	42, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	53, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	54, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	55, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	56, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	57, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	58, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	59, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	44, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	36, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	46, // 28: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	37, // 29: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 30: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 31: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 32: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 33: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 34: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 35: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 36: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 37: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 38: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 39: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 40: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 41: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 42: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 43: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 44: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 45: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 46: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	38, // 47: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	40, // 48: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 49: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 50: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 51: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 52: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 53: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 54: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 55: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 56: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 57: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 58: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 59: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 60: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 61: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 62: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 63: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 64: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 65: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	39, // 66: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	41, // 67: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -2643,7 +2827,7 @@ func file_hopgate_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,233 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// restoreTopology has one path from alpha to beta, over all three protocols. alpha orders the revisions.
+const restoreTopology = `
+signers: {attestor: {size: 3, threshold: 2}}
+ledgers:
+  - {name: alpha, replicas: 5, finality_delay_ms: 100}
+  - {name: hub, replicas: 4, finality_delay_ms: 100}
+  - {name: transit, replicas: 4, finality_delay_ms: 100}
+  - {name: beta, replicas: 4, finality_delay_ms: 100}
+links:
+  - {between: [alpha, hub], protocol: committee}
+  - {between: [hub, transit], protocol: optimistic, challenge_window_ms: 1000}
+  - {between: [transit, beta], protocol: light_client}
+`
+
+type execution struct {
+	position int
+	payload  string
+}
+
+// restoreNetwork sends from alpha to beta, and records what clients see, in lost blocks too.
+type restoreNetwork struct {
+	*testnet.Network
+	t      *testing.T
+	client *client.Client
+
+	executed map[string]execution
+
+	mutex sync.Mutex
+	// saved maps IDs to payloads, which are unique.
+	saved     map[ir.MessageID]string
+	lastSaved ir.MessageID
+}
+
+func (n *restoreNetwork) requireNoError(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// startLoad sends through one producer until stop is called. Sends may fail while alpha is stopped.
+func (n *restoreNetwork) startLoad() (stop func()) {
+	producer, err := n.client.NewProducer("alpha")
+	n.requireNoError(err)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		defer producer.Close(ctx) //nolint:errcheck // ctx has ended, which fails the unanswered sends.
+		for index := 0; ctx.Err() == nil; index++ {
+			payload := fmt.Sprint("payload ", index)
+			_ = producer.Send(ctx, client.Message{Destination: "beta", Payload: []byte(payload)},
+				func(id ir.MessageID, err error) {
+					if err == nil {
+						n.recordSaved(id, payload)
+					}
+				})
+			time.Sleep(auditedLoadInterval)
+		}
+	})
+	stop = func() { cancel(); group.Wait() }
+	n.t.Cleanup(stop)
+	return stop
+}
+
+func (n *restoreNetwork) recordSaved(id ir.MessageID, payload string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if earlier, isReused := n.saved[id]; isReused && !n.t.Failed() {
+		n.t.Errorf("sequence %d is the ID of %q and of %q", id.Sequence, earlier, payload)
+	}
+	n.saved[id], n.lastSaved = payload, id
+}
+
+func (n *restoreNetwork) getLastSaved() ir.MessageID {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.lastSaved
+}
+
+// waitForTraffic waits until a message that is saved from now on has executed.
+func (n *restoreNetwork) waitForTraffic() (id ir.MessageID) {
+	n.t.Helper()
+	before := n.getLastSaved()
+	testnet.WaitUntil(n.t, "the load saves a message", func() bool { id = n.getLastSaved(); return id != before })
+	testnet.WaitUntil(n.t, n.client.FormatMessageID(id)+" executes", func() bool { return n.isReportedExecuted(id) })
+	return id
+}
+
+func (n *restoreNetwork) isReportedExecuted(id ir.MessageID) bool {
+	status, err := n.client.GetStatus(n.t.Context(), id)
+	return err == nil && status.State == client.StateExecuted
+}
+
+// readExecutions records beta's inbox. An entry may be read again, but an ID keeps its position.
+func (n *restoreNetwork) readExecutions() {
+	n.t.Helper()
+	position := 0
+	n.requireNoError(n.client.ReadInbox(n.t.Context(), "beta", 0, func(entry client.InboxEntry) error {
+		position++
+		read := execution{position: position, payload: string(entry.Payload)}
+		if earlier, isKnown := n.executed[entry.ID]; isKnown && earlier != read {
+			return fmt.Errorf("%s executed as %+v and as %+v", entry.ID, earlier, read)
+		}
+		n.executed[entry.ID] = read
+		return nil
+	}))
+}
+
+// loseFinalBlocks restarts restored from a backup. The ledger's other replicas miss the lost blocks.
+func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.MessageID) {
+	n.t.Helper()
+	backups := n.t.TempDir()
+	n.KillProcesses(replicas...)
+	for _, name := range restored {
+		n.requireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
+	}
+	n.MustRun(append([]string{"up"}, replicas...)...)
+	n.KillProcesses(replicas[len(restored):]...)
+	n.MustRun("client", "add", "lost-revision")
+	lost = n.waitForTraffic()
+	n.waitForTraffic()
+	n.readExecutions()
+	n.KillProcesses(restored...)
+	for _, name := range restored {
+		n.WipeReplica(name)
+		n.requireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
+	}
+	n.MustRun("up")
+	return lost
+}
+
+func (n *restoreNetwork) requireStop(ledger string) {
+	n.t.Helper()
+	for _, arguments := range [][]string{
+		{"send", "--from", ledger, "--to", "transit", "--payload", "refused"},
+		{"inbox", "--ledger", ledger},
+		{"ledger", "losses", ledger},
+		{"health"},
+	} {
+		result := n.Run(arguments...)
+		if result.ExitCode != 1 || !strings.Contains(result.Stdout+result.Stderr, "hopgate ledger restore "+ledger) {
+			n.t.Fatalf("hopgate %q gave %+v, expected exit status 1 and the restore command", arguments, result)
+		}
+	}
+}
+
+func (n *restoreNetwork) requireReportedLoss(ledger string, lost ir.MessageID) {
+	n.t.Helper()
+	losses := testnet.RunJSON[struct{ First, Last uint64 }](n.Network, "ledger", "losses", ledger)
+	isCovered := len(losses) == 1 && losses[0].First <= lost.Sequence && lost.Sequence <= losses[0].Last
+	if ledger == "hub" && len(losses) > 0 || ledger != "hub" && !isCovered {
+		n.t.Errorf("the losses of %s are %+v, and a lost block had sequence %d", ledger, losses, lost.Sequence)
+	}
+}
+
+// checkOutcomes requires that no payload ran twice, and that a message that did not run is not reported as executed.
+func (n *restoreNetwork) checkOutcomes() {
+	n.t.Helper()
+	var reported []ir.MessageID
+	for id := range n.saved {
+		if n.isReportedExecuted(id) {
+			reported = append(reported, id)
+		}
+	}
+	n.readExecutions()
+	for _, id := range reported {
+		if ran := n.executed[n.client.FormatMessageID(id)].payload; ran != n.saved[id] {
+			n.t.Fatalf("sequence %d with %q is reported as executed, and %q ran", id.Sequence, n.saved[id], ran)
+		}
+	}
+	idsByPayload := map[string]string{}
+	for id, ran := range n.executed {
+		if other, isRepeated := idsByPayload[ran.payload]; isRepeated {
+			n.t.Fatalf("%q executed as %s and as %s", ran.payload, id, other)
+		}
+		idsByPayload[ran.payload] = id
+	}
+	n.t.Logf("%d saved, %d executed, %d reported as executed", len(n.saved), len(n.executed), len(reported))
+}
+
+func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
+	for name, test := range map[string]struct {
+		ledger        string
+		restoredCount int
+	}{
+		"source":          {ledger: "alpha", restoredCount: 5},
+		"source_majority": {ledger: "alpha", restoredCount: 3},
+		"hub":             {ledger: "hub", restoredCount: 4},
+		"destination":     {ledger: "beta", restoredCount: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := &restoreNetwork{
+				Network: testnet.Start(t, testnet.Options{Topology: restoreTopology}), t: t,
+				saved: map[ir.MessageID]string{}, executed: map[string]execution{},
+			}
+			var err error
+			n.client, err = client.Open(string(n.Directory), client.Options{RequestTimeout: time.Minute})
+			n.requireNoError(err)
+			t.Cleanup(n.client.Close)
+			stopLoad := n.startLoad()
+			kept := n.waitForTraffic()
+			replicas := n.LoadRegistry().GetKeySet(n.LoadRegistry().GetLedgerByName(test.ledger).Validators).Members
+			lost := n.loseFinalBlocks(replicas, replicas[:test.restoredCount])
+			n.requireStop(test.ledger)
+
+			n.MustRun("ledger", "restore", test.ledger)
+			for _, id := range []ir.MessageID{kept, n.waitForTraffic()} {
+				n.MustRun("verify", testnet.WriteFile(t, "proof.json", n.MustRun("proof", n.client.FormatMessageID(id))))
+			}
+			stopLoad()
+			n.requireReportedLoss(test.ledger, lost)
+			n.checkOutcomes()
+		})
+	}
+}

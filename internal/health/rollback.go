@@ -1,0 +1,24 @@
+package health
+
+import "github.com/fallowmere/hopgate/client"
+
+// diagnoseRollback returns the problem of a ledger that has stopped because it lost final blocks, or nil.
+func diagnoseRollback(overview *client.Overview) *Problem {
+	if overview.GetRollback() == nil {
+		return nil
+	}
+	return newProblem(CauseRolledBack, "ledger %s has stopped, because it lacks a block that its validators certified",
+		overview.Ledger).setRemedy("if its disks were restored or its recovery was forced, run %s; otherwise its "+
+		"validator keys are stolen, and revoking them ends the stop", "ledger restore "+overview.Ledger)
+}
+
+// diagnoseRestore returns the problem of a restored ledger that still refuses some sources' messages, or nil.
+func diagnoseRestore(overview *client.Overview) *Problem {
+	pending := overview.GetRestore().GetPendingSources()
+	if len(pending) == 0 {
+		return nil
+	}
+	return newProblem(CauseRestorePending, "the ledger was restored, and refuses the messages of %s until it has "+
+		"their next sequences", formatNames(pending)).setRemedy(
+		"make those ledgers and this ledger's relayers serve, then run %s", "registry resume")
+}
