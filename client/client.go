@@ -63,6 +63,7 @@ type Client struct {
 	catchingUp   atomic.Bool
 	// revisionMutex serializes the changes of registry.
 	revisionMutex sync.Mutex
+	discovery     discovery
 
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]

@@ -44,6 +44,12 @@ func (e *replicaError) mayBecomeFinal() bool {
 	return e.cause.Code == ir.CodeUnavailable || e.cause.Code == ir.CodeInternal
 }
 
+// isOverloadRefusal reports whether the replica refused for lack of memory. A SubmitStream that ends
+// so has answered every transaction that can have an effect.
+func (e *replicaError) isOverloadRefusal() bool {
+	return e.answered && e.cause.Code == ir.CodeOverloaded
+}
+
 func decodeError(detail *hopgatev1.Error) *replicaError {
 	return &replicaError{
 		cause:    &ir.Error{Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail},

@@ -83,7 +83,9 @@ func (f *failover) selectNext(ctx context.Context, replicas replicaSet, index in
 		f.timeoutCount, f.timedOutAt = f.timeoutCount+1, time.Now()
 		replicas.endpoints[index].markSuspect(f.client.config.FailoverTimeout)
 	}
-	f.failureCount++
+	if f.failureCount++; f.failureCount >= len(replicas.endpoints) && !failure.answered {
+		f.client.startDiscovery()
+	}
 	if f.failureCount > 2 || failure.answered && failure.leader == "" {
 		timeutil.Sleep(ctx, min(time.Duration(f.failureCount)*failoverDelayStep, maxFailoverDelay))
 	}

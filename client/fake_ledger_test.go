@@ -28,6 +28,8 @@ type fault struct {
 	// disconnect and silence end the stream, or all its output, without an answer. The transaction
 	// is applied first unless drop is set.
 	disconnect, silence, drop bool
+	// endsStream makes refusal the error of the stream, as for a transaction that has no memory.
+	endsStream bool
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -99,6 +101,12 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 			if response, chosen = l.apply(transaction.(*ir.ClientTransaction)); chosen.silence {
 				<-ctx.Done()
 			}
+			if chosen.endsStream {
+				refusal := connect.NewError(connect.CodeResourceExhausted, ir.Errorf(chosen.refusal, "no memory"))
+				detail, _ := connect.NewErrorDetail(response.Error)
+				refusal.AddDetail(detail)
+				return refusal
+			}
 			if response.Tag = request.Tag; chosen.silence || chosen.disconnect {
 				return nil
 			}
@@ -109,12 +117,18 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 
 // startFakeLedger returns a client of a network whose ledgers A and B are both the fake ledger.
 func startFakeLedger(t testing.TB, chooseFault func(*ir.ClientTransaction) fault) (*fakeLedger, *client.Client) {
+	return startFakeLedgerWithTimeout(t, 100*time.Millisecond, chooseFault)
+}
+
+func startFakeLedgerWithTimeout(
+	t testing.TB, failoverTimeout time.Duration, chooseFault func(*ir.ClientTransaction) fault,
+) (*fakeLedger, *client.Client) {
 	ledger := &fakeLedger{chooseFault: chooseFault, responses: map[ir.ProducerID][][]byte{}}
 	description := &topology.Topology{
 		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
 		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
 	}
-	return ledger, startFakeNetwork(t, description, client.Options{FailoverTimeout: 100 * time.Millisecond},
+	return ledger, startFakeNetwork(t, description, client.Options{FailoverTimeout: failoverTimeout},
 		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
 }
 

@@ -54,7 +54,7 @@ func (c *Client) awaitReplicas(ctx context.Context, ledger ir.LedgerID) replicaS
 
 // pollRevisions fetches revisions from every replica of ledger, so that a revoked one cannot hide
 // its revocation. It returns when a majority has answered, all have finished, or FailoverTimeout has passed.
-func (c *Client) pollRevisions(ledger ir.LedgerID) {
+func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(c.lifetime, c.config.FailoverTimeout)
 	defer cancel()
 	endpoints := c.getReplicas(ledger).endpoints
@@ -70,9 +70,11 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) {
 			})
 		}()
 	}
-	for finishedCount, answerCount := 0, 0; finishedCount < len(endpoints) && answerCount <= len(endpoints)/2; finishedCount++ {
+	answerCount := 0
+	for finishedCount := 0; finishedCount < len(endpoints) && answerCount <= len(endpoints)/2; finishedCount++ {
 		if <-errs == nil {
 			answerCount++
 		}
 	}
+	return answerCount > 0
 }

@@ -77,6 +77,7 @@ func TestProducerSavesOnceAndInOrderUnderFaults(t *testing.T) {
 	transient := []fault{
 		{refusal: ir.CodeOverloaded}, {refusal: ir.CodeRateLimited}, {refusal: ir.CodeNotLeader}, {refusal: ir.CodeUnavailable},
 		{disconnect: true}, {disconnect: true, drop: true}, {silence: true},
+		{refusal: ir.CodeOverloaded, endsStream: true},
 	}
 	for name, faults := range map[string][]fault{"transient": transient, "terminal": append(transient, fault{refusal: ir.CodeBacklogFull}, fault{refusal: ir.CodeBacklogFull})} {
 		for seed := range uint64(4) {
@@ -96,6 +97,17 @@ func TestProducerSavesOnceAndInOrderUnderFaults(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestStreamThatEndsOverloadedLeavesNoUnknownFate(t *testing.T) {
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+		return fault{refusal: ir.CodeOverloaded, endsStream: true}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 200 * time.Millisecond})
+	err := sendNumbers(t, producer, 1)[0].err
+	if ir.GetCode(err) != ir.CodeOverloaded || errors.Is(err, client.ErrUnknownFate) {
+		t.Errorf("the error is %v, expected overloaded with a known fate", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,6 +138,10 @@ func (c *Client) ListReplicas(ctx context.Context, ledgerName string) ([]Replica
 		})
 	}
 	group.Wait()
+	hasAnswer := slices.ContainsFunc(statuses, func(status ReplicaStatus) bool { return status.Err == nil })
+	if !hasAnswer && c.discoverMove(ctx, replicas) {
+		return c.ListReplicas(ctx, ledgerName)
+	}
 	return statuses, nil
 }
 

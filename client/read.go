@@ -44,7 +44,8 @@ func readByName[Request, Response any](ctx context.Context, c *Client, ledgerNam
 }
 
 // read returns the first answer of any replica of ledger. It asks one more replica whenever one
-// fails or half of FailoverTimeout passes. It gives up at once if no replica can be connected to.
+// fails or half of FailoverTimeout passes. It gives up early if no replica can be connected to and
+// no other ledger knows newer addresses.
 func read[Request, Response any](ctx context.Context, c *Client, ledger ir.LedgerID, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	return readHedged(ctx, c, ledger, nil, method, request)
 }
@@ -94,6 +95,12 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 			}
 			return nil, newUnreachableError(replicas.ledgerName, last)
 		case <-timer.C:
+			if c.hasMoved(replicas) {
+				return readHedged(ctx, c, ledger, hedge, method, request)
+			}
+			if next-first >= count && (last == nil || !last.answered) {
+				c.startDiscovery() // The old addresses may drop packets instead of refusing connections.
+			}
 			startNext()
 			timer.Reset(failoverDelay)
 		case result := <-results:
@@ -123,6 +130,9 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 				disconnected[result.index] = true
 			}
 			if len(disconnected) == count {
+				if c.discoverMove(ctx, replicas) {
+					return readHedged(ctx, c, ledger, hedge, method, request)
+				}
 				return nil, newUnreachableError(replicas.ledgerName, last)
 			}
 			failureCount++

@@ -95,6 +95,11 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	_ = s.stream.CloseRequest()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if failure.isOverloadRefusal() {
+		for tag, refused := range s.unanswered {
+			p.window.recordRefusal(refused, tag, failure.cause)
+		}
+	}
 	p.window.rewind(0)
 	if errors.Is(err, errSessionDone) {
 		return nil

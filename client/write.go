@@ -147,7 +147,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
 	mayBeFinal := false
-	for index := replicas.selectFrom(int(replicas.leader.Load())); ; {
+	for index := replicas.selectFrom(int(replicas.leader.Load())); ; replicas = c.getReplicas(ledger) {
 		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)
 		if failure == nil {
 			replicas.leader.Store(int32(index))
@@ -177,7 +177,8 @@ func submitOnce(current *connection, encoded []byte) (results []ir.OperationResu
 	for {
 		response, err := stream.Receive()
 		if err != nil {
-			return nil, current.close(err), unrefused
+			failure = current.close(err)
+			return nil, failure, unrefused && !failure.isOverloadRefusal()
 		}
 		if response.Tag != 0 {
 			_ = current.close(io.EOF)

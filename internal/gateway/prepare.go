@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 	"github.com/fallowmere/hopgate/verifier"
 )
@@ -122,6 +123,8 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s", batch.Registry.GetLedgerName(transaction.Ledger))
 		case client == nil || client.Revoked:
 			err = ir.Errorf(ir.CodeUnauthorized, "client %q is unknown or revoked", transaction.Sender)
+		case client.CheckRole(registry.ClientWriter) != nil:
+			err = client.CheckRole(registry.ClientWriter)
 		default:
 			var digest ir.Hash
 			digest, prepared.operationsHash = transaction.Hash(g.network)
