@@ -31,6 +31,11 @@ type Application interface {
 // every message that an application receives was sent by its own handlers.
 type ClientSendable interface{ AllowClientSends() }
 
+// CursorProvider marks an application whose queue indices are cursors that clients keep. A restore of the
+// ledger raises all of them by one offset, so that no cursor from a lost block names a new record. The
+// application must not store its indices.
+type CursorProvider interface{ ProvideCursors() }
+
 // View is what a query sees.
 type View interface {
 	// Ledger returns the name of the ledger that runs the handler.

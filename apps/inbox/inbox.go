@@ -32,6 +32,9 @@ func (Application) Name() string { return Name }
 // AllowClientSends implements app.ClientSendable.
 func (Application) AllowClientSends() {}
 
+// ProvideCursors implements app.CursorProvider.
+func (Application) ProvideCursors() {}
+
 // OnMessage appends message to the inbox.
 func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 	record := wire.AppendUint(wire.AppendBytes(append(make([]byte, 0, 64+len(message.Payload)), version), message.ID.Source), message.ID.Sequence)

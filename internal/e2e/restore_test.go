@@ -228,6 +228,10 @@ func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
 			stopLoad()
 			n.requireReportedLoss(test.ledger, lost)
 			n.checkOutcomes()
+			err = n.client.ReadInbox(t.Context(), "beta", lost.Sequence, func(client.InboxEntry) error { return nil })
+			if isRefused := ir.GetCode(err) == ir.CodePruned; isRefused != (test.ledger == "beta") {
+				t.Errorf("a read after a cursor from before the rollback has the error %v", err)
+			}
 		})
 	}
 }

@@ -44,7 +44,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	g.work = workMeter{class: workExecution, isUnlimited: g.hasRulesV1()}
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
-		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), input.Height, input.Time), decisions: g.block.decisions,
+		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time), decisions: g.block.decisions,
 	}
 	responses := make([][]byte, len(prepared.transactions))
 	for index := range prepared.transactions {

@@ -90,6 +90,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		if err != nil {
 			return nil, err
 		}
+		if _, hasCursors := handlers.(app.CursorProvider); hasCursors {
+			linked.queue = offsetQueue{Queue: linked.queue, offset: &g.state.Restore.CursorOffset}
+		}
 		g.applications[linked.name] = linked
 	}
 	if err := g.loadState(); err != nil {

@@ -12,6 +12,8 @@ import (
 type restoreState struct {
 	// Time is 0 in incarnation 0.
 	Time ir.Time
+	// CursorOffset is added to the queue indices of each app.CursorProvider.
+	CursorOffset uint64
 	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
 	PendingSources []ir.LedgerID
 	// UnknownRanges includes those of earlier restores.
@@ -40,6 +42,7 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	g.dropRollbackEvidence()
 	isRestored := g.block.isIncarnationEnded
 	if isRestored {
+		g.state.Restore.CursorOffset = g.ledger.Incarnation.GetOffset()
 		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
 	}
 	for _, link := range g.state.Inbound {
@@ -97,13 +100,8 @@ func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
 		return
 	}
 	if offset := g.getSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
-		g.abandonSequences(stream, offset+1)
+		stream.markUnknown(offset + 1)
 	}
-}
-
-// abandonSequences gives the undecided sequences below next an unknown outcome, so that they never execute.
-func (g *Gateway) abandonSequences(stream *inStream, next uint64) {
-	stream.markUnknown(next)
 }
 
 func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incarnation) {
@@ -155,7 +153,7 @@ func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
 	return nil
 }
 
-// applyStreamEnds abandons every message of the source that a lost block may have executed.
+// applyStreamEnds gives an unknown outcome to every message of the source that a lost block may have executed.
 func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 	if err := g.checkStreamEnds(ends); err != nil {
 		return err
@@ -167,7 +165,7 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
 			restore.UnknownRanges = append(restore.UnknownRanges, lost)
-			g.abandonSequences(stream, end.Next)
+			stream.markUnknown(end.Next)
 		}
 	}
 	return nil

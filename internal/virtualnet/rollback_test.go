@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
@@ -32,6 +33,14 @@ func (chainApplication) OnOutcome(ctx app.Context, message app.Message, _ ir.Out
 		_, err = ctx.Send(app.Send{Destination: "beta", Payload: []byte("second")})
 	}
 	return err
+}
+
+// OnMessage defers the payload "deferred" for the first 20 s of a run.
+func (a chainApplication) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+	if string(message.Payload) == "deferred" && ctx.Time().Sub(actortest.StartTime) < 20*time.Second {
+		return nil, app.Deferf("too early")
+	}
+	return a.Application.OnMessage(ctx, message)
 }
 
 // pair is a network of the ledgers alpha and beta.
@@ -469,5 +478,66 @@ func TestTransactionsOfLostBlocksDoNotRunAgain(t *testing.T) {
 	n.requireCode("", alpha, signNext(fresh))
 	if saved := n.getOverview(alpha).Totals.Saved; saved != 3 {
 		t.Errorf("alpha has saved %d messages, expected 1 of the backup and 2 of the new producer", saved)
+	}
+}
+
+func TestWaitingMessageOfTheBackupDoesNotExecuteAgain(t *testing.T) {
+	n := startPair(t, "light_client")
+	id := n.saveMessage(beta, "deferred")
+	n.World.RunFor(2 * time.Second)
+	disks := n.backUpAlpha()
+	n.waitForExecution(id)
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.World.RunFor(time.Minute)
+	if overview := n.getOverview(alpha); overview.Totals.Executed+overview.Applications[0].DeferredCount > 0 {
+		t.Errorf("alpha has %+v and %+v, expected no executed or deferred message", overview.Totals, overview.Applications)
+	}
+}
+
+func TestOrderedChannelsAcrossRestore(t *testing.T) {
+	n := startPair(t, "light_client")
+	saveOrdered := func(source ir.LedgerID) ir.MessageID {
+		send := &ir.Send{Destination: alpha + beta - source, Application: inbox.Name, Channel: "orders", Ordered: true}
+		return n.submitTransaction(source, n.SignOperations(source, send)).Results[0].Sent[0]
+	}
+	requireVerdicts := func(expected map[ir.LedgerID]ir.Verdict) {
+		t.Helper()
+		for _, source := range []ir.LedgerID{alpha, beta} {
+			id := saveOrdered(source)
+			var status inspect.SourceStatus
+			n.waitUntil("the message is settled", func() bool {
+				status, _ = n.GetGateway(source).GetSourceStatus(id)
+				return status.Verdict != 0
+			})
+			if status.Verdict != expected[source] {
+				t.Fatalf("%s is %s, expected %s", n.Registry.FormatMessageID(id), status.Verdict, expected[source])
+			}
+		}
+	}
+	bothExecuted := map[ir.LedgerID]ir.Verdict{alpha: ir.VerdictExecuted, beta: ir.VerdictExecuted}
+	requireVerdicts(bothExecuted)
+	disks := n.backUpAlpha()
+	requireVerdicts(bothExecuted)
+	n.restartFrom(disks)
+	saveOrdered(beta) // Its outcome becomes unknown.
+	n.restoreAlpha()
+	requireVerdicts(map[ir.LedgerID]ir.Verdict{alpha: ir.VerdictExecuted, beta: ir.VerdictChannelClosed})
+}
+
+func TestBothEndsRestoredTogether(t *testing.T) {
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta))...)
+	n.exchangeMessages()
+	n.restartFrom(disks)
+	records := slices.Clone(n.Registry.Records().Ledgers)
+	for index := range records {
+		records[index].Incarnation++
+	}
+	n.installRevision(alpha, registry.Records{Ledgers: records})
+	n.World.RunFor(20 * time.Second)
+	if outbound, inbound := n.exchangeMessages(); min(outbound.Sequence, inbound.Sequence) <= ir.IncarnationSpan {
+		t.Errorf("the sequences are %d and %d, expected two of incarnation 1", outbound.Sequence, inbound.Sequence)
 	}
 }
