@@ -84,27 +84,36 @@ func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
 	return acknowledgementInterval * (1 + routing.GetFloor(g.registry, path)/(40*acknowledgementInterval))
 }
 
-// flushAcknowledgements sends the acknowledgements that are due. They have no retention: if one is
-// lost, or its link is gone or full, the source's next attempt causes another.
+// flushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have
+// no retention: if one is lost, or its link is gone or full, the source's next attempt causes another.
 func (g *Gateway) flushAcknowledgements() {
 	if g.acknowledgementsDueAt > g.state.Time {
 		return
 	}
+	defer g.work.setClass(g.work.setClass(workAcknowledgements))
 	g.acknowledgementsDueAt = ir.Never
-	for _, stream := range g.state.InStreams {
+	distance := g.state.Height
+	if g.hasRulesV1() {
+		distance = 0
+	}
+	for index := range g.state.InStreams {
+		stream := getRotated(g.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
-			isDue := pending.DueAt <= g.state.Time
-			if !isDue {
-				g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
-			} else if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) == nil {
-				g.sendAcknowledgements(stream, pending)
+			if pending.DueAt <= g.state.Time {
+				if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
+					return true
+				}
+				if g.sendAcknowledgements(stream, pending); pending.isEmpty() {
+					return true
+				}
 			}
-			return isDue
+			g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
+			return false
 		})
 	}
 }
 
-// sendAcknowledgements empties pending into as many packets as its outcomes need.
+// sendAcknowledgements moves outcomes from pending into packets until it is empty or the budget is spent.
 func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
 	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{
 		Source:      g.config.Ledger,
@@ -115,8 +124,9 @@ func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowl
 	if g.hasRulesV1() {
 		takePayload = g.takeAcknowledgementV1
 	}
-	for !pending.isEmpty() {
+	for !pending.isEmpty() && !g.work.isSpent() {
 		payload := takePayload(stream, pending)
+		g.work.addWork(messageWork + len(payload))
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: pending.Path.Reverse()}
 		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
@@ -157,6 +167,7 @@ func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledge
 	}
 	sequence := pending.Sequences.Minimum()
 	pending.Sequences.Remove(sequence)
+	g.work.addWork(keyWork)
 	outcome, digest := g.loadBoundOutcome(stream, sequence)
 	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
 }

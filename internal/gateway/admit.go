@@ -28,6 +28,7 @@ type admission struct {
 	links map[ir.LinkID]*linkAdmission
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
+	clients   clientAdmission
 	// witness has the neighbours' admitted checkpoints.
 	witness witnessState
 	// registry has the admitted revisions, or is nil.
@@ -81,7 +82,8 @@ func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 			prepared := g.decodeTransaction(batch, encoded)
 			switch transaction := prepared.decoded.(type) {
 			case *ir.ClientTransaction:
-				_ = g.admitClientTransaction(transaction, block.Time) // a refusal here only means that Apply will refuse it too
+				// A refusal here only means that Apply will refuse it too.
+				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time)
 			case *ir.Delivery:
 				g.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
 			case *ir.ProtocolTransaction:
@@ -101,13 +103,16 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	batch.Verify()
 	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
 	var dueAt ir.Time
+	work := prepared.estimatedWork
 	if err == nil {
 		switch transaction := prepared.decoded.(type) {
 		case *ir.ClientTransaction:
-			err = g.admitClientTransaction(transaction, now)
+			if err = g.checkClientLoad(transaction.Sender, now); err == nil {
+				err = g.admitClientTransaction(transaction, work, now)
+			}
 		case *ir.Delivery:
 			if err = g.checkDelivery(batch, transaction, now); err == nil {
-				dueAt = g.admitDelivery(transaction, now)
+				dueAt, work = g.admitDelivery(transaction, now)
 			}
 		case *ir.CursorTransaction:
 			err = g.checkCursor(transaction.Cursor, now)
@@ -128,7 +133,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		}
 	}
 	if err == nil {
-		return statemachine.Admission{Include: encoded, DueAt: dueAt}
+		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
 	}
 	return statemachine.Admission{Include: g.reportRefusal(prepared.decoded, err, now), Err: err}
 }
@@ -166,15 +171,15 @@ func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, no
 	return g.config.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint)
 }
 
-// admitDelivery adds a checked delivery to the view and returns when it is due.
-func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time) {
+// admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
+func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
 	link := g.getLinkAdmission(delivery.Link)
 	bundle, _ := ir.DecodeRawBundle(delivery.Body) // a malformed body costs what decoded of it
 	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
 	}
 	link.addBatch(delivery.Sequence)
-	return g.getBatchDueTime(delivery, &bundle, now)
+	return g.getBatchDueTime(delivery, &bundle, now), estimateWork(len(delivery.Body), len(bundle.Packets))
 }
 
 func (a *admission) chargeForgeries(id ir.LinkID, signatureCount int, now ir.Time) {
@@ -201,7 +206,7 @@ func (a *admission) finishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
 	}
 }
 
-func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
+func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, work int, now ir.Time) *ir.Error {
 	key := encodeProducer(transaction)
 	last, ok := g.admission.producers[string(key)]
 	if !ok {
@@ -213,13 +218,16 @@ func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, now 
 	if err := checkClientTransaction(transaction, last, now); err != nil {
 		return err
 	}
+	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
+	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
 	if transaction.Sequence > last { // a repeat is included too, so that Apply returns its stored response
 		g.admission.producers[string(key)] = transaction.Sequence
 	}
 	return nil
 }
 
-func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, err *ir.Error) {
+func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, work int, err *ir.Error) {
+	a.clients.pending.Release(transaction.Sender, uint64(work))
 	if len(a.producers) == 0 {
 		return
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 
 // errPanicked has a fixed text, because a panic's value may differ between replicas.
 var errPanicked = errors.New("the application panicked")
+
+var errHandlerWork = fmt.Errorf("the handler read, wrote and sent more than %d bytes", maxHandlerWork)
 
 // getApplication returns an application of the registry, all of which are linked.
 func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
@@ -36,6 +39,16 @@ type handlerContext struct {
 	appendedBytes []byte
 	releaseBefore uint64
 	sends         sendPlan
+	// workLimit is the work of the block's current class at which the handler fails.
+	workLimit int
+}
+
+// addWork charges the handler, and ends it at its limit.
+func (c *handlerContext) addWork(work int) {
+	meter := &c.gateway.work
+	if meter.addWork(work); meter.hasReached(c.workLimit) {
+		panic(errHandlerWork)
+	}
 }
 
 // resetHandlerContext returns an empty context in the memory of the last one. Handlers never nest.
@@ -43,6 +56,7 @@ func (g *Gateway) resetHandlerContext(application *application) *handlerContext 
 	g.handler = handlerContext{
 		gateway: g, application: application, store: overlayStore{base: &application.store},
 		appended: g.handler.appended[:0], appendedBytes: g.handler.appendedBytes[:0],
+		workLimit: g.work.getHandlerLimit(),
 	}
 	return &g.handler
 }
@@ -53,6 +67,10 @@ func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error
 		if recovered := recover(); recovered != nil {
 			if fault, ok := recovered.(statemachine.Fault); ok {
 				panic(fault)
+			}
+			if recovered == any(errHandlerWork) {
+				output, err = nil, errHandlerWork
+				return
 			}
 			if g.config.ObservePanic != nil {
 				g.config.ObservePanic(a.name, recovered)
@@ -71,9 +89,16 @@ func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error
 }
 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
-func (g *Gateway) runHandler(application *application, maxOutputSize int, handler func(app.Context) ([]byte, error)) ([]byte, []ir.MessageID, error) {
+// Those count against owner, or against the application if owner is empty.
+func (g *Gateway) runHandler(
+	application *application, owner string, maxOutputSize int, handler func(app.Context) ([]byte, error),
+) ([]byte, []ir.MessageID, error) {
 	ctx := g.resetHandlerContext(application)
+	ctx.sends.owner = cmp.Or(owner, application.owner)
 	output, err := g.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
+	if g.work.hasReached(ctx.workLimit) { // the handler may have recovered the panic of addWork
+		return nil, nil, errHandlerWork
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -147,16 +172,30 @@ func (c *handlerContext) Ledgers() []string {
 	return names
 }
 
-func (c *handlerContext) Get(key string) []byte        { return bytes.Clone(c.store.Get([]byte(key))) }
-func (c *handlerContext) Set(key string, value []byte) { c.store.Set([]byte(key), value) }
-func (c *handlerContext) Delete(key string)            { c.store.Delete([]byte(key)) }
+func (c *handlerContext) Get(key string) []byte {
+	value := c.store.Get([]byte(key))
+	c.addWork(keyWork + len(key) + len(value))
+	return bytes.Clone(value)
+}
+
+func (c *handlerContext) Set(key string, value []byte) {
+	c.addWork(keyWork + len(key) + len(value))
+	c.store.Set([]byte(key), value)
+}
+
+func (c *handlerContext) Delete(key string) {
+	c.addWork(keyWork + len(key))
+	c.store.Delete([]byte(key))
+}
 
 func (c *handlerContext) Scan(prefix, after string, visit func(key string, value []byte) bool) {
 	start := prefix
 	if after != "" {
 		start = max(prefix, after+"\x00")
 	}
+	c.addWork(messageWork)
 	c.store.Scan([]byte(start), nil, func(key, value []byte) bool {
+		c.addWork(keyWork/4 + len(key) + len(value))
 		return bytes.HasPrefix(key, []byte(prefix)) && visit(string(key), value)
 	})
 }
@@ -167,6 +206,7 @@ func (c *handlerContext) Append(record []byte) uint64 {
 	if len(record) == 0 {
 		panic("a queue record must not be empty")
 	}
+	c.addWork(keyWork + len(record))
 	c.appendedBytes = append(c.appendedBytes, record...)
 	c.appended = append(c.appended, c.appendedBytes[len(c.appendedBytes)-len(record):])
 	return c.Queue().Next() - 1
@@ -204,6 +244,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 			ExcludedLedgers: ledgers[1:],
 		},
 	}, sha256.Sum256(send.Payload))
+	c.addWork(keyWork) // planSend has added the rest
 	if refusal != nil {
 		return app.MessageID{}, refusal
 	}
@@ -218,12 +259,14 @@ func (q *stagedQueue) Next() uint64  { return q.application.queue.Next() + uint6
 func (q *stagedQueue) Size() uint64  { return q.application.queue.Size() }
 
 func (q *stagedQueue) Read(index uint64) []byte {
+	var record []byte
 	switch stored := q.application.queue; {
 	case index < q.First() || index >= q.Next():
-		return nil
 	case index >= stored.Next():
-		return bytes.Clone(q.appended[index-stored.Next()])
+		record = q.appended[index-stored.Next()]
 	default:
-		return bytes.Clone(stored.Read(index))
+		record = stored.Read(index)
 	}
+	(*handlerContext)(q).addWork(keyWork + len(record))
+	return bytes.Clone(record)
 }

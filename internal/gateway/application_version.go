@@ -14,6 +14,8 @@ import (
 
 // application is a linked application with its part of the store.
 type application struct {
+	// owner is charged for the messages that no client has caused.
+	owner    string
 	name     string
 	versions map[uint32]app.Application
 	// queue belongs to the handlers, and callbacks holds the deferred outcome callbacks.
@@ -43,7 +45,8 @@ func newApplication(newest app.Application, store statemachine.Store) (*applicat
 	versions, err := app.ListVersions(newest)
 	name := newest.Name()
 	return &application{
-		name: name, versions: versions,
+		owner: "application/" + name,
+		name:  name, versions: versions,
 		queue: store.Queue("application/" + name), callbacks: store.Queue("callbacks/" + name),
 	}, err
 }

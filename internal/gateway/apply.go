@@ -46,6 +46,9 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
 		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time), decisions: g.block.decisions,
 	}
+	if !g.hasRulesV1() { // an idle ledger has no other block that gives the producers' shares back
+		g.expireProducers()
+	}
 	responses := make([][]byte, len(prepared.transactions))
 	for index := range prepared.transactions {
 		responses[index] = g.applyTransaction(&prepared.transactions[index])
@@ -54,6 +57,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	if !g.isStopped() {
 		g.drainWaiting()
 		g.retryDeferredCallbacks()
+		g.continueSettlement()
 		g.serviceGroups()
 		g.flushAcknowledgements()
 		g.upgradeApplications()
@@ -62,6 +66,8 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	result.Responses, result.HeightOffset = responses, heightOffset
 	g.prune()
 	g.activateRegistry()
+	g.resizeOutboxShares()
+	result.Work = g.work.getTotal()
 	g.block = block{events: g.block.events, decisions: resetSlice(g.block.decisions)}
 	return result
 }
@@ -75,9 +81,9 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 	case *ir.ClientTransaction:
 		g.block.hasClientTransaction = true
 		if err = cmp.Or(err, g.checkProducerIncarnation(transaction, g.state.Time)); err == nil {
-			response, err = g.applyClientTransaction(transaction, prepared.operationsHash, prepared.payloadHashes)
+			response, err = g.applyWithinShare(transaction, prepared)
 		}
-		g.admission.finishClientTransaction(transaction, err)
+		g.admission.finishClientTransaction(transaction, prepared.estimatedWork, err)
 	case *ir.Delivery:
 		if err == nil {
 			err = g.applyDelivery(transaction, prepared)
@@ -174,8 +180,11 @@ func (g *Gateway) GetNextWake() ir.Time {
 	}
 	wake := g.getApplicationWake()
 	for _, stream := range g.state.OutStreams {
+		if stream.isSettling() || stream.IsSpilling {
+			return g.state.Time
+		}
 		for _, group := range stream.Groups {
-			wake = min(wake, group.CheckAt, group.Expiry.At)
+			wake = min(wake, group.getWakeTime(g.state.Time))
 		}
 	}
 	for _, stream := range g.state.InStreams {

@@ -10,6 +10,8 @@ const (
 	messageWork = 1024
 	// keyWork is the constant for a key or a queue record.
 	keyWork = 256
+	// stepWork is the constant for a link or a group that a search examines.
+	stepWork = 8
 	// maxHandlerWork bounds one call of an application's handler.
 	maxHandlerWork = 16 << 20
 )
@@ -32,8 +34,10 @@ const (
 	workTimers
 	// workAcknowledgements is the acknowledgements that the block sends.
 	workAcknowledgements
-	// workCleanup is the deletion and moving of stored data.
+	// workCleanup is the deletion of stored data.
 	workCleanup
+	// workSpill is the moving of old unsettled messages; see releaseSettled.
+	workSpill
 	workClassCount
 )
 
@@ -48,12 +52,15 @@ var workLimits = [workClassCount]int{
 	workTimers:           8 << 20,
 	workAcknowledgements: 4 << 20,
 	workCleanup:          4 << 20,
+	workSpill:            4 << 20,
 }
 
 // workMeter counts the work of the current block by class.
 type workMeter struct {
 	used  [workClassCount]int
 	class workClass
+	// transactionLimit is the work of workClients at which the current transaction ends.
+	transactionLimit int
 	// isUnlimited is set under rules version 1, which has no budgets.
 	isUnlimited bool
 }
@@ -76,3 +83,18 @@ func (m *workMeter) hasReached(limit int) bool { return m.getUsed() >= limit && 
 
 // isSpent reports whether the current class must leave its remaining items to a later block.
 func (m *workMeter) isSpent() bool { return m.hasReached(workLimits[m.class]) }
+
+// getHandlerLimit returns the work of the current class at which a handler that starts now fails.
+func (m *workMeter) getHandlerLimit() int {
+	if m.class == workClients {
+		return m.transactionLimit
+	}
+	return m.getUsed() + maxHandlerWork
+}
+
+func (m *workMeter) getTotal() (total int) {
+	for _, used := range m.used {
+		total += used
+	}
+	return total
+}

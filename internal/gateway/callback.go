@@ -37,7 +37,7 @@ func decodeCallback(record []byte) *callback {
 // call, which then waits in a queue of its own: the room that it waits for may be the backlog's.
 func (g *Gateway) runCallback(call *callback) bool {
 	application := g.applications[call.header.ID.Application]
-	_, _, err := g.runHandler(application, 0, func(ctx app.Context) ([]byte, error) {
+	_, _, err := g.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
 		outcome := ir.Outcome{Verdict: call.outcome.Verdict, Result: bytes.Clone(call.outcome.Result)}
 		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, call.header.ID.Sequence),
 			g.newMessage(&call.header, call.payload), outcome)

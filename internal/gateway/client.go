@@ -1,38 +1,55 @@
 package gateway
 
 import (
-	"bytes"
-
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-const (
-	maxProducers = 1 << 22
-	// maxProducerExpiries bounds the producers that one block examines for expiry.
-	maxProducerExpiries = 256
-)
+// maxProducerExpiries bounds the producers that one call of expireProducers examines.
+const maxProducerExpiries = 256
+
+// maxProducers bounds the producers that a ledger remembers. It is a variable for tests.
+var maxProducers uint64 = 1 << 22
 
 // producer is the ledger's record of a series of client transactions. The responses of the
 // sequences in (acknowledged, last] are stored.
 type producer struct {
+	key                           []byte
+	sender                        string
 	last, acknowledged, expiresAt uint64
-	isKnown                       bool
+	// responseBytes is what the stored responses count against the sender's share.
+	responseBytes uint64
+	// isShared is set if the producer counts against its sender's shares, from its first transaction
+	// after rules version 1.
+	isKnown, isShared bool
 }
 
 func encodeProducer(transaction *ir.ClientTransaction) []byte {
 	return append(wire.AppendBytes(make([]byte, 0, 32), transaction.Sender), transaction.Producer[:]...)
 }
 
-func getResponseKey(producerKey []byte, sequence uint64) []byte {
-	return appendOrdered(addPrefix(prefixResponse, producerKey), sequence)
-}
-
 // loadProducer returns the stored producer, or one that starts where transaction says.
 func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
-	p := producer{last: transaction.Acknowledged, acknowledged: transaction.Acknowledged}
-	p.isKnown = decodeFields(g.store.Get(addPrefix(prefixProducer, key)), &p.last, &p.acknowledged, &p.expiresAt)
+	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
+	p.acknowledged = p.last
+	if stored := g.store.Get(addPrefix(prefixProducer, key)); stored != nil {
+		reader := wire.NewReader(stored)
+		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
+		if p.isShared = reader.Remaining() > 0; p.isShared {
+			p.responseBytes = reader.Uint()
+		}
+		checkStored(reader.Finish())
+	}
 	return p
+}
+
+func (g *Gateway) saveProducer(p *producer) {
+	value := encodeFields(p.last, p.acknowledged, p.expiresAt)
+	if p.isShared {
+		value = wire.AppendUint(value, p.responseBytes)
+	}
+	g.store.Set(addPrefix(prefixProducer, p.key), value)
 }
 
 // checkClientTransaction checks a transaction of a producer whose last sequence is last.
@@ -65,56 +82,76 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	if transaction.Sequence <= p.last {
 		return g.loadResponse(key, transaction.Sequence, operationsHash)
 	}
-	if !p.isKnown && g.state.ProducerCount >= maxProducers {
-		return nil, ir.Errorf(ir.CodeBacklogFull, "the ledger remembers %d producers already; send through an existing one", maxProducers)
+	g.releaseResponses(&p, transaction.Acknowledged)
+	if err := g.checkProducerShares(&p); err != nil {
+		if p.isKnown {
+			g.saveProducer(&p)
+		}
+		return nil, err
 	}
 	response := ir.Response{Results: g.applyOperations(g.registry.GetClient(transaction.Sender), transaction.Operations, payloadHashes)}
 	encoded := response.Encode()
-	g.store.Set(getResponseKey(key, transaction.Sequence), append(operationsHash[:], encoded...))
-	for ; p.acknowledged < transaction.Acknowledged; p.acknowledged++ {
-		g.store.Delete(getResponseKey(key, p.acknowledged+1))
+	if !p.isShared && !g.hasRulesV1() {
+		p.isShared = true
+		g.state.Shares.Producers.Add(p.sender, 1)
 	}
-	expiresAt := max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
-	g.store.Set(addPrefix(prefixProducer, key), encodeFields(transaction.Sequence, p.acknowledged, expiresAt))
+	p.last, p.expiresAt = transaction.Sequence, max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
+	g.storeResponse(&p, operationsHash, encoded)
+	g.saveProducer(&p)
 	if !p.isKnown {
 		g.state.ProducerCount++
 		g.recordProducerIncarnation(key)
-		g.producerExpiries.Append(append(encodeFields(expiresAt), key...))
+		g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 	}
 	return encoded, nil
 }
 
-func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
-	stored := g.store.Get(getResponseKey(producerKey, sequence))
-	if stored == nil {
-		return nil, ir.Errorf(ir.CodePruned, "producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
+// checkProducerShares says whether the sender's shares have room for p and for another response.
+func (g *Gateway) checkProducerShares(p *producer) *ir.Error {
+	shares := &g.state.Shares
+	switch count := shares.Producers.Used[p.sender]; {
+	case !p.isKnown && g.state.ProducerCount >= maxProducers:
+		return ir.Errorf(ir.CodeBacklogFull,
+			"the ledger remembers %d producers already; send through an existing one", maxProducers)
+	case !p.isKnown && !share.Allows(maxProducers, g.state.ProducerCount, count, 1):
+		return ir.Errorf(ir.CodeBacklogFull,
+			"client %q has %d producers and idempotency keys, which is its share; send through an existing producer",
+			p.sender, count)
+	case !shares.Responses.Allows(p.sender, responseOverhead, maxResponseBytes):
+		return ir.Errorf(ir.CodeBacklogFull,
+			"client %q has %d bytes of stored responses, which is its share; acknowledge them or wait until they expire",
+			p.sender, shares.Responses.Used[p.sender])
 	}
-	response, isSame := bytes.CutPrefix(stored, operationsHash[:])
-	if !isSame {
-		return nil, ir.Errorf(ir.CodeIdempotencyConflict, "the idempotency key or producer sequence %d was used for different operations; use a new key", sequence)
-	}
-	return response, nil
+	return nil
 }
 
 // expireProducers forgets the producers whose transactions can no longer be replayed.
 func (g *Gateway) expireProducers() {
+	defer g.work.setClass(g.work.setClass(workCleanup))
 	for range min(maxProducerExpiries, g.producerExpiries.Next()-g.producerExpiries.First()) {
 		reader := wire.NewReader(g.producerExpiries.Read(g.producerExpiries.First()))
-		if ir.ReadTime(reader) > g.state.Time {
+		if ir.ReadTime(reader) > g.state.Time || g.work.isSpent() {
 			return
 		}
 		key := reader.Rest()
+		p := g.loadProducer(key, &ir.ClientTransaction{Sender: ir.ReadName(wire.NewReader(key))})
+		isExpired := ir.Time(p.expiresAt) <= g.state.Time
+		if isExpired {
+			if g.releaseResponses(&p, p.last); p.acknowledged < p.last {
+				g.saveProducer(&p)
+				return
+			}
+		}
 		g.producerExpiries.Release(g.producerExpiries.First() + 1)
-		p := g.loadProducer(key, &ir.ClientTransaction{})
-		if ir.Time(p.expiresAt) > g.state.Time {
+		if !isExpired {
 			g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 			continue
-		}
-		for sequence := p.last; sequence > p.acknowledged; sequence-- {
-			g.store.Delete(getResponseKey(key, sequence))
 		}
 		g.store.Delete(addPrefix(prefixProducer, key))
 		g.deleteProducerIncarnation(key)
 		g.state.ProducerCount--
+		if p.isShared {
+			g.state.Shares.Producers.Release(p.sender, 1)
+		}
 	}
 }

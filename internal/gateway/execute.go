@@ -37,7 +37,7 @@ func (g *Gateway) tryExecution(stream *inStream, packet *ir.Packet, header *ir.H
 		return waitBudget, nil
 	}
 	application := g.applications[header.ID.Application]
-	result, _, err := g.runHandler(application, ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
+	result, _, err := g.runHandler(application, "", ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
 		if version := header.GetApplicationVersion(); version > application.state.Version {
 			return nil, app.Deferf("the message is from version %d of the application, and %s still runs version %d",
 				version, g.ledger.Name, application.state.Version)

@@ -28,6 +28,9 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 	sequences := group.Unsettled.list(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
+		if g.work.isSpent() {
+			return
+		}
 		message := g.loadMessage(stream, sequence)
 		if bound := message.first.Time.Add(expiry.MinTimeout); bound >= now {
 			expiry.Earliest = min(expiry.Earliest, bound)
@@ -38,11 +41,11 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		switch {
 		case deadline >= now:
 			expiry.Earliest = min(expiry.Earliest, deadline)
-		case g.getRetryTokens() <= 0:
+		case !g.hasRetryTokens(group.Owner):
 			return
 		default:
-			settlement := g.openSettlementGroup(stream)
-			g.retryFromBudget(stream, message, g.startAttempt(stream, settlement.Route.Path))
+			settlement := g.openSettlementGroup(stream, group)
+			g.retryFromBudget(stream, group, message, g.startAttempt(stream, settlement.Route.Path))
 			g.addToGroup(stream, settlement, message, deadline)
 			group.remove(sequence)
 			if group.Unsettled.IsEmpty() {

@@ -128,10 +128,16 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 	if group.Route == group.Preferred || failover.TestAt > g.state.Time {
 		return
 	}
-	attempt := g.startAttempt(stream, group.Preferred.Path)
-	g.retryFromBudget(stream, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
-	failover.TestAt = g.state.Time.Add(failover.getTestInterval())
-	failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
+	defer g.work.setClass(g.work.setClass(workTimers))
+	if g.work.isSpent() {
+		return
+	}
+	g.runAtTimerRate(group.Owner, func() {
+		attempt := g.startAttempt(stream, group.Preferred.Path)
+		g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
+		failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
+	})
 }
 
 // confirmPreferredPath ends a failover once a test is acknowledged. The test was behind the path's

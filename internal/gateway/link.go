@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -19,14 +20,17 @@ type outboundLink struct {
 	OldestTime   ir.Time
 	// SkippedCount is the number of sequences that no batch has taken.
 	SkippedCount uint64
+	// Reserve has the shares of a nearly full outbox.
+	Reserve share.Reserve `json:",omitzero"`
 
 	// batches is the outbox: encoded deliveries, indexed by their sequence.
 	batches statemachine.Queue
 	// timestamps has the height and time of the newest batches, so that a release reads no batch. It has
 	// those of all batches, unless the state was saved without this queue.
 	timestamps statemachine.Queue
-	// packets are those of the current block.
-	packets []*ir.Packet
+	// packets are those of the current block, and packetBytes is the size of the attempts among them.
+	packets     []*ir.Packet
+	packetBytes uint64
 }
 
 // inboundLink is the receiver's side of a link.
@@ -158,11 +162,12 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 	if err := prepared.arrival.BodyErr; err != nil {
 		g.logRefusal(describeRefusal(delivery, err))
 	}
+	transitOwner := "ledger/" + linkState.Profile.From.Name
 	for index, packet := range prepared.arrival.Packets {
 		checked := &prepared.packets[index]
 		err := checked.err
 		if !checked.isTerminal {
-			err = g.forwardPacket(packet, checked.header.ID)
+			err = g.forwardPacket(packet, checked.header.ID, transitOwner)
 		} else if err == nil {
 			err = g.receivePacket(packet, &checked.header)
 		}
@@ -174,7 +179,7 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 }
 
 // forwardPacket puts a transit packet on the link that its path pins.
-func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID) *ir.Error {
+func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID, owner string) *ir.Error {
 	hops := packet.Hops()
 	isAcknowledgement := packet.Attempt.Kind == ir.KindAcknowledge
 	hopIndex := len(hops) - 1
@@ -188,20 +193,25 @@ func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID) *ir.Error {
 	case g.ledger.NoTransit && !isAcknowledgement:
 		return ir.Errorf(ir.CodePolicyViolation, "%s allows no transit", g.ledger.Name).AtHop(hopIndex + 1)
 	}
-	if err := g.checkOutbound(next, packet.Attempt.Kind); err != nil {
+	if isAcknowledgement {
+		if err := g.checkOutbound(next, ir.KindAcknowledge); err != nil {
+			return err.AtHop(hopIndex + 1)
+		}
+		g.enqueuePacket(packet)
+		return nil
+	}
+	if err := g.checkOutboundShare(next, owner, getPacketSize(packet.Header, packet.Payload)); err != nil {
 		return err.AtHop(hopIndex + 1)
 	}
-	g.enqueuePacket(packet)
-	if !isAcknowledgement {
-		g.state.Totals.Forwarded++
-		g.emit(&event.Event{
-			Kind:     event.Forwarded,
-			ID:       id,
-			Attempt:  describeAttempt(packet),
-			HopCount: uint8(len(hops)),
-			Previous: event.NewFingerprint(packet.PreviousReceipt),
-		})
-	}
+	g.enqueueOwnedPacket(packet, owner)
+	g.state.Totals.Forwarded++
+	g.emit(&event.Event{
+		Kind:     event.Forwarded,
+		ID:       id,
+		Attempt:  describeAttempt(packet),
+		HopCount: uint8(len(hops)),
+		Previous: event.NewFingerprint(packet.PreviousReceipt),
+	})
 	return nil
 }
 

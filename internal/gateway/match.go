@@ -96,6 +96,7 @@ func (g *Gateway) matchCommitment(
 			commitment = ir.ExtendCommitment(commitment, digest)
 		}
 	}
+	g.work.addWork(keyWork / 4 * int(count))
 	stream.Digests.prefetch(end, count*3/2+prefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:

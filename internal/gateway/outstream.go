@@ -9,10 +9,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// spillThreshold is how many settled messages may stay behind an unsettled one in a stream's queue,
-// besides one per unsettled message.
-const spillThreshold = 1024
-
 // outStream is the source's side of a stream.
 type outStream struct {
 	Stream  ir.Stream
@@ -31,6 +27,12 @@ type outStream struct {
 	Resolved sequenceSet
 	// ConflictSequence is as in inspect.Stream.
 	ConflictSequence uint64
+	// DeferredCount is the length of the queue of getDeferredQueue.
+	DeferredCount int `json:",omitempty"`
+	// Matched has the outcomes that are left of the acknowledgement that is being applied.
+	Matched []ir.OutcomeRange `json:",omitempty"`
+	// IsSpilling is set while releaseSettled has work left.
+	IsSpilling bool `json:",omitempty"`
 
 	// messages has the saved messages from the oldest unsettled one on, indexed by their sequence.
 	messages messageQueue
@@ -102,6 +104,7 @@ func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage 
 	if record == nil {
 		record = g.store.Get(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
+	g.work.addWork(messageWork + len(record))
 	reader := wire.NewReader(record)
 	first := inspect.AttemptStatus{
 		Number: 1,
@@ -113,17 +116,4 @@ func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage 
 	message := &savedMessage{sequence: sequence, first: first, header: reader.Blob(), payload: reader.Rest()}
 	checkStored(reader.Finish())
 	return message
-}
-
-// releaseSettled frees the queue's settled messages. A few old unsettled messages must not pin all
-// later ones, so they move to keys.
-func (g *Gateway) releaseSettled(stream *outStream) {
-	records := stream.messages.records
-	first := max(records.First(), stream.messages.getIndex(stream.Settled.Watermark+1))
-	for maxLength := 2*stream.countUnsettled() + spillThreshold; records.Next()-first > maxLength; first++ {
-		if sequence := stream.messages.getSequence(first); stream.Settled.get(sequence) == 0 {
-			g.store.Set(getMessageKey(prefixSpilled, stream.Stream, sequence), records.Read(first))
-		}
-	}
-	releaseAndPrefetch(records, first)
 }

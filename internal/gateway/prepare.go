@@ -25,6 +25,7 @@ type preparedTransaction struct {
 	check *verifier.Result
 
 	operationsHash ir.Hash              // of a client transaction
+	estimatedWork  int                  // of a client transaction
 	payloadHashes  []ir.Hash            // one per operation of a client transaction
 	linkChange     protocol.Transaction // of a protocol transaction
 	arrival        ir.Arrival           // of a delivery
@@ -117,6 +118,7 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 	prepared.decoded = decoded
 	switch transaction := decoded.(type) {
 	case *ir.ClientTransaction:
+		prepared.estimatedWork = estimateWork(len(encoded), len(transaction.Operations))
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
 		case transaction.Ledger != g.config.Ledger:

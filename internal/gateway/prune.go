@@ -22,7 +22,9 @@ const (
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
 func (g *Gateway) prune() {
-	g.expireProducers()
+	if g.hasRulesV1() {
+		g.expireProducers()
+	}
 	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time && g.block.historyErr == nil {
 		return
 	}

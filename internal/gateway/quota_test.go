@@ -68,10 +68,13 @@ func TestForgedTransitPacketsFillABoundedOutboxAndLoseNoMessage(t *testing.T) {
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(compromised, next.ID)}
 		f.deliverForged(compromised, ir.NewPacket(f.Registry.Network(), header.Append(nil), payload, attempt))
 	}
-	expectCode(t, f.beta.Execute(newSend(gamma))[0].Err, ir.CodeBacklogFull)
+	if f.countRefusals(beta, ir.CodeBacklogFull) == 0 {
+		t.Fatal("the forger's share of the outbox refused nothing")
+	}
+	local := f.beta.Send(1, newSend(gamma))
 	brief := newSend(gamma)
 	brief.Timeout = 5 * ir.Second
-	ids, expiring := f.alpha.Send(40, newSend(gamma)), f.alpha.Send(1, brief)
+	ids, expiring := append(f.alpha.Send(40, newSend(gamma)), local...), f.alpha.Send(1, brief)
 	f.Run(30 * ir.Second)
 	for _, outbound := range f.beta.GetOverview(f.Now).Outbound {
 		if outbound.Bytes > quota+2*payloadSize {

@@ -201,13 +201,20 @@ func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
 	outcome := ir.Outcome{Verdict: stream.Decided.get(sequence)}
 	if stream.Results.Contains(sequence) {
 		outcome.Result = g.store.Get(getMessageKey(prefixResult, stream.Stream, sequence))
+		g.work.addWork(keyWork + len(outcome.Result))
 	}
 	return outcome
 }
 
 // releaseResults drops stored results up to settled: a bounded number, and more than one packet adds.
 func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
-	for count := 0; count < 16 && !stream.Results.IsEmpty() && stream.Results.Minimum() <= settled; count++ {
+	defer g.work.setClass(g.work.setClass(workCleanup))
+	maxCount := 16
+	if g.work.isSpent() {
+		maxCount = 2
+	}
+	for count := 0; count < maxCount && !stream.Results.IsEmpty() && stream.Results.Minimum() <= settled; count++ {
+		g.work.addWork(2 * keyWork)
 		sequence := stream.Results.Minimum()
 		stream.Results.Remove(sequence)
 		key := getMessageKey(prefixResult, stream.Stream, sequence)

@@ -101,9 +101,5 @@ func (g *Gateway) activateRegistry() {
 			link.release(link.batches.Next())
 		}
 	}
-	for _, stream := range g.state.OutStreams {
-		for _, group := range stream.Groups {
-			g.refreshRoute(stream, group)
-		}
-	}
+	g.refreshRoutes()
 }

@@ -8,15 +8,17 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// suspendMessage moves a message whose outcome is unknown to the stream's group without timers. It
+// suspendMessage moves a message whose outcome is unknown to its owner's group without timers. It
 // may have executed, so neither its deadline nor a client may fail it.
 func (g *Gateway) suspendMessage(stream *outStream, group *routeGroup, sequence uint64) {
 	if group.NeedsResolution {
 		return
 	}
-	index := slices.IndexFunc(stream.Groups, func(other *routeGroup) bool { return other.NeedsResolution })
+	index := slices.IndexFunc(stream.Groups, func(other *routeGroup) bool {
+		return other.NeedsResolution && other.hasSameOwner(&group.groupKey)
+	})
 	if index < 0 {
-		suspended := newRouteGroup()
+		suspended := newRouteGroup(group.getOwnerKey())
 		suspended.NeedsResolution = true
 		index, stream.Groups = len(stream.Groups), append(stream.Groups, suspended)
 	}

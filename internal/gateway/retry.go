@@ -20,12 +20,6 @@ const (
 	maxProbeSize     = 64
 	probeMessageTime = 15 * ir.Second
 
-	// The retry budget of a ledger grows by retriesPerSecond up to retryBurst. A message costs one, plus
-	// one per retryBytesPerToken. One that a later attempt settles returns retryGain times its cost, up
-	// to maxRetryTokens, so the rate rises only while resends are not duplicates (journal/overload.md).
-	retriesPerSecond, retryBurst = 250, 1000
-	retryGain, maxRetryTokens    = 3, 32000
-	retryBytesPerToken           = 2048
 	// maxRetriesPerBlock bounds one group's share of a block.
 	maxRetriesPerBlock = 512
 )
@@ -137,10 +131,10 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
 		size = int(min(max(g.getRoundTrip(stream, group.Route.Path)/probeMessageTime, 1), maxProbeSize))
 	}
 	for index, sequence := range group.Unsettled.list(0, size) {
-		if index > 0 && g.getRetryTokens() <= 0 {
+		if index > 0 && !g.canRetry(group.Owner) {
 			break
 		}
-		g.retryFromBudget(stream, g.loadMessage(stream, sequence), probe.Attempt)
+		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
 		probe.Next = sequence + 1
 	}
 	group.Retry.Probe, group.CheckAt = probe, g.scheduleAt(g.getDueTime(stream, group, probe.Attempt))
@@ -164,11 +158,11 @@ func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
 	sequences := group.Unsettled.list(resend.Next, maxRetriesPerBlock)
 	isComplete := len(sequences) < maxRetriesPerBlock
 	for _, sequence := range sequences {
-		if sequence > resend.Through || g.getRetryTokens() <= 0 {
+		if sequence > resend.Through || !g.canRetry(group.Owner) {
 			isComplete = sequence > resend.Through
 			break
 		}
-		g.retryFromBudget(stream, g.loadMessage(stream, sequence), resend.Attempt)
+		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), resend.Attempt)
 		resend.Next = sequence + 1
 	}
 	resend.Attempt.Height, resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
@@ -178,18 +172,10 @@ func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
 	}
 }
 
-func (g *Gateway) getRetryTokens() int64 {
-	budget := &g.state.RetryBudget
-	return budget.refill(g.state.Time, retriesPerSecond, min(max(budget.getTokens(), retryBurst), maxRetryTokens))
-}
-
-func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
-
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
-func (g *Gateway) retryFromBudget(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) {
-	// Probes and tests do not wait for tokens. Their debt would otherwise grow without bound and stop all resends.
-	if g.getRetryTokens() > 0 {
-		g.state.RetryBudget.add(-message.getRetryCost())
-	}
-	_ = g.repeatMessage(stream, message, attempt)
+func (g *Gateway) retryFromBudget(
+	stream *outStream, group *routeGroup, message *savedMessage, attempt inspect.AttemptStatus,
+) {
+	g.takeRetryTokens(group.Owner, message)
+	_ = g.repeatMessage(stream, group, message, attempt)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -9,21 +8,34 @@ import (
 )
 
 const (
-	// maxGroups bounds a stream's groups. Above idleGroups, empty ones are dropped.
-	maxGroups, idleGroups = 256, 8
-	// timerInterval is the granularity of the groups' timers.
-	timerInterval ir.Duration = 250
+	// maxGroups bounds one owner's groups in a stream.
+	maxGroups = 256
+	// freeGroups of them are free, unless their policy is large. The others share a ledger's groupPoolSize,
+	// and count one plus one per policyBytesPerGroup.
+	freeGroups, groupPoolSize, policyBytesPerGroup = 8, 4096, 256
+	// overflowChannel is the Channel of the group for the ordered channels that get no group of their own.
+	overflowChannel = "*"
 )
 
-// routeGroup is the unsettled messages of a stream that are routed and retried alike: those with one
-// policy, one pinned path and timeouts within a factor of two. Retry state is kept per group and not
-// per message, so it does not grow with the backlog.
-type routeGroup struct {
-	Policy       ir.Policy
-	Via          []ir.LedgerID
-	TimeoutClass int
-	// Channel is "sender/channel" in a group of openChannelGroup, and otherwise empty.
+// groupKey is what the messages of a group have in common.
+type groupKey struct {
+	// Owner is charged for the messages and their retries; see shares. Sender is as in their headers,
+	// unless Owner is empty.
+	Owner, Sender string `json:",omitempty"`
+	Policy        ir.Policy
+	Via           []ir.LedgerID
+	TimeoutClass  int
+	// Channel is "sender/channel" or overflowChannel in a group of openChannelGroup, and otherwise empty.
 	Channel string
+}
+
+// routeGroup is the unsettled messages of a stream that are routed and retried alike: those with one
+// owner, one policy, one pinned path and timeouts within a factor of two. Retry state is kept per group
+// and not per message, so it does not grow with the backlog.
+type routeGroup struct {
+	groupKey
+	// PoolCost is what the group counts against groupPoolSize.
+	PoolCost uint64 `json:",omitempty"`
 	// IsSettlement marks the group to which messages move after their deadline.
 	IsSettlement bool
 	// NeedsResolution marks the group of the messages whose outcome is unknown. It has no route and no timer.
@@ -34,92 +46,162 @@ type routeGroup struct {
 	// Both are zero while NoPath is set.
 	Preferred, Route routing.Route
 	NoPath           *ir.Error
+	// IsRouteStale is set from a revision until refreshRoute.
+	IsRouteStale bool `json:",omitempty"`
 
 	// CheckAt is when checkGroup next has work to do, or ir.Never.
 	CheckAt  ir.Time
 	Retry    retryState
 	Failover failoverState `json:"Detour"`
 	Expiry   expiryState
+	Requests []*attemptRequest `json:",omitempty"`
 }
 
-func newRouteGroup() *routeGroup { return &routeGroup{CheckAt: ir.Never, Expiry: newExpiryState()} }
+func newRouteGroup(key groupKey) *routeGroup {
+	return &routeGroup{groupKey: key, CheckAt: ir.Never, Expiry: newExpiryState()}
+}
 
-// matchGroup returns the stream's group with these parameters, or nil.
-func (s *outStream) matchGroup(policy *ir.Policy, via []ir.LedgerID, timeoutClass int, channel string) *routeGroup {
-	for _, group := range s.Groups {
-		if group.TimeoutClass == timeoutClass && group.Channel == channel && slices.Equal(group.Via, via) &&
-			group.Policy.MinThreshold == policy.MinThreshold && group.Policy.MaxHops == policy.MaxHops &&
-			slices.Equal(group.Policy.Protocols, policy.Protocols) && slices.Equal(group.Policy.ExcludedLedgers, policy.ExcludedLedgers) {
-			return group
+// getOwnerKey returns the key of the owner's groups that have no send options.
+func (k *groupKey) getOwnerKey() groupKey { return groupKey{Owner: k.Owner, Sender: k.Sender} }
+
+func (k *groupKey) hasSameOwner(other *groupKey) bool {
+	return k.Owner == other.Owner && k.Sender == other.Sender
+}
+
+// getPolicySize returns the approximate number of bytes in the lists of policy.
+func getPolicySize(policy *ir.Policy) int {
+	size := 2 * len(policy.ExcludedLedgers)
+	for _, name := range policy.Protocols {
+		size += 1 + len(name)
+	}
+	return size
+}
+
+// matchGroup returns the stream's group with key, with a current route. Without one, it returns nil and
+// the number of the owner's groups.
+func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, ownedCount int) {
+	for _, group := range stream.Groups {
+		if group.Owner != key.Owner {
+			continue
+		}
+		ownedCount++
+		a, b := &group.Policy, &key.Policy
+		g.work.addWork(2 * len(b.Protocols))
+		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
+			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
+			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
+			if group.IsRouteStale {
+				g.refreshRoute(stream, group)
+			}
+			return group, 0
 		}
 	}
-	return nil
+	return nil, ownedCount
+}
+
+// getPoolCost returns the PoolCost of a group with key whose owner has ownedCount others in the stream.
+func (g *Gateway) getPoolCost(key *groupKey, ownedCount int) uint64 {
+	policyCost := uint64(getPolicySize(&key.Policy) / policyBytesPerGroup)
+	if g.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
+		return 0
+	}
+	return 1 + policyCost
+}
+
+func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
+	group.PoolCost, stream.Groups = poolCost, append(stream.Groups, group)
+	g.state.Shares.Groups.Add(group.Owner, poolCost)
+}
+
+// dropIdleGroups drops the stream's empty groups. It keeps free ones that remember a failed path, or
+// while the stream has few.
+func (g *Gateway) dropIdleGroups(stream *outStream) {
+	hasMany := len(stream.Groups) > freeGroups
+	stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool {
+		hasFailures := group.Failover.ForgetAt >= g.state.Time && !g.hasRulesV1()
+		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() {
+			return false
+		}
+		g.state.Shares.Groups.Release(group.Owner, group.PoolCost)
+		return true
+	})
 }
 
 // openChannelGroup returns the group for an ordered message that belongs in shared, but whose
 // predecessor is in another group. A group probes with its oldest message, so one that waits for
-// another group would keep all others in shared from being retried. Above half of maxGroups it
-// returns shared, to leave room for the groups without which a send is refused.
-func (s *outStream) openChannelGroup(shared *routeGroup, channel string) *routeGroup {
-	if group := s.matchGroup(&shared.Policy, shared.Via, shared.TimeoutClass, channel); group != nil {
+// another group would keep all others in shared from being retried. Such groups take at most half of
+// each limit, to leave room for those without which a send is refused. Further channels share one.
+func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
+	key := shared.groupKey
+	key.Channel = channel
+	group, ownedCount := g.matchGroup(stream, &key)
+	if group != nil {
 		return group
 	}
-	if len(s.Groups) >= maxGroups/2 {
+	poolCost := g.getPoolCost(&key, ownedCount)
+	hasRoom := ownedCount < maxGroups/2 &&
+		(poolCost == 0 || g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize/2))
+	switch {
+	case !hasRoom && g.hasRulesV1():
 		return shared
+	case !hasRoom && channel != overflowChannel:
+		return g.openChannelGroup(stream, shared, overflowChannel)
 	}
-	group := newRouteGroup()
-	group.Policy = shared.Policy
-	group.Via = shared.Via
-	group.TimeoutClass = shared.TimeoutClass
-	group.Channel = channel
-	group.Preferred = shared.Preferred
-	group.Route = shared.Route
-	group.Failover = shared.Failover
+	group = newRouteGroup(key)
+	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
 	group.Failover.Failures = slices.Clone(group.Failover.Failures)
-	s.Groups = append(s.Groups, group)
+	g.addGroup(stream, group, poolCost)
 	return group
 }
 
-// openGroup returns the group for send, which has a path.
-func (g *Gateway) openGroup(stream *outStream, send *ir.Send, timeout ir.Duration) (*routeGroup, *ir.Error) {
-	timeoutClass := bits.Len64(uint64(timeout))
-	if group := stream.matchGroup(&send.Policy, send.Via, timeoutClass, ""); group != nil {
+// openGroup returns the group with key, which has a path.
+func (g *Gateway) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.Error) {
+	group, ownedCount := g.matchGroup(stream, key)
+	if group != nil {
 		return group, group.NoPath
 	}
-	if len(stream.Groups) >= maxGroups {
-		return nil, ir.Errorf(ir.CodeBacklogFull, "the stream has unsettled messages with %d different policies, paths and timeouts; reuse one or retry later", maxGroups)
+	poolCost := g.getPoolCost(key, ownedCount)
+	switch {
+	case ownedCount >= maxGroups:
+		return nil, ir.Errorf(ir.CodeBacklogFull, "the stream has unsettled messages with %d different policies, "+
+			"paths and timeouts; reuse one or retry later", maxGroups)
+	case poolCost > 0 && !g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize):
+		return nil, ir.Errorf(ir.CodeBacklogFull, "%q has used its share of the ledger's %d different policies, "+
+			"paths and timeouts; reuse one or retry later", key.Owner, groupPoolSize)
 	}
-	group := newRouteGroup()
-	group.Policy = send.Policy
-	group.Via = send.Via
-	group.TimeoutClass = timeoutClass
-	g.refreshRoute(stream, group)
-	if group.NoPath == nil {
-		stream.Groups = append(stream.Groups, group)
+	group = newRouteGroup(*key)
+	if g.refreshRoute(stream, group); group.NoPath == nil {
+		g.addGroup(stream, group, poolCost)
 	}
 	return group, group.NoPath
 }
 
-func (g *Gateway) openSettlementGroup(stream *outStream) *routeGroup {
-	if index := slices.IndexFunc(stream.Groups, func(group *routeGroup) bool { return group.IsSettlement }); index >= 0 {
-		return stream.Groups[index]
+// openSettlementGroup returns the group to which the messages of origin move after their deadline.
+func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *routeGroup {
+	for _, group := range stream.Groups {
+		if group.IsSettlement && group.hasSameOwner(&origin.groupKey) {
+			return group
+		}
 	}
-	group := newRouteGroup()
+	group := newRouteGroup(origin.getOwnerKey())
 	path := ir.NewPath(ir.GetSettlementLink(stream.Stream.Source, stream.Stream.Destination))
 	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
-	group.Preferred, stream.Groups = group.Route, append(stream.Groups, group)
+	group.Preferred = group.Route
+	g.addGroup(stream, group, 0)
 	return group
 }
 
 func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
 	return routing.Request{
 		Source: stream.Stream.Source, Destination: stream.Stream.Destination, Via: group.Via,
-		Policies: []*ir.Policy{&g.registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
+		Policies:   []*ir.Policy{&g.registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
+		CountSteps: func(stepCount int) { g.work.addWork(keyWork + stepWork*stepCount) },
 	}
 }
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
 func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
+	group.IsRouteStale = false
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
@@ -135,9 +217,6 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 		group.CheckAt = g.state.Time
 	}
 }
-
-// scheduleAt returns the time for a group's timer that must not fire before t.
-func (g *Gateway) scheduleAt(t ir.Time) ir.Time { return roundUp(t, timerInterval, g.getPhase()) }
 
 // addToGroup starts the timers for a message that has just made an attempt on the group's path.
 func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
@@ -159,21 +238,14 @@ func (group *routeGroup) remove(sequence uint64) {
 	}
 }
 
-// serviceGroups runs the timers that are due. The first stream rotates, so all share the retry budget.
-func (g *Gateway) serviceGroups() {
-	streams := g.state.OutStreams
-	for offset := range streams {
-		stream := streams[(g.state.Height+uint64(offset))%uint64(len(streams))]
+// refreshRoutes adapts the groups to a revision, and leaves those beyond the budget to their timers.
+func (g *Gateway) refreshRoutes() {
+	defer g.work.setClass(g.work.setClass(workTimers))
+	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
-			if group.Expiry.At <= g.state.Time {
-				g.sweepExpired(stream, group)
+			if group.IsRouteStale = true; !g.work.isSpent() {
+				g.refreshRoute(stream, group)
 			}
-			if group.CheckAt <= g.state.Time {
-				g.checkGroup(stream, group)
-			}
-		}
-		if len(stream.Groups) > idleGroups {
-			stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool { return group.Unsettled.IsEmpty() })
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"crypto/sha256"
+	"math/bits"
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -11,6 +12,8 @@ import (
 
 // sendPlan is the sends of one operation or handler. They are checked and numbered, but not saved.
 type sendPlan struct {
+	// owner is charged for the sends; see shares.
+	owner           string
 	sends           []plannedSend
 	newChannelCount uint64
 	bytes           uint64
@@ -29,7 +32,14 @@ type plannedSend struct {
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
 func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
-	if err := g.checkSendLimits(plan, send, timeout); err != nil {
+	key := groupKey{Policy: send.Policy, Via: send.Via, TimeoutClass: bits.Len64(uint64(timeout))}
+	size := uint64(len(send.Payload))
+	if !g.hasRulesV1() {
+		key.Owner, key.Sender = plan.owner, sender
+		size += uint64(packetOverhead + len(send.Channel) + getPolicySize(&send.Policy))
+	}
+	g.work.addWork(messageWork + int(size) + len(plan.sends)/2)
+	if err := g.checkSendLimits(plan, send, timeout, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
 	application := g.applications[send.Application]
@@ -37,7 +47,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, err
 	}
 	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application})
-	group, err := g.openGroup(stream, send, timeout)
+	group, err := g.openGroup(stream, &key)
 	if err != nil {
 		return ir.MessageID{}, err
 	}
@@ -45,7 +55,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
 			timeout, group.Preferred.Floor)
 	}
-	if err := g.checkOutbound(group.Route.Path[0], ir.KindDeliver); err != nil {
+	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
 	header := ir.Header{
@@ -68,17 +78,18 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		}
 	}
 	if predecessorGroup != nil && predecessorGroup != group {
-		group = stream.openChannelGroup(group, sender+"/"+send.Channel)
+		group = g.openChannelGroup(stream, group, sender+"/"+send.Channel)
 	}
 	plan.sends = append(plan.sends, plannedSend{
 		stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash, channel: channel,
 	})
-	plan.bytes += uint64(len(send.Payload))
+	plan.bytes += size
 	return header.ID, nil
 }
 
-func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration) *ir.Error {
-	switch rateLimit := int64(g.ledger.RateLimit); {
+// checkSendLimits says whether plan may add send, with which it has planBytes.
+func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration, planBytes uint64) *ir.Error {
+	switch {
 	case g.registry.GetLedger(send.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination, g.registry.Revision())
 	case uint64(len(send.Payload)) > g.limits.PayloadBytes:
@@ -89,14 +100,16 @@ func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Dura
 		return ir.Errorf(ir.CodeTooLarge, "one handler sends at most %d messages", ir.MaxOperations)
 	case g.ledger.Paused:
 		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", g.ledger.Name)
-	case g.state.BacklogBytes+plan.bytes+uint64(len(send.Payload)) > g.limits.BacklogBytes:
+	case g.state.BacklogBytes+planBytes > g.limits.BacklogBytes:
 		return ir.Errorf(ir.CodeBacklogFull, "%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
 			g.ledger.Name, g.state.BacklogBytes, g.limits.BacklogBytes)
-	case rateLimit > 0 && g.state.SendBudget.refill(g.state.Time, rateLimit, rateLimit) <= 0:
-		// A fan-out passes as a whole, and later sends pay for it.
-		return ir.Errorf(ir.CodeRateLimited, "%s saves %d messages per second; retry later", g.ledger.Name, rateLimit)
+	case !g.hasRulesV1():
+		backlog, total := &g.state.Shares.Backlog, g.state.BacklogBytes
+		if err := backlog.checkBytes(plan.owner, send.Destination, planBytes, total, g.limits.BacklogBytes); err != nil {
+			return err
+		}
 	}
-	return nil
+	return g.checkSendRate(plan.owner)
 }
 
 // commitSends saves the planned messages and makes their first attempts.
@@ -120,12 +133,11 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	}
 	g.record = message.appendRecord(g.record[:0])
 	stream.messages.Append(g.record)
-	if g.ledger.RateLimit > 0 {
-		g.state.SendBudget.add(-1)
-	}
+	g.chargeSendRate(group.Owner)
 	g.state.BacklogBytes += message.getSize()
+	g.state.Shares.Backlog.addBytes(group.Owner, header.ID.Destination, message.getSize())
 	g.state.Totals.Saved++
-	packet := g.enqueueAttempt(stream, message, send.payloadHash, message.first)
+	packet := g.enqueueAttempt(stream, group, message, send.payloadHash, message.first)
 	g.recordSent(stream, message.sequence, packet.Digest)
 	if header.ChannelSequence > 0 {
 		g.commitOrderedSend(send, packet.Digest)
@@ -159,14 +171,18 @@ func (s *outStream) getAttemptKind(sequence uint64, path ir.Path) ir.AttemptKind
 	return ir.KindDeliver
 }
 
-// repeatMessage makes a later attempt of message, unless the first link's outbox is full.
-func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attempt inspect.AttemptStatus) *ir.Error {
+// repeatMessage makes a later attempt of message, unless its owner's share of the first outbox is full.
+func (g *Gateway) repeatMessage(
+	stream *outStream, group *routeGroup, message *savedMessage, attempt inspect.AttemptStatus,
+) *ir.Error {
 	stream.cancelAfterFailure(message)
 	attempt.Kind = stream.getAttemptKind(message.sequence, attempt.Path)
-	if err := g.checkOutbound(attempt.Path[0], attempt.Kind); err != nil {
+	size := getPacketSize(message.header, message.payload)
+	if err := g.checkOutboundShare(attempt.Path[0], group.Owner, size); err != nil {
 		return err
 	}
-	packet := g.enqueueAttempt(stream, message, sha256.Sum256(message.payload), attempt)
+	g.work.addWork(messageWork + int(size))
+	packet := g.enqueueAttempt(stream, group, message, sha256.Sum256(message.payload), attempt)
 	g.state.Totals.Retried++
 	g.emit(&event.Event{
 		Kind:    event.Attempted,
@@ -176,13 +192,15 @@ func (g *Gateway) repeatMessage(stream *outStream, message *savedMessage, attemp
 	return nil
 }
 
-func (g *Gateway) enqueueAttempt(stream *outStream, message *savedMessage, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
+func (g *Gateway) enqueueAttempt(
+	stream *outStream, group *routeGroup, message *savedMessage, payloadHash ir.Hash, attempt inspect.AttemptStatus,
+) *ir.Packet {
 	packet := ir.NewHashedPacket(g.network, message.header, message.payload, payloadHash, ir.Attempt{
 		Number:  attempt.Number,
 		Kind:    attempt.Kind,
 		Path:    attempt.Path,
 		Settled: stream.Settled.Watermark,
 	})
-	g.enqueuePacket(packet)
+	g.enqueueOwnedPacket(packet, group.Owner)
 	return packet
 }

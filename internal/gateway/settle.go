@@ -1,33 +1,61 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// receiveAcknowledgement settles the messages of a verified acknowledgement. It is idempotent.
-func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
-	stream := g.outStreams[ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}]
-	ranges, refusal := g.matchAcknowledgement(stream, packet)
-	if ranges == nil {
-		return refusal
+// applyAcknowledgement settles the messages of a verified acknowledgement until the budget is spent. Unless
+// it is complete then, the stream's next call must have the same packet. stream is nil if it is unknown.
+func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (isComplete bool, refusal *ir.Error) {
+	g.work.addWork(messageWork + len(packet.Payload))
+	if stream == nil || len(stream.Matched) == 0 {
+		var ranges []ir.OutcomeRange
+		if ranges, refusal = g.matchAcknowledgement(stream, packet); ranges == nil {
+			return true, refusal
+		}
+		stream.Matched = ranges
 	}
-	// The work must not grow with the ranges' lengths, because a hub can repeat an acknowledgement:
-	// settled sequences are skipped, and so is a group after its policy has refused the path.
+	refusal = cmp.Or(g.settleMatched(stream, packet), refusal)
+	if isComplete = len(stream.Matched) == 0; isComplete {
+		stream.Matched = nil
+		for _, group := range stream.Groups {
+			g.confirmPath(stream, group, packet.Attempt.Path.Reverse(), packet.Attempt.Number)
+		}
+	}
+	g.releaseSettled(stream)
+	return isComplete, refusal
+}
+
+// settleMatched consumes stream.Matched until the budget is spent. The work must not grow with the ranges'
+// lengths, because a hub can repeat an acknowledgement: settled sequences are skipped, and so is a group
+// after its policy has refused the path.
+func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *ir.Error) {
 	path := packet.Attempt.Path.Reverse()
-	groups := slices.Clone(stream.Groups)
-	for _, outcomes := range ranges {
-		for sequence, end := max(outcomes.First, stream.Settled.Watermark+1), outcomes.First+outcomes.Count; sequence < end; {
-			index := slices.IndexFunc(groups, func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) })
+	groups, index := slices.Clone(stream.Groups), -1
+	for ; len(stream.Matched) > 0; stream.Matched = stream.Matched[1:] {
+		outcomes := &stream.Matched[0]
+		end := outcomes.First + outcomes.Count
+		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; {
+			if g.work.isSpent() {
+				outcomes.First, outcomes.Count = sequence, end-sequence
+				return refusal
+			}
+			hasSequence := func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }
+			if index < 0 || !hasSequence(groups[index]) { // consecutive sequences mostly share a group
+				g.work.addWork(stepWork * len(groups))
+				index = slices.IndexFunc(groups, hasSequence)
+			}
 			if index < 0 {
 				sequence = findUnsettled(groups, sequence, end)
 				continue
 			}
 			group := groups[index]
 			if err := g.settleMessage(stream, group, sequence, outcomes.Outcome, packet); err != nil {
-				refusal, groups = err, slices.Delete(groups, index, index+1)
+				refusal, groups, index = err, slices.Delete(groups, index, index+1), -1
 			}
 			if path == group.Route.Path {
 				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)
@@ -36,10 +64,6 @@ func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (
 			sequence++
 		}
 	}
-	for _, group := range stream.Groups {
-		g.confirmPath(stream, group, path, packet.Attempt.Number)
-	}
-	g.releaseSettled(stream)
 	return refusal
 }
 
@@ -62,7 +86,7 @@ func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence u
 		return err
 	}
 	if number := group.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
-		g.state.RetryBudget.add(retryGain * message.getRetryCost())
+		g.addRetryCredit(group.Owner, message)
 	}
 	if outcome.Verdict == ir.VerdictUnknown {
 		g.suspendMessage(stream, group, sequence)
@@ -91,7 +115,8 @@ func (g *Gateway) finishMessage(
 		g.settleOrdered(header, outcome.Verdict)
 	}
 	g.state.BacklogBytes -= message.getSize()
+	g.state.Shares.Backlog.releaseBytes(group.Owner, header.ID.Destination, message.getSize())
 	g.state.Totals.Settled++
 	g.emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
-	g.runCallback(&callback{header: *header, outcome: outcome, payload: message.payload})
+	g.runCallback(&callback{owner: group.Owner, header: *header, outcome: outcome, payload: message.payload})
 }

@@ -37,7 +37,9 @@ type state struct {
 	Applications  map[string]*applicationState
 
 	BacklogBytes, ProducerCount, ChannelCount uint64
-	SendBudget, RetryBudget                   tokenBucket
+	// SendBudget and RetryBudget apply under rules version 1.
+	SendBudget, RetryBudget tokenBucket
+	Shares                  shares `json:",omitzero"`
 	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
 	ArchiveCursor uint64
 	PrunedAt      ir.Time

@@ -16,6 +16,8 @@ type Request struct {
 	Policies []*ir.Policy
 	// Via, unless empty, pins the path's ledgers, both ends included.
 	Via []ir.LedgerID
+	// CountSteps, unless nil, is called after each search with the number of links that it examined.
+	CountSteps func(stepCount int)
 }
 
 // Route is a path with its floor.
@@ -65,7 +67,8 @@ func Find(current *registry.Registry, request Request) (Route, *ir.Error) {
 	case len(request.Via) > 0:
 		return Route{}, ir.Errorf(ir.CodeNoPath, "the given path from %s to %s lacks a link, or a policy or transit rule forbids it; `hopgate route` shows an allowed path", from, to)
 	case len(request.Policies) > 0:
-		if _, err := Find(current, Request{Source: request.Source, Destination: request.Destination}); err == nil {
+		request.Policies = nil
+		if _, err := Find(current, request); err == nil {
 			return Route{}, ir.Errorf(ir.CodeNoPath, "the policy accepts none of the paths from %s to %s; relax it or add a link", from, to)
 		}
 	}
@@ -136,6 +139,7 @@ type search struct {
 	maxFloor    ir.Duration
 	maxHops     int
 	distances   map[ir.LedgerID]int
+	stepCount   int
 }
 
 func newSearch(current *registry.Registry, request Request, allowPaused bool, maxFloor ir.Duration) *search {
@@ -152,6 +156,7 @@ func newSearch(current *registry.Registry, request Request, allowPaused bool, ma
 		var next []ir.LedgerID
 		for _, ledger := range frontier {
 			for _, profile := range current.GetOutbound(ledger) { // every link has both directions
+				s.stepCount++
 				if _, ok := s.distances[profile.To.ID]; !ok {
 					s.distances[profile.To.ID] = distance
 					next = append(next, profile.To.ID)
@@ -166,11 +171,15 @@ func newSearch(current *registry.Registry, request Request, allowPaused bool, ma
 func (s *search) run(visit func(Route)) {
 	visited := append(make([]ir.LedgerID, 0, ir.MaxHops+1), s.request.Source)
 	s.extend(Route{Floor: s.current.GetLedger(s.request.Source).FinalityDelay}, visited, visit)
+	if s.request.CountSteps != nil {
+		s.request.CountSteps(s.stepCount)
+	}
 }
 
 func (s *search) extend(prefix Route, visited []ir.LedgerID, visit func(Route)) {
 	index := len(visited) - 1
 	for _, profile := range s.current.GetOutbound(visited[index]) {
+		s.stepCount++
 		route, next := prefix, profile.To.ID
 		route.Path[index], route.Floor = profile.ID, prefix.Floor+getHopDelay(profile)
 		if route.Floor > s.maxFloor {

@@ -39,6 +39,8 @@ type Result struct {
 	HeightOffset uint64
 	// Digest covers the effects of this and every earlier block. Replicas compare it.
 	Digest ir.Hash
+	// Work is the deterministic count of what the block did, in bytes plus a constant per item.
+	Work int
 }
 
 // Admission is the leader's decision about a submitted transaction.
@@ -53,7 +55,12 @@ type Admission struct {
 	DueAt ir.Time
 	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
 	IsDeferrable bool
+	// Work estimates what Include adds to Result.Work.
+	Work int
 }
+
+// MaxBlockWork bounds the sum of Admission.Work in a block of several transactions.
+const MaxBlockWork = 12 << 20
 
 // Validators is the key epoch with which a ledger signs now. Keys[i] belongs to replica i.
 type Validators struct {

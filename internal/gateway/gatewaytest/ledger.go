@@ -49,6 +49,8 @@ type proposal struct {
 	waiters []func(ir.Response)
 	// prepared is computed at the proposal, so possibly under an earlier registry.
 	prepared any
+	// work is the sum of the admissions' estimates.
+	work int
 }
 
 func newLedger(n *Network, config gateway.Config, shadowApplications []app.Application) *Ledger {
@@ -72,6 +74,10 @@ func (l *Ledger) Submit(transaction []byte, done func(ir.Response)) *ir.Error {
 		done = nil
 	}
 	if admission.Include != nil {
+		if l.open.work > 0 && l.open.work+admission.Work > statemachine.MaxBlockWork {
+			l.proposeBlock()
+		}
+		l.open.work += admission.Work
 		l.Include(admission.Include, done)
 	}
 	return admission.Err

@@ -73,7 +73,7 @@ func List() []Mutation {
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
 			disableCondition("internal/gateway/client.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,
-			Edit{Path: "internal/gateway/route_group.go", Old: "g.checkGroup(stream, group)", New: "group.CheckAt = ir.Never"}),
+			Edit{Path: "internal/gateway/timers.go", Old: "g.checkGroup(stream, group)", New: "group.CheckAt = ir.Never"}),
 		newMutation("unconfirmed_read", sim.CheckStaleRead,
 			Edit{Path: "internal/ledger/read.go", Old: "batch.isConfirmed && r.hasReached(batch.target) {", New: "true {"}),
 		newMutation("leader_clock_trusted", sim.CheckEarlyApply,

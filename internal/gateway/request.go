@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// maxRequestedPaths bounds the pinned paths for which a group has requests.
+const maxRequestedPaths = 8
+
+// attemptRequest is the messages of a group that a client has asked to cancel or retry over one path,
+// and that have not made that attempt yet. Repeated requests for a message thus cause one attempt.
+type attemptRequest struct {
+	// Path is zero for the group's route.
+	Path      ir.Path
+	Sequences sequenceSet
+}
+
+// findUnsettledMessage returns the stream and the route group of an unsettled message.
+func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+	stream, err := g.findOutStream(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
+		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
+			g.registry.FormatMessageID(id), verdict)
+	}
+	return stream, stream.findGroup(id.Sequence), nil
+}
+
+// findOwnMessage returns the stream and the group of an unsettled message that client may cancel or retry.
+func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+	stream, group, err := g.findUnsettledMessage(id)
+	if err == nil {
+		err = g.checkNotSuspended(group, id)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	sender := group.Sender
+	if group.Owner == "" {
+		sender = g.loadMessage(stream, id.Sequence).decodeHeader().Sender
+	}
+	if !client.Administrator && client.Name != sender {
+		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
+			"only the sender of %s or an administrator may cancel or retry it", g.registry.FormatMessageID(id))
+	}
+	if group.IsRouteStale {
+		g.refreshRoute(stream, group)
+	}
+	return stream, group, nil
+}
+
+// cancelMessage turns the next and every later attempt of a message into a cancel attempt.
+func (g *Gateway) cancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
+	stream, group, err := g.findOwnMessage(client, id)
+	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && group.NoPath == nil {
+		_ = g.requestAttempt(stream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
+	}
+	return err
+}
+
+func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Error {
+	stream, group, err := g.findOwnMessage(client, retry.ID)
+	if err != nil {
+		return err
+	}
+	var pinned routing.Route
+	if err = group.NoPath; len(retry.Via) > 0 && !group.IsSettlement {
+		request := g.newRouteRequest(stream, group)
+		request.Via = retry.Via
+		pinned, err = routing.Find(g.registry, request)
+	}
+	if err != nil {
+		return err
+	}
+	if !g.hasRulesV1() {
+		if err := g.checkSendRate(client.Name); err != nil {
+			return err
+		}
+		g.chargeSendRate(client.Name)
+	}
+	return g.requestAttempt(stream, group, retry.ID.Sequence, pinned.Path)
+}
+
+// requestAttempt queues an attempt over path, or over the group's route if path is zero.
+func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
+	if g.hasRulesV1() {
+		return g.makeRequestedAttempt(stream, group, sequence, path)
+	}
+	if err := g.checkOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, packetOverhead); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(group.Requests, func(request *attemptRequest) bool { return request.Path == path })
+	if index < 0 {
+		if index = len(group.Requests); index >= maxRequestedPaths && path.Len() > 0 {
+			return ir.Errorf(ir.CodeBacklogFull, "retries over %d other paths are waiting; retry later", index)
+		}
+		group.Requests = append(group.Requests, &attemptRequest{Path: path})
+	}
+	group.Requests[index].Sequences.Add(sequence)
+	return nil
+}
+
+// makeRequestedAttempts serves the group's requests until the block's budget is spent.
+func (g *Gateway) makeRequestedAttempts(stream *outStream, group *routeGroup) {
+	for len(group.Requests) > 0 && !g.work.isSpent() {
+		request := group.Requests[0]
+		sequence := request.Sequences.Minimum()
+		if request.Sequences.Remove(sequence); request.Sequences.IsEmpty() {
+			group.Requests = slices.Delete(group.Requests, 0, 1)
+		}
+		g.work.addWork(keyWork)
+		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
+			_ = g.makeRequestedAttempt(stream, group, sequence, request.Path) // a refused attempt counts as lost
+		}
+	}
+}
+
+// makeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.
+func (g *Gateway) makeRequestedAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
+	attempt := g.startAttempt(stream, cmp.Or(path, group.Route.Path))
+	if err := g.repeatMessage(stream, group, g.loadMessage(stream, sequence), attempt); err != nil {
+		return err
+	}
+	stream.Requested.Add(sequence)
+	record := attempt.Path.Append(encodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
+	g.store.Set(getMessageKey(prefixLastAttempt, stream.Stream, sequence), record)
+	return nil
+}
+
+// loadRequestedAttempt returns the last attempt that a client asked for, or the zero value.
+func (g *Gateway) loadRequestedAttempt(stream *outStream, sequence uint64) inspect.AttemptStatus {
+	if !stream.Requested.Contains(sequence) {
+		return inspect.AttemptStatus{}
+	}
+	reader := wire.NewReader(g.store.Get(getMessageKey(prefixLastAttempt, stream.Stream, sequence)))
+	attempt := inspect.AttemptStatus{
+		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
+	}
+	checkStored(reader.Finish())
+	return attempt
+}

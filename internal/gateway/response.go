@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// responseOverhead is the size that a stored response counts for its key and its operations' hash.
+	responseOverhead = 96
+	// A response of minCompressedSize or more is stored compressed, behind compressedMarker instead of
+	// its ir.Version. The results of a transaction are much alike, and far larger than its operations.
+	minCompressedSize, compressedMarker = 4096, 0
+)
+
+// maxResponseBytes bounds a ledger's stored responses by their size before compression, which does not
+// depend on the compressor's version. It is a variable for tests.
+var maxResponseBytes uint64 = 2 << 30
+
+func getResponseKey(producerKey []byte, sequence uint64) []byte {
+	return appendOrdered(addPrefix(prefixResponse, producerKey), sequence)
+}
+
+// storeResponse keeps the response to the producer's last transaction for a repeat of it.
+func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []byte) {
+	if p.isShared {
+		size := uint64(responseOverhead + len(response))
+		p.responseBytes += size
+		g.state.Shares.Responses.Add(p.sender, size)
+	}
+	value := operationsHash[:]
+	if len(response) >= minCompressedSize {
+		value, response = append(value, compressedMarker), s2.Encode(nil, response)
+	}
+	g.store.Set(getResponseKey(p.key, p.last), append(value, response...))
+}
+
+func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
+	stored := g.store.Get(getResponseKey(producerKey, sequence))
+	if stored == nil {
+		return nil, ir.Errorf(ir.CodePruned,
+			"producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
+	}
+	g.work.addWork(getResponseSize(stored))
+	response, isSame := bytes.CutPrefix(stored, operationsHash[:])
+	if !isSame {
+		return nil, ir.Errorf(ir.CodeIdempotencyConflict,
+			"the idempotency key or producer sequence %d was used for different operations; use a new key", sequence)
+	}
+	if response[0] != compressedMarker {
+		return response, nil
+	}
+	response, err := s2.Decode(nil, response[1:])
+	checkStored(err)
+	return response, nil
+}
+
+// getResponseSize returns the length of the response in a value of storeResponse.
+func getResponseSize(stored []byte) int {
+	response := stored[len(ir.Hash{}):]
+	if response[0] != compressedMarker {
+		return len(response)
+	}
+	size, err := s2.DecodedLen(response[1:])
+	checkStored(err)
+	return size
+}
+
+// releaseResponses deletes the producer's responses up to sequence through: more than one transaction
+// adds, and then as many as the budget allows. p.acknowledged says how far it came.
+func (g *Gateway) releaseResponses(p *producer, through uint64) {
+	defer g.work.setClass(g.work.setClass(workCleanup))
+	for count := 0; p.acknowledged < through && (count < 2 || !g.work.isSpent()); count++ {
+		if g.work.hasReached(2 * workLimits[workCleanup]) {
+			return
+		}
+		p.acknowledged++
+		key := getResponseKey(p.key, p.acknowledged)
+		g.work.addWork(keyWork)
+		if p.responseBytes > 0 {
+			size := getResponseSize(g.store.Get(key))
+			g.work.addWork(keyWork + size)
+			released := min(p.responseBytes, uint64(responseOverhead+size))
+			p.responseBytes -= released
+			g.state.Shares.Responses.Release(p.sender, released)
+		}
+		g.store.Delete(key)
+	}
+}

@@ -1,0 +1,50 @@
+package gateway
+
+const (
+	// A resent message costs one token, plus one per retryBytesPerToken. One that a later attempt settles
+	// earns its owner retryGain times its cost, so the rate rises above retryRate only while resends are
+	// not duplicates (journal/overload.md). A single owner can save up maxRetryTokens.
+	retryGain, maxRetryTokens = 3, 32000
+	retryBytesPerToken        = 2048
+)
+
+// retryRate is the tokens that a ledger may spend on resends without having earned them.
+var retryRate = rateLimit{perSecond: 250, burst: 1000}
+
+func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
+
+// canRetry reports whether the block's budget and the tokens of owner allow another attempt.
+func (g *Gateway) canRetry(owner string) bool { return !g.work.isSpent() && g.hasRetryTokens(owner) }
+
+func (g *Gateway) hasRetryTokens(owner string) bool {
+	if budget := &g.state.RetryBudget; g.hasRulesV1() {
+		burst := min(max(budget.getTokens(), retryRate.burst), maxRetryTokens)
+		return budget.refill(g.state.Time, retryRate.perSecond, burst) > 0
+	}
+	shares := &g.state.Shares
+	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.hasTokens(owner, g.state.Time, retryRate)
+}
+
+// takeRetryTokens charges owner for an attempt of message. Probes and tests do not wait for tokens.
+// They are free without any, since their debt would grow without bound and stop all resends.
+func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
+	switch shares := &g.state.Shares; {
+	case !g.hasRetryTokens(owner):
+	case g.hasRulesV1():
+		g.state.RetryBudget.add(-message.getRetryCost())
+	case shares.Retries.hasTokens(owner, g.state.Time, retryRate):
+		shares.Retries.takeTokens(owner, message.getRetryCost(), g.state.Time, retryRate)
+	default:
+		shares.RetryCredits.Release(owner, uint64(message.getRetryCost()))
+	}
+}
+
+// addRetryCredit rewards owner for a message that a later attempt has settled.
+func (g *Gateway) addRetryCredit(owner string, message *savedMessage) {
+	gain, credits := retryGain*message.getRetryCost(), &g.state.Shares.RetryCredits
+	if g.hasRulesV1() {
+		g.state.RetryBudget.add(gain)
+	} else if credits.Allows(owner, uint64(gain), maxRetryTokens*4/3) {
+		credits.Add(owner, uint64(gain))
+	}
+}
