@@ -7,110 +7,190 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
-// FailedMessage is a message that its destination decided not to execute.
+// confirmationConcurrency bounds the requests with which ListFailed asks the source.
+const confirmationConcurrency = 16
+
+var errEndOfLog = errors.New("the end of the log is reached")
+
+// FailedMessage is a message that will never execute.
 type FailedMessage struct {
 	*Status
-	// Message sends it again. It has neither the original's timeout nor its pinned path.
-	Message Message `json:"-"`
+	// Message sends it again, without the original's timeout and pinned path. It is nil unless payloads were
+	// requested, and for an ID conflict, whose payload no ledger keeps.
+	Message *Message `json:"-"`
 
 	id ir.MessageID
 }
 
-var errEndOfLog = errors.New("the end of the log is reached")
+// failureScan collects the result of ListFailed.
+type failureScan struct {
+	client           *Client
+	filter           MessageFilter
+	includesPayloads bool
+	failures         []FailedMessage
+	isPruned         bool
+}
 
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
 // filter needs a Source and a Destination. It reads the destination's whole history; isComplete is false if a
-// part of that is pruned, which may have had further matches.
+// part of that is pruned, which may have had further matches. ID conflicts match no Sender or Channel.
 func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
-	isComplete, err = c.scanFailures(ctx, filter, func(failure FailedMessage) {
-		if !includesPayloads {
-			failure.Message.Payload = nil
-		}
-		failure.Message.Payload = bytes.Clone(failure.Message.Payload) // It would keep its whole record in memory.
-		failures = append(failures, failure)
-	})
+	if filter.Source == "" || filter.Destination == "" {
+		return nil, false, ir.Errorf(ir.CodeInvalidArgument, "a list of failed messages needs a source and a destination")
+	}
+	scan := &failureScan{client: c, filter: filter, includesPayloads: includesPayloads}
+	if err := c.checkFilter(ctx, filter); err != nil {
+		return nil, false, err
+	}
+	if err := scan.readLog(ctx, filter.Destination, LogHistory, scan.addDecisions); err != nil {
+		return nil, false, err
+	}
+	if err := scan.confirmAtSource(ctx); err != nil {
+		return nil, false, err
+	}
+	overview, err := c.GetOverview(ctx, filter.Source)
+	if overview.GetTotals().GetIdConflicts() > 0 {
+		err = scan.readLog(ctx, filter.Source, LogEvents, scan.addConflicts)
+	}
 	if err != nil {
 		return nil, false, err
 	}
-	slices.SortFunc(failures, func(a, b FailedMessage) int {
+	slices.SortFunc(scan.failures, func(a, b FailedMessage) int {
 		return cmp.Or(a.id.Compare(b.id.Stream), cmp.Compare(a.id.Sequence, b.id.Sequence))
 	})
-	return failures, isComplete, nil
+	return scan.failures, !scan.isPruned, nil
 }
 
-func (c *Client) scanFailures(ctx context.Context, filter MessageFilter, visit func(FailedMessage)) (bool, error) {
-	if filter.Source == "" || filter.Destination == "" {
-		return false, ir.Errorf(ir.CodeInvalidArgument, "a list of failed messages needs a source and a destination")
-	}
-	if err := c.checkFilter(ctx, filter); err != nil {
-		return false, err
-	}
-	bounds, err := c.GetLogBounds(ctx, filter.Destination, LogHistory)
-	isComplete, after := true, uint64(0)
-	// A busy destination can prune the oldest records while they are read.
-	for end := bounds.Next; err == nil; bounds, err = c.GetLogBounds(ctx, filter.Destination, LogHistory) {
+// readLog visits the records that a log has now. A busy ledger can prune the oldest ones meanwhile.
+func (s *failureScan) readLog(ctx context.Context, ledgerName string, log Log, visit func(record []byte) error) error {
+	bounds, err := s.client.GetLogBounds(ctx, ledgerName, log)
+	for after, end := uint64(0), bounds.Next; err == nil; bounds, err = s.client.GetLogBounds(ctx, ledgerName, log) {
 		if bounds.First > after+1 {
-			after, isComplete = bounds.First-1, false
+			after, s.isPruned = bounds.First-1, true
 		}
 		if after+1 >= end {
-			return isComplete, nil
+			return nil
 		}
-		err := c.FollowLog(ctx, filter.Destination, LogHistory, after, func(index uint64, record []byte) error {
-			after, isComplete = index, isComplete && index == after+1
-			if err := visitFailures(c.Registry(), &filter, index, record, visit); err != nil || index+1 < end {
+		err := s.client.FollowLog(ctx, ledgerName, log, after, func(index uint64, record []byte) error {
+			after, s.isPruned = index, s.isPruned || index != after+1
+			if err := visit(record); err != nil || index+1 < end {
 				return err
 			}
 			return errEndOfLog
 		})
 		if errors.Is(err, errEndOfLog) {
-			return isComplete, nil
+			return nil
 		}
 		if ir.GetCode(err) != ir.CodePruned {
-			return isComplete, err
+			return err
 		}
 	}
-	return false, err
+	return err
 }
 
-func visitFailures(
-	current *registry.Registry, filter *MessageFilter, index uint64, record []byte, visit func(FailedMessage),
-) error {
+// matchFailure returns the status of a failure that the filter selects, or nil.
+func (s *failureScan) matchFailure(header *ir.Header, verdict ir.Verdict, decidedAt ir.Time) *Status {
+	current, id := s.client.Registry(), header.ID
+	status := &Status{
+		ID: current.FormatMessageID(id), DecidedAt: decidedAt.Std(), Hops: []Hop{},
+		Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
+	}
+	status.setVerdict(verdict.String(), nil)
+	if current.GetLedgerName(id.Source) != s.filter.Source || id.Sequence < s.filter.MinSequence ||
+		current.GetLedgerName(id.Destination) != s.filter.Destination || !s.filter.matchStatus(status) ||
+		s.filter.Application != "" && id.Application != s.filter.Application {
+		return nil
+	}
+	return status
+}
+
+func (s *failureScan) addDecisions(record []byte) error {
+	current := s.client.Registry()
 	history, err := ir.DecodeHistory(current.Network(), record)
 	if err != nil {
-		return ir.Errorf(ir.CodeMalformed, "history record %d of ledger %s: %v", index, filter.Destination, err)
+		return ir.Errorf(ir.CodeMalformed, "a history record of ledger %s: %v", s.filter.Destination, err)
 	}
 	for _, decision := range history.Decisions {
-		verdict, packet := decision.Outcome.Verdict, decision.Packet
-		if verdict == ir.VerdictExecuted || verdict == ir.VerdictApplicationError {
+		if decision.Outcome.Verdict.IsExecuted() {
 			continue
 		}
-		header, err := ir.DecodeHeader(packet.Header)
+		header, err := ir.DecodeHeader(decision.Packet.Header)
 		if err != nil {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
-		status := &Status{
-			ID: current.FormatMessageID(header.ID), DecidedAt: history.Checkpoint.Time.Std(), Hops: []Hop{},
-			Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0, Deadline: header.Deadline.Std(),
-		}
-		status.setVerdict(verdict.String(), nil)
-		if current.GetLedgerName(header.ID.Source) != filter.Source || !filter.matchStatus(status) ||
-			header.ID.Sequence < filter.MinSequence || filter.Application != "" && header.ID.Application != filter.Application {
+		status := s.matchFailure(&header, decision.Outcome.Verdict, history.Checkpoint.Time)
+		if status == nil {
 			continue
 		}
-		policy := Policy{Protocols: header.Policy.Protocols, MinThreshold: header.Policy.MinThreshold, MaxHops: header.Policy.MaxHops}
-		for _, excluded := range header.Policy.ExcludedLedgers {
-			policy.ExcludedLedgers = append(policy.ExcludedLedgers, current.GetLedgerName(excluded))
+		status.Digest = decision.Packet.Digest.String()
+		failure := FailedMessage{Status: status, id: header.ID}
+		if s.includesPayloads {
+			failure.Message = s.rebuildMessage(&header, decision.Packet.Payload)
 		}
-		visit(FailedMessage{id: header.ID, Status: status, Message: Message{
-			Destination: filter.Destination, Application: header.ID.Application, Payload: packet.Payload,
-			Channel: header.Channel, Ordered: status.Ordered, Policy: policy,
-		}})
+		s.failures = append(s.failures, failure)
+	}
+	return nil
+}
+
+func (s *failureScan) rebuildMessage(header *ir.Header, payload []byte) *Message {
+	original := header.Policy
+	policy := Policy{Protocols: original.Protocols, MinThreshold: original.MinThreshold, MaxHops: original.MaxHops}
+	for _, excluded := range original.ExcludedLedgers {
+		policy.ExcludedLedgers = append(policy.ExcludedLedgers, s.client.Registry().GetLedgerName(excluded))
+	}
+	return &Message{
+		Destination: s.filter.Destination, Application: header.ID.Application, Payload: bytes.Clone(payload),
+		Channel: header.Channel, Ordered: header.ChannelSequence > 0, Policy: policy,
+	}
+}
+
+// confirmAtSource drops the decisions about messages that the source does not have under their IDs. Sending one
+// of those again would execute a forged or a rolled-back payload.
+func (s *failureScan) confirmAtSource(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(confirmationConcurrency)
+	for index, failure := range s.failures {
+		group.Go(func() error {
+			request := &hopgatev1.GetSourceStatusRequest{Id: failure.ID}
+			response, err := read(ctx, s.client, failure.id.Source, service.GetSourceStatus, request)
+			if err != nil && ir.GetCode(err) != ir.CodeUnknownMessage {
+				return err
+			}
+			// A source that has pruned the digest compared it when it settled.
+			source := response.GetStatus()
+			isSettledAlike := source.GetDigest() == "" && source.GetVerdict() == failure.Verdict && !source.GetResolved()
+			if source.GetDigest() != failure.Digest && !isSettledAlike {
+				s.failures[index].Status = nil
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	s.failures = slices.DeleteFunc(s.failures, func(failure FailedMessage) bool { return failure.Status == nil })
+	return err
+}
+
+// addConflicts adds the failures that only the source records.
+func (s *failureScan) addConflicts(record []byte) error {
+	var block event.Block
+	if err := block.Decode(record); err != nil {
+		return ir.Errorf(ir.CodeMalformed, "an event record of ledger %s: %v", s.filter.Source, err)
+	}
+	for index := range block.Events {
+		if e := &block.Events[index]; e.Kind == event.Settled && e.Verdict == ir.VerdictIDConflict {
+			if status := s.matchFailure(&ir.Header{ID: e.ID}, e.Verdict, block.Time); status != nil {
+				s.failures = append(s.failures, FailedMessage{Status: status, id: e.ID})
+			}
+		}
 	}
 	return nil
 }

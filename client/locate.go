@@ -21,21 +21,28 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	if status.State != StatePending || source.NeedsResolution {
 		return status
 	}
-	now := time.Now()
-	if latest := getLatestAttempt(source); latest != nil {
-		c.walkPath(ctx, status, latest, arrivals)
-		first := source.Attempts[0]
-		isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
-		if status.BlockedBy == BlockedByFinality && first != latest && isSamePath {
-			// A new attempt looks punctual while it approaches the fault that holds up the first.
-			earlier := convertSourceStatus(source)
-			if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
-				status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
-			}
+	if len(source.Attempts) > 0 {
+		c.walkAttempts(ctx, status, source, arrivals)
+	}
+	status.explainOverdue(source, time.Now())
+	return status
+}
+
+// walkAttempts is walkPath for the latest attempt of source, which must have one.
+func (c *Client) walkAttempts(
+	ctx context.Context, status *Status, source *hopgatev1.SourceStatus, arrivals *arrivalReader,
+) (hasArrived bool) {
+	first, latest := source.Attempts[0], getLatestAttempt(source)
+	hasArrived = c.walkPath(ctx, status, latest, arrivals)
+	isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
+	if status.BlockedBy == BlockedByFinality && first != latest && isSamePath {
+		// A new attempt looks punctual while it approaches the fault that holds up the first.
+		earlier := convertSourceStatus(source)
+		if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
+			status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
 		}
 	}
-	status.explainOverdue(source, now)
-	return status
+	return hasArrived
 }
 
 // getLatestAttempt returns nil if source has no attempt.

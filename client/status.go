@@ -146,7 +146,11 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		status.setArrival(destination)
 		status.At = destinationName
 		status.BlockedBy = BlockedByPredecessor
-		status.Reason = fmt.Sprintf("verified at %s; waits for message %d of the ordered channel %q", destinationName, destination.WaitsFor, status.Channel)
+		if sequence := destination.BlockerSequence; sequence > 0 {
+			status.BlockerID = c.FormatMessageID(ir.MessageID{Stream: id.Stream, Sequence: sequence})
+		}
+		status.Reason = fmt.Sprintf("verified at %s; waits for %s of the ordered channel %q",
+			destinationName, cmp.Or(status.BlockerID, "the oldest undecided message"), status.Channel)
 	}
 	if status.State == StatePending && destination.GetDeferralReason() != "" {
 		status.setArrival(destination)

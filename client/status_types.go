@@ -103,6 +103,9 @@ type Status struct {
 	// At is the last ledger that is known to have accepted a pending message.
 	At        string  `json:"at,omitempty"`
 	BlockedBy Blocker `json:"blocked_by,omitempty"`
+	// BlockerID is the undecided message at the head of the channel, with BlockedByPredecessor. It is empty for
+	// messages that were saved under rules version 1.
+	BlockerID string `json:"blocker_id,omitempty"`
 	// ExpectedBy is when the latest attempt's outcome is final if nothing fails.
 	ExpectedBy time.Time `json:"expected_by,omitzero"`
 	Cancelling bool      `json:"cancelling,omitempty"`

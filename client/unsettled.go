@@ -113,7 +113,7 @@ type listTracer struct {
 	latest map[ir.Path]attemptTrace
 }
 
-// attemptTrace is the result of walkPath for the attempts that the source made at height.
+// attemptTrace is the result of walkAttempts for the attempts that the source made at height.
 type attemptTrace struct {
 	height uint64
 	*Status
@@ -154,8 +154,8 @@ func (t *listTracer) readPage(
 		if status.Cancelling {
 			status.Reason = "waits for the outcome of its cancellation"
 		}
-		if attempt := getLatestAttempt(sources[index]); attempt != nil {
-			t.traceAttempt(ctx, status, attempt, &traceBudget)
+		if len(sources[index].Attempts) > 0 {
+			t.traceAttempt(ctx, status, sources[index], &traceBudget)
 		}
 		status.explainOverdue(sources[index], time.Now())
 		status.markLate()
@@ -163,7 +163,8 @@ func (t *listTracer) readPage(
 	return matches, response.NextPageToken, ctx.Err()
 }
 
-func (t *listTracer) traceAttempt(ctx context.Context, status *Status, attempt *hopgatev1.Attempt, budget *int) {
+func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *hopgatev1.SourceStatus, budget *int) {
+	attempt := getLatestAttempt(source)
 	var links []ir.LinkID
 	for _, link := range attempt.Path {
 		links = append(links, ir.LinkID(link.Id))
@@ -181,7 +182,7 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, attempt *
 	default:
 		*budget--
 		trace = attemptTrace{height: attempt.Height, Status: &Status{Hops: slices.Clone(status.Hops)}}
-		if t.client.walkPath(ctx, trace.Status, attempt, t.arrivals) {
+		if t.client.walkAttempts(ctx, trace.Status, source, t.arrivals) {
 			trace.BlockedBy = ""
 			trace.Reason = "has reached " + trace.At + ", and waits for the decision there or for its acknowledgement"
 		}

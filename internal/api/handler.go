@@ -48,6 +48,8 @@ type Config struct {
 	Protocols protocol.Set
 	// Post runs a callback as an event of the replica's actor, and returns false once that has stopped.
 	Post func(func()) bool
+	// OnRefusal, if set, runs on the actor for each refused submission.
+	OnRefusal func(submitter keys.Identity, code ir.Code)
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
 	// also during recovery.
 	GetNewestRegistry func() *registry.Registry

@@ -52,6 +52,9 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		if err != nil {
 			answer.leader = s.Replica.GetStatus().LeaderName
 		}
+		if err != nil && s.OnRefusal != nil {
+			s.OnRefusal(c.Identity, err.Code)
+		}
 		done(answer)
 	}
 	var err *ir.Error

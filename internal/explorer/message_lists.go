@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -23,7 +24,7 @@ func parseMessageFilter(r *http.Request) (filter client.MessageFilter, err error
 	filter = client.MessageFilter{
 		Source: query.Get("ledger"), Destination: query.Get("to"), Application: query.Get("app"),
 		Sender: query.Get("sender"), Channel: query.Get("channel"), OverdueOnly: query.Get("overdue") != "",
-		Via: strings.Fields(strings.ReplaceAll(query.Get("via"), ",", " ")),
+		Via: strings.Fields(strings.ReplaceAll(query.Get("via"), ",", " ")), UnknownOnly: query.Get("unknown") != "",
 	}
 	filter.MinSequence, err = parseNumber(r, "min_sequence", 64)
 	return filter, err
@@ -46,7 +47,8 @@ func (s *server) listUnsettled(r *http.Request) (any, error) {
 		}
 	}
 	list, all, deadline := newList[*client.Status](), s.loadOverviews(), time.Now().Add(scanTimeout)
-	list.IsUpperBound = filter.Sender != "" || filter.Channel != "" || len(filter.Via) > 0 || filter.OverdueOnly
+	list.IsUpperBound = filter.Sender != "" || filter.Channel != "" || len(filter.Via) > 0 ||
+		filter.OverdueOnly || filter.UnknownOnly
 	for _, ledger := range s.network.Registry().Records().Ledgers {
 		if filter.Source != "" && ledger.Name != filter.Source {
 			continue
@@ -63,7 +65,7 @@ func (s *server) listUnsettled(r *http.Request) (any, error) {
 			sourceFilter := filter
 			sourceFilter.Source = ledger.Name
 			err := s.scanUnsettled(r.Context(), &list, sourceFilter, sourceToken, deadline)
-			if isMissing = ir.GetCode(err) == ir.CodeUnavailable; err != nil && !isMissing {
+			if isMissing = health.IsOutage(err); err != nil && !isMissing {
 				return nil, err
 			}
 		}

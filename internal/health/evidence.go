@@ -1,8 +1,10 @@
 package health
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
@@ -37,19 +39,19 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 			Ledgers: []string{receiver.Name},
 		})
 	}
-	submitters := map[string]bool{}
+	var forgedSubmissions []probe.RefusalBurst
 	for _, name := range d.listMembers(receiver) {
 		for _, burst := range d.Processes[name].Refusals {
 			duration := burst.FirstAge - burst.LastAge
 			rate := float64(burst.Count) / duration.Seconds()
 			switch {
 			case IsForgery(burst.Code) && burst.LastAge < d.Window:
-				submitters[burst.Peer] = true
+				forgedSubmissions = append(forgedSubmissions, burst)
 			case burst.Code == ir.CodeDuplicateBatch && burst.LastAge < probe.BurstGap &&
 				duration > maxRepeatDuration && rate > maxRepeatsPerSecond:
-				addFinding(d.Time.Add(-burst.FirstAge), d.addSubmitterRemedy(burst.Peer, newProblem(CauseRepeatedBatches,
+				addFinding(d.Time.Add(-burst.FirstAge), d.addSubmitterRemedy(burst.Submitter, newProblem(CauseRepeatedBatches,
 					"%s submits %.0f batches per second that %s has already accepted; they are dropped and only cost CPU",
-					burst.Peer, rate, receiver.Name)))
+					burst.Name, rate, receiver.Name)))
 			}
 		}
 	}
@@ -65,7 +67,7 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 		}
 	}
 	if len(forgeries) > 0 {
-		addFinding(forgeries[0].Time, d.describeForgeries(receiver, forgeries, slices.Sorted(maps.Keys(submitters))))
+		addFinding(forgeries[0].Time, d.describeForgeries(receiver, forgeries, forgedSubmissions))
 	}
 	for _, inbound := range d.Ledgers[receiver.Name].Overview.GetInbound() {
 		link, profile := inbound.Link, d.Registry.GetProfile(ir.LinkID(inbound.Link.Id))
@@ -81,7 +83,9 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 	return findings
 }
 
-func (d *diagnosis) describeForgeries(receiver *registry.Ledger, forgeries []client.Refusal, submitters []string) *Problem {
+func (d *diagnosis) describeForgeries(
+	receiver *registry.Ledger, forgeries []client.Refusal, submissions []probe.RefusalBurst,
+) *Problem {
 	var count uint64
 	codes, senders := map[string]bool{}, map[string]bool{}
 	for _, refusal := range forgeries {
@@ -91,21 +95,35 @@ func (d *diagnosis) describeForgeries(receiver *registry.Ledger, forgeries []cli
 	problem := newProblem(CauseForgery, "%s refused %s in the name of %s (%s), and executed none",
 		receiver.Name, formatCount(count, "forgery", "forgeries"),
 		formatNames(slices.Sorted(maps.Keys(senders))), formatNames(slices.Sorted(maps.Keys(codes))))
-	if len(submitters) > 0 {
-		problem.Reason += "; submitted by " + formatNames(submitters)
-		return d.addSubmitterRemedy(submitters[0], problem)
+	submitters, submittedCodes := map[string]bool{}, map[ir.Code]bool{}
+	for _, burst := range submissions {
+		submitters[burst.Name], submittedCodes[burst.Code] = true, true
 	}
-	// No replica remembers refusing a submission, so the batches around the forged packets had valid signatures.
-	link := forgeries[len(forgeries)-1].Link
-	return problem.setRemedy("if the link's keys signed them, as `hopgate refusals --ledger "+receiver.Name+"` shows, run %s",
-		"profile revoke --link "+link.From+","+link.To)
+	if len(submissions) > 0 {
+		problem.Reason += "; submitted by " + formatNames(slices.Sorted(maps.Keys(submitters)))
+		latest := slices.MinFunc(submissions, func(a, b probe.RefusalBurst) int { return cmp.Compare(a.LastAge, b.LastAge) })
+		d.addSubmitterRemedy(latest.Submitter, problem)
+	}
+	// A forgery that no submission was refused for was inside a batch with valid signatures, unless a restart has
+	// erased that count.
+	if index := slices.IndexFunc(forgeries, func(r client.Refusal) bool { return !submittedCodes[r.Code] }); index >= 0 {
+		link := forgeries[index].Link
+		revocation := new(Problem).setRemedy("if the link's keys signed a forged packet, run %s",
+			"profile revoke --link "+link.From+","+link.To)
+		problem.Remedy = strings.TrimPrefix(problem.Remedy+"; "+revocation.Remedy, "; ")
+		problem.Commands = append(problem.Commands, revocation.Commands...)
+	}
+	return problem
 }
 
-func (d *diagnosis) addSubmitterRemedy(submitter string, problem *Problem) *Problem {
-	if d.Registry.GetProcess(submitter) == nil {
+func (d *diagnosis) addSubmitterRemedy(submitter probe.Submitter, problem *Problem) *Problem {
+	if submitter.IsClient {
+		return problem.setRemedy("stop that client's program, or run %s", "client revoke "+submitter.Name)
+	}
+	if d.Registry.GetProcess(submitter.Name) == nil {
 		return problem.setRemedy("stop the command that uses the credentials of " + netdir.OperatorTool +
 			" in the operator's directory")
 	}
 	return problem.setRemedy("run %s and, in case its credentials are stolen, %s",
-		"down "+submitter, "certificate revoke "+submitter)
+		"down "+submitter.Name, "certificate revoke "+submitter.Name)
 }

@@ -32,6 +32,10 @@ var adviceByVerdict = map[string]Advice{
 		Explanation: "An earlier message of its ordered channel failed, so this one did not execute.",
 		Remedy:      "Send the channel's failed messages again, in order, on a new channel.",
 	},
+	ir.VerdictIDConflict.String(): {
+		Explanation: "The destination decided another message under this ID, so this one did not execute.",
+		Remedy:      "Repair the stream as `hopgate health` advises, then send it again.",
+	},
 	ir.VerdictApplicationError.String(): {
 		Explanation: "The application ran and returned an error, and its writes were rolled back.",
 		Remedy:      "Correct the cause of the error, then send a new message.",
@@ -43,6 +47,9 @@ func GetAdvice(status *client.Status) *Advice {
 	advice, isFound := adviceByVerdict[status.Verdict]
 	if !isFound {
 		return nil
+	}
+	if status.Resolved {
+		advice.Explanation = "No ledger could tell the outcome, and an administrator settled the message as failed."
 	}
 	if parts := strings.Split(status.ID, "/"); status.State == client.StateFailed && status.Ordered {
 		advice.Messages = &MessageQuery{Failed: true, MessageFilter: client.MessageFilter{

@@ -83,7 +83,7 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	if ir.GetCode(err) == ir.CodeUnauthorized {
 		return newProblem(CauseUnauthorized, "%v", err).setRemedy("select another client with --client")
 	}
-	var outage, partition, recovery *Problem
+	var outage, recovery *Problem
 	for _, name := range members {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
 			return newProblem(CauseDiskEmpty, "most replicas started on empty data directories, so final blocks may be lost").
@@ -95,8 +95,10 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 		} else {
 			outage = cmp.Or(outage, d.outages[name])
 		}
-		partition = cmp.Or(partition, d.findPartition(name, members))
 	}
+	partition := d.findPartition(slices.MaxFunc(members, func(a, b string) int {
+		return cmp.Compare(len(d.listCutPeers(a, members)), len(d.listCutPeers(b, members)))
+	}), members)
 	return cmp.Or(outage, partition, recovery, newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
 		setRemedy("wait for the election; if it does not end, check the hosts' disks and CPU, and the replicas' logs"))
 }

@@ -147,3 +147,8 @@ func collectByName[Item, Value any](items []Item, concurrency int, observe func(
 	_ = group.Wait() // A value holds its own error.
 	return values
 }
+
+// IsOutage reports whether err says that a ledger serves no reads, so that a list goes on without it.
+func IsOutage(err error) bool {
+	return ir.GetCode(err) == ir.CodeUnavailable || ir.GetCode(err) == ir.CodeRolledBack
+}

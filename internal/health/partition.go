@@ -59,9 +59,14 @@ func (d *diagnosis) findOutage(name string, peers []string) *Problem {
 
 // findPartition returns the partition between the process called name and any of peers, or nil.
 func (d *diagnosis) findPartition(name string, peers []string) *Problem {
-	cut := slices.DeleteFunc(slices.Clone(d.silentPeers[name]), func(peer string) bool { return !slices.Contains(peers, peer) })
+	cut := d.listCutPeers(name, peers)
 	if len(cut) == 0 {
 		return nil
 	}
 	return d.describePartition(name, cut)
+}
+
+func (d *diagnosis) listCutPeers(name string, peers []string) []string {
+	isOther := func(peer string) bool { return !slices.Contains(peers, peer) }
+	return slices.DeleteFunc(slices.Clone(d.silentPeers[name]), isOther)
 }

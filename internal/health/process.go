@@ -204,11 +204,11 @@ func (d *diagnosis) listDiskSymptoms(replica *client.ReplicaStatus, observed *Pr
 	cause, event := CauseRecovering, "has restarted"
 	switch {
 	case observed.Replica.WasDiskCorrupt:
-		cause, event = CauseDiskCorrupt, "found its data directory corrupt, erased it"
+		cause, event = CauseDiskCorrupt, "erased its corrupt data directory"
 	case observed.Replica.WasDiskEmpty:
 		cause, event = CauseDiskEmpty, "started on an empty data directory"
 	case isOld:
-		cause, event = CauseDiskOld, "started on an old data directory that lacked entries which it had acknowledged"
+		cause, event = CauseDiskOld, "started without log entries that it had acknowledged (an old copy or a corrupt log)"
 	}
 	switch {
 	case replica.Recovering:

@@ -31,6 +31,7 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 	if !errors.Is(err, storage.ErrCorrupt) {
 		return disk, err
 	}
+	n.wasDiskErased = true
 	n.logger.Error("erasing the corrupt data directory to recover from the other replicas",
 		"directory", path, "error", err)
 	if err := storage.Erase(path, options.Identity); err != nil {

@@ -48,6 +48,7 @@ type node struct {
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
 	jobs        jobRunner
+	reports     *reporter
 	// wasDiskErased is set before the runtime starts.
 	wasDiskErased bool
 	signals       chan os.Signal
@@ -143,13 +144,13 @@ func (n *node) newAgent(env actor.Environment) actor.Actor {
 
 func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err error) {
 	blocked := n.loadFaults()
-	reports := &reporter{node: n}
+	n.reports = &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
-		ServeClient: reports.serveReport,
+		ServeClient: n.reports.serveReport,
 		Name:        n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {
-		monitored := reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
+		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
 		return linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}
 	})
 	if err == nil {

@@ -119,7 +119,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Serve
 		})
 	})
 	return api.NewServer(api.Config{
-		Ledger: id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
+		OnRefusal: n.reports.countRefusal,
+		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
 		Protocols: n.Protocols,
 		RecoveryHandlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),

@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -37,6 +38,10 @@ func (r *reporter) createActor(env actor.Environment, create func(actor.Environm
 	r.monitor, r.runningCounts = probe.NewMonitor(env), map[string]int{}
 	r.role = create(r.monitor)
 	return r.monitor.WrapActor(r.role)
+}
+
+func (r *reporter) countRefusal(submitter keys.Identity, code ir.Code) {
+	r.monitor.CountRefusal(probe.Submitter{Name: submitter.Name, IsClient: submitter.Kind == keys.KindClient}, code)
 }
 
 // serveReport implements transport.Config.ServeClient. A refused client gets no report.

@@ -37,8 +37,8 @@ type Monitor struct {
 type peerTimes struct{ usedUntil, nextPingAt, answeredAt time.Duration }
 
 type refusalKey struct {
-	peer string
-	code ir.Code
+	submitter Submitter
+	code      ir.Code
 }
 
 type refusalTimes struct {
@@ -66,13 +66,15 @@ func (m *Monitor) Send(to string, frame []byte) {
 	m.MarkUsed(to)
 	if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindReply {
 		if reply, err := clientwire.DecodeReply(frame); err == nil && reply.Err != nil {
-			m.countRefusal(refusalKey{peer: to, code: reply.Err.Code})
+			m.CountRefusal(Submitter{Name: to}, reply.Err.Code)
 		}
 	}
 	m.Environment.Send(to, frame)
 }
 
-func (m *Monitor) countRefusal(key refusalKey) {
+// CountRefusal records a refusal. Send does so for those that go to processes.
+func (m *Monitor) CountRefusal(submitter Submitter, code ir.Code) {
+	key := refusalKey{submitter: submitter, code: code}
 	burst, now := m.refusals[key], m.Elapsed()
 	if burst == nil || now-burst.lastAt > BurstGap {
 		burst = &refusalTimes{firstAt: now}
@@ -87,11 +89,12 @@ func (m *Monitor) ListRefusals() (bursts []RefusalBurst) {
 	now := m.Elapsed()
 	for key, burst := range m.refusals {
 		bursts = append(bursts, RefusalBurst{
-			Peer: key.peer, Code: key.code, Count: burst.count, FirstAge: now - burst.firstAt, LastAge: now - burst.lastAt,
+			Submitter: key.submitter, Code: key.code, Count: burst.count,
+			FirstAge: now - burst.firstAt, LastAge: now - burst.lastAt,
 		})
 	}
 	slices.SortFunc(bursts, func(a, b RefusalBurst) int {
-		return cmp.Or(cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.Code, b.Code))
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Code, b.Code))
 	})
 	return bursts
 }

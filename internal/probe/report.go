@@ -21,16 +21,22 @@ type Report struct {
 	Uptime     time.Duration `json:"uptime_ns"`
 	// SilentPeers lists the peers in use that did not answer a ping within PingTimeout.
 	SilentPeers []string `json:"silent_peers,omitempty"`
-	// Refusals has the latest burst of each peer and code.
+	// Refusals has the latest burst of each submitter and code.
 	Refusals     []RefusalBurst `json:"refusals,omitempty"`
 	LinkFailures []LinkFailure  `json:"link_failures,omitempty"`
 	// Replica is zero for an agent.
 	Replica Replica `json:"replica,omitzero"`
 }
 
-// RefusalBurst counts the requests of one peer that a replica refused with one code, without a gap of BurstGap.
+// Submitter is a process, or a client of the API.
+type Submitter struct {
+	Name     string `json:"name"`
+	IsClient bool   `json:"client,omitempty"`
+}
+
+// RefusalBurst counts the requests of one Submitter that a replica refused with one code, without a gap of BurstGap.
 type RefusalBurst struct {
-	Peer     string        `json:"peer"`
+	Submitter
 	Code     ir.Code       `json:"code"`
 	Count    uint64        `json:"count"`
 	FirstAge time.Duration `json:"first_age_ns"`

@@ -66,7 +66,7 @@ func printUnsettled(ctx context.Context, c *command.Context, network *client.Cli
 	var unreachable []string
 	for _, ledger := range network.RefreshRegistry(ctx).Records().Ledgers {
 		filter.Source = ledger.Name
-		if err := network.FilterUnsettled(ctx, filter, list.add); ir.GetCode(err) == ir.CodeUnavailable {
+		if err := network.FilterUnsettled(ctx, filter, list.add); health.IsOutage(err) {
 			unreachable = append(unreachable, ledger.Name)
 		} else if err != nil {
 			return list.finish(err)
@@ -92,8 +92,12 @@ func printFailed(
 	}
 	if printsBatch {
 		for _, failure := range failures {
+			if failure.Message == nil {
+				c.Logf("warning: no ledger keeps the payload of %s, which failed with %s", failure.ID, failure.Verdict)
+				continue
+			}
 			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
-			if err := c.PrintJSON(newBatchLine(filter.Source, failure.Message)); err != nil {
+			if err := c.PrintJSON(newBatchLine(filter.Source, *failure.Message)); err != nil {
 				return err
 			}
 		}
@@ -122,6 +126,9 @@ func formatMessagesCommand(query *health.MessageQuery) string {
 	}
 	if query.MinSequence > 0 {
 		line += fmt.Sprint(" --min-sequence ", query.MinSequence)
+	}
+	if query.UnknownOnly {
+		line += " --unknown"
 	}
 	if query.Failed {
 		line += " --failed"

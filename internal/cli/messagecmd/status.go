@@ -10,6 +10,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -69,6 +70,13 @@ func printStatus(c *command.Context, status *client.Status) error {
 		addRow("outcome", "resolved by an administrator")
 	}
 	addRow("reason", status.Reason)
+	if advice := health.GetAdvice(status); advice != nil {
+		addRow("explanation", advice.Explanation)
+		addRow("remedy", advice.Remedy)
+		if advice.Messages != nil {
+			addRow("messages", formatMessagesCommand(advice.Messages))
+		}
+	}
 	addRow("result", string(status.Result))
 	addRow("decided at", formatTime(status.DecidedAt))
 	addRow("at", status.At)

@@ -14,7 +14,8 @@ const TONES: Record<Finding["status"], Tone> = { ok: "neutral", degraded: "warni
 
 /** Returns every symptom of a ledger, so that none hides another. */
 export function getCondition(ledger: Ledger): Condition {
-  if (ledger.error) return { tone: "bad", labels: [ledger.cause === "rolled_back" ? "rolled back" : "unreachable"] };
+  if (ledger.error) return { tone: "bad", labels: ["unreachable"] };
+  if (ledger.cause === "rolled_back") return { tone: "bad", labels: ["rolled back"] };
   if (ledger.loading) return { tone: "neutral", labels: ["connecting"] };
   const labels = [
     ledger.paused && "paused",

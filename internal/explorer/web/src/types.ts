@@ -44,6 +44,7 @@ export interface MessageQuery {
   channel?: string;
   via?: string[];
   min_sequence?: string;
+  unknown?: boolean;
   failed?: boolean;
 }
 
@@ -86,6 +87,8 @@ export interface Status {
   hops: Hop[];
   attempts?: { number: number; kind: string; path: string[]; time?: string }[];
   at?: string;
+  digest?: string;
+  resolved?: boolean;
   late?: boolean;
   blocked_by?: string;
   blocker_id?: string;

@@ -70,7 +70,8 @@ export function showMessages(page: Page): void {
     ],
     order: "by source, oldest first",
     emptyText: "No unsettled message matches.",
-    fields: [...MESSAGE_FIELDS, ["via", "Via X or A,B"], ["overdue", "Overdue", "checkbox"]],
+    fields: [...MESSAGE_FIELDS, ["via", "Via X or A,B"], ["overdue", "Overdue", "checkbox"],
+      ["unknown", "Outcome unknown", "checkbox"]],
     pollIntervalMs: UNCACHED_POLL_INTERVAL_MS,
     renderRows: (rows) => renderTable<Status>(
       rows,

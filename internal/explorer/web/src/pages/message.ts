@@ -22,6 +22,7 @@ const BLOCKER_TITLES: Record<string, string> = {
   ledger_unreachable: "A ledger does not answer",
   channel_predecessor: "Waiting for an earlier message of its channel",
   application: "The application cannot execute it yet",
+  operator: "The outcome is unknown",
   retry: "Waiting for a retry",
   no_path: "There is no path",
   deadline: "The deadline has passed",
@@ -32,7 +33,7 @@ export function showMessage({ root, signal }: Page, id: string): void {
   let evidence: Resource<Verification> | undefined;
   let downloadError: string | undefined;
   const render = () => {
-    if (status.value?.verdict) {
+    if (status.value?.verdict && !status.value.resolved) {
       evidence ??= pollResource(() => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal), signal, render, () => true);
     }
     patchContent(root, renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)));
@@ -132,6 +133,7 @@ function renderMessage(status: Status, evidence: Resource<Verification> | undefi
           ["Sender", status.sender && renderUserText(status.sender)],
           ["Channel", status.channel && renderUserText(status.channel)],
           ["Delivery", status.deadline && (status.ordered ? "ordered" : "unordered")],
+          ["Digest", status.digest && renderReason(status.digest)],
           ["Deadline", status.deadline && formatTime(status.deadline)],
         )),
         renderCard("Attempts", verdict ? "the deciding one" : "the first and the latest", renderTable(
@@ -141,7 +143,9 @@ function renderMessage(status: Status, evidence: Resource<Verification> | undefi
           ["Kind", ({ kind }) => kind, "nowrap"],
           ["Path", ({ path }) => path.join(" → ")],
         )),
-        renderCard("Proof", "", renderEvidence(evidence, downloadError)),
+        renderCard("Proof", "", status.resolved
+          ? renderEmpty("An administrator chose this outcome, so it has no proof.")
+          : renderEvidence(evidence, downloadError)),
       ),
     ),
   ];
