@@ -159,9 +159,12 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		return err
 	}
 	restore := &g.state.Restore
-	restore.PendingSources = slices.DeleteFunc(restore.PendingSources, func(id ir.LedgerID) bool { return id == ends.Source })
+	restore.PendingSources = slices.DeleteFunc(restore.PendingSources, func(id ir.LedgerID) bool {
+		return id == ends.Source
+	})
 	for _, end := range ends.Ends {
-		stream := g.openInStream(ir.Stream{Source: ends.Source, Destination: g.config.Ledger, Application: end.Application})
+		id := ir.Stream{Source: ends.Source, Destination: g.config.Ledger, Application: end.Application}
+		stream := g.openInStream(id)
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
 			restore.UnknownRanges = append(restore.UnknownRanges, lost)
@@ -176,7 +179,8 @@ func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
 	if !slices.Contains(g.state.Restore.PendingSources, source) {
 		return nil
 	}
-	return ir.Errorf(ir.CodeRolledBack, "%s was restored and waits for the stream ends of %s, which will resend the message",
+	return ir.Errorf(ir.CodeRolledBack,
+		"%s was restored and waits for the stream ends of %s, which will resend the message",
 		g.ledger.Name, g.registry.GetLedgerName(source))
 }
 

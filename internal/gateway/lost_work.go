@@ -51,5 +51,6 @@ func (g *Gateway) restrictCallback(ctx app.Context, sequence uint64) app.Context
 type repeatedCallbackContext struct{ app.Context }
 
 func (repeatedCallbackContext) Send(app.Send) (app.MessageID, error) {
-	return app.MessageID{}, ir.Errorf(ir.CodeRolledBack, "the ledger was restored, and a lost block may have made this send")
+	return app.MessageID{}, ir.Errorf(ir.CodeRolledBack,
+		"the ledger was restored, and a lost block may have made this send")
 }

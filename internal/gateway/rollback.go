@@ -18,16 +18,19 @@ type rollbackEvidence struct {
 func (g *Gateway) checkRollbackEvidence(certified *ir.CheckpointTransaction) *ir.Error {
 	checkpoint := certified.Checkpoint
 	if checkpoint.GetIncarnation() < g.ledger.Incarnation {
-		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes incarnation %d", checkpoint.Height, g.ledger.Incarnation)
+		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes incarnation %d",
+			checkpoint.Height, g.ledger.Incarnation)
 	}
 	if slices.ContainsFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
-		return known.Epoch == certified.Certificate.Epoch && known.Checkpoint.GetIncarnation() >= checkpoint.GetIncarnation()
+		return known.Epoch == certified.Certificate.Epoch &&
+			known.Checkpoint.GetIncarnation() >= checkpoint.GetIncarnation()
 	}) {
 		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.ledger.Name)
 	}
 	own, err := g.GetCheckpoint(checkpoint.Height)
 	if err == nil && own == checkpoint || err != nil && err.Code == ir.CodePruned {
-		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one", checkpoint.Height)
+		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one",
+			checkpoint.Height)
 	}
 	return nil
 }
@@ -38,7 +41,9 @@ func (g *Gateway) applyRollbackEvidence(certified *ir.CheckpointTransaction) *ir
 		return err
 	}
 	added := rollbackEvidence{Checkpoint: certified.Checkpoint, Epoch: certified.Certificate.Epoch}
-	others := slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool { return known.Epoch == added.Epoch })
+	others := slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
+		return known.Epoch == added.Epoch
+	})
 	g.state.Rollbacks = slices.Insert(others, 0, added)
 	return nil
 }
@@ -62,7 +67,8 @@ func (g *Gateway) CheckRollback() *ir.Error {
 	case len(g.state.Rollbacks) > 0:
 		evidence := g.state.Rollbacks[0]
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d that its validators "+
-			"certified in key epoch %[3]d; run `hopgate ledger restore %[1]s`, or revoke that epoch if its keys were stolen",
+			"certified in key epoch %[3]d; run `hopgate ledger restore %[1]s`, "+
+			"or revoke that epoch if its keys were stolen",
 			g.ledger.Name, evidence.Checkpoint.Height, evidence.Epoch)
 	case g.block.isIncarnationEnded:
 		return ir.Errorf(ir.CodeRolledBack, "%s starts a new incarnation after this block", g.ledger.Name)

@@ -41,7 +41,8 @@ type sender struct {
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
 	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
-	created.witnessFeed, created.restoreFeed = witnessFeed{relayer: r}, restoreFeed{host: r.host, restored: created.ledger}
+	created.witnessFeed = witnessFeed{relayer: r}
+	created.restoreFeed = restoreFeed{host: r.host, restored: created.ledger}
 	created.ledger.WatchLeader(func() { created.witnessFeed.resubmit(created.ledger) })
 	created.ledger.WatchLeader(created.listOutboxes)
 	r.host.Repeat(tickInterval, created.handleTick)

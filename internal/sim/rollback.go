@@ -121,7 +121,8 @@ func (s *simulation) runRollbackLoad(duration time.Duration) {
 // sendOnce submits one send without retransmission. An empty channel makes it unordered.
 func (s *simulation) sendOnce(flow [2]ir.LedgerID, channel string, onSaved func(ir.MessageID)) {
 	send := &ir.Send{
-		Destination: flow[1], Application: inbox.Name, Channel: channel, Ordered: channel != "", Payload: s.newPayload(0),
+		Destination: flow[1], Application: inbox.Name, Channel: channel, Ordered: channel != "",
+		Payload: s.newPayload(0),
 	}
 	s.Submit(flow[0], s.SignOperations(flow[0], send), func(response ir.Response) {
 		if response.Err == nil && response.Results[0].Err == nil {
@@ -149,7 +150,8 @@ func (s *simulation) checkRestoredTraffic(l *ledgerState) {
 			return s.rollback.settled[id] != 0
 		})
 		if verdict := s.rollback.settled[id]; verdict != ir.VerdictExecuted {
-			s.fail(CheckRollback, "after the restore of %s, message %d of flow %v has the verdict %d, expected executed: %s",
+			s.fail(CheckRollback,
+				"after the restore of %s, message %d of flow %v has the verdict %d, expected executed: %s",
 				l.name, id.Sequence, flow, verdict, s.describeUnsettled())
 			return
 		}

@@ -9,16 +9,19 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/lightclient"
+	"github.com/fallowmere/hopgate/protocol/optimistic"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 )
@@ -186,7 +189,8 @@ func (n *pair) replaceKeys(editFirst func(*registry.Epoch)) {
 	first, second := keySet.Epochs[0], registry.Epoch{Threshold: keySet.Epochs[0].Threshold}
 	editFirst(&first)
 	for index, member := range keySet.Members {
-		second.Keys = append(second.Keys, n.ProcessKeys[member].Add(signature.NewPrivateKey(signature.Seed{byte(index)})))
+		key := signature.NewPrivateKey(signature.Seed{byte(index)})
+		second.Keys = append(second.Keys, n.ProcessKeys[member].Add(key))
 	}
 	keySet.Epochs, keySet.Active = []registry.Epoch{first, second}, 2
 	n.installRevision(alpha, registry.Records{KeySets: []registry.KeySet{keySet}})
@@ -245,7 +249,8 @@ func TestRolledBackLedgerStopsAndIsRestored(t *testing.T) {
 				{Stream: lostInbound.Stream, First: lostInbound.Sequence, Last: delayed.Sequence},
 			}
 			if overview.Totals.Executed != 2 || !slices.Equal(overview.Restore.UnknownRanges, expected) {
-				t.Errorf("alpha has %+v and %+v, expected 2 executions and %+v", overview.Totals, overview.Restore, expected)
+				t.Errorf("alpha has %+v and %+v, expected 2 executions and %+v",
+					overview.Totals, overview.Restore, expected)
 			}
 			for _, link := range n.getOverview(beta).Inbound {
 				if counters := link.Status.Counters; counters["freezes"]+counters["lies"]+counters["challenges"] > 0 {
@@ -412,7 +417,8 @@ func TestOnlyValidKeysOfTheLedgerStopIt(t *testing.T) {
 func TestConflictOfEarlierIncarnationFreezesNothing(t *testing.T) {
 	n := startPair(t, "light_client")
 	n.restoreAlpha()
-	lost, replacement := ir.Checkpoint{Ledger: alpha, Height: 9, Time: 1}, ir.Checkpoint{Ledger: alpha, Height: 9, Time: 2}
+	lost := ir.Checkpoint{Ledger: alpha, Height: 9, Time: 1}
+	replacement := ir.Checkpoint{Ledger: alpha, Height: 9, Time: 2}
 	body := lightclient.EncodeConflict(
 		lost, n.forgeCertificate(alpha, lost), replacement, n.forgeCertificate(alpha, replacement))
 	link := n.Registry.GetOutbound(alpha)[0].ID
@@ -491,7 +497,8 @@ func TestWaitingMessageOfTheBackupDoesNotExecuteAgain(t *testing.T) {
 	n.restoreAlpha()
 	n.World.RunFor(time.Minute)
 	if overview := n.getOverview(alpha); overview.Totals.Executed+overview.Applications[0].DeferredCount > 0 {
-		t.Errorf("alpha has %+v and %+v, expected no executed or deferred message", overview.Totals, overview.Applications)
+		t.Errorf("alpha has %+v and %+v, expected no executed or deferred message",
+			overview.Totals, overview.Applications)
 	}
 }
 
@@ -539,5 +546,66 @@ func TestBothEndsRestoredTogether(t *testing.T) {
 	n.World.RunFor(20 * time.Second)
 	if outbound, inbound := n.exchangeMessages(); min(outbound.Sequence, inbound.Sequence) <= ir.IncarnationSpan {
 		t.Errorf("the sequences are %d and %d, expected two of incarnation 1", outbound.Sequence, inbound.Sequence)
+	}
+}
+
+func TestClaimsOfLostBlocksAreNotChallenged(t *testing.T) {
+	n := startPair(t, "optimistic")
+	disks := n.backUpAlpha()
+	watchers := n.Registry.GetOutbound(alpha)[0].KeySets[optimistic.RoleWatcher].Members
+	for _, name := range watchers {
+		n.World.Crash(name)
+	}
+	n.saveMessage(alpha, "lost")
+	n.World.RunFor(time.Second)
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.waitUntil("beta has the revision", func() bool { return n.getOverview(beta).Revision == 1 })
+	for _, name := range watchers {
+		n.Start(name)
+	}
+	n.World.RunFor(10 * time.Second)
+	counters := n.getOverview(beta).Inbound[0].Status.Counters
+	if counters["claims"] != 1 || counters["challenges"] > 0 {
+		t.Errorf("the link from alpha has the counters %v, expected 1 claim and no challenge", counters)
+	}
+}
+
+func TestLeaderChangeDoesNotWaitForWitnesses(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
+	n.Start(n.GetLeader(alpha))
+	if !n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, 4*time.Second) {
+		t.Error("alpha has no leader 4 s of virtual time after the restart of one replica")
+	}
+}
+
+func TestWitnessCannotProlongTheWait(t *testing.T) {
+	n := startPair(t, "light_client")
+	for _, name := range n.listReplicas(beta) {
+		n.World.Start(name, func(env actor.Environment) actor.Actor { return &stallingWitness{pair: n, env: env} })
+	}
+	n.restartFrom(n.backUpAlpha())
+	start := n.World.Elapsed()
+	n.waitForLeader(alpha)
+	if waited := n.World.Elapsed() - start; waited < 10*time.Second || waited > 13*time.Second {
+		t.Errorf("alpha waited %s of virtual time, expected two timeouts of 5 s", waited)
+	}
+}
+
+// stallingWitness answers every query with a new transaction that the asking ledger admits.
+type stallingWitness struct {
+	pair *pair
+	env  actor.Environment
+}
+
+func (*stallingWitness) Start()            {}
+func (*stallingWitness) Disconnect(string) {}
+
+func (w *stallingWitness) Receive(from string, frame []byte) {
+	if clientwire.IsWitnessFrame(frame) {
+		items := [][]byte{w.pair.signSend(alpha, "stalling").Encode()}
+		w.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: items}.Encode())
 	}
 }

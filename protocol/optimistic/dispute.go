@@ -99,7 +99,8 @@ func (s *state) resolveHeight(certified ir.Checkpoint) *ir.Error {
 }
 
 func (s *state) removeProposer(lie claim, certified ir.Checkpoint) {
-	s.proposers[lie.proposer] = proposerState{generation: lie.generation + 1, removedBelow: uint64(s.link.Profile.GetUnfreezeCount()) + 1}
+	removedBelow := uint64(s.link.Profile.GetUnfreezeCount()) + 1
+	s.proposers[lie.proposer] = proposerState{generation: lie.generation + 1, removedBelow: removedBelow}
 	s.lastRemovalAt = s.link.Now
 	s.lieCount++
 	s.link.Report(ir.Errorf(ir.CodeClaimChallenged, "proposer %s is removed from the link: it claimed height %d with time %d and root %.16s, but %s certified time %d and root %.16s",

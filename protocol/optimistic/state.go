@@ -184,7 +184,8 @@ func (s *state) listClaims(first, last uint64) (claims []claim) {
 }
 
 func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
-	if checkpoint.Height <= s.passedHeight || checkpoint == s.delivered {
+	precedesRestore := checkpoint.GetIncarnation() < s.link.Profile.From.Incarnation
+	if checkpoint.Height <= s.passedHeight || checkpoint == s.delivered || precedesRestore {
 		return Status{State: StatePassed}
 	}
 	stored, ok := s.loadClaim(checkpoint)

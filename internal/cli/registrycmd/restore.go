@@ -82,7 +82,8 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })
 	}
 	return &cobra.Command{
-		Use: "losses LEDGER", Short: "List the sequences that a restored ledger's lost blocks may have saved or executed",
-		Args: cobra.ExactArgs(1), RunE: listLosses,
+		Use:   "losses LEDGER",
+		Short: "List the sequences that a restored ledger's lost blocks may have saved or executed",
+		Args:  cobra.ExactArgs(1), RunE: listLosses,
 	}
 }
