@@ -58,17 +58,15 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 	var refusal *ir.Error
 	err = ledger.ScanBlocks(log, func(block statemachine.Block) bool {
 		for _, encoded := range block.Transactions {
-			transaction, _ := ir.DecodeTransaction(encoded) // Admit refuses one that is malformed.
-			if _, isReport := transaction.(*ir.RefusalReport); isReport {
+			bindsNetwork, bindsLedger := classifyTransaction(encoded)
+			if !bindsNetwork {
 				continue
 			}
 			if err := machine.Admit(encoded, block.Time).Err; err != nil {
 				refusal = cmp.Or(refusal, err)
 				continue
 			}
-			// Every ledger of the network admits a revision, so only the later transactions can tell them apart.
-			_, isRevision := transaction.(*ir.RevisionTransaction)
-			keepsLog, isProved = true, !isRevision
+			keepsLog, isProved = true, bindsLedger
 			if isProved {
 				return false
 			}
@@ -80,4 +78,16 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 		err = fmt.Errorf("%w: this ledger refuses the transactions in its log: %w", storage.ErrForeign, refusal)
 	}
 	return keepsLog, err
+}
+
+// classifyTransaction reports whether only one network, and only one of its ledgers, admits a transaction.
+func classifyTransaction(encoded []byte) (bindsNetwork, bindsLedger bool) {
+	transaction, _ := ir.DecodeTransaction(encoded) // A malformed transaction binds neither.
+	switch transaction.(type) {
+	case *ir.ClientTransaction, *ir.Delivery, *ir.CursorTransaction, *ir.SkipTransaction, *ir.ProtocolTransaction:
+		return true, true
+	case *ir.RevisionTransaction:
+		return true, false
+	}
+	return false, false
 }
