@@ -71,7 +71,7 @@ func (s *server) identifyCaller(request *http.Request) (*caller, *ir.Error) {
 	if err != nil {
 		return nil, ir.AsError(err, ir.CodeUnauthorized)
 	}
-	if err := checkRevocation(identity, s.GetNewestRegistry()); err != nil {
+	if err := CheckRevocation(identity, s.GetNewestRegistry()); err != nil {
 		return nil, err
 	}
 	called, ok := findProcedure(request.URL.Path)
@@ -130,7 +130,8 @@ func (s *server) checkRole(ctx context.Context, c *caller) *ir.Error {
 	return err
 }
 
-func checkRevocation(identity keys.Identity, current *registry.Registry) *ir.Error {
+// CheckRevocation fails if current revokes identity or its certificate.
+func CheckRevocation(identity keys.Identity, current *registry.Registry) *ir.Error {
 	if identity.Kind == keys.KindProcess {
 		return identity.CheckGeneration(current.GetGeneration(identity.Name))
 	}
@@ -156,7 +157,7 @@ func (c *caller) authorize(machine statemachine.Machine) (inspect.Gateway, *ir.E
 	if err := gateway.CheckRollback(); err != nil && c.procedure.role == registry.ClientReader {
 		return nil, err
 	}
-	if err := checkRevocation(c.Identity, gateway.GetRegistry()); err != nil || c.Kind == keys.KindProcess {
+	if err := CheckRevocation(c.Identity, gateway.GetRegistry()); err != nil || c.Kind == keys.KindProcess {
 		return gateway, err
 	}
 	record := gateway.GetRegistry().GetClient(c.Name)

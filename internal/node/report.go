@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -47,7 +48,7 @@ func (r *reporter) countRefusal(submitter keys.Identity, code ir.Code) {
 // serveReport implements transport.Config.ServeClient. A refused client gets no report.
 func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func())) {
 	current := r.node.newest.Load()
-	if record := current.GetClient(client.Name); record == nil || record.Revoked {
+	if current.GetClient(client.Name) == nil || api.CheckRevocation(client, current) != nil {
 		return
 	}
 	report := probe.Report{Version: probe.Version}
