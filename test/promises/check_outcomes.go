@@ -12,13 +12,26 @@ func (c *checker) checkStatuses() {
 	c.report.Counts["statuses"] = len(c.Statuses)
 	c.report.Counts["entry_statuses"] = len(c.EntryStatuses)
 	for _, status := range slices.Concat(c.Statuses, c.EntryStatuses) {
+		c.checkDigest(status.Reference, "status", status.Digest)
 		switch {
+		case status.NeedsResolution:
+			c.failSend("outcome_unknown", status.Reference, "at %v it waited for an administrator", status.AnsweredAt)
 		case status.IsUnknown:
 			c.failSend("saved_yet_unknown", status.Reference, "a status at %v returned unknown_message", status.AnsweredAt)
 		case status.Verdict == "":
 			c.checkPending(status)
 		default:
 			c.checkTerminal(status)
+		}
+	}
+}
+
+// checkDigest requires an answer of the named kind to be about the message that was sent.
+func (c *checker) checkDigest(reference Reference, kind string, digest DigestPrefix) {
+	if _, send := c.getSend(reference); digest != 0 && send.Digest != 0 {
+		c.report.Counts["compared_digests"]++
+		if digest != send.Digest {
+			c.failSend("other_message", reference, "its %s has the digest %016x, expected %016x", kind, digest, send.Digest)
 		}
 	}
 }
@@ -73,6 +86,7 @@ func (c *checker) checkProof(proof ProofAnswer) {
 		c.failSend("proof_invalid", proof.Reference, "%s", proof.Error)
 		return
 	}
+	c.checkDigest(proof.Reference, "proof", proof.Digest)
 	_, send := c.getSend(proof.Reference)
 	if verdict := c.getVerdict(proof.Reference); proof.HasForeignID || proof.Verdict != verdict || len(proof.Hops) > 0 && proof.Checksum != send.Checksum {
 		c.failSend("proof_mismatch", proof.Reference, "the proof has another ID, message or verdict (%s, expected %s)", proof.Verdict, verdict)

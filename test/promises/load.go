@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -183,6 +184,7 @@ func (r *recorder) recordAnswer(reference Reference, id ir.MessageID, err error)
 	send.AnsweredAt = r.getElapsed()
 	send.Result = result
 	send.Sequence = id.Sequence
+	send.Digest = newDigestPrefix(cmp.Or(r.client.GetSentDigest(id), r.repeatClient.GetSentDigest(id)))
 	send.HasForeignID = id.Stream != flow.stream
 	flow.mutex.Unlock()
 	if result == ResultRefused {

@@ -127,6 +127,9 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 	if err == nil {
 		answer.State = string(status.State)
 		answer.Verdict = status.Verdict
+		var digest ir.Hash
+		_ = digest.UnmarshalText([]byte(status.Digest)) // A pruned digest is empty, and stays zero.
+		answer.Digest, answer.NeedsResolution = newDigestPrefix(digest), status.BlockedBy == client.BlockedByOperator
 		answer.IsExplained = status.At != "" && status.BlockedBy != "" && status.Reason != ""
 		answer.IsDestinationUnreachable = status.OutcomeUnknown && slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Destination)
 	}
@@ -168,6 +171,7 @@ func (r *recorder) verifyProof(proof *ir.Proof, id ir.MessageID) (ProofAnswer, e
 		return ProofAnswer{}, err
 	}
 	answer := ProofAnswer{HasForeignID: report.ID != id, Verdict: report.Outcome.Verdict.String()}
+	answer.Digest = newDigestPrefix(report.Digest)
 	if report.Packet == nil {
 		return answer, nil
 	}

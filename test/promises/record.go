@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -71,11 +72,20 @@ const (
 	ResultUnknownFate
 )
 
+// DigestPrefix is the first 64 bits of a message digest.
+type DigestPrefix uint64
+
+func newDigestPrefix(digest ir.Hash) DigestPrefix {
+	return DigestPrefix(binary.BigEndian.Uint64(digest[:]))
+}
+
 // Send is one message and its source's answer.
 type Send struct {
 	SentAt, AnsweredAt, Timeout time.Duration
 	// Sequence is the sequence of the returned ID.
 	Sequence uint64
+	// Digest is that of the send's result. Here and in the answers, 0 stands for none.
+	Digest DigestPrefix
 	// Checksum covers the sender, the channel name, the ordered flag and the payload.
 	Checksum uint32
 	// Channel numbers the flow's ordered channels from 1 on; 0 is unordered.
@@ -113,6 +123,9 @@ type StatusAnswer struct {
 	AskedAt, AnsweredAt time.Duration
 	// Verdict is empty for a pending message.
 	State, Verdict string
+	Digest         DigestPrefix
+	// NeedsResolution is set if the message waits for an administrator, because its outcome is unknown.
+	NeedsResolution bool
 	// IsUnknown is set for the error unknown_message.
 	IsUnknown bool
 	// IsExplained is set if a pending status has a location, a blocker and a reason.
@@ -128,6 +141,7 @@ type ProofAnswer struct {
 	Error        string
 	HasForeignID bool
 	Verdict      string
+	Digest       DigestPrefix
 	// Hops is empty for a status proof, which also has none of the following fields.
 	Hops                []ProofHop
 	Checksum            uint32

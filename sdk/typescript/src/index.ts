@@ -1,5 +1,6 @@
 // The client for Node.js, with the verifier.
 export { Client, type ClientOptions, type WriteOptions } from "./client/client.js";
+export type { MessageOptions } from "./client/digests.js";
 export { loadRegistry } from "./client/directory.js";
 export { UnknownFateError } from "./client/failover.js";
 export type { CallResult, InboxEntry, Outcome, Pending } from "./client/responses.js";

@@ -74,6 +74,28 @@ test("sends over four hops, follows the status and verifies both proof formats",
   assert.deepEqual(fromJson.hops, report.hops);
 });
 
+test("an outcome is reported only for its own digest, and by ID only while the source answers", OPTIONS, async () => {
+  const id = await client.send("bypass", { destination: "alpha", payload: "bound" });
+  await client.waitForOutcome(id);
+  const [digest, otherDigest] = [client.getSentDigest(id), "AB".repeat(32)];
+  const reader = await Client.open(directory, { requestTimeoutMs: 5000 });
+  try {
+    assert.equal((await reader.waitForOutcome(id)).verdict, "executed");
+    assert.equal((await client.getProof(id)).report.digest, digest);
+    await runCommand("down", "bypass");
+    await assert.rejects(reader.getStatus(id), { code: "unavailable" });
+    assert.equal((await reader.waitForOutcome(id, { digest })).verdict, "executed");
+    assert.equal((await client.getStatus(id)).state, "executed");
+    const other = await client.waitForOutcome(id, { digest: otherDigest });
+    assert.deepEqual([other.state, other.verdict], ["failed", "id_conflict"]);
+    assert.equal((await client.getProof(id, { digest: otherDigest })).report.verdict, "id_conflict");
+    await assert.rejects(client.getStatus(id, { digest: "" }), { code: "invalid_argument" });
+  } finally {
+    reader.close();
+    await runCommand("up", "bypass");
+  }
+});
+
 test("an idempotency key is shared with the command line", OPTIONS, async () => {
   const [message, options] = [{ destination: "hub", payload: "once" }, { idempotencyKey: "order-17" }];
   const id = await client.send("alpha", message, options);
@@ -224,7 +246,7 @@ test("a write without an answer has an unknown fate, and its repeat saves it onc
 });
 
 test("a replica's revoked certificate is refused, on an open connection and with an old bundle too", OPTIONS, async (context) => {
-  const [replica, unsentId] = ["bypass-r1", "alpha/bypass/inbox/999"];
+  const [replica, unsentId, digest] = ["bypass-r1", "alpha/bypass/inbox/999", "ab".repeat(32)];
   const oldBundle = await mkdtemp(join(tmpdir(), "hopgate-bundle-"));
   context.after(() => rm(oldBundle, { recursive: true }));
   for (const name of ["manifest.json", "clients"]) await cp(join(directory, name), join(oldBundle, name), { recursive: true });
@@ -246,15 +268,15 @@ test("a replica's revoked certificate is refused, on an open connection and with
   const { hostname, port } = new URL(`https://${client.registry.records.processes.get(replica)?.api_address ?? ""}`);
   await once(mock.listen(Number(port), hostname), "listening");
   const connected = await openClient(directory);
-  assert.equal((await connected.getStatus(unsentId)).state, "executed");
+  assert.equal((await connected.getStatus(unsentId, { digest })).state, "executed");
 
   await runCommand("certificate", "revoke", replica);
-  await assert.rejects((await openClient(directory)).getStatus(unsentId), { code: "unknown_message" });
-  await assert.rejects((await openClient(oldBundle)).getStatus(unsentId), { code: "unknown_message" });
+  await assert.rejects((await openClient(directory)).getStatus(unsentId, { digest }), { code: "unknown_message" });
+  await assert.rejects((await openClient(oldBundle)).getStatus(unsentId, { digest }), { code: "unknown_message" });
   await connected.refreshRegistry("alpha");
-  await assert.rejects(connected.getStatus(unsentId), { code: "unknown_message" });
+  await assert.rejects(connected.getStatus(unsentId, { digest }), { code: "unknown_message" });
 
   const renewedPem = await readFile(join(directory, "processes", replica, "tls.pem"));
   mock.setSecureContext({ cert: renewedPem, key: renewedPem });
-  assert.equal((await (await openClient(directory)).getStatus(unsentId)).state, "executed");
+  assert.equal((await (await openClient(directory)).getStatus(unsentId, { digest })).state, "executed");
 });

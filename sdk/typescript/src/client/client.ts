@@ -6,6 +6,7 @@ import type { Ledger } from "../verifier/records.js";
 import type { Registry } from "../verifier/registry.js";
 import { type Report, verifyProof } from "../verifier/verify.js";
 import { MAX_UINT, Writer } from "../verifier/wire.js";
+import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, ReplicaSet, type Timeouts } from "./failover.js";
@@ -25,6 +26,8 @@ import { createProducer, encodeCall, encodeSend, type Message, type Producer, si
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
+/** Times `failoverTimeoutMs`, how long a status waits for a ledger on the path. */
+const TRACE_TIMEOUT_FACTOR = 3;
 const REVISION_POLL_INTERVAL_MS = 30_000;
 const DISCOVERY_INTERVAL_MS = 1000;
 const DISCOVERY_BATCH_SIZE = 5;
@@ -51,6 +54,7 @@ export class Client {
   readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<unknown> }>();
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
+  readonly #sentDigests = new SentDigests();
 
   private constructor(
     registry: Registry,
@@ -188,6 +192,9 @@ export class Client {
     const { results = [] } = (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
     // After an error the producer's next sequence is uncertain, so only a success returns it.
     if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
+    for (const { sent = [], digests = [] } of results) {
+      for (const [index, id] of sent.entries()) this.#sentDigests.addMessage(id, digests[index]);
+    }
     return results.map(convertOperationResult);
   }
 
@@ -213,21 +220,55 @@ export class Client {
     return decodeBytes((await this.#read(ledger, "Query", { application, request: Buffer.from(request).toString("base64") })).response);
   }
 
-  /** Returns the outcome that the destination or the source reports. It rejects with `unknown_message` for an ID that was not saved. */
-  async getStatus(id: string): Promise<Outcome | Pending> {
-    const { source, destination } = parseEnds(id);
-    const arrival = await this.#read(destination, "GetDestinationStatus", { id }).catch(ignoreRetryable);
-    if (arrival?.verdict) return convertOutcome(arrival.verdict, arrival.result);
-    const { status } = await this.#read(source, "GetSourceStatus", { id });
-    const { verdict, expectedBy, noPath } = status;
-    if (verdict) return convertOutcome(verdict);
+  /** Returns the digest of one of the last 65,536 messages that this client saved. */
+  getSentDigest(id: string): string | undefined {
+    return this.#sentDigests.findMessage(id)?.digest;
+  }
+
+  async #readSource(query: MessageQuery): Promise<Responses["GetSourceStatus"]["status"]> {
+    const { status } = await this.#read(parseEnds(query.id).source, "GetSourceStatus", { id: query.id });
+    checkSourceDigest(query, status.digest);
+    return status;
+  }
+
+  /**
+   * Returns the destination's outcome for the message's digest, or the one with which the source settled it.
+   * It rejects with `unknown_message` for an ID that was not saved.
+   */
+  async getStatus(id: string, options: MessageOptions = {}): Promise<Outcome | Pending> {
+    return this.#readStatus(this.#sentDigests.createQuery(id, options));
+  }
+
+  /** Also sets a missing `query.digest` from the source, so that later reads stay with this message. */
+  async #readStatus(query: MessageQuery): Promise<Outcome | Pending> {
+    const { id } = query;
+    const { destination } = parseEnds(id);
+    const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreRetryable);
+    let status = query.digest === undefined ? await this.#readSource(query) : undefined;
+    query.digest ??= status?.digest;
+    const arrival = await readArrival();
+    // A source that has pruned the digest matched it when it settled.
+    const isMatched = query.digest !== undefined || (arrival?.verdict === status?.verdict && !status?.resolved);
+    if (isMatched && arrival?.verdict && arrival.verdict !== "outcome_unknown") {
+      return convertOutcome(arrival.verdict, arrival.result);
+    }
+    status ??= await this.#readSource(query);
+    const { verdict, expectedBy, noPath, resolved } = status;
+    if (verdict) return { ...convertOutcome(verdict), resolved };
+    if (status.needsResolution) {
+      const reason = "the destination cannot tell whether this message executed; it waits for `hopgate resolve`";
+      return { state: "pending", outcomeUnknown: true, late: true, blockedBy: "operator", reason };
+    }
     const { late, blockedBy, reason } = await explainPending(
       () => this.#registry,
       status,
-      arrival?.waitsFor ? { blockedBy: "channel_predecessor", reason: "waits for an earlier message of its ordered channel" } : undefined,
+      explainArrival(arrival),
       async (link, senderHeight) => {
         if (link.to === destination && !arrival) return undefined;
-        return this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreRetryable);
+        return Promise.race([
+          this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreRetryable),
+          sleep(TRACE_TIMEOUT_FACTOR * this.timeouts.failoverTimeoutMs, undefined, { ref: false }),
+        ]);
       },
     );
     const unknown = `the outcome is unknown because the destination ${destination} does not answer, and may already be decided`;
@@ -239,16 +280,25 @@ export class Client {
       reason: arrival ? reason : [unknown, reason].filter(Boolean).join("; "),
       expectedBy: expectedBy ? new Date(expectedBy) : undefined,
       waitsFor: arrival?.waitsFor ? BigInt(arrival.waitsFor) : undefined,
+      blockerId: arrival?.blockerSequence && id.replace(/\d+$/, arrival.blockerSequence),
       noPath,
     };
   }
 
-  /** Polls until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers. */
-  async waitForOutcome(id: string, { signal, onPending }: { signal?: AbortSignal; onPending?: (status: Pending) => void } = {}): Promise<Outcome> {
+  /**
+   * Polls until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers, and rejects with
+   * `outcome_unknown` for a message that waits for an administrator.
+   */
+  async waitForOutcome(
+    id: string,
+    { signal, onPending, digest }: MessageOptions & { signal?: AbortSignal; onPending?: (status: Pending) => void } = {},
+  ): Promise<Outcome> {
+    const query = this.#sentDigests.createQuery(id, { digest });
     for (let intervalMs = MIN_POLL_INTERVAL_MS; ; intervalMs = Math.min(intervalMs * 1.25, MAX_POLL_INTERVAL_MS)) {
       try {
-        const status = await this.getStatus(id);
+        const status = await this.#readStatus(query);
         if (status.state !== "pending") return status;
+        checkRule(status.blockedBy !== "operator", "outcome_unknown", `${id}: ${status.reason ?? ""}`);
         onPending?.(status);
       } catch (error) {
         if (!isRetryable(error)) throw error;
@@ -257,11 +307,30 @@ export class Client {
     }
   }
 
-  /** Fetches a decided message's proof, verifies that it is valid and about `id`, and returns its binary form with what it shows. */
-  async getProof(id: string): Promise<{ proof: Uint8Array; report: Report }> {
-    const proof = decodeBytes((await this.#read(parseEnds(id).destination, "GetProof", { id })).proof);
+  /** Returns the destination's proof, or the source's once the destination has pruned the digest. */
+  async #readProof(query: MessageQuery): Promise<Responses["GetProof"]> {
+    const { source, destination } = parseEnds(query.id);
+    const status = query.digest === undefined ? await this.#readSource(query) : undefined;
+    query.digest ??= status?.digest;
+    if (query.digest !== undefined || (!status?.resolved && status?.verdict !== "id_conflict")) {
+      try {
+        return await this.#read(destination, "GetProof", { id: query.id, digest: query.digest });
+      } catch (error) {
+        if (!(error instanceof HopgateError) || error.code !== "pruned") throw error;
+      }
+    }
+    const { digest } = status ?? (await this.#readSource(query));
+    return this.#read(source, "GetProof", { id: query.id, digest });
+  }
+
+  /** Fetches the proof of a message's outcome, verifies that it is valid and of that message, and returns both. */
+  async getProof(id: string, options: MessageOptions = {}): Promise<{ proof: Uint8Array; report: Report }> {
+    const query = this.#sentDigests.createQuery(id, options);
+    const proof = decodeBytes((await this.#readProof(query)).proof);
     const report = verifyProof(this.#registry, proof);
     checkRule(report.id === id, "wrong_endpoint", `the proof is of message ${report.id}, expected ${id}`);
+    const isSameDigest = report.digest === undefined || report.digest === (query.digest ?? report.digest);
+    checkRule(isSameDigest, "invalid_outcome", `the proof is of another message with the ID ${id}`);
     return { proof, report };
   }
 
@@ -283,6 +352,13 @@ export class Client {
   async commitInbox(ledger: string, cursor: bigint): Promise<void> {
     await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(checkCursor(cursor)).finish());
   }
+}
+
+/** Returns what a message that has reached its destination waits for there. */
+function explainArrival(arrival?: Responses["GetDestinationStatus"]): Pick<Pending, "blockedBy" | "reason"> | undefined {
+  if (arrival?.deferralReason) return { blockedBy: "application", reason: `deferred because ${arrival.deferralReason}` };
+  if (!arrival?.waitsFor) return undefined;
+  return { blockedBy: "channel_predecessor", reason: "waits for an earlier message of its ordered channel" };
 }
 
 function ignoreRetryable(error: unknown): undefined {

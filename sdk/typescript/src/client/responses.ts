@@ -5,6 +5,7 @@ import { getVerdictStatus, type Verdict } from "../verifier/values.js";
 interface RawOperationResult {
   error?: { code: string; detail?: string; hop?: number };
   sent?: string[];
+  digests?: string[];
   output?: string;
 }
 interface RawInboxEntry {
@@ -27,6 +28,9 @@ export interface RawAttempt {
 }
 interface RawSourceStatus {
   verdict?: Verdict;
+  digest?: string;
+  needsResolution?: boolean;
+  resolved?: boolean;
   header?: { deadline?: string };
   attempts?: RawAttempt[];
   expectedBy?: string;
@@ -40,7 +44,13 @@ export interface Responses {
   Submit: { results?: RawOperationResult[] };
   GetSourceStatus: { status: RawSourceStatus };
   FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string };
-  GetDestinationStatus: { verdict?: Verdict; result?: string; waitsFor?: string };
+  GetDestinationStatus: {
+    verdict?: Verdict | "outcome_unknown";
+    result?: string;
+    waitsFor?: string;
+    blockerSequence?: string;
+    deferralReason?: string;
+  };
   GetProof: { proof?: string };
   Query: { response?: string };
   FollowInbox: { entries?: RawInboxEntry[] };
@@ -68,11 +78,23 @@ export interface Outcome {
   state: "executed" | "failed";
   verdict: Verdict;
   result: Uint8Array;
+  /** Set if an administrator chose the verdict, because the outcome was unknown. */
+  resolved?: boolean;
 }
 
 /** What a pending message waits for. docs/api.md describes the values. */
 export type Blocker =
-  "finality" | "challenge_window" | "relay" | "link" | "ledger_unreachable" | "channel_predecessor" | "retry" | "no_path" | "deadline";
+  | "finality"
+  | "challenge_window"
+  | "relay"
+  | "link"
+  | "ledger_unreachable"
+  | "channel_predecessor"
+  | "retry"
+  | "no_path"
+  | "deadline"
+  | "application"
+  | "operator";
 
 /** A message without a known outcome. */
 export interface Pending {
@@ -88,6 +110,8 @@ export interface Pending {
   expectedBy?: Date;
   /** The channel sequence that an early ordered message waits for at its destination. */
   waitsFor?: bigint;
+  /** The ID of the message that holds up its ordered channel. */
+  blockerId?: string;
   /** Why the source has no allowed path for another attempt. */
   noPath?: string;
 }
