@@ -73,8 +73,7 @@ func TestForgedIDsFailGenuineMessagesUntilTheStreamIsAdvanced(t *testing.T) {
 	f.RotateKeys(0, f.Registry.Records().KeySets...)
 	f.Run(ir.Minute)
 
-	ordered := newHubSend("set:genuine")
-	ordered.Channel, ordered.Ordered = "orders", true
+	ordered := newOrderedHubSend("set:genuine")
 	id := f.alpha.Send(1, ordered)[0]
 	f.Settle(ir.Minute)
 	f.expectVerdict(ir.VerdictIDConflict, id)
@@ -139,7 +138,8 @@ func TestPrunedDigestLeavesTheOutcomeToAnAdministrator(t *testing.T) {
 	expectCode(t, f.executeAsUser(cancelled), ir.CodeUnauthorized)
 
 	later := f.alpha.Execute(&ir.AdvanceStream{Destination: hub, Application: "script", Next: 1001}, send)[1].Sent[0]
-	listed := f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 9, inspect.UnsettledFilter{NeedsResolutionOnly: true}, f.Now)
+	filter := inspect.UnsettledFilter{NeedsResolutionOnly: true}
+	listed := f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 9, filter, f.Now)
 	expectEqual(t, "the listed count", len(listed), 2)
 	executed := &ir.Resolve{ID: ids[1], Outcome: ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("checked")}}
 	for index, result := range f.alpha.Execute(cancelled, executed, cancelled) {
@@ -253,4 +253,69 @@ func TestAcknowledgementTakesLessThanAByteAMessage(t *testing.T) {
 	if t.Logf("%d bytes acknowledge %d messages", size, messageCount); size == 0 || size > messageCount/4 {
 		t.Fail()
 	}
+}
+
+func newOrderedHubSend(commands string) *ir.Send {
+	send := newHubSend(commands)
+	send.Channel, send.Ordered = "orders", true
+	return send
+}
+
+func TestForgedExecutionDoesNotReleaseTheSuccessorOfAGenuineMessage(t *testing.T) {
+	f := newFixture(t)
+	f.forgeHubMessages(1, 1, 0)
+	ids := f.alpha.Send(2, newOrderedHubSend("set:genuine"))
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictIDConflict, ids[0])
+	f.expectVerdict(ir.VerdictChannelClosed, ids[1])
+	f.expectKeys(hub, "genuine", "")
+}
+
+func TestSuccessorOfAnUnknownOutcomeFollowsTheResolution(t *testing.T) {
+	for _, verdict := range []ir.Verdict{ir.VerdictExecuted, ir.VerdictCancelled} {
+		t.Run(verdict.String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.forgeHubMessages(1, 1000+gateway.RetainedDigests, 0)
+			f.pruneHubDigests(1000)
+			advance := &ir.AdvanceStream{Destination: hub, Application: "script", Next: 1 << 20}
+			results := f.alpha.Execute(newOrderedHubSend(""), advance, newOrderedHubSend(""))
+			predecessor, successor := results[0].Sent[0], results[2].Sent[0]
+			f.waitForUnknownOutcome(predecessor)
+			f.Run(ir.Minute)
+			expectEqual(t, "the successor's verdict", f.getVerdict(successor), 0)
+			expectCode(t, f.alpha.Execute(&ir.Resolve{ID: predecessor, Outcome: ir.Outcome{Verdict: verdict}})[0].Err, "")
+			f.Settle(2 * ir.Minute)
+			f.expectVerdict(verdict, successor)
+		})
+	}
+}
+
+func TestForgedWaitingMessagesDoNotOutliveRevocation(t *testing.T) {
+	f := newFixture(t)
+	link := f.GetLink("alpha", "hub")
+	var packets []*ir.Packet
+	for sequence, predecessor := range []uint64{2: 1, 3: 2, 9: 1} {
+		header := ir.Header{
+			ID:     ir.MessageID{Stream: hubStream, Sequence: uint64(sequence)},
+			Sender: "admin", Channel: "orders", ChannelSequence: predecessor + 1, Deadline: f.Now.Add(ir.Hour),
+			Extension: ir.HeaderExtension{ApplicationVersion: 1, Predecessor: predecessor, PredecessorDigest: ir.Hash{1}},
+		}
+		if attempt := (ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(link.ID)}); predecessor > 0 {
+			packets = append(packets, ir.NewPacket(f.Registry.Network(), header.Append(nil), []byte("set:forged"), attempt))
+		}
+	}
+	f.deliverForged(link.ID, packets...)
+	f.RotateKeys(0, f.Registry.Records().KeySets...)
+	link.Filter = func(packet *ir.Packet) bool { return readHeader(packet).ID.Sequence > 1 }
+	results := f.alpha.Execute(repeatSend(3, newOrderedHubSend(""))...)
+	waiting := f.hub.GetDestinationStatus(results[1].Sent[0])
+	expectEqual(t, "the waiting digest", waiting.GetDigest(), packets[0].Digest)
+	expectEqual(t, "the genuine message's packet", waiting.Match(results[1].Digests[0]).Packet, nil)
+	f.Run(20 * ir.Second)
+	link.Filter = nil
+	f.Settle(2 * ir.Minute)
+	for _, result := range results {
+		f.expectVerdict(ir.VerdictExecuted, result.Sent...)
+	}
+	f.expectKeys(hub, "forged", "")
 }
