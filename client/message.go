@@ -100,7 +100,8 @@ func getSizeBound(operation ir.Operation) int {
 	case *ir.Send:
 		return fixedSize + len(operation.Payload) + (ir.MaxNameSize+1)*len(operation.Policy.Protocols) + 3*len(operation.Policy.ExcludedLedgers)
 	case *ir.Call:
-		return fixedSize + len(operation.Input)
+		// The calls of a transaction share its budget of work, so a batch has at most a few hundred.
+		return max(fixedSize+len(operation.Input), maxBatchBytes/256)
 	}
 	return fixedSize
 }

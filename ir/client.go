@@ -76,6 +76,16 @@ func (t *ClientTransaction) Encode() []byte {
 	return append(append(buffer, operations...), t.Signature[:]...)
 }
 
+// ReadClaimedSender returns the unverified Sender of an encoded client transaction, or "" for any other input.
+func ReadClaimedSender(encoded []byte) string {
+	reader := wire.NewReader(encoded)
+	if reader.Version(Version); reader.Uint() != uint64(transactionClient) {
+		return ""
+	}
+	ReadLedgerID(reader)
+	return ReadName(reader)
+}
+
 func readClientTransaction(reader *wire.Reader) *ClientTransaction {
 	t := &ClientTransaction{Ledger: ReadLedgerID(reader), Sender: ReadName(reader)}
 	copy(t.Producer[:], reader.Fixed(len(t.Producer)))

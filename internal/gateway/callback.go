@@ -53,7 +53,7 @@ func (g *Gateway) runCallback(call *callback) bool {
 	default:
 		g.state.Totals.CallbackErrors++
 		refusal := ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err)
-		g.logRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1})
+		g.logClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
 	}
 	return true
 }

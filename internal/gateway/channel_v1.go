@@ -228,7 +228,7 @@ func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) 
 		err = g.storeWaiting(stream, packet, &header, reason, g.state.Time)
 	}
 	if err != nil {
-		g.refusePacket(packet, header.ID, err)
+		g.refusePacket(packet, &header, err)
 	}
 }
 

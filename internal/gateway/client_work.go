@@ -14,6 +14,9 @@ const (
 	operationWork = 512
 	// transactionWork is the constant for a transaction's signature and its producer.
 	transactionWork = 8 << 10
+	// inputByteWork estimates the computation of a handler, which Apply cannot count, per byte of its
+	// call's input. It covers the decoding of JSON.
+	inputByteWork = 48
 	// maxTransactionWork bounds the operations of one transaction.
 	maxTransactionWork = maxHandlerWork
 	// pendingWorkSlack is the estimated work that a client may have in blocks that are final but not applied.
@@ -29,6 +32,19 @@ var (
 func estimateWork(size, itemCount int) int {
 	return transactionWork + size + itemCount*(operationWork+messageWork+keyWork)
 }
+
+// estimateComputation returns what the leader adds to estimateWork for the calls among operations.
+func estimateComputation(operations []ir.Operation) (work int) {
+	for _, operation := range operations {
+		if call, ok := operation.(*ir.Call); ok {
+			work += inputByteWork * len(call.Input)
+		}
+	}
+	return work
+}
+
+// GetSubmitter implements statemachine.Machine.
+func (*Gateway) GetSubmitter(transaction []byte) string { return ir.ReadClaimedSender(transaction) }
 
 func newClientOverloadError(client string) *ir.Error {
 	return ir.Errorf(ir.CodeOverloaded, "client %q has used its share of the ledger's work; retry later", client)
@@ -56,7 +72,9 @@ func (g *Gateway) checkClientLoad(client string, now ir.Time) *ir.Error {
 
 // applyWithinShare applies a client's transaction unless the client or the block has no budget left.
 // The refusal uses no producer sequence, so the client carries the transaction over to a later block.
-func (g *Gateway) applyWithinShare(transaction *ir.ClientTransaction, prepared *preparedTransaction) ([]byte, *ir.Error) {
+func (g *Gateway) applyWithinShare(
+	transaction *ir.ClientTransaction, prepared *preparedTransaction,
+) ([]byte, *ir.Error) {
 	defer g.work.setClass(g.work.setClass(workClients))
 	rate, client, now := &g.state.Shares.ExtraWork, transaction.Sender, g.state.Time
 	switch {
@@ -68,7 +86,8 @@ func (g *Gateway) applyWithinShare(transaction *ir.ClientTransaction, prepared *
 	start := g.work.getUsed()
 	response, err := g.applyClientTransaction(transaction, prepared.operationsHash, prepared.payloadHashes)
 	g.work.addWork(transactionWork + len(response))
-	if extra := g.work.getUsed() - start - prepared.estimatedWork; extra > 0 && !g.hasRulesV1() {
+	estimated := prepared.estimatedWork - estimateComputation(transaction.Operations)
+	if extra := g.work.getUsed() - start - estimated; extra > 0 && !g.hasRulesV1() {
 		rate.takeTokens(client, int64(extra), now, extraWorkRate)
 	}
 	return response, err

@@ -30,7 +30,7 @@ func (g *Gateway) tryDecision(stream *inStream, packet *ir.Packet, header *ir.He
 
 // tryExecution is tryDecision for a message that no rule fails or holds back.
 func (g *Gateway) tryExecution(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
-	if err := g.checkResultQuota(stream, header.ID.Sequence); err != nil {
+	if err := g.checkResultQuota(stream, header); err != nil {
 		return 0, err
 	}
 	if g.work.class == workExecution && g.work.isSpent() { // a loop over waiting messages checks its own budget

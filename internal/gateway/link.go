@@ -172,7 +172,7 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 			err = g.receivePacket(packet, &checked.header)
 		}
 		if err != nil {
-			g.refusePacket(packet, checked.header.ID, err)
+			g.refusePacket(packet, &checked.header, err)
 		}
 	}
 	return nil

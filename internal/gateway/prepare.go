@@ -118,7 +118,8 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 	prepared.decoded = decoded
 	switch transaction := decoded.(type) {
 	case *ir.ClientTransaction:
-		prepared.estimatedWork = estimateWork(len(encoded), len(transaction.Operations))
+		prepared.estimatedWork = estimateWork(len(encoded), len(transaction.Operations)) +
+			estimateComputation(transaction.Operations)
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
 		case transaction.Ledger != g.config.Ledger:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -41,8 +42,10 @@ type inStream struct {
 	Results sequenceSet
 	// ResultBytes is the size of those results, and ChannelCount the number of channelV1 records.
 	ResultBytes, ChannelCount uint64
-	Pending                   []*pendingAcknowledgement
-	Waiting                   waitingSets
+	// ResultShares has the senders' shares while ResultBytes is near its limit.
+	ResultShares share.Reserve `json:",omitzero"`
+	Pending      []*pendingAcknowledgement
+	Waiting      waitingSets
 	// EarlyBytes is the size of the packets that wait on a channelV1.
 	EarlyBytes uint64
 	// HighestDecided is the highest sequence with a verdict.
@@ -136,8 +139,11 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 
 // checkResultQuota says whether a message may execute and store a result. The source releases results
 // only up to its oldest unsettled message, so that one passes once every earlier result is released.
-func (g *Gateway) checkResultQuota(stream *inStream, sequence uint64) *ir.Error {
-	if stream.ResultBytes < g.limits.BacklogBytes || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
+func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
+	sequence, limit := header.ID.Sequence, g.limits.BacklogBytes
+	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
+		stream.ResultShares.Allows(g.getInboundOwner(header), resultOverhead, stream.ResultBytes, limit))
+	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of the stream's results are not settled, the limit is %d; the source will resend the message",
@@ -173,7 +179,12 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 	g.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
-		stream.ResultBytes += resultOverhead + uint64(len(outcome.Result))
+		size := resultOverhead + uint64(len(outcome.Result))
+		if !g.hasRulesV1() {
+			stream.ResultShares.Add(g.getInboundOwner(header), size, stream.ResultBytes, g.limits.BacklogBytes)
+		}
+		stream.ResultBytes += size
+		g.work.addWork(keyWork + len(outcome.Result))
 		g.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
 	}
 	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
@@ -219,6 +230,7 @@ func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
 		stream.Results.Remove(sequence)
 		key := getMessageKey(prefixResult, stream.Stream, sequence)
 		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
+		stream.ResultShares.Resize(stream.ResultBytes, g.limits.BacklogBytes)
 		g.store.Delete(key)
 	}
 }

@@ -10,6 +10,12 @@ import (
 // maxRefusals is the size of the refusal log's ring. The counters by code are never reset.
 const maxRefusals = 8192
 
+// The refusals that clients can cause at will enter the ring at refusalLogRate and cost refusalLogCost
+// each: a burst of an eighth of the ring, and then one per 10 s. The counters and the events have them all.
+const refusalLogCost = 10
+
+var refusalLogRate = rateLimit{perSecond: 1, burst: refusalLogCost * maxRefusals / 8}
+
 // isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
 func isLogged(transaction ir.Transaction, err *ir.Error) bool {
@@ -56,17 +62,43 @@ func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
 	return refusal
 }
 
-func (g *Gateway) refusePacket(packet *ir.Packet, id ir.MessageID, err *ir.Error) {
+// refusePacket logs the refusal of a packet, whose header has only its ID unless its chain is verified.
+func (g *Gateway) refusePacket(packet *ir.Packet, header *ir.Header, err *ir.Error) {
 	hops := packet.Hops()
-	g.logRefusal(ir.Refusal{Err: *err, Link: hops[len(hops)-1].Link, ID: id, Count: 1})
+	refusal := ir.Refusal{Err: *err, Link: hops[len(hops)-1].Link, ID: header.ID, Count: 1}
+	switch {
+	case err.Code != ir.CodeBacklogFull && err.Code != ir.CodeDuplicateMessage:
+		g.logRefusal(refusal)
+	case packet.GetNextLink() == 0:
+		g.logClientRefusal(refusal, g.getInboundOwner(header))
+	default:
+		g.logClientRefusal(refusal, g.registry.FormatLink(refusal.Link))
+	}
+}
+
+// logClientRefusal is logRefusal within the share of owner, so that it cannot push others out of the ring.
+func (g *Gateway) logClientRefusal(refusal ir.Refusal, owner string) {
+	rate, key := &g.state.Shares.Refusals, owner+" "+string(refusal.Err.Code)
+	if !rate.hasTokens(key, g.state.Time, refusalLogRate) {
+		g.countRefusal(&refusal)
+		return
+	}
+	if !g.hasRulesV1() {
+		rate.takeTokens(key, refusalLogCost, g.state.Time, refusalLogRate)
+	}
+	g.logRefusal(refusal)
+}
+
+func (g *Gateway) countRefusal(refusal *ir.Refusal) {
+	g.state.Refusals[refusal.Err.Code] += refusal.Count
+	g.emit(&event.Event{Kind: event.Refused, Refusal: refusal})
 }
 
 func (g *Gateway) logRefusal(refusal ir.Refusal) {
-	g.state.Refusals[refusal.Err.Code] += refusal.Count
 	if index := g.refusals.Append(refusal.Append(encodeFields(g.state.Height, uint64(g.state.Time)))); index > maxRefusals {
 		g.refusals.Release(index - maxRefusals + 1)
 	}
-	g.emit(&event.Event{Kind: event.Refused, Refusal: &refusal})
+	g.countRefusal(&refusal)
 }
 
 // GetRefusalBounds implements inspect.Gateway.

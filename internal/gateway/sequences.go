@@ -36,3 +36,17 @@ func (s *sequenceSet) list(first uint64, limit int) (sequences []uint64) {
 	}
 	return sequences
 }
+
+// removeRun removes first, which is in the set, with its consecutive successors, and returns the
+// sequence after them. It bisects, because one late message can precede billions of others.
+func (s *sequenceSet) removeRun(first uint64) (end uint64) {
+	end = first + 1
+	if s.Contains(end) {
+		firstRank := s.Rank(first)
+		end = searchQueueFromStart(end, s.Maximum()+1, func(sequence uint64) bool {
+			return s.Rank(sequence)-firstRank < sequence-first
+		})
+	}
+	s.RemoveRange(first, end)
+	return end
+}

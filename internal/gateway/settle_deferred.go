@@ -73,6 +73,6 @@ func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
 		stream.Matched = nil
 	}
 	if refusal != nil {
-		g.refusePacket(packet, readClaimedID(packet.Header), refusal)
+		g.refusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
 	}
 }

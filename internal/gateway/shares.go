@@ -20,6 +20,8 @@ type shares struct {
 	Sends, Retries, Timers, ExtraWork sharedRate `json:",omitzero"`
 	// RetryCredits has the retry tokens that each owner has earned by resends that settled.
 	RetryCredits share.Quota `json:",omitzero"`
+	// Refusals divides refusalLogRate.
+	Refusals sharedRate `json:",omitzero"`
 }
 
 // backlogShares counts the bytes of unsettled messages.
@@ -79,6 +81,15 @@ func (b *backlogShares) checkBytes(owner string, destination ir.LedgerID, size, 
 			owner, usedForDestination, share.Get(ownerLimit, used-usedForDestination))
 	}
 	return nil
+}
+
+// getInboundOwner returns who is charged for a verified message at its destination: its sender if that
+// is a known client, and otherwise its source. A source thus cannot invent owners to get more shares.
+func (g *Gateway) getInboundOwner(header *ir.Header) string {
+	if g.registry.GetClient(header.Sender) != nil {
+		return header.Sender
+	}
+	return "ledger/" + g.registry.GetLedgerName(header.ID.Source)
 }
 
 func (g *Gateway) getSendRate() rateLimit {

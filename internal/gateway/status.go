@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -48,66 +45,6 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		status.NoPath = group.NoPath.Detail
 	}
 	return status
-}
-
-func compareCursors(a, b inspect.UnsettledCursor) int {
-	return cmp.Or(cmp.Compare(a.Height, b.Height), a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
-}
-
-// ListUnsettled implements inspect.Gateway. It merges the groups, each of which is in cursor order.
-func (g *Gateway) ListUnsettled(
-	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
-) (statuses []inspect.SourceStatus) {
-	type head struct {
-		status inspect.SourceStatus
-		stream *outStream
-		group  *routeGroup
-	}
-	var heads []head
-	insertHead := func(stream *outStream, group *routeGroup, sequence uint64) {
-		status := g.describeUnsettled(stream, group, sequence)
-		if filter.OverdueOnly && !group.IsSettlement && status.OverdueAt >= now {
-			return
-		}
-		index, _ := slices.BinarySearchFunc(heads, status.Cursor, func(h head, cursor inspect.UnsettledCursor) int {
-			return compareCursors(h.status.Cursor, cursor)
-		})
-		heads = slices.Insert(heads, index, head{status: status, stream: stream, group: group})
-	}
-	for _, stream := range g.state.OutStreams {
-		if filter.Application != "" && stream.Stream.Application != filter.Application ||
-			filter.Destination != "" && g.registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
-			continue
-		}
-		for _, group := range stream.Groups {
-			if filter.NeedsResolutionOnly && !group.NeedsResolution {
-				continue
-			}
-			getSequence := func(rank uint64) uint64 {
-				sequence, err := group.Unsettled.Select(rank)
-				checkStored(err)
-				return sequence
-			}
-			count := group.Unsettled.GetCardinality()
-			if rank := searchQueue(0, count, func(rank uint64) bool {
-				id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
-				return after.Height == 0 || compareCursors(inspect.UnsettledCursor{
-					Height: g.loadMessage(stream, id.Sequence).first.Height,
-					ID:     id,
-				}, after) > 0
-			}); rank < count {
-				insertHead(stream, group, getSequence(rank))
-			}
-		}
-	}
-	for len(heads) > 0 && len(statuses) < limit {
-		oldest := heads[0]
-		statuses, heads = append(statuses, oldest.status), heads[1:]
-		for _, sequence := range oldest.group.Unsettled.list(oldest.status.Header.ID.Sequence+1, 1) {
-			insertHead(oldest.stream, oldest.group, sequence)
-		}
-	}
-	return statuses
 }
 
 // LocateDecision implements inspect.Gateway.

@@ -118,8 +118,8 @@ func (v *verdictSet) addUnknown(first, end uint64) {
 
 func (v *verdictSet) advanceWatermark() {
 	for {
-		if v.Above.CheckedRemove(v.Watermark + 1) {
-			v.Watermark++
+		if v.Above.Contains(v.Watermark + 1) {
+			v.Watermark = v.Above.removeRun(v.Watermark+1) - 1
 		} else if unknown := v.findUnknown(v.Watermark + 1); unknown != nil {
 			v.Watermark = unknown.End - 1
 		} else {

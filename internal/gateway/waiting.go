@@ -95,10 +95,7 @@ func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *s
 func (g *Gateway) storeWaiting(
 	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
 ) *ir.Error {
-	owner := header.Sender
-	if g.registry.GetClient(owner) == nil {
-		owner = "ledger/" + g.registry.GetLedgerName(header.ID.Source)
-	}
+	owner := g.getInboundOwner(header)
 	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
 	quota, limit := g.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
@@ -188,7 +185,7 @@ func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
 		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.state.Time)
 	}
 	if err != nil {
-		g.refusePacket(message.packet, message.header.ID, err)
+		g.refusePacket(message.packet, &message.header, err)
 	}
 	return true
 }

@@ -23,8 +23,8 @@ const (
 	maxEarlyShareCount = 256
 )
 
-// share is one member's signature.
-type share struct {
+// signatureShare is one member's signature.
+type signatureShare struct {
 	signer    *member
 	epoch     uint32
 	digest    ir.Hash
@@ -54,7 +54,7 @@ type publication struct {
 type certifier struct {
 	collections  []*collection
 	publications []*publication
-	earlyShares  []share
+	earlyShares  []signatureShare
 	// preferredSigners is the bitmap of the peers that completed the last certificate. Only they
 	// sign the next one, unless they are slow.
 	preferredSigners uint32
@@ -118,7 +118,7 @@ func (r *Replica) resetCertificate(c *collection) {
 func (r *Replica) startCollection(c *collection, isPushed bool) {
 	state := &r.certifier
 	state.collections = append(state.collections, c)
-	state.earlyShares = slices.DeleteFunc(state.earlyShares, func(early share) bool { return r.addShare(c, early) })
+	state.earlyShares = slices.DeleteFunc(state.earlyShares, func(early signatureShare) bool { return r.addShare(c, early) })
 	switch {
 	case c.isComplete():
 	case bits.OnesCount32(state.preferredSigners|c.certificate.Signers) < c.validators.Threshold:
@@ -149,7 +149,7 @@ func (r *Replica) askSigners(c *collection, signers uint32) {
 
 // addShare reports whether received belongs to c. Members are authenticated and trusted to run
 // this code, so only a member's first signature under a key is verified, to catch a wrong key.
-func (r *Replica) addShare(c *collection, received share) bool {
+func (r *Replica) addShare(c *collection, received signatureShare) bool {
 	signer := received.signer
 	if received.digest != c.digest || received.epoch != c.certificate.Epoch || signer.index >= len(c.validators.Keys) {
 		return false
@@ -169,7 +169,7 @@ func (r *Replica) addShare(c *collection, received share) bool {
 
 func (r *Replica) receiveSignature(peer *member, reader *wire.Reader) error {
 	state := &r.certifier
-	received := share{signer: peer, epoch: reader.Uint32(), digest: reader.Hash()}
+	received := signatureShare{signer: peer, epoch: reader.Uint32(), digest: reader.Hash()}
 	copy(received.signature[:], reader.Fixed(len(received.signature)))
 	isPushed := reader.Bool()
 	if err := reader.Finish(); err != nil {

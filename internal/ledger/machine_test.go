@@ -58,7 +58,14 @@ func (m *testMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.
 	if _, err := fmt.Fscanf(bytes.NewReader(transaction), "due in %d", &delay); err == nil {
 		return statemachine.Admission{Include: transaction, DueAt: blockTime.Add(delay)}
 	}
-	return statemachine.Admission{Include: transaction}
+	var work int
+	_, _ = fmt.Fscanf(bytes.NewReader(transaction), "work %d", &work) // any other transaction has none
+	return statemachine.Admission{Include: transaction, Work: work}
+}
+
+// GetSubmitter returns the text before the first "/", if there is one.
+func (m *testMachine) GetSubmitter(transaction []byte) string {
+	return string(transaction[:max(bytes.IndexByte(transaction, '/'), 0)])
 }
 
 func (m *testMachine) ResetAdmission(pending []statemachine.Block) {

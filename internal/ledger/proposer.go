@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -23,6 +24,9 @@ const maxDeferral = 250 * time.Millisecond
 type waiter struct {
 	position int
 	done     func(response []byte, err *ir.Error)
+	// The transaction counts size bytes against submitter until it is committed.
+	submitter string
+	size      uint64
 }
 
 func failWaiters(waiters []waiter, err *ir.Error) {
@@ -46,9 +50,9 @@ type proposal struct {
 type proposer struct {
 	// isActive is set on a leader that is current and has the quorum's time.
 	isActive bool
-	// transactions, size and waiters are the open block.
+	// transactions, size, work and waiters are the open block.
 	transactions [][]byte
-	size         int
+	size, work   int
 	waiters      []waiter
 	// deferredUntil is the monotonic time until which an open block of only deferrable transactions waits for others.
 	deferredUntil time.Duration
@@ -58,9 +62,10 @@ type proposer struct {
 	heldEntries []*pb.Entry
 	// nextReplicationAt is the monotonic time until which closed blocks are held.
 	nextReplicationAt time.Duration
-	// uncommittedBytes includes the open block.
-	uncommittedBytes int
-	lastBlockTime    ir.Time
+	// uncommittedBytes includes the open block. uncommittedShares has each client's part of it.
+	uncommittedBytes  int
+	uncommittedShares share.Quota
+	lastBlockTime     ir.Time
 	// nextBlockAt is the monotonic time before which only a full block is closed.
 	nextBlockAt time.Duration
 	// lastBlockAt is the monotonic time at which the last block was closed.
@@ -121,7 +126,9 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		// With slow disks, the late blocks are uncommitted and so not in the pipeline.
 		lag = max(lag, r.getQuorumTime()-p.proposals[0].finalAt)
 	}
-	if p.uncommittedBytes >= maxBytes || lag > maxLag {
+	submitter := r.machine.GetSubmitter(transaction)
+	if p.uncommittedBytes >= maxBytes || lag > maxLag ||
+		done != nil && !p.hasRoom(submitter, len(transaction), maxBytes) {
 		r.counters.OverloadRefusals++
 		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
 			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
@@ -134,11 +141,14 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		return admission.Err
 	}
 	size := getEncodedSize(admission.Include)
-	if p.size+size > maxBlockSize {
+	if p.size+size > maxBlockSize || p.work > 0 && p.work+admission.Work > statemachine.MaxBlockWork {
 		r.closeBlock()
 	}
 	if admission.Err == nil && done != nil {
-		p.waiters = append(p.waiters, waiter{position: len(p.transactions), done: done})
+		p.waiters = append(p.waiters, waiter{
+			position: len(p.transactions), done: done, submitter: submitter, size: uint64(size),
+		})
+		p.uncommittedShares.Add(submitter, uint64(size))
 	}
 	if !admission.IsDeferrable {
 		p.deferredUntil = 0
@@ -147,11 +157,32 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	}
 	p.transactions = append(p.transactions, admission.Include)
 	p.size += size
+	p.work += admission.Work
 	p.uncommittedBytes += size
 	if admission.DueAt != 0 {
 		r.advanceNextBlock(admission.DueAt)
 	}
 	return admission.Err
+}
+
+// hasRoom reports whether the share of submitter takes size more bytes. It always takes one transaction.
+// A transaction without a submitter has no share, and is left to Admit.
+func (p *proposer) hasRoom(submitter string, size, maxBytes int) bool {
+	used := p.uncommittedShares.Used[submitter]
+	return submitter == "" || used == 0 ||
+		share.Allows(uint64(maxBytes), uint64(p.uncommittedBytes), used, uint64(size))
+}
+
+// releaseUncommitted gives the bytes of a committed block back. It is idempotent.
+func (p *proposer) releaseUncommitted(committed *proposal) {
+	if committed.uncommittedBytes == 0 {
+		return
+	}
+	for _, waiting := range committed.waiters {
+		p.uncommittedShares.Release(waiting.submitter, waiting.size)
+	}
+	p.uncommittedBytes -= committed.uncommittedBytes
+	committed.uncommittedBytes = 0
 }
 
 // advanceProposer proposes a block if one is due, and sets the timer for the next one.
@@ -169,8 +200,7 @@ func (r *Replica) advanceProposer() {
 	}
 	for index := range p.proposals[:len(p.proposals)-len(p.heldEntries)] {
 		if proposed := &p.proposals[index]; proposed.position.index <= min(r.hardState.Commit, r.consensus.writtenIndex) {
-			p.uncommittedBytes -= proposed.uncommittedBytes
-			proposed.uncommittedBytes = 0
+			p.releaseUncommitted(proposed)
 		}
 	}
 	if r.getProposalDeadline() <= r.env.Elapsed() {
@@ -248,7 +278,7 @@ func (r *Replica) closeBlock() {
 	r.clock.hasUnsavedStep = false
 	clear(p.transactions)
 	p.transactions = p.transactions[:0]
-	p.size = 0
+	p.size, p.work = 0, 0
 	p.waiters = nil
 	p.lastBlockAt = r.env.Elapsed()
 	p.nextBlockAt = p.lastBlockAt + r.getBlockInterval()
@@ -287,7 +317,7 @@ func (p *proposer) takeWaiters(position logPosition) []waiter {
 	}
 	taken := p.proposals[0]
 	p.proposals[0], p.proposals = proposal{}, p.proposals[1:]
-	p.uncommittedBytes -= taken.uncommittedBytes
+	p.releaseUncommitted(&taken)
 	return taken.waiters
 }
 

@@ -75,6 +75,9 @@ type Machine interface {
 	// Admit screens a transaction on the leader, in the order in which it would enter the log. It
 	// changes only the leader's local view of the transactions that are not final yet.
 	Admit(transaction []byte, now ir.Time) Admission
+	// GetSubmitter returns the client that a transaction names, without checking it. Admit accepts
+	// the transaction only if that client has signed it.
+	GetSubmitter(transaction []byte) string
 	// ResetAdmission rebuilds that view on a new leader from the blocks that are in its log but
 	// not yet applied, oldest first. The leader calls it before the first Admit of its term.
 	ResetAdmission(pending []Block)

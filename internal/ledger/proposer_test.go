@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func TestBlocksAreSplitByTheirWork(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	leader := g.waitForLeader()
+	var results []*outcome
+	for index := range 6 {
+		results = append(results, g.submit(leader, fmt.Sprint("work ", statemachine.MaxBlockWork/2-index)))
+	}
+	for _, result := range results {
+		g.expectCode(result, "")
+	}
+	if len(g.blocks) != 4 {
+		t.Fatalf("%d blocks, expected one with 1 transaction, two with 2 and one with the last", len(g.blocks))
+	}
+}
+
+func TestClientAtItsShareOfUncommittedBytesLeavesRoom(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, func(config *Config) { config.MaxUncommittedBytes = 16 << 10 })
+	leader := g.waitForLeader()
+	for round := range 2 { // the second round needs the share back
+		var heavy []*outcome
+		for index := range 20 {
+			heavy = append(heavy, g.submit(leader, fmt.Sprint("heavy/", round, index, strings.Repeat("x", 1000))))
+		}
+		g.expectCode(g.submit(leader, fmt.Sprint("light/", round)), "")
+		g.expectCode(heavy[10], "")
+		g.expectCode(heavy[19], ir.CodeOverloaded)
+	}
+}
