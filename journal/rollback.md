@@ -43,6 +43,8 @@ stop an application with a fixed channel name for good.
   before the last four gaps in block time, and the wait for witnesses always leaves such a gap.
 - The guess that the wait precedes every new block was wrong. A deposed leader's uncommitted blocks are committed by the next election, before
   any evidence can be. The simulator showed reused IDs from them. Outcomes still bind digests, so none was false; the manual lists the limit.
+- A lagging replica that became leader counted a peer as running because it had not heard of its restart, and did not wait (one seed
+  in 1,600). A leader now counts only the peers that have responded in its term.
 - Restoring twice from one backup would start incarnation 1 twice, because the ledger installs the old revision by itself. A stop therefore
   ends only with an incarnation above that of its evidence.
 - Watchers challenged the claims of lost blocks after a restore. Claims of earlier incarnations now count as passed.

@@ -51,6 +51,7 @@ type followerState struct {
 	sentAt          time.Duration
 	sentCommit      uint64
 	silentTickCount int
+	hasResponded    bool
 	// confirmedAt is a monotonic time at which the follower had not voted in a later term, or 0.
 	confirmedAt time.Duration
 	// fenceIndex is the first entry created after the follower asked to recover, or 0.

@@ -47,15 +47,21 @@ type polledWitness struct {
 
 // recordRunningMembers notes the members' incarnations at a time when a leader has served.
 func (r *Replica) recordRunningMembers() {
+	if r.proposer.witnesses.isWaiting() {
+		return
+	}
 	for _, running := range r.members {
 		running.servingIncarnation = running.incarnation
 	}
 }
 
+// hasRunningMajority reports whether a majority has run since a leader served. A leader counts only the peers
+// that have responded in its term, because another may have restarted unnoticed.
 func (r *Replica) hasRunningMajority() bool {
 	runningCount := 0
 	for _, m := range r.members {
-		if m.incarnation != 0 && m.incarnation == m.servingIncarnation {
+		isKnown := r.leader != r.self || m == r.self || m.follower.hasResponded
+		if isKnown && m.incarnation != 0 && m.incarnation == m.servingIncarnation {
 			runningCount++
 		}
 	}
@@ -118,9 +124,13 @@ func (p *witnessPoll) sendQueries() {
 }
 
 // finishWait lets the leader serve once the witnesses have answered or timed out, and the
-// transactions of their answers are final.
+// transactions of their answers are final, or once a late peer completes a running majority.
 func (p *witnessPoll) finishWait() {
 	r := p.replica
+	if p.isBlocking && r.hasRunningMajority() {
+		p.isBlocking, p.timeoutAt, p.maxTimeoutAt = false, 0, 0
+		r.notifyWatchers()
+	}
 	isAnswerMissing := slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool { return !w.hasAnswered })
 	now := r.env.Elapsed()
 	if !p.isBlocking || p.pendingCount > 0 && now < p.maxTimeoutAt || isAnswerMissing && now < p.timeoutAt {

@@ -236,7 +236,11 @@ func TestRolledBackLedgerStopsAndIsRestored(t *testing.T) {
 			}
 			delayed := n.saveMessage(beta, "sent during the stop")
 			n.World.RunFor(10 * time.Second)
+			replacement, _ := n.GetGateway(alpha).GetCheckpoint(n.getOverview(alpha).Height)
 			n.restoreAlpha()
+			if _, isEndorsed := n.GetGateway(alpha).Endorse(replacement.Encode()); isEndorsed {
+				t.Error("the restored ledger endorses a block that has the height of a lost one")
+			}
 			if _, isEndorsed := n.GetGateway(alpha).Endorse(proof.GetStatement().Encode()); !isEndorsed {
 				t.Error("the restored ledger does not endorse a checkpoint from before the backup")
 			}
@@ -244,6 +248,11 @@ func TestRolledBackLedgerStopsAndIsRestored(t *testing.T) {
 				t.Errorf("the first sequence of incarnation 1 is %d", outbound.Sequence)
 			}
 			n.World.RunFor(time.Minute)
+			skipped := ir.MessageID{Stream: lostOutbound.Stream, Sequence: lostOutbound.Sequence + 1}
+			verdict := n.GetGateway(beta).GetDestinationStatus(skipped).Outcome.Verdict
+			if verdict != ir.VerdictUnknown {
+				t.Errorf("a skipped sequence has the verdict %d at the destination, so it can still execute", verdict)
+			}
 			overview, expected := n.getOverview(alpha), []inspect.SequenceRange{
 				{Stream: lostOutbound.Stream, First: lostOutbound.Sequence, Last: ir.IncarnationSpan},
 				{Stream: lostInbound.Stream, First: lostInbound.Sequence, Last: delayed.Sequence},
@@ -271,6 +280,21 @@ func TestRolledBackMajorityStops(t *testing.T) {
 	n.exchangeMessages()
 	n.restartFrom(disks)
 	n.World.Heal()
+	n.requireStop()
+}
+
+func TestLaggingLeaderCountsOnlyMembersThatAnswer(t *testing.T) {
+	n := startPair(t, "committee")
+	n.exchangeMessages()
+	replicas := n.listReplicas(alpha)
+	disks := n.copyDisks(replicas[:3]...)
+	n.exchangeMessages() // Only the two lagging replicas keep these blocks, so one of them leads.
+	n.World.Partition(replicas[:3], replicas[3:])
+	n.World.RunFor(5 * time.Second)
+	n.exchangeMessages()
+	n.restartFrom(disks)
+	n.World.Heal()
+	n.World.Partition(replicas[:1], replicas[3:]) // They do not learn of the third restart.
 	n.requireStop()
 }
 
@@ -311,7 +335,9 @@ func TestRollbackBeforeKeyRotationStops(t *testing.T) {
 func TestSecondRollbackNeedsAnotherIncarnation(t *testing.T) {
 	n := startPair(t, "light_client")
 	disks := n.backUpAlpha()
-	n.exchangeMessages()
+	for range 40 { // The relayer then has seen a greater height than incarnation 1 has blocks.
+		n.saveMessage(alpha, "lost")
+	}
 	for incarnation := ir.Incarnation(1); incarnation <= 2; incarnation++ {
 		n.restartFrom(disks)
 		n.requireStop()
