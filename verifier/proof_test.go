@@ -60,7 +60,11 @@ func TestReportDescribesEveryHop(t *testing.T) {
 func TestInvalidProofsNameTheRuleAndTheHop(t *testing.T) {
 	genesis := forgetest.New(t).Registry
 	for _, test := range forgetest.ListInvalidCases(t) {
-		_, err := verifyBinary(genesis, test.Proof.Encode())
+		known, err := genesis.ApplyAll(test.Known)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = verifyInput(known, test.Input)
 		if refusal := ir.AsError(err, ir.CodeInternal); refusal == nil || refusal.Code != test.Code || refusal.Hop != test.Hop {
 			t.Errorf("%s: got %v, expected %s at hop %d", test.Name, err, test.Code, test.Hop)
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 var shouldUpdate = flag.Bool("update", false, "regenerate testdata/vectors")
@@ -49,9 +52,17 @@ func TestVectors(t *testing.T) {
 	checkJSONVector(t, "manifest.json", n.Manifest)
 	var proofs []map[string]any
 	for _, test := range append(forgetest.ListValidCases(t), forgetest.ListInvalidCases(t)...) {
-		entry := map[string]any{"name": test.Name, "binary": test.Proof.Encode(), "valid": test.Code == ""}
+		entry := map[string]any{"name": test.Name, "valid": test.Code == ""}
+		if json.Valid(test.Input) {
+			entry["text"] = string(test.Input)
+		} else {
+			entry["binary"] = test.Input
+		}
+		if test.Known != nil {
+			entry["known"] = test.Known
+		}
 		if proofs = append(proofs, entry); test.Code != "" {
-			entry["code"], entry["hop"] = test.Code, test.Hop
+			entry["rule"], entry["code"], entry["hop"] = test.Rule, test.Code, test.Hop
 			continue
 		}
 		text, err := proofjson.Encode(n.Registry, test.Proof)
@@ -62,6 +73,56 @@ func TestVectors(t *testing.T) {
 		}
 	}
 	checkJSONVector(t, "proofs.json", proofs)
+}
+
+func verifyInput(trusted *registry.Registry, input []byte) (*verifier.Report, error) {
+	proof, err := proofjson.Parse(trusted, input)
+	if err != nil {
+		return nil, err
+	}
+	return verifier.VerifyProof(trusted, protocols, proof)
+}
+
+// TestPublishedVectors reads only the files. internal/crosscheck runs it without one rule at a time,
+// and reads the result from its message.
+func TestPublishedVectors(t *testing.T) {
+	t.Run("current", func(t *testing.T) { checkPublishedVectors(t, "../testdata/vectors") })
+	t.Run("version1", func(t *testing.T) { checkPublishedVectors(t, "../testdata/vectors/version1") })
+}
+
+func checkPublishedVectors(t *testing.T, directory string) {
+	n := forgetest.New(t)
+	contents, err := os.ReadFile(filepath.Join(directory, "proofs.json"))
+	n.Check(err)
+	var vectors []struct {
+		Name, Text, Code string
+		Binary           []byte
+		Known            [][]byte
+		Hop              int
+	}
+	n.Check(json.Unmarshal(contents, &vectors))
+	for _, vector := range vectors {
+		known, err := n.Registry.ApplyAll(vector.Known)
+		n.Check(err)
+		inputs, expected := [][]byte{append(vector.Binary, vector.Text...)}, fmt.Sprint(vector.Code, " ", vector.Hop)
+		if vector.Code == "" {
+			text, err := os.ReadFile(filepath.Join(directory, "json", vector.Name+".json"))
+			n.Check(err)
+			inputs, expected = append(inputs, text), "valid"
+		}
+		t.Run(vector.Name, func(t *testing.T) {
+			for _, input := range inputs {
+				_, err := verifyInput(known, input)
+				result := "valid"
+				if refusal := ir.AsError(err, ir.CodeInternal); refusal != nil {
+					result = fmt.Sprint(refusal.Code, " ", refusal.Hop)
+				}
+				if result != expected {
+					t.Errorf("the result is %q (%v), expected %q", result, err, expected)
+				}
+			}
+		})
+	}
 }
 
 func hashParts(tag byte, parts ...[]byte) []byte {

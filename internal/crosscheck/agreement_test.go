@@ -2,9 +2,7 @@ package crosscheck
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -32,16 +29,8 @@ type generator struct {
 	valid, invalid []forgetest.Case
 }
 
-// signRevisionBody returns body as a revision with genuine signatures, whatever it contains.
-func (g *generator) signRevisionBody(body []byte) []byte {
-	operators := &registry.KeySet{Active: 1, Epochs: []registry.Epoch{*g.network.Manifest.Operators}}
-	quorum, err := g.network.SignQuorum(operators, ir.HashForRole("operator", sha256.Sum256(body)))
-	g.network.Check(err)
-	quorum.Epoch = 0
-	return quorum.Append(wire.AppendBytes([]byte{registry.Version}, body))
-}
-
-// buildRevision returns a signed revision 1 that restates one record of each kind, with one edit.
+// buildRevision returns a signed revision 1, of either format version, that
+// restates one record of each kind, with one edit.
 func (g *generator) buildRevision() []byte {
 	all := g.network.Manifest.Records
 	keySet := drawElement(g.mutator, all.KeySets)
@@ -51,14 +40,18 @@ func (g *generator) buildRevision() []byte {
 	ledger.BlockInterval, ledger.RateLimit, ledger.RulesVersion, ledger.NoTransit, ledger.Limits = 1, 1, 1, true, ledger.Limits.WithDefaults()
 	ledger.SpreadTolerance = registry.MaxSpreadTolerance
 	policy := ir.Policy{Protocols: []string{"committee", "light_client", "optimistic"}, MinThreshold: 1, MaxHops: 4, ExcludedLedgers: []ir.LedgerID{9}}
-	body, err := json.Marshal(registry.Revision{Number: 1, Previous: g.network.Manifest.Network, Records: registry.Records{
+	body := g.network.EncodeWithEveryKey(g.network.NewRevision(registry.Records{
 		Operators: all.Operators, Ledgers: []registry.Ledger{ledger}, Links: []registry.Link{drawElement(g.mutator, all.Links)}, KeySets: []registry.KeySet{keySet},
 		Applications: []registry.Application{{Name: "inbox", Policy: policy, AllowedSources: []ir.LedgerID{1}}}, Clients: all.Clients, Processes: all.Processes[:1],
-	}})
+	}))
+	body, err := g.editJSON(body)
 	g.network.Check(err)
-	body, err = g.editJSON(body)
-	g.network.Check(err)
-	return g.signRevisionBody(body)
+	signed := g.network.SignRevisionV1(body)
+	if revision, err := registry.DecodeRevision(signed); err == nil && g.IntN(2) == 0 {
+		signed, err = g.network.Registry.SignRevision("", revision.Records, g.network.Keys)
+		g.network.Check(err)
+	}
+	return signed
 }
 
 func (g *generator) generateProof() []byte {
@@ -83,7 +76,7 @@ func (g *generator) generateProof() []byte {
 	case choice < 55:
 		return g.editProof(other, valid)
 	case choice < 70:
-		valid.Revisions = [][]byte{g.buildRevision()}
+		valid.Version, valid.Revisions = 1, [][]byte{g.buildRevision()}
 		return valid.Encode()
 	}
 	text, err = g.editJSON(text)
@@ -111,7 +104,8 @@ func isAgreement(encoded []byte, expected, actual string) bool {
 }
 
 func checkShard(t *testing.T, shard uint64) {
-	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), forgetest.ListValidCases(t), forgetest.ListInvalidCases(t)}
+	invalid := slices.DeleteFunc(forgetest.ListInvalidCases(t), func(c forgetest.Case) bool { return c.Proof == nil })
+	g := generator{mutator{rand.New(rand.NewPCG(*seed, shard))}, forgetest.New(t), forgetest.ListValidCases(t), invalid}
 	var input bytes.Buffer
 	proofs := make([][]byte, proofCount/shardCount)
 	for index := range proofs {

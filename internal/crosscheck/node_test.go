@@ -26,12 +26,17 @@ func skipUnless(t *testing.T, enabled bool, script string) {
 // runScript runs a compiled script of sdk/typescript/test and returns its standard output.
 func runScript(t *testing.T, name string, input io.Reader, arguments ...string) []byte {
 	t.Helper()
+	return runNode(t, filepath.Join("../../sdk/typescript/dist/test", name), input, arguments...)
+}
+
+func runNode(t *testing.T, scriptPath string, input io.Reader, arguments ...string) []byte {
+	t.Helper()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), "node", append([]string{filepath.Join("../../sdk/typescript/dist/test", name)}, arguments...)...)
+	command := exec.CommandContext(t.Context(), "node", append([]string{scriptPath}, arguments...)...)
 	command.Stdin, command.Stderr = input, &stderr
 	output, err := command.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%.20000s\n%s", name, err, output, &stderr)
+		t.Fatalf("%s: %v\n%.20000s\n%s", scriptPath, err, output, &stderr)
 	}
 	return output
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
@@ -32,11 +33,13 @@ func reverseBytes(input []byte) []byte {
 func (g *generator) signWithSmallOrderPoint(proof ir.Proof) []byte {
 	var ledger ir.LedgerID
 	if proof.Status != nil {
-		ledger = proof.Status.ID.Destination
+		ledger = proof.Status.GetSigner()
 	} else {
 		ledger = proof.Journey.Checkpoint.Ledger
 	}
-	keySeed := sha256.Sum256(fmt.Appendf(nil, "%s/%d/0", g.network.Registry.GetValidators(ledger).Name, proof.Certificate.Epoch))
+	contents, err := verifier.OpenProof(g.network.Registry, &proof)
+	g.network.Check(err)
+	keySeed := sha256.Sum256(fmt.Appendf(nil, "%s/%d/0", contents.Registry.GetValidators(ledger).Name, proof.Certificate.Epoch))
 	secret := sha512.Sum512(keySeed[:])
 	secret[0], secret[31] = secret[0]&248, secret[31]&63|64
 	point, err := hex.DecodeString(drawElement(g.mutator, smallOrderPoints))

@@ -2,6 +2,7 @@ package forgetest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge"
@@ -11,16 +12,40 @@ import (
 
 // Case is a proof for the network's manifest, with the expected result of its verification.
 type Case struct {
-	Name  string
+	Name string
+	// Proof is nil if Input is in the JSON form or does not decode.
 	Proof *ir.Proof
-	// Code is empty for a valid proof.
+	Input []byte
+	// Known are the signed revisions that the verifier has.
+	Known [][]byte
+	// Rule names the rule of docs/specification.md that refuses the proof. Like Code, it is empty for a valid one.
+	Rule string
 	Code ir.Code
 	// Hop is the 1-based hop that the refusal names, or 0.
 	Hop int
 }
 
-func (n *Network) proveStatus(verdict ir.Verdict) *ir.Proof {
-	proof, err := n.ProveStatus(ir.Status{ID: NewMessage(4).Header.ID, Verdict: verdict})
+func newCase(rule, name string, code ir.Code, hop int, proof *ir.Proof) Case {
+	return Case{Name: name, Proof: proof, Input: proof.Encode(), Rule: rule, Code: code, Hop: hop}
+}
+
+func (n *Network) proveExecution(hopCount int) *ir.Proof {
+	return n.proveChanged(hopCount, ir.VerdictExecuted, 0, nil)
+}
+
+// editProof returns proof after edit.
+func editProof(proof *ir.Proof, edit func(*ir.Proof)) *ir.Proof {
+	edit(proof)
+	return proof
+}
+
+// proveStatus proves verdict for the ID of NewMessage(4) after changes.
+func (n *Network) proveStatus(verdict ir.Verdict, changes ...func(*ir.Status)) *ir.Proof {
+	status := ir.Status{ID: NewMessage(4).Header.ID, Verdict: verdict}
+	for _, change := range changes {
+		change(&status)
+	}
+	proof, err := n.ProveStatus(status)
 	n.Check(err)
 	return proof
 }
@@ -33,6 +58,10 @@ func (n *Network) proveChanged(hopCount int, verdict ir.Verdict, delay ir.Durati
 	}
 	return n.Prove(n.Send(message), verdict, delay)
 }
+
+func setDigest(s *ir.Status) { s.Digest = ir.Hash{1} }
+
+func setBySource(s *ir.Status) { s.BySource = true }
 
 func setCancel(m *Message) { m.Attempt.Kind = ir.KindCancel }
 
@@ -47,7 +76,7 @@ func setPolicy(policy ir.Policy) func(*Message) { return func(m *Message) { m.He
 // ListValidCases returns proofs of every kind, path length and verdict, with and without revisions.
 func ListValidCases(tb testing.TB) (cases []Case) {
 	n := New(tb)
-	add := func(name string, proof *ir.Proof) { cases = append(cases, Case{Name: name, Proof: proof}) }
+	add := func(name string, proof *ir.Proof) { cases = append(cases, newCase("", name, "", 0, proof)) }
 	for hopCount := 1; hopCount <= ir.MaxHops; hopCount++ {
 		add(fmt.Sprintf("executed_%d_hops", hopCount), n.proveChanged(hopCount, ir.VerdictExecuted, 0, nil))
 	}
@@ -66,7 +95,16 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	add("cancelled", n.proveChanged(1, ir.VerdictCancelled, 0, setCancel))
 	add("policy_refused", n.proveChanged(1, ir.VerdictPolicyRefused, 0, nil))
 	add("channel_closed", n.proveChanged(1, ir.VerdictChannelClosed, 0, func(m *Message) { m.Header.ChannelSequence = 2 }))
+	add("application_version", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
+		m.Header.Extension.ApplicationVersion = 2
+	}))
+	add("predecessor", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
+		m.Header.ChannelSequence = 2
+		m.Header.Extension = ir.HeaderExtension{ApplicationVersion: 1, Predecessor: 6, PredecessorDigest: ir.Hash{6}}
+	}))
 	add("status", n.proveStatus(ir.VerdictExecuted))
+	add("status_with_digest", n.proveStatus(ir.VerdictIDConflict, setDigest))
+	add("status_by_source", n.proveStatus(ir.VerdictExecuted, setBySource))
 
 	traversal := n.Send(NewMessage(1))
 	n.Rotate(Deadline, "a-attestor")
@@ -79,95 +117,63 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	n = New(tb)
 	n.Rotate(0, "e-validator")
 	add("status_after_revision", n.proveStatus(ir.VerdictExpired))
+	return append(cases, listValidHistoryCases(tb)...)
+}
+
+// listValidHistoryCases returns proofs after each kind of change to the registry.
+func listValidHistoryCases(tb testing.TB) (cases []Case) {
+	add := func(name string, proof *ir.Proof) { cases = append(cases, newCase("", name, "", 0, proof)) }
+	n := New(tb)
+	n.Revise(n.NewClient("shop"))
+	add("after_added_client", n.proveExecution(1))
+	for range 2 {
+		n.Revise(n.NewHandover())
+		n.Rotate(Deadline, "a-attestor", "b-validator", "c-validator")
+	}
+	add("after_handovers", n.proveExecution(1))
+
+	n = New(tb)
+	// The last two roles are in one order as UTF-8 and in the other as UTF-16.
+	roles := map[string]string{"attestor": "a-attestor", "\uffee": "a-attestor", "\U00010000": "a-attestor"}
+	policy := ir.Policy{Protocols: []string{"committee"}, MinThreshold: 5, MaxHops: 1, ExcludedLedgers: []ir.LedgerID{2}}
+	n.Revise(registry.Records{
+		Ledgers: []registry.Ledger{{ID: 6, Name: "f", Validators: "e-validator", Relayers: []string{"relayer"}}},
+		Links: []registry.Link{
+			{ID: 10, Between: [2]ir.LedgerID{6, 1}, Protocol: "committee", KeySets: [2]map[string]string{nil, roles}},
+		},
+		Applications: []registry.Application{{Name: "other", Policy: policy}},
+	})
+	add("over_added_records", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
+		m.Header.ID.Destination, m.Header.ID.Application, m.Attempt.Path = 6, "other", ir.NewPath(11)
+	}))
+	add("whole_revisions", editProof(n.proveExecution(1), n.attachWholeRevisions))
+
+	n = New(tb)
+	all := n.Manifest.Records
+	add("every_registry_key", n.proveWithRevisions(n.SignRevisionV1(n.EncodeWithEveryKey(n.NewRevision(registry.Records{
+		Operators: all.Operators, Ledgers: all.Ledgers[:1], Links: all.Links[:1], KeySets: all.KeySets[:1],
+		Applications: all.Applications, Clients: all.Clients, Processes: all.Processes[:1],
+	})))))
+	n.ReviseV1(registry.Records{Applications: []registry.Application{{Name: "inbox", Policy: policy}}})
+	add("after_revision_of_version_1", n.proveExecution(1))
+	n.Revise(registry.Records{})
+	add("after_revisions_of_both_versions", n.proveExecution(1))
 	return cases
 }
 
-// ListInvalidCases returns proofs that each break one rule. The destination's validators certify
-// them, so that the rule itself has to refuse them.
+// ListInvalidCases returns proofs that each break one rule, and the proofs of forged deliveries. The
+// destination's validators certify them, so that the rule itself has to refuse them.
 func ListInvalidCases(tb testing.TB) []Case {
 	n := New(tb)
-	cases := []Case{
-		{"executed_after_deadline", n.proveChanged(1, ir.VerdictExecuted, 1, func(m *Message) {
-			m.Header.Deadline = Start + 100
-		}), ir.CodeInvalidOutcome, 0},
-		{"expired_at_deadline", n.proveChanged(1, ir.VerdictExpired, 0, func(m *Message) {
-			m.Header.Deadline = Start + 100
-		}), ir.CodeInvalidOutcome, 0},
-		{"executed_by_cancel", n.proveChanged(1, ir.VerdictExecuted, 0, setCancel), ir.CodeInvalidOutcome, 0},
-		{"executed_by_expire", n.proveChanged(2, ir.VerdictExecuted, 0, setSettlement(ir.KindExpire)), ir.CodeInvalidOutcome, 0},
-		{"cancelled_by_deliver", n.proveChanged(1, ir.VerdictCancelled, 0, nil), ir.CodeInvalidOutcome, 0},
-		{"policy_refused_by_cancel", n.proveChanged(1, ir.VerdictPolicyRefused, 0, setCancel), ir.CodeInvalidOutcome, 0},
-		{"unordered_channel_closed", n.proveChanged(1, ir.VerdictChannelClosed, 0, nil), ir.CodeInvalidOutcome, 0},
-		{"expired_acknowledgement", n.proveChanged(1, ir.VerdictExpired, ir.Hour, func(m *Message) {
-			m.Header.ID.Sequence, m.Attempt.Kind = 0, ir.KindAcknowledge
-		}), ir.CodeInvalidOutcome, 0},
-		{"decided_before_arrival", n.proveChanged(2, ir.VerdictExecuted, -1, nil), ir.CodeInvalidOutcome, 2},
-		{"deliver_over_settlement", n.proveChanged(2, ir.VerdictExecuted, 0, setSettlement(ir.KindDeliver)), ir.CodePolicyViolation, 0},
-		{"zero_attempt_number", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) { m.Attempt.Number = 0 }), ir.CodeMalformed, 0},
-		{"path_ends_elsewhere", n.proveChanged(2, ir.VerdictExecuted, 0, func(m *Message) {
-			m.Header.ID.Destination = 4
-		}), ir.CodeWrongEndpoint, 0},
-		{"path_with_loop", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
-			m.Attempt.Path = ir.NewPath(2, 4, 5)
-		}), ir.CodeBrokenChain, 3},
-		{"unknown_application", n.proveChanged(1, ir.VerdictExecuted, 0, func(m *Message) {
-			m.Header.ID.Application = "other"
-		}), ir.CodeUnknownApplication, 0},
-		{"policy_protocol", n.proveChanged(3, ir.VerdictExecuted, 0, setPolicy(ir.Policy{Protocols: []string{"committee", "light_client"}})), ir.CodePolicyViolation, 3},
-		{"policy_threshold", n.proveChanged(2, ir.VerdictExecuted, 0, setPolicy(ir.Policy{MinThreshold: 4})), ir.CodePolicyViolation, 2},
-		{"policy_hop_count", n.proveChanged(2, ir.VerdictExecuted, 0, setPolicy(ir.Policy{MaxHops: 1})), ir.CodePolicyViolation, 0},
-		{"policy_excluded_ledger", n.proveChanged(3, ir.VerdictExecuted, 0, setPolicy(ir.Policy{ExcludedLedgers: []ir.LedgerID{3}})), ir.CodePolicyViolation, 3},
-	}
-	traversal := n.Send(NewMessage(2))
-	foreign, err := n.ProveJourney(ir.Checkpoint{
-		Ledger: 2,
-		Height: 1,
-		Time:   traversal.ReceivedAt,
-	}, ir.Decision{Packet: traversal.Packets[0], Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})
-	n.Check(err)
-	downgraded := n.proveStatus(ir.VerdictExecuted)
-	flipped := n.proveStatus(ir.VerdictExecuted)
-	downgraded.Certificate = n.proveChanged(4, ir.VerdictExecuted, 0, nil).Certificate
-	flipped.Status.Verdict = ir.VerdictExpired
-	cases = append(cases, Case{Name: "outcome_of_other_ledger", Proof: foreign, Code: ir.CodeWrongEndpoint, Hop: 0},
-		Case{
-			Name:  "status_with_journey_certificate",
-			Proof: downgraded,
-			Code:  ir.CodeInvalidSignature,
-			Hop:   0,
-		}, Case{Name: "status_with_other_verdict", Proof: flipped, Code: ir.CodeInvalidSignature, Hop: 0})
-	return append(append(cases, listRevisedCases(tb)...), listAttackCases(n)...)
-}
-
-func listRevisedCases(tb testing.TB) []Case {
-	proveAfter := func(revise func(*Network)) *ir.Proof {
-		n := New(tb)
-		traversal := n.Send(NewMessage(2))
-		revise(n)
-		return n.Prove(traversal, ir.VerdictExecuted, 0)
-	}
-	addApplication := func(n *Network) { n.Revise(registry.Records{Applications: []registry.Application{{Name: "other"}}}) }
-	missing := proveAfter(addApplication)
-	unsigned := proveAfter(addApplication)
-	missing.Revisions = nil
-	unsigned.Revisions[0][len(unsigned.Revisions[0])-8] ^= 1
-	return []Case{
-		{"revoked_epoch", proveAfter(func(n *Network) { n.Rotate(0, "b-validator") }), ir.CodeInactiveProfile, 2},
-		{"ended_epoch", proveAfter(func(n *Network) { n.Rotate(Start+199, "a-attestor") }), ir.CodeInactiveProfile, 1},
-		{"removed_link", proveAfter(func(n *Network) {
-			link := *n.Registry.GetProfile(4).Link
-			link.Removed = true
-			n.Revise(registry.Records{Links: []registry.Link{link}})
-		}), ir.CodeInactiveProfile, 2},
-		{"application_policy", proveAfter(func(n *Network) {
-			n.Revise(registry.Records{Applications: []registry.Application{{Name: "inbox", Policy: ir.Policy{MinThreshold: 6}}}})
-		}), ir.CodePolicyViolation, 1},
-		{"missing_revision", missing, ir.CodeInvalidRevision, 0},
-		{"unsigned_revision", unsigned, ir.CodeUnauthorized, 0},
-	}
+	return slices.Concat(
+		listAttestationCases(tb), listRevisionCases(tb), listRecordCases(tb), listExcerptCases(tb), listForkCases(tb),
+		listAttemptCases(n), listHopCases(n), listPolicyCases(n), listOutcomeCases(n), listVerdictCases(n),
+		listStatusCases(n), listJSONCases(n), listAttackCases(n),
+	)
 }
 
 // listAttackCases returns forged deliveries as a destination that accepted them would prove them.
+// A forgery may break several rules, all of which rule P6 includes.
 func listAttackCases(n *Network) (cases []Case) {
 	material := n.NewMaterial(NewMessage(4))
 	for _, expected := range []struct {
@@ -190,7 +196,7 @@ func listAttackCases(n *Network) (cases []Case) {
 			Packets:    arrival.Packets,
 			ReceivedAt: receivedAt,
 		}, ir.VerdictExecuted, 0)
-		cases = append(cases, Case{Name: attack.Name, Proof: proof, Code: attack.Code, Hop: expected.hop})
+		cases = append(cases, newCase("P6", attack.Name, attack.Code, expected.hop, proof))
 	}
 	return cases
 }

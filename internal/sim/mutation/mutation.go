@@ -23,26 +23,40 @@ type Mutation struct {
 // Edit replaces the only occurrence of Old in the file at Path, which is relative to the module's root.
 type Edit struct{ Path, Old, New string }
 
-// WriteOverlay writes the mutated files and their overlay description to outputDirectory, and
-// returns the path of the description. It fails if the text of an edit does not occur exactly once.
-func (m Mutation) WriteOverlay(moduleRoot, outputDirectory string) (string, error) {
-	replacements := map[string]string{}
-	for index, edit := range m.Edits {
-		original := filepath.Join(moduleRoot, edit.Path)
-		input, isEdited := replacements[original]
-		if !isEdited {
-			input = original
+// EditSources returns the mutated contents of the files below moduleRoot by their paths. It fails if
+// the text of an edit does not occur exactly once.
+func (m Mutation) EditSources(moduleRoot string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, edit := range m.Edits {
+		path := filepath.Join(moduleRoot, edit.Path)
+		if _, isEdited := sources[path]; !isEdited {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			sources[path] = string(source)
 		}
-		source, err := os.ReadFile(input)
-		if err != nil {
-			return "", err
-		}
-		if count := strings.Count(string(source), edit.Old); count != 1 {
-			return "", fmt.Errorf("mutation %s: %s has %d occurrences of %q, expected 1; update the edit in internal/sim/mutation/catalog.go",
+		if count := strings.Count(sources[path], edit.Old); count != 1 {
+			return nil, fmt.Errorf("mutation %s: %s has %d occurrences of %q, expected 1; update the mutation's edit",
 				m.Name, edit.Path, count, edit.Old)
 		}
-		replacements[original] = filepath.Join(outputDirectory, fmt.Sprintf("%d.go", index))
-		if err := os.WriteFile(replacements[original], []byte(strings.Replace(string(source), edit.Old, edit.New, 1)), 0o600); err != nil {
+		sources[path] = strings.Replace(sources[path], edit.Old, edit.New, 1)
+	}
+	return sources, nil
+}
+
+// WriteOverlay writes the result of EditSources and its overlay description to outputDirectory, and
+// returns the path of the description.
+func (m Mutation) WriteOverlay(moduleRoot, outputDirectory string) (string, error) {
+	sources, err := m.EditSources(moduleRoot)
+	if err != nil {
+		return "", err
+	}
+	replacements := map[string]string{}
+	for original, source := range sources {
+		replacement := filepath.Join(outputDirectory, fmt.Sprintf("%d.go", len(replacements)))
+		replacements[original] = replacement
+		if err := os.WriteFile(replacement, []byte(source), 0o600); err != nil {
 			return "", err
 		}
 	}

@@ -1,5 +1,6 @@
 import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
+import type { Registry } from "../src/verifier/index.js";
 
 /** The repository's root, relative to the compiled tests. */
 const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
@@ -35,4 +36,9 @@ export function getVectorProof(name: string, directory = "."): Buffer {
   const vector = readVectors(directory).find((candidate) => candidate.name === name);
   if (!vector) throw new Error(`proofs.json has no vector ${name}`);
   return getVectorInput(vector);
+}
+
+/** Applies signed revisions in base64. */
+export function applyKnownRevisions(genesis: Registry, revisions: string[] = []): Registry {
+  return revisions.reduce((registry, signed) => registry.applyRevision(Buffer.from(signed, "base64")), genesis);
 }

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Registry, verifyProof } from "../src/verifier/index.js";
 import { decodeProof, openJourney } from "../src/verifier/proof.js";
-import { getVectorInput, getVectorProof, readVectorFile, readVectors } from "./fixtures.js";
+import { applyKnownRevisions, getVectorInput, getVectorProof, readVectorFile, readVectors } from "./fixtures.js";
 
 const genesis = Registry.parseManifest(readVectorFile("manifest.json"));
 
@@ -16,7 +16,7 @@ for (const directory of [".", "version1"])
     test(`vector ${directory}/${vector.name}`, () => {
       const binary = getVectorInput(vector);
       if (!vector.valid) {
-        const known = (vector.known ?? []).reduce((registry, signed) => registry.applyRevision(Buffer.from(signed, "base64")), genesis);
+        const known = applyKnownRevisions(genesis, vector.known);
         assert.throws(() => verifyProof(known, binary), { code: vector.code, hop: vector.hop ?? 0 });
         return;
       }

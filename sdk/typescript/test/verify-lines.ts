@@ -1,12 +1,14 @@
 // Verifies one base64 proof per line of standard input, and prints one result per line for internal/crosscheck.
+// Further fields of a line are the signed revisions that the verifier knows.
 import { createInterface } from "node:readline";
 import { HopgateError, Registry, verifyProof } from "../src/verifier/index.js";
-import { readVectorFile } from "./fixtures.js";
+import { applyKnownRevisions, readVectorFile } from "./fixtures.js";
 
 const genesis = Registry.parseManifest(readVectorFile("manifest.json"));
 for await (const line of createInterface({ input: process.stdin })) {
+  const [proof = "", ...revisions] = line.split(" ");
   try {
-    const report = verifyProof(genesis, Buffer.from(line, "base64"));
+    const report = verifyProof(applyKnownRevisions(genesis, revisions), Buffer.from(proof, "base64"));
     console.log(`valid ${report.kind} ${report.verdict} ${report.warnings.length}\t`);
   } catch (error) {
     if (!(error instanceof HopgateError)) throw error;
