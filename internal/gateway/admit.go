@@ -122,7 +122,8 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
 		case *ir.CheckpointTransaction:
 			if err = g.admitCheckpoint(transaction); err == nil {
-				return statemachine.Admission{Include: encoded, IsDeferrable: transaction.Checkpoint.Ledger != g.config.Ledger}
+				isOwn := transaction.Checkpoint.Ledger == g.config.Ledger
+				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
 			}
 		case *ir.StreamEndsTransaction:
 			err = g.checkStreamEnds(&transaction.StreamEnds)

@@ -44,7 +44,8 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	g.work = workMeter{class: workExecution, isUnlimited: g.hasRulesV1()}
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
-		events: event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time), decisions: g.block.decisions,
+		events:    event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time),
+		decisions: g.block.decisions,
 	}
 	if !g.hasRulesV1() { // an idle ledger has no other block that gives the producers' shares back
 		g.expireProducers()

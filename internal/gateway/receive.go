@@ -77,7 +77,8 @@ func (g *Gateway) openInStream(id ir.Stream) *inStream {
 func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 	stream := g.inStreams[id.Stream]
 	sequence := id.Sequence
-	if sequence > ir.IncarnationSpan && (stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
+	if sequence > ir.IncarnationSpan &&
+		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
 		sequence -= g.getSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
 	}
 	if sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
