@@ -35,6 +35,7 @@ var procedures = map[string]procedure{
 	MetricsPath:       {role: registry.ClientMonitor},
 	netdir.StatusPath: {role: registry.ClientMonitor},
 	ProfilePath:       {role: registry.ClientWriter},
+	netdir.ClockPath:  {role: registry.ClientWriter}, // Its handler refuses all but netdir.OperatorTool.
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,7 +15,8 @@ import (
 
 const pageTokenVersion = 1
 
-func getNow() ir.Time { return ir.Time(time.Now().UnixMilli()) }
+// getLedgerTime returns the time by which the ledger decides what is late. It runs on the actor.
+func (s *server) getLedgerTime() ir.Time { return s.Replica.GetStatus().QuorumTime }
 
 // parseID parses a message ID of which this ledger must be the source, or else the destination.
 func (s *server) parseID(gateway inspect.Gateway, text string, isSource bool) (ir.MessageID, *ir.Error) {
@@ -124,7 +124,7 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 		return gateway.ListUnsettled(after, limit, inspect.UnsettledFilter{
 			Destination: request.Msg.Destination, Application: request.Msg.Application, OverdueOnly: request.Msg.OverdueOnly,
 			NeedsResolutionOnly: request.Msg.NeedsResolutionOnly,
-		}, getNow()), nil
+		}, s.getLedgerTime()), nil
 	}, func(statuses []inspect.SourceStatus, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
 		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(statuses, converter{current}.convertSourceStatus)}
 		if len(statuses) == limit {
@@ -173,7 +173,7 @@ func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopg
 
 func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.GetOverviewRequest]) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Overview, *ir.Error) {
-		return gateway.GetOverview(getNow()), nil
+		return gateway.GetOverview(s.getLedgerTime()), nil
 	}, func(overview inspect.Overview, current *registry.Registry) *hopgatev1.GetOverviewResponse {
 		return converter{current}.convertOverview(s.Ledger, overview)
 	})
