@@ -64,7 +64,7 @@ func TestInvalidProofsNameTheRuleAndTheHop(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = verifyInput(known, test.Input)
+		err = verifyInput(known, test.Input)
 		if refusal := ir.AsError(err, ir.CodeInternal); refusal == nil || refusal.Code != test.Code || refusal.Hop != test.Hop {
 			t.Errorf("%s: got %v, expected %s at hop %d", test.Name, err, test.Code, test.Hop)
 		}

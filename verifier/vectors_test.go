@@ -75,12 +75,12 @@ func TestVectors(t *testing.T) {
 	checkJSONVector(t, "proofs.json", proofs)
 }
 
-func verifyInput(trusted *registry.Registry, input []byte) (*verifier.Report, error) {
+func verifyInput(trusted *registry.Registry, input []byte) error {
 	proof, err := proofjson.Parse(trusted, input)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = verifier.VerifyProof(trusted, protocols, proof)
 	}
-	return verifier.VerifyProof(trusted, protocols, proof)
+	return err
 }
 
 // TestPublishedVectors reads only the files. internal/crosscheck runs it without one rule at a time,
@@ -112,7 +112,7 @@ func checkPublishedVectors(t *testing.T, directory string) {
 		}
 		t.Run(vector.Name, func(t *testing.T) {
 			for _, input := range inputs {
-				_, err := verifyInput(known, input)
+				err := verifyInput(known, input)
 				result := "valid"
 				if refusal := ir.AsError(err, ir.CodeInternal); refusal != nil {
 					result = fmt.Sprint(refusal.Code, " ", refusal.Hop)

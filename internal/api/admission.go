@@ -138,7 +138,8 @@ func CheckRevocation(identity keys.Identity, current *registry.Registry) *ir.Err
 	switch record := current.GetClient(identity.Name); {
 	case record == nil:
 	case record.Revoked:
-		return ir.Errorf(ir.CodeUnauthorized, "client %q is revoked; use another client", identity.Name)
+		return ir.Errorf(ir.CodeUnauthorized,
+			"client %q is revoked; `hopgate client rotate` gives it new keys", identity.Name)
 	case identity.Generation < record.Generation:
 		return ir.Errorf(ir.CodeUnauthorized,
 			"the certificate of client %q was replaced; install its current bundle", identity.Name)

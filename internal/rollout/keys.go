@@ -141,7 +141,8 @@ func (o *Operator) AddClient(ctx context.Context, name string, role registry.Cli
 		return ir.Errorf(ir.CodeInvalidArgument, "client %v", err)
 	}
 	if slices.ContainsFunc(o.current.Records().Clients, func(client registry.Client) bool { return strings.EqualFold(client.Name, name) }) {
-		return ir.Errorf(ir.CodeInvalidArgument, "client %q exists or was revoked, and names are never reused; choose another name", name)
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"client %q exists; choose another name, or give it new keys with `hopgate client rotate`", name)
 	}
 	key := generateKey()
 	record := registry.Client{Name: name, Key: key.Public()}
