@@ -81,6 +81,7 @@ func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error
 	// The error is copied here, because the methods of the application's error type may panic too.
 	switch output, err = code(); {
 	case err == nil:
+		g.work.addWork(len(output))
 		return bytes.Clone(output), nil
 	case app.IsDeferral(err):
 		return nil, app.Deferf("%s", err.Error())
