@@ -77,7 +77,8 @@ func (c *Client) readDestination(
 	ctx context.Context, query messageQuery,
 ) (*hopgatev1.GetDestinationStatusResponse, error) {
 	request := &hopgatev1.GetDestinationStatusRequest{Id: query.text, Digest: query.digest}
-	return readForStatus(ctx, c, query.id.Destination, &c.hedges.destinationStatus, service.GetDestinationStatus, request)
+	return readForStatus(ctx, c, query.id.Destination, &c.hedges.destinationStatus, service.GetDestinationStatus,
+		request)
 }
 
 // hasDecided reports whether destination is the outcome of the message with query.digest.

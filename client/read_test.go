@@ -63,7 +63,8 @@ func (r namedReplica) GetDestinationStatus(ctx context.Context, _ *connect.Reque
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return connect.NewResponse(&hopgatev1.GetDestinationStatusResponse{Digest: ir.Hash{1}.String(), Verdict: ir.VerdictExecuted.String(), Result: []byte(r.name)}), nil
+	return connect.NewResponse(&hopgatev1.GetDestinationStatusResponse{Digest: ir.Hash{1}.String(),
+		Verdict: ir.VerdictExecuted.String(), Result: []byte(r.name)}), nil
 }
 
 // startNamedReplicas returns a client that never fails over after a timeout.

@@ -39,7 +39,8 @@ func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcom
 		return err
 	}
 	if outcome.Verdict == 0 || outcome.Verdict > ir.VerdictChannelClosed {
-		return ir.Errorf(ir.CodeInvalidArgument, "the verdict %s is not one that a destination decides", outcome.Verdict)
+		return ir.Errorf(ir.CodeInvalidArgument, "the verdict %s is not one that a destination decides",
+			outcome.Verdict)
 	}
 	if len(outcome.Result) > ir.MaxResultSize {
 		return ir.Errorf(ir.CodeTooLarge, "result has %d bytes, the limit is %d", len(outcome.Result), ir.MaxResultSize)

@@ -104,7 +104,8 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		}
 	}
 	query.digest = cmp.Or(query.digest, source.GetDigest())
-	if query.digest == "" && source.GetVerdict() != "" && source.Verdict == destination.GetVerdict() && !source.Resolved {
+	if query.digest == "" && source.GetVerdict() != "" && source.Verdict == destination.GetVerdict() &&
+		!source.Resolved {
 		query.digest = destination.Digest // the source matched it before it pruned its own
 	}
 	isSameMessage := destination.GetDigest() == query.digest

@@ -167,7 +167,8 @@ func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse)
 
 // convertSourceStatus returns the status as far as the source knows it.
 func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
-	status := &Status{ID: source.Id, State: StatePending, Digest: source.Digest, Resolved: source.Resolved, Hops: []Hop{}}
+	status := &Status{ID: source.Id, State: StatePending, Digest: source.Digest, Resolved: source.Resolved,
+		Hops: []Hop{}}
 	if source.Verdict != "" {
 		status.setVerdict(source.Verdict, nil)
 		return status
@@ -183,7 +184,8 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 		}
 	}
 	if source.NeedsResolution {
-		status.OutcomeUnknown, status.Late, status.BlockedBy, status.ExpectedBy = true, true, BlockedByOperator, time.Time{}
+		status.OutcomeUnknown, status.Late = true, true
+		status.BlockedBy, status.ExpectedBy = BlockedByOperator, time.Time{}
 		status.Reason = "the destination cannot tell whether this message executed, and will not execute it now; " +
 			"an administrator checks the application there and runs `hopgate resolve`"
 	}

@@ -117,14 +117,16 @@ func TestQuorumKeepsSignaturesInMemberOrder(t *testing.T) {
 func TestAcknowledgementBounds(t *testing.T) {
 	failed := ir.Outcome{Verdict: ir.VerdictExpired, Result: []byte{}}
 	ranges := []ir.OutcomeRange{{First: 1, Count: ir.MaxAcknowledged - 1, Outcome: failed}, {First: 1 << 60, Count: 1, Outcome: failed}}
-	if decoded, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1(ranges)); err != nil || !reflect.DeepEqual(decoded, ranges) {
+	if decoded, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1(ranges)); err != nil ||
+		!reflect.DeepEqual(decoded, ranges) {
 		t.Fatalf("decoded %v, %v", decoded, err)
 	}
 	for name, second := range map[string]ir.OutcomeRange{
 		"too many": {First: 1 << 60, Count: 2}, "overlap": {First: 5, Count: 1}, "overflow": {First: math.MaxUint64, Count: 1},
 	} {
 		second.Outcome = failed
-		if _, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1([]ir.OutcomeRange{ranges[0], second})); err == nil {
+		if _, err := ir.DecodeAcknowledgementV1(ir.EncodeAcknowledgementV1([]ir.OutcomeRange{ranges[0],
+			second})); err == nil {
 			t.Errorf("%s: the acknowledgement decodes", name)
 		}
 	}
@@ -201,7 +203,8 @@ func FuzzDecodeQuorum(f *testing.F) {
 func FuzzDecodeAcknowledgement(f *testing.F) {
 	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("r")}
 	fuzzCodec(f, newCodec(ir.DecodeAcknowledgementV1, ir.EncodeAcknowledgementV1),
-		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 3, Outcome: outcome}, {First: 1 << 40, Count: 1, Outcome: outcome}}))
+		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 3, Outcome: outcome},
+			{First: 1 << 40, Count: 1, Outcome: outcome}}))
 }
 
 func FuzzDecodeResponse(f *testing.F) {

@@ -36,7 +36,8 @@ func TestValidHistoriesAreClean(t *testing.T) {
 				}
 			}
 			s.sends[129].ID, s.observations[129].ID = skipped.ID, skipped.ID
-			advanced := &entry{Event: event.Event{Kind: event.Advanced, ID: skipped.ID}, ledger: alpha, time: skipped.time}
+			advanced := &entry{Event: event.Event{Kind: event.Advanced, ID: skipped.ID}, ledger: alpha,
+				time: skipped.time}
 			s.entries = slices.Insert(s.entries, slices.Index(s.entries, skipped), advanced)
 		},
 		"resolved without a decision": func(s *scenario) {
@@ -130,9 +131,13 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 			s.findDecision(3).Message.Payload[0]++
 			s.findEntry(event.Settled, alpha, 3).Verdict = ir.VerdictIDConflict
 		}},
-		{audit.RuleFalseConflict, func(s *scenario) { s.findEntry(event.Settled, alpha, 3).Verdict = ir.VerdictIDConflict }},
+		{audit.RuleFalseConflict, func(s *scenario) {
+			s.findEntry(event.Settled, alpha, 3).Verdict = ir.VerdictIDConflict
+		}},
 		{audit.RuleFalseConflict, func(s *scenario) { s.observations[2].Verdict = ir.VerdictIDConflict }},
-		{audit.RuleOutcomeUnknown, func(s *scenario) { s.findEntry(event.Settled, alpha, 3).Kind = event.OutcomeUnknown }},
+		{audit.RuleOutcomeUnknown, func(s *scenario) {
+			s.findEntry(event.Settled, alpha, 3).Kind = event.OutcomeUnknown
+		}},
 		{audit.RuleOutcomeWithoutDecision, func(s *scenario) { s.removeEntries(s.findDecision(3)) }},
 		{audit.RuleExpiredBeforeDeadline, func(s *scenario) { s.setVerdict(3, ir.VerdictExpired) }},
 		{audit.RuleExecutedAfterDeadline, func(s *scenario) { s.findDecision(3).time += ir.Time(ir.DefaultTimeout) }},

@@ -34,7 +34,8 @@ func expectCommandResult(t *testing.T, network *testnet.Network, commandLine str
 	output := result.Stdout + result.Stderr
 	isMissing := func(text string) bool { return !strings.Contains(output, text) }
 	if result.ExitCode != exitCode || slices.ContainsFunc(texts, isMissing) {
-		t.Fatalf("hopgate %s exited with %d, expected %d and %q:\n%s", commandLine, result.ExitCode, exitCode, texts, output)
+		t.Fatalf("hopgate %s exited with %d, expected %d and %q:\n%s", commandLine, result.ExitCode, exitCode, texts,
+			output)
 	}
 }
 
@@ -48,7 +49,8 @@ func waitForCommandOutput(t *testing.T, network *testnet.Network, commandLine, t
 func expectProvenVerdict(t *testing.T, network *testnet.Network, id string, texts ...string) {
 	t.Helper()
 	path := testnet.WriteFile(t, "proof.json", network.MustRun("proof", id))
-	expectCommandResult(t, network, "--json verify "+path+" --manifest "+network.Directory.GetManifestPath(), 0, texts...)
+	expectCommandResult(t, network, "--json verify "+path+" --manifest "+network.Directory.GetManifestPath(), 0,
+		texts...)
 }
 
 // decideFutureIDs makes b decide a's first count inbox messages with the keys of the test network's
@@ -162,7 +164,8 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	network.MustRun("down", "a")
 	copyReplicaData(t, network, network.Directory.GetDataDirectory, getBackup)
 	network.MustRun("up", "a")
-	lost := testnet.RunJSON[client.Status](network, "send", "--from", "a", "--to", "b", "--payload", "lost", "--wait")[0]
+	lost := testnet.RunJSON[client.Status](network, "send", "--from", "a", "--to", "b", "--payload", "lost",
+		"--wait")[0]
 	network.MustRun("down")
 	copyReplicaData(t, network, getBackup, network.Directory.GetDataDirectory)
 	network.MustRun("up", "a")
@@ -183,7 +186,8 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	if err := send.Wait(); err == nil || !strings.Contains(output.String(), "id_conflict") {
 		t.Fatalf("the send of a message that never ran ended with %v:\n%s", err, &output)
 	}
-	if status := network.Run("status", lost.ID); status.ExitCode == 0 && !strings.Contains(status.Stdout, "id_conflict") {
+	if status := network.Run("status", lost.ID); status.ExitCode == 0 &&
+		!strings.Contains(status.Stdout, "id_conflict") {
 		t.Errorf("the status by ID alone is:\n%s", status.Stdout)
 	}
 

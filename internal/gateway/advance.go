@@ -55,7 +55,8 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may advance a stream")
 	case advance.Destination == g.config.Ledger || g.registry.GetLedger(advance.Destination) == nil:
-		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination, g.ledger.Name)
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination,
+			g.ledger.Name)
 	case advance.Next > maxAdvancedSequence:
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
 			advance.Next, uint64(maxAdvancedSequence))

@@ -147,7 +147,8 @@ func TestPrunedDigestLeavesTheOutcomeToAnAdministrator(t *testing.T) {
 	}
 	f.Settle(ir.Minute)
 	f.expectVerdict(ir.VerdictExecuted, later)
-	f.expectKeys(alpha, "outcome", "outcome/hub/1=cancelled:;outcome/hub/1001=executed:;outcome/hub/2=executed:checked;")
+	f.expectKeys(alpha, "outcome",
+		"outcome/hub/1=cancelled:;outcome/hub/1001=executed:;outcome/hub/2=executed:checked;")
 	expectEqual(t, "IsResolved", f.getSourceStatus(ids[1]).IsResolved, true)
 	f.expectEndorsed(ir.Status{ID: ids[1], Verdict: ir.VerdictExecuted, BySource: true}, false)
 	expectEqual(t, "the backlog", f.alpha.GetOverview(f.Now).BacklogBytes, 0)
@@ -157,7 +158,9 @@ func TestResultReleasedByAForgedWatermarkIsNotReportedAsEmpty(t *testing.T) {
 	for name, delay := range map[string]ir.Duration{"before the acknowledgement": 0, "after its loss": 3 * ir.Second} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.GetLink("hub", "alpha").Filter = func(packet *ir.Packet) bool { return delay == 0 || packet.Attempt.Number > 1 }
+			f.GetLink("hub", "alpha").Filter = func(packet *ir.Packet) bool {
+				return delay == 0 || packet.Attempt.Number > 1
+			}
 			f.alpha.Send(1, newHubSend(""))
 			f.Settle(ir.Minute) // the next acknowledgement is a whole interval away
 			ids := f.alpha.Send(2, newHubSend("return:result"))
@@ -283,7 +286,8 @@ func TestSuccessorOfAnUnknownOutcomeFollowsTheResolution(t *testing.T) {
 			f.waitForUnknownOutcome(predecessor)
 			f.Run(ir.Minute)
 			expectEqual(t, "the successor's verdict", f.getVerdict(successor), 0)
-			expectCode(t, f.alpha.Execute(&ir.Resolve{ID: predecessor, Outcome: ir.Outcome{Verdict: verdict}})[0].Err, "")
+			expectCode(t, f.alpha.Execute(&ir.Resolve{ID: predecessor, Outcome: ir.Outcome{Verdict: verdict}})[0].Err,
+				"")
 			f.Settle(2 * ir.Minute)
 			f.expectVerdict(verdict, successor)
 		})
@@ -298,10 +302,12 @@ func TestForgedWaitingMessagesDoNotOutliveRevocation(t *testing.T) {
 		header := ir.Header{
 			ID:     ir.MessageID{Stream: hubStream, Sequence: uint64(sequence)},
 			Sender: "admin", Channel: "orders", ChannelSequence: predecessor + 1, Deadline: f.Now.Add(ir.Hour),
-			Extension: ir.HeaderExtension{ApplicationVersion: 1, Predecessor: predecessor, PredecessorDigest: ir.Hash{1}},
+			Extension: ir.HeaderExtension{ApplicationVersion: 1, Predecessor: predecessor,
+				PredecessorDigest: ir.Hash{1}},
 		}
 		if attempt := (ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(link.ID)}); predecessor > 0 {
-			packets = append(packets, ir.NewPacket(f.Registry.Network(), header.Append(nil), []byte("set:forged"), attempt))
+			packets = append(packets,
+				ir.NewPacket(f.Registry.Network(), header.Append(nil), []byte("set:forged"), attempt))
 		}
 	}
 	f.deliverForged(link.ID, packets...)

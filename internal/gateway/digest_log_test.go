@@ -36,8 +36,10 @@ func TestDigestLogRetainsEveryOrderAndReleasesAll(t *testing.T) {
 		for _, released := range []uint64{0, count} {
 			log.release(retainedDigests + released)
 			for sequence := released + 2; sequence <= 2*count; sequence += 2 {
-				if _, hasOdd := log.get(sequence + 1); hasOdd || log.findRecord(sequence) != newTestDigestRecord(sequence) {
-					t.Fatalf("%s: sequence %d or the next has the wrong record after a release to %d", name, sequence, released)
+				if _, hasOdd := log.get(sequence + 1); hasOdd ||
+					log.findRecord(sequence) != newTestDigestRecord(sequence) {
+					t.Fatalf("%s: sequence %d or the next has the wrong record after a release to %d", name, sequence,
+						released)
 				}
 			}
 		}

@@ -12,7 +12,8 @@ import (
 // body of a faulty hub's authentic batch. The harness fails on a panic and on shadows that differ.
 func FuzzTransactions(fuzz *testing.F) {
 	stream := ir.Stream{Source: hub, Destination: beta, Application: "script"}
-	acknowledgement := ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
+	acknowledgement := ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1,
+		Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
 	for kind := ir.KindDeliver; kind <= ir.KindAcknowledge; kind++ {
 		for _, path := range []ir.Path{{}, {4}, {4, 6}, {4, 5}} {
 			header := ir.Header{ID: ir.MessageID{Stream: stream, Sequence: uint64(ir.KindAcknowledge - kind)}, ChannelSequence: uint64(kind), Deadline: ir.Never}

@@ -123,7 +123,8 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		}
 		stream.RepeatLoggedAt = g.state.Time
 		if digest, ok := stream.Digests.get(header.ID.Sequence); ok && digest != packet.Digest {
-			return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d has an id_conflict: the ID was decided for the digest %s",
+			return ir.Errorf(ir.CodeDuplicateMessage,
+				"attempt %d has an id_conflict: the ID was decided for the digest %s",
 				attempt.Number, digest)
 		}
 		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",

@@ -24,7 +24,8 @@ func TestUnacceptedProfileNeitherExecutesNorFails(t *testing.T) {
 	inject(beta, 2, ir.Header{ID: id, Deadline: ir.Never}, nil, ir.Attempt{Number: 2, Kind: ir.KindCancel, Path: path})
 	inject(beta, 3, ir.Header{ID: id, Deadline: 1}, nil, ir.Attempt{Number: 3, Kind: ir.KindDeliver, Path: path})
 	inject(alpha, 1, ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: beta, Destination: alpha, Application: "script"}}},
-		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictExpired}}}),
+		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1,
+			Outcome: ir.Outcome{Verdict: ir.VerdictExpired}}}),
 		ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path.Reverse()})
 	f.Run(ir.Second)
 	expectEqual(t, "the destination's refusal count", f.countRefusals(beta, ir.CodePolicyViolation), 3)

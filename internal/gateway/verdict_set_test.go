@@ -32,11 +32,13 @@ func TestUnknownRangesKeepEarlierVerdicts(t *testing.T) {
 			checkStored(json.Unmarshal(encoded, set))
 			for sequence := range uint64(end + 2) {
 				if verdict := set.get(sequence); verdict != model[sequence] {
-					t.Fatalf("seed %d: sequence %d has verdict %d, expected %d", seed, sequence, verdict, model[sequence])
+					t.Fatalf("seed %d: sequence %d has verdict %d, expected %d", seed, sequence, verdict,
+						model[sequence])
 				}
 			}
 			if set.countVerdicts() != uint64(len(model)) || model[set.Watermark+1] != 0 {
-				t.Fatalf("seed %d: %d verdicts, expected %d; watermark %d", seed, set.countVerdicts(), len(model), set.Watermark)
+				t.Fatalf("seed %d: %d verdicts, expected %d; watermark %d", seed, set.countVerdicts(), len(model),
+					set.Watermark)
 			}
 		}
 	}
@@ -54,7 +56,8 @@ func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 	}
 	stream.SourceSettled = last
 	g.pruneDigests()
-	if d := &stream.Decided; d.Watermark != last || d.get(1) != ir.VerdictUnknown || d.get(first) != ir.VerdictExecuted {
+	if d := &stream.Decided; d.Watermark != last || d.get(1) != ir.VerdictUnknown ||
+		d.get(first) != ir.VerdictExecuted {
 		t.Fatalf("the watermark is %d, the gap %s and the first decision %s", d.Watermark, d.get(1), d.get(first))
 	}
 }

@@ -49,7 +49,8 @@ func (d *Decision) buildStatusProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 func (s *SourceStatus) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 	switch {
 	case s.Verdict == 0:
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "the source has no outcome of the message; `hopgate status` says why")
+		return nil, ir.Errorf(ir.CodeUnknownMessage,
+			"the source has no outcome of the message; `hopgate status` says why")
 	case s.IsResolved:
 		return nil, ir.Errorf(ir.CodeOutcomeUnknown, "an administrator resolved the message, so no ledger can prove it")
 	case digest != ir.Hash{} && digest != s.Digest:

@@ -91,7 +91,8 @@ func (s *ledgerState) emitTotals(output emitter) {
 	output.emitCounter("packets_forwarded_total", "Packets forwarded as an intermediate ledger.", s.Totals.Forwarded)
 	output.emitCounter("duplicate_attempts_total", "Verified attempts of messages that had an outcome already.", s.Totals.RepeatedAttempts)
 	output.emitCounter("callback_errors_total", "Outcome callbacks that failed.", s.Totals.CallbackErrors)
-	output.emitCounter("id_conflicts_total", "Messages of this source that failed with id_conflict.", s.Totals.IDConflicts)
+	output.emitCounter("id_conflicts_total", "Messages of this source that failed with id_conflict.",
+		s.Totals.IDConflicts)
 	refusals := map[ir.Code]uint64{}
 	for _, code := range alertedRefusals {
 		refusals[code] = 0

@@ -31,7 +31,8 @@ func (c *checker) checkDigest(reference Reference, kind string, digest DigestPre
 	if _, send := c.getSend(reference); digest != 0 && send.Digest != 0 {
 		c.report.Counts["compared_digests"]++
 		if digest != send.Digest {
-			c.failSend("other_message", reference, "its %s has the digest %016x, expected %016x", kind, digest, send.Digest)
+			c.failSend("other_message", reference, "its %s has the digest %016x, expected %016x", kind, digest,
+				send.Digest)
 		}
 	}
 }

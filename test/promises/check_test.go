@@ -87,8 +87,12 @@ var mutations = []struct {
 	{"failed_without_cause", func(_ *Record, s []Send, _ []Entry) { s[orderedExpired].Kind = KindPlain }},
 	{"failed_without_cause", func(r *Record, _ []Send, _ []Entry) { r.Statuses[4].Verdict = "id_conflict" }},
 	{"outcome_unknown", func(r *Record, _ []Send, _ []Entry) { r.Statuses[0].NeedsResolution = true }},
-	{"other_message", func(r *Record, s []Send, _ []Entry) { s[r.Statuses[1].SendIndex].Digest, r.Statuses[1].Digest = 1, 2 }},
-	{"other_message", func(r *Record, s []Send, _ []Entry) { s[r.Proofs[0].SendIndex].Digest, r.Proofs[0].Digest = 1, 2 }},
+	{"other_message", func(r *Record, s []Send, _ []Entry) {
+		s[r.Statuses[1].SendIndex].Digest, r.Statuses[1].Digest = 1, 2
+	}},
+	{"other_message", func(r *Record, s []Send, _ []Entry) {
+		s[r.Proofs[0].SendIndex].Digest, r.Proofs[0].Digest = 1, 2
+	}},
 	{"not_settled", func(r *Record, _ []Send, _ []Entry) { r.Unsettled = []Reference{{}} }},
 	{"executed_twice", func(r *Record, _ []Send, _ []Entry) { addEntry(r, idempotent) }},
 	{"never_sent", func(r *Record, _ []Send, _ []Entry) { addEntry(r, 50) }},

@@ -92,5 +92,6 @@ func (h *Header) appendObservation(buffer []byte, observation audit.Observation)
 }
 
 func (h *Header) readObservation(reader *wire.Reader) audit.Observation {
-	return audit.Observation{ID: ir.ReadMessageID(reader), Verdict: ir.ReadAnyVerdict(reader), ObservedAt: h.readTime(reader)}
+	return audit.Observation{ID: ir.ReadMessageID(reader), Verdict: ir.ReadAnyVerdict(reader),
+		ObservedAt: h.readTime(reader)}
 }
