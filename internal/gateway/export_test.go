@@ -1,6 +1,9 @@
 package gateway
 
-import "testing"
+import (
+	"bytes"
+	"testing"
+)
 
 // SetMaxOwnedChannels sets the limit until the end of t, which must not be parallel.
 func SetMaxOwnedChannels(t *testing.T, limit uint64) {
@@ -11,3 +14,14 @@ func SetMaxOwnedChannels(t *testing.T, limit uint64) {
 
 // RetainedDigests is retainedDigests.
 const RetainedDigests = retainedDigests
+
+// CountKeys returns the number of the store's keys that contain text.
+func (g *Gateway) CountKeys(text string) (count int) {
+	g.store.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+		if bytes.Contains(key, []byte(text)) {
+			count++
+		}
+		return true
+	})
+	return count
+}

@@ -1,0 +1,126 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/e2e/countertest"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const counterPackage = "github.com/fallowmere/hopgate/internal/e2e/countertest/version"
+
+func (n *auditedNetwork) listProcessIDs() (ids []int) {
+	for _, process := range n.ListProcesses() {
+		if !process.Running {
+			n.t.Fatalf("%s has stopped", process.Name)
+		}
+		ids = append(ids, process.PID)
+	}
+	return ids
+}
+
+// requireRefusedRestart checks that a rolling restart with executable stops no process.
+func (n *auditedNetwork) requireRefusedRestart(executable, expected string) {
+	n.t.Helper()
+	before, running := n.listProcessIDs(), n.Executable
+	n.Executable = executable
+	n.requireFailure(1, expected, "restart", "--rolling")
+	n.Executable = running
+	if after := n.listProcessIDs(); !slices.Equal(before, after) {
+		n.t.Fatalf("the refused restart changed the processes from %v to %v", before, after)
+	}
+}
+
+func (n *auditedNetwork) callCounter(ledger string, request countertest.Request) (client.CallResult, error) {
+	return n.client.Call(n.t.Context(), ledger, client.Call{Application: countertest.Name, Input: app.EncodeJSON(request)})
+}
+
+// startCounterLoad increments keyCount counters by messages in both directions. stop returns their IDs.
+func (n *auditedNetwork) startCounterLoad(keyCount int) (callCount *atomic.Int64, stop func() []ir.MessageID) {
+	const callerCount = 32
+	running, cancel := context.WithCancel(n.t.Context())
+	var group errgroup.Group
+	ids, ledgers := make([][]ir.MessageID, callerCount), []string{"alpha", "beta"}
+	callCount = &atomic.Int64{}
+	for caller := range callerCount {
+		group.Go(func() error {
+			for running.Err() == nil {
+				key := strconv.Itoa(int(callCount.Add(1)) * 7919 % keyCount)
+				result, err := n.callCounter(ledgers[caller%2], countertest.Request{To: ledgers[1-caller%2], Key: key})
+				if err != nil {
+					return err
+				}
+				ids[caller] = append(ids[caller], result.Sent...)
+			}
+			return nil
+		})
+	}
+	return callCount, func() []ir.MessageID {
+		cancel()
+		n.requireNoError(group.Wait())
+		return slices.Concat(ids...)
+	}
+}
+
+func TestApplicationUpgradeUnderLoad(t *testing.T) {
+	const keyCount = 20_000
+	t.Parallel()
+	n := newAuditedNetwork(t, testnet.Start(t, testnet.Options{Topology: twoLedgerTopology, MainPackage: counterPackage + "1"}))
+	version1, version2 := n.Executable, testnet.BuildBinary(t, counterPackage+"2")
+	_, err := n.callCounter("beta", countertest.Request{FillCount: keyCount})
+	n.requireNoError(err)
+	n.requireRefusedRestart(testnet.BuildBinary(t, ""), `lacks the network's application "counter"`)
+	callCount, stopLoad := n.startCounterLoad(keyCount)
+
+	n.Executable = version2
+	n.requireFailure(1, "without application counter in version 2", "application", "upgrade", countertest.Name)
+	n.MustRun("restart", "--rolling")
+	processIDs := n.listProcessIDs()
+	n.MustRun("application", "upgrade", countertest.Name)
+	testnet.WaitUntil(t, "both ledgers run version 2", func() bool {
+		type row struct {
+			Application string
+			Version     int
+		}
+		return !slices.Contains(testnet.RunJSON[row](n.Network, "application", "list"), row{countertest.Name, 1})
+	})
+	target := callCount.Load() + 100
+	n.MustRun("policy", "set", countertest.Name, "--max-hops", "3")
+	n.requireRefusedRestart(version1, `lacks version 2 of application "counter"`)
+	testnet.WaitUntil(t, "version 2 has handled calls", func() bool { return callCount.Load() >= target })
+
+	ids := stopLoad()
+	n.requireVerdict(ir.VerdictExecuted, ids...)
+	n.requireCleanAudit()
+	alpha := queryApplication[countertest.Summary](n.Network, "alpha", countertest.Name, "")
+	beta := queryApplication[countertest.Summary](n.Network, "beta", countertest.Name, "")
+	if alpha.Version != 2 || beta.Version != 2 || beta.KeyCount != keyCount || alpha.Sum+beta.Sum != keyCount+len(ids) {
+		t.Errorf("%d messages on %d counters left %+v and %+v", len(ids), keyCount, alpha, beta)
+	}
+	if after := n.listProcessIDs(); !slices.Equal(processIDs, after) {
+		t.Errorf("the processes changed from %v to %v", processIDs, after)
+	}
+}
+
+func TestHandlerPanicIsLoggedWithItsStack(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: twoLedgerTopology, MainPackage: counterPackage + "1"})
+	result := network.Run("call", "--ledger", "alpha", "--app", countertest.Name, "--input", `{"panic":true}`)
+	expectApplicationOutput(t, result.Stderr, "the application panicked")
+	var logs string
+	for _, name := range network.LoadRegistry().GetValidators(1).Members {
+		logs += readApplicationFile(t, filepath.Join(network.Directory.GetLogDirectory(), fmt.Sprint(name, ".log")))
+	}
+	expectApplicationOutput(t, logs, "requested panic", "countertest.Version1.OnCall", "counter.go:")
+}
