@@ -26,7 +26,8 @@ type OutcomeGroup struct {
 	// Commitment is the result of ExtendCommitment for the digests of the decided messages, in the
 	// order of their sequences. It is zero if the destination has no digest of them.
 	Commitment Hash
-	// Ranges are increasing and disjoint. Their verdict is a destination's or VerdictUnknown.
+	// Ranges are increasing and disjoint. Their verdict is a destination's, VerdictUnknown or, without a
+	// commitment, VerdictDeferred.
 	Ranges []OutcomeRange
 }
 
@@ -65,11 +66,11 @@ func DecodeAcknowledgement(payload []byte) ([]OutcomeGroup, error) {
 	groups := make([]OutcomeGroup, reader.Count(6))
 	remaining := uint64(MaxAcknowledged)
 	for index := range groups {
-		group, limit := &groups[index], remaining
+		group, limit, lastVerdict := &groups[index], remaining, VerdictDeferred
 		if reader.Bool() {
-			group.Commitment, limit = readDigest(reader), min(remaining, MaxCommitted)
+			group.Commitment, limit, lastVerdict = readDigest(reader), min(remaining, MaxCommitted), VerdictUnknown
 		}
-		group.Ranges = readOutcomeRanges(reader, limit, ReadAnyVerdict)
+		group.Ranges = readOutcomeRanges(reader, limit, func(r *wire.Reader) Verdict { return readEnum(r, lastVerdict) })
 		for _, outcomes := range group.Ranges {
 			if outcomes.Count == 0 || outcomes.Verdict == VerdictIDConflict {
 				reader.Fail("range of %d sequences with verdict %s", outcomes.Count, outcomes.Verdict)

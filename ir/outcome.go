@@ -20,12 +20,15 @@ const (
 	// VerdictUnknown is not an outcome: the destination will never execute the ID again, and cannot
 	// tell whether this message executed. No callback and no statement has it.
 	VerdictUnknown
+	// VerdictDeferred is not an outcome either. Only an acknowledgement has it, to say that the attempt
+	// has arrived and waits for its application.
+	VerdictDeferred
 )
 
 // String returns the verdict's name in the API.
 func (v Verdict) String() string {
 	return getEnumName(v, "executed", "application_error", "expired", "cancelled", "policy_refused", "channel_closed",
-		"id_conflict", "outcome_unknown")
+		"id_conflict", "outcome_unknown", "deferred")
 }
 
 // IsExecuted reports whether the application ran.
@@ -49,7 +52,7 @@ func ParseVerdict(name string) Verdict {
 	return 0
 }
 
-// ReadAnyVerdict reads a non-zero verdict.
+// ReadAnyVerdict reads a verdict up to VerdictUnknown.
 func ReadAnyVerdict(reader *wire.Reader) Verdict { return readEnum(reader, VerdictUnknown) }
 
 // ReadVerdict reads a verdict that a destination can decide.

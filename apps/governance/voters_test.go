@@ -45,7 +45,7 @@ ledgers: [{name: hub, replicas: 4, finality_delay_ms: 100, rate_limit: 1}, {name
 links: [{between: [alpha, hub], protocol: light_client}]`}, "hub")
 	f.home.MustCall(governance.Name, newProposal(1, 2, "last"))
 	f.home.MustCall(governance.Name, newProposal(1, 20, "first"))
-	f.vote("hub", "alice", 2, true)
+	f.vote("alpha", "alice", 2, true)
 	id := f.vote("alpha", "alice", 1, true).Sent[0]
 	f.AdvanceUntil("the vote is deferred", func() bool {
 		return strings.Contains(f.GetStatus(id).DeferralReason, "rate_limited")

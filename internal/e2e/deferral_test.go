@@ -46,9 +46,11 @@ func TestFullInboxDefersMessagesUntilThereIsRoom(t *testing.T) {
 		Topology: twoLedgerTopology, MainPackage: "github.com/fallowmere/hopgate/internal/e2e/smallinboxtest",
 	}))
 	sendOrder := func(channel, payload string, timeout time.Duration) ir.MessageID {
-		return n.sendMessage("alpha", client.Message{
+		id, err := n.client.Send(t.Context(), "alpha", client.Message{
 			Destination: "beta", Channel: channel, Ordered: true, Payload: []byte(payload), Timeout: timeout,
 		})
+		n.requireNoError(err)
+		return id
 	}
 	n.requireVerdict(ir.VerdictExecuted, sendOrder("orders", strings.Repeat("x", 1024), 0))
 	first, second := sendOrder("orders", "order-1", 0), sendOrder("orders", "order-2", 0)

@@ -25,6 +25,8 @@ type pendingAcknowledgement struct {
 	// Sequences holds the messages that were decided before. Each is reported with its own digest, so
 	// that its outcome does not depend on a match of any other.
 	Sequences sequenceSet
+	// Deferred holds the messages of reportDeferral.
+	Deferred sequenceSet
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
@@ -136,7 +138,7 @@ func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowl
 }
 
 func (p *pendingAcknowledgement) isEmpty() bool {
-	return len(p.Decisions) == 0 && p.Sequences.IsEmpty()
+	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty()
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
@@ -156,6 +158,9 @@ func (g *Gateway) takeAcknowledgement(stream *inStream, pending *pendingAcknowle
 
 func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
 	if pending.Sequences.IsEmpty() {
+		if len(pending.Decisions) == 0 {
+			return pending.takeDeferralNotice()
+		}
 		decisions := pending.Decisions[0]
 		pending.Decisions = pending.Decisions[1:]
 		if group, hasAllResults := g.loadOutcomeGroup(stream, &decisions); hasAllResults {

@@ -54,6 +54,13 @@ func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, erro
 // under rules version 1, and leave the outcome of every later one unknown.
 func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.OutcomeRange {
 	for _, outcomes := range ranges {
+		if outcomes.Verdict == ir.VerdictDeferred {
+			isAffected := func(group *routeGroup) bool { return group.acceptsDeferral() && group.hasUnsettled(outcomes) }
+			if slices.ContainsFunc(s.Groups, isAffected) {
+				matched = append(matched, outcomes)
+			}
+			continue
+		}
 		first, end := outcomes.First, outcomes.First+outcomes.Count
 		if outcomes.Verdict != ir.VerdictUnknown && first <= s.UnboundThrough {
 			outcomes.Count = min(end, s.UnboundThrough+1) - first

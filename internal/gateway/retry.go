@@ -57,7 +57,7 @@ func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 // so a group searches its untried paths without delay.
 func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
 	failureCount := group.Retry.FailureCount
-	if !group.IsSettlement {
+	if !group.IsSettlement && !group.isDeferred() {
 		failureCount = min(failureCount, group.Failover.getFailureCount(path))
 	}
 	if failureCount <= 2 {
@@ -118,7 +118,9 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		return
 	}
 	// If a later message came through, the path works and the oldest was lost on the way.
-	if isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence; !isLoss && !group.IsSettlement {
+	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence
+	isAnswered := group.isDeferred() && retry.Probe == nil
+	if !isLoss && !isAnswered && !group.IsSettlement {
 		g.avoidPath(stream, group, attempt.Path, oldest)
 	}
 	g.startProbe(stream, group)
@@ -144,7 +146,11 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
 func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
 	g.confirmPreferredPath(stream, group, path, number)
 	if probe := group.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
-		g.startResend(stream, group, path, probe.Through)
+		if group.skipsResend() {
+			group.Retry.Probe, group.Retry.Resent = nil, probe
+		} else {
+			g.startResend(stream, group, path, probe.Through)
+		}
 	}
 }
 

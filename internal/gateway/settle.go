@@ -85,6 +85,10 @@ func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence u
 	if err := g.block.batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
 		return err
 	}
+	if outcome.Verdict == ir.VerdictDeferred {
+		g.applyDeferralNotice(stream, group, message, header.Deadline)
+		return nil
+	}
 	if number := group.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
 		g.addRetryCredit(group.Owner, message)
 	}

@@ -95,6 +95,7 @@ func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *s
 func (g *Gateway) storeWaiting(
 	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
 ) *ir.Error {
+	g.reportDeferral(stream, &packet.Attempt, header, reason)
 	owner := g.getInboundOwner(header)
 	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
 	quota, limit := g.getWaitingQuota(stream.Stream, reason)

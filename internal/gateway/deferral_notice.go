@@ -1,0 +1,73 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// A destination tells the source which messages it has deferred. Without that notice the source would
+// take their path for dead, and would probe with them in vain instead of resending messages that are lost.
+// A notice binds no digest, because it decides nothing: a false one only delays resends.
+
+const (
+	// deferredChannel is the Channel of the group to which a notice moves a message.
+	deferredChannel = "deferred"
+	// deferredResendInterval is after how many probes such a group resends all of its messages although
+	// its oldest is still deferred. The destination may have dropped others that could execute.
+	deferredResendInterval = 16
+)
+
+// reportDeferral answers an attempt whose message is deferred, or waits on a channel behind one that is.
+func (g *Gateway) reportDeferral(stream *inStream, attempt *ir.Attempt, header *ir.Header, reason waitReason) {
+	deferred, isDeferred := &stream.Waiting.Deferred, reason == waitApplication
+	if reason == waitPredecessor && !deferred.IsEmpty() {
+		blocker, _ := g.getStalledChannel(header).findGap()
+		isDeferred = deferred.Contains(blocker) || deferred.Contains(header.Extension.Predecessor)
+	}
+	if isDeferred {
+		g.scheduleAcknowledgement(stream, attempt).Deferred.Add(header.ID.Sequence)
+	}
+}
+
+// takeDeferralNotice removes one group's worth of sequences from Deferred.
+func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
+	for _, sequence := range p.Deferred.list(0, ir.MaxCommitted) {
+		p.Deferred.Remove(sequence)
+		group.Ranges = appendOutcome(group.Ranges, sequence, ir.Outcome{Verdict: ir.VerdictDeferred})
+	}
+	return group
+}
+
+func (group *routeGroup) isDeferred() bool { return group.Channel == deferredChannel }
+
+// acceptsDeferral reports whether a notice moves the group's messages.
+func (group *routeGroup) acceptsDeferral() bool {
+	return !group.isDeferred() && !group.IsSettlement && !group.NeedsResolution
+}
+
+// applyDeferralNotice moves message from origin to the deferred group with the same send options.
+func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, message *savedMessage, deadline ir.Time) {
+	if !origin.acceptsDeferral() || stream.Cancelled.Contains(message.sequence) {
+		return
+	}
+	key := origin.groupKey
+	key.Channel = deferredChannel
+	group, ownedCount := g.matchGroup(stream, &key)
+	if group == nil {
+		group = newRouteGroup(key)
+		group.Preferred, group.Route = origin.Preferred, origin.Route
+		group.NoPath, group.IsRouteStale = origin.NoPath, origin.IsRouteStale
+		g.addGroup(stream, group, g.getPoolCost(&key, ownedCount))
+	}
+	// addToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
+	expiry := &group.Expiry
+	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)
+	g.addToGroup(stream, group, message, deadline)
+	if expiry.MinTimeout = minTimeout; expiry.Next > 0 {
+		expiry.Earliest = min(expiry.Earliest, deadline)
+	}
+	origin.remove(message.sequence)
+}
+
+// skipsResend reports whether the acknowledgement of the group's probe only says that it is still deferred.
+func (group *routeGroup) skipsResend() bool {
+	return group.isDeferred() && group.Unsettled.Minimum() < group.Retry.Probe.Next &&
+		group.Retry.FailureCount%deferredResendInterval != 0
+}
