@@ -73,6 +73,29 @@ leaves out snapshots, unsynced writes, the repeated poll and forced recovery; th
   marked replica polls like any other, and also joins once more than n - majority peers answer with term 1: any election would have
   raised one of them. The first start of an odd group thus needs one member more than a majority. The Spin model omits this rule.
 
+## One of four down
+
+With one of four members down, restarting another left no leader for a fence and no complete poll, so the ledger waited for the fourth.
+
+Two majorities of four share two members, and only one member may have lost data. A poll may therefore miss one member. The silent one can still count
+a promise that the restarted replica has forgotten, so that replica takes part in Raft but stays `recovering` until it holds a committed entry from after its start.
+The model checks the weaker rule with one round:
+
+| Members | Rule | Bounds | Result |
+|---|---|---|---|
+| 4 | With the fence | 2 entries, 1 restart, 2 campaigns; also 3 terms and restarts of two members | Safe: 2.0 and 7.8 million states |
+| 4 | With the fence | 2 restarts: 1 entry and 2 campaigns; 2 entries, 1 campaign and restarts of three members | Safe: 8.7 and 28.6 million states |
+| 4 | Current at the poll's floor | 2 restarts | Unsafe after 32,743 states |
+| 5 | With the fence | 1 restart | Unsafe after 24,864 states |
+| 6 | With the fence | 2 restarts | Unsafe after 1.9 million states. An unguided search found nothing in 150 s |
+
+For 5 and 7 no rule can serve every majority. With two of five down and a third restarted, an entry on exactly those three looks like no entry at all if
+the third disk is old, and that is one damaged disk. For 6 the counterexample needs two replicas that recover at once. A rule that admitted one at a time
+might be safe, and was not built.
+
+The price: a group of four that starts with one member more than 2 s late no longer waits for it. If two or three of the other disks are old, which is outside the
+fault model, the late member's newer blocks can be lost. Two empty disks are visible, and still make the group wait.
+
 ## Tests
 
 `TestRandomFaults` injects 50 faults per seed into 4 to 7 replicas under load: crashes, power loss, wipes, rollbacks,

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks recovery.pml exhaustively: the recovery rule must pass, and each weakened rule must fail.
-# Needs spin and a C compiler. With --all it adds the large cases, which take minutes and 2 GiB.
+# Needs spin and a C compiler. With --all it adds the large cases, which take minutes and 4 GiB.
 set -euo pipefail
 
 model=$(cd "$(dirname "$0")" && pwd)/recovery.pml
@@ -35,11 +35,19 @@ check_case safe MEMBERS=5 ENTRIES=1 RESTARTING=2
 check_case unsafe RULE=NO_RULE
 check_case unsafe RULE=QUORUM_POLL MEMBERS=5 ENTRIES=1 RESTARTING=2 CAMPAIGNS=1
 check_case unsafe RULE=ANY_FENCE
+check_case safe RULE=PARTIAL_POLL MEMBERS=4
+check_case safe RULE=PARTIAL_POLL MEMBERS=4 ENTRIES=1 RESTARTS=2 RESTARTING=3 CAMPAIGNS=1
+check_case unsafe RULE=PARTIAL_POLL_WITHOUT_FENCE MEMBERS=4 ENTRIES=1 RESTARTS=2 RESTARTING=3 CAMPAIGNS=1
+check_case unsafe RULE=PARTIAL_POLL MEMBERS=5 ENTRIES=1 RESTARTING=2 CAMPAIGNS=1
+check_case unsafe RULE=PARTIAL_POLL MEMBERS=6 ENTRIES=1 RESTARTS=2 RESTARTING=3 CAMPAIGNS=1 GUIDED=1
 
 if [[ ${1:-} == --all ]]; then
   check_case safe MEMBERS=3 TERMS=3 RESTARTS=2
   check_case safe MEMBERS=4 RESTARTS=2 RESTARTING=2 CAMPAIGNS=1
   check_case safe MEMBERS=5 RESTARTING=2 CAMPAIGNS=1
   check_case safe MEMBERS=5 ENTRIES=1 RESTARTS=2 RESTARTING=2 CAMPAIGNS=1
+  check_case safe RULE=PARTIAL_POLL MEMBERS=4 TERMS=3 RESTARTING=2
+  check_case safe RULE=PARTIAL_POLL MEMBERS=4 ENTRIES=1 RESTARTS=2
+  check_case safe RULE=PARTIAL_POLL MEMBERS=4 RESTARTS=2 RESTARTING=3 CAMPAIGNS=1
   check_case unsafe RULE=ONE_ROUND MEMBERS=5 ENTRIES=1 RESTARTS=2 RESTARTING=2 CAMPAIGNS=1
 fi

@@ -1,6 +1,6 @@
 /*
  * Raft with replicas that restart on old disks, under the recovery rule of
- * internal/ledger/recovery.go. Run it with models/check-recovery.sh.
+ * internal/ledger/recovery.go and recovery_partial.go. Run it with models/check-recovery.sh.
  *
  * Entries are numbered in the order of their creation, and a log is a bit set of entries. There are
  * no message queues: an entry or a vote request can reach any member at any later time, or never.
@@ -15,12 +15,16 @@
 #define QUORUM_POLL 2 /* answers from a majority of the members, not counting the asker */
 #define ONE_ROUND 3   /* one round of answers from all members */
 #define ANY_FENCE 4   /* a fence may be an entry that was created before the restart */
+/* The full rule, or one round of answers from all members but one. After such a poll a member takes
+   part in Raft, and counts as damaged until it has a fence. */
+#define PARTIAL_POLL 5
+#define PARTIAL_POLL_WITHOUT_FENCE 6
 
 #ifndef RULE
 #define RULE FULL_RULE
 #endif
 #ifndef MEMBERS
-#define MEMBERS 3 /* 3 to 5 */
+#define MEMBERS 3 /* 3 to 6 */
 #endif
 #ifndef TERMS
 #define TERMS 2 /* 2 or 3 */
@@ -37,13 +41,16 @@
 #ifndef RESTARTING
 #define RESTARTING MEMBERS /* only members below this index restart */
 #endif
+#ifndef GUIDED
+#define GUIDED 0 /* 1 shortens a search for a counterexample: see CAN_ANSWER, CAN_RESTART and CAN_CAMPAIGN */
+#endif
 
 #define MAJORITY (MEMBERS / 2 + 1)
 #define MAX_DAMAGED ((MEMBERS - 1) / 2)
 #define EVERYONE ((1 << MEMBERS) - 1)
 #define BIT(index) (1 << (index))
 #define HAS(set, index) (((set) >> (index)) & 1)
-#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 /* Raft's order of logs: by the last entry's term, then by its index. */
 #define RANK(set) (HAS(set, 2) -> 4 * entry_term[2] + 3 : (HAS(set, 1) -> 4 * entry_term[1] + 2 : (HAS(set, 0) -> 4 * entry_term[0] + 1 : 0)))
@@ -54,7 +61,7 @@ byte log[MEMBERS];
 byte has_voted;
 
 /* In memory. */
-byte leaders = 1, recovering;
+byte leaders = 1, recovering, needs_fence;
 byte votes[MEMBERS];  /* not empty on a candidate */
 byte floor[MEMBERS];  /* a rank */
 byte fences[MEMBERS]; /* the entries that were created during this recovery */
@@ -94,7 +101,7 @@ inline enter_term(new_term) {
 
 /* A member counts as damaged until its log has reached its floor. */
 inline update_damage() {
-  damaged = (RANK(log[self]) >= floor[self] -> damaged & ~BIT(self) : damaged)
+  damaged = (RANK(log[self]) >= floor[self] && !HAS(needs_fence, self) -> damaged & ~BIT(self) : damaged)
 }
 
 inline reset_poll() {
@@ -106,7 +113,7 @@ inline join(new_term, new_floor) {
   floor[self] = new_floor;
   has_voted = has_voted | BIT(self);
   recovering = recovering & ~BIT(self);
-  fences[self] = 0;
+  fences[self] = (HAS(needs_fence, self) -> fences[self] : 0);
   reset_poll();
   update_damage()
 }
@@ -114,7 +121,7 @@ inline join(new_term, new_floor) {
 inline restart() {
   restart_count++;
   step_down();
-  floor[self] = 0; fences[self] = 0;
+  floor[self] = 0; fences[self] = 0; needs_fence = needs_fence & ~BIT(self);
   reset_poll();
   /* The first round only records incarnations, so it is folded into the first answer of the second.
      A member that restarts between its two answers makes the poll start again. */
@@ -128,7 +135,10 @@ inline restart() {
 }
 
 #define IS_ACTIVE (!HAS(recovering, self))
-#define CAN_RESTART (restart_count < RESTARTS && self < RESTARTING)
+#define CAN_RESTART (restart_count < RESTARTS && self < RESTARTING && (!GUIDED || self > 0))
+#define CAN_CAMPAIGN (campaign_count < CAMPAIGNS && (!GUIDED || self == MEMBERS - 1))
+/* In a guided search member 0 is silent, and the others answer in the order of their indices. */
+#define CAN_ANSWER(m) (!GUIDED || m > 0 && ((answered[self] | BIT(self) | 1) & (BIT(m) - 1)) == BIT(m) - 1)
 #define CAN_LOSE_DATA (CAN_RESTART && COUNT(damaged | BIT(self)) <= MAX_DAMAGED)
 
 #define ACCEPT_ENTRY(e) d_step { \
@@ -152,7 +162,7 @@ inline restart() {
   votes[c % MEMBERS] = votes[c % MEMBERS] | BIT(self) }
 
 #define RECEIVE_ANSWER(m) d_step { \
-  m < MEMBERS && m != self && !IS_ACTIVE && !HAS(answered[self], m) -> \
+  m < MEMBERS && m != self && !IS_ACTIVE && !HAS(answered[self], m) && CAN_ANSWER(m) -> \
   answered[self] = answered[self] | BIT(m); \
   polled_term[self] = MAX(polled_term[self], term[m % MEMBERS]); \
   polled_rank[self] = MAX(polled_rank[self], RANK(log[m % MEMBERS])); \
@@ -164,8 +174,14 @@ inline restart() {
   fi }
 
 #define RECEIVE_FENCE(e) d_step { \
-  HAS(commit_points, e) && (RULE == FULL_RULE && HAS(fences[self], e) || RULE == ANY_FENCE && !IS_ACTIVE) -> \
-  join(entry_term[e], RANK(BIT(e))) }
+  HAS(commit_points, e) && \
+  ((RULE == FULL_RULE || RULE == PARTIAL_POLL) && HAS(fences[self], e) || RULE == ANY_FENCE && !IS_ACTIVE) -> \
+  if \
+  :: IS_ACTIVE -> \
+    needs_fence = needs_fence & ~BIT(self); fences[self] = 0; \
+    floor[self] = MAX(floor[self], RANK(BIT(e))); update_damage() \
+  :: else -> join(entry_term[e], RANK(BIT(e))) \
+  fi }
 
 active [MEMBERS] proctype member() {
   byte self = _pid;
@@ -176,11 +192,11 @@ end:
        log[self] = log[self] | BIT(entry_count);
        entry_term[entry_count] = term[self]; entry_log[entry_count] = log[self];
        entry_leader[entry_count] = self; acknowledgements[entry_count] = BIT(self);
-       for (k : 0 .. MEMBERS - 1) { fences[k] = (HAS(recovering, k) -> fences[k] | BIT(entry_count) : 0) }
+       for (k : 0 .. MEMBERS - 1) { fences[k] = (HAS(recovering | needs_fence, k) -> fences[k] | BIT(entry_count) : 0) }
        entry_count++
      }
   :: d_step { /* campaign */
-       IS_ACTIVE && campaign_count < CAMPAIGNS && term[self] < TERMS && RANK(log[self]) >= floor[self] ->
+       IS_ACTIVE && CAN_CAMPAIGN && term[self] < TERMS && RANK(log[self]) >= floor[self] ->
        campaign_count++; step_down(); term[self]++; has_voted = has_voted | BIT(self); votes[self] = BIT(self)
      }
   :: d_step { /* win */
@@ -189,6 +205,12 @@ end:
        elected_terms = elected_terms | BIT(term[self]); elected_log[term[self]] = log[self];
        votes[self] = 0; leaders = leaders | BIT(self);
        check_leader_completeness()
+     }
+  :: d_step { /* end a poll without one member */
+       RULE >= PARTIAL_POLL && !IS_ACTIVE && COUNT(answered[self]) == MEMBERS - 2 ->
+       needs_fence = (RULE == PARTIAL_POLL -> needs_fence | BIT(self) : 0);
+       polled_rank[self] = MAX(polled_rank[self], RANK(log[self]));
+       join(polled_term[self], polled_rank[self])
      }
   :: d_step { /* restart on the same disk */
        CAN_RESTART -> restart()
@@ -202,7 +224,8 @@ end:
      }
   :: ACCEPT_ENTRY(0) :: ACCEPT_ENTRY(1) :: ACCEPT_ENTRY(2)
   :: RECEIVE_FENCE(0) :: RECEIVE_FENCE(1) :: RECEIVE_FENCE(2)
-  :: GRANT_VOTE(0) :: GRANT_VOTE(1) :: GRANT_VOTE(2) :: GRANT_VOTE(3) :: GRANT_VOTE(4)
-  :: RECEIVE_ANSWER(0) :: RECEIVE_ANSWER(1) :: RECEIVE_ANSWER(2) :: RECEIVE_ANSWER(3) :: RECEIVE_ANSWER(4)
+  :: GRANT_VOTE(0) :: GRANT_VOTE(1) :: GRANT_VOTE(2) :: GRANT_VOTE(3) :: GRANT_VOTE(4) :: GRANT_VOTE(5)
+  :: RECEIVE_ANSWER(0) :: RECEIVE_ANSWER(1) :: RECEIVE_ANSWER(2)
+  :: RECEIVE_ANSWER(3) :: RECEIVE_ANSWER(4) :: RECEIVE_ANSWER(5)
   od
 }
