@@ -120,15 +120,14 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 		}
 	}
 	limit := getPageLength(request.Msg.Limit)
-	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]inspect.SourceStatus, *ir.Error) {
-		return gateway.ListUnsettled(after, limit, inspect.UnsettledFilter{
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.UnsettledPage, *ir.Error) {
+		return gateway.ReadUnsettledPage(after, limit, inspect.UnsettledFilter{
 			Destination: request.Msg.Destination, Application: request.Msg.Application, OverdueOnly: request.Msg.OverdueOnly,
 			NeedsResolutionOnly: request.Msg.NeedsResolutionOnly,
 		}, s.getLedgerTime()), nil
-	}, func(statuses []inspect.SourceStatus, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
-		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(statuses, converter{current}.convertSourceStatus)}
-		if len(statuses) == limit {
-			last := statuses[limit-1].Cursor
+	}, func(page inspect.UnsettledPage, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
+		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(page.Statuses, converter{current}.convertSourceStatus)}
+		if last := page.Next; last.Height > 0 {
 			response.NextPageToken = last.ID.Append(wire.AppendUint([]byte{pageTokenVersion}, last.Height))
 		}
 		return response

@@ -8,78 +8,103 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// maxListedPayloadBytes ends a page of unsettled messages. A status is read together with its payload,
+// so the number of messages alone does not bound the time of a page.
+const maxListedPayloadBytes = 8 << 20
+
 func compareCursors(a, b inspect.UnsettledCursor) int {
 	return cmp.Or(cmp.Compare(a.Height, b.Height), a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
 }
 
-// unsettledReader reads a stream's unsettled messages in cursor order, which is the order of their
-// sequences. It does not load a message per group, since a client decides how many there are.
-type unsettledReader struct {
+// unsettledScan is a position in one stream's unsettled messages, whose sequences are in cursor order.
+type unsettledScan struct {
 	stream *outStream
-	// remaining holds the candidates after head.
-	remaining sequenceSet
-	head      inspect.SourceStatus
+	// sequences has the messages of the groups that can match the filter.
+	sequences sequenceSet
+	// status and group are of the next message.
+	status inspect.SourceStatus
+	group  *routeGroup
 }
 
-// openUnsettledReader returns a reader of the stream's messages after the cursor, without a head.
-func (g *Gateway) openUnsettledReader(
+// startScan returns a scan of stream and its first sequence after the cursor, which is 0 if there is none.
+func (g *Gateway) startScan(
 	stream *outStream, after inspect.UnsettledCursor, filter inspect.UnsettledFilter,
-) *unsettledReader {
-	reader := &unsettledReader{stream: stream}
+) (*unsettledScan, uint64) {
+	if filter.Application != "" && stream.Stream.Application != filter.Application ||
+		filter.Destination != "" && g.registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
+		return nil, 0
+	}
+	scan := &unsettledScan{stream: stream}
 	for _, group := range stream.Groups {
 		if group.NeedsResolution || !filter.NeedsResolutionOnly {
-			reader.remaining.Or(&group.Unsettled.Bitmap)
+			scan.sequences.Or(&group.Unsettled.Bitmap)
 		}
 	}
 	getSequence := func(rank uint64) uint64 {
-		sequence, err := reader.remaining.Select(rank)
+		sequence, err := scan.sequences.Select(rank)
 		checkStored(err)
 		return sequence
 	}
-	if rank := searchQueue(0, reader.remaining.GetCardinality(), func(rank uint64) bool {
+	count := scan.sequences.GetCardinality()
+	rank := searchQueue(0, count, func(rank uint64) bool {
 		if after.Height == 0 {
 			return true
 		}
 		id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
-		cursor := inspect.UnsettledCursor{Height: g.loadMessage(stream, id.Sequence).first.Height, ID: id}
-		return compareCursors(cursor, after) > 0
-	}); rank > 0 {
-		reader.remaining.RemoveRange(0, getSequence(rank-1)+1)
+		height := g.loadMessage(stream, id.Sequence).first.Height
+		return compareCursors(inspect.UnsettledCursor{Height: height, ID: id}, after) > 0
+	})
+	if rank == count {
+		return nil, 0
 	}
-	return reader
+	return scan, getSequence(rank)
 }
 
-// ListUnsettled implements inspect.Gateway. It merges the streams.
+// ReadUnsettledPage implements inspect.Gateway. It merges one scan per stream.
+func (g *Gateway) ReadUnsettledPage(
+	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
+) (page inspect.UnsettledPage) {
+	var scans []*unsettledScan
+	insertScan := func(scan *unsettledScan, sequence uint64) {
+		scan.group = scan.stream.findGroup(sequence)
+		scan.status = g.describeUnsettled(scan.stream, scan.group, sequence)
+		index, _ := slices.BinarySearchFunc(scans, scan, func(a, b *unsettledScan) int {
+			return compareCursors(a.status.Cursor, b.status.Cursor)
+		})
+		scans = slices.Insert(scans, index, scan)
+	}
+	for _, stream := range g.state.OutStreams {
+		if scan, sequence := g.startScan(stream, after, filter); sequence > 0 {
+			insertScan(scan, sequence)
+		}
+	}
+	for payloadBytes := 0; len(scans) > 0; {
+		if len(page.Statuses) >= limit || payloadBytes >= maxListedPayloadBytes {
+			return page
+		}
+		oldest := scans[0]
+		scans, page.Next = slices.Delete(scans, 0, 1), oldest.status.Cursor
+		payloadBytes += oldest.status.PayloadSize
+		if filter.OverdueOnly && !oldest.group.IsSettlement && oldest.status.OverdueAt >= now {
+			oldest.sequences.AndNot(&oldest.group.Unsettled.Bitmap) // The group's later messages are not overdue either.
+		} else {
+			page.Statuses = append(page.Statuses, oldest.status)
+		}
+		for _, sequence := range oldest.sequences.list(page.Next.ID.Sequence+1, 1) {
+			insertScan(oldest, sequence)
+		}
+	}
+	return inspect.UnsettledPage{Statuses: page.Statuses}
+}
+
+// ListUnsettled implements inspect.Gateway.
 func (g *Gateway) ListUnsettled(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (statuses []inspect.SourceStatus) {
-	var readers []*unsettledReader // sorted by head
-	advanceReader := func(reader *unsettledReader) {
-		for !reader.remaining.IsEmpty() {
-			sequence := reader.remaining.Minimum()
-			reader.remaining.Remove(sequence)
-			group := reader.stream.findGroup(sequence)
-			reader.head = g.describeUnsettled(reader.stream, group, sequence)
-			if !filter.OverdueOnly || group.IsSettlement || reader.head.OverdueAt < now {
-				index, _ := slices.BinarySearchFunc(readers, reader, func(a, b *unsettledReader) int {
-					return compareCursors(a.head.Cursor, b.head.Cursor)
-				})
-				readers = slices.Insert(readers, index, reader)
-				return
-			}
-			reader.remaining.AndNot(&group.Unsettled.Bitmap) // the group's later messages are not overdue either
+	for {
+		page := g.ReadUnsettledPage(after, limit-len(statuses), filter, now)
+		if statuses, after = append(statuses, page.Statuses...), page.Next; len(statuses) >= limit || after.Height == 0 {
+			return statuses
 		}
 	}
-	for _, stream := range g.state.OutStreams {
-		if (filter.Application == "" || stream.Stream.Application == filter.Application) &&
-			(filter.Destination == "" || g.registry.GetLedgerName(stream.Stream.Destination) == filter.Destination) {
-			advanceReader(g.openUnsettledReader(stream, after, filter))
-		}
-	}
-	for len(readers) > 0 && len(statuses) < limit {
-		oldest := readers[0]
-		statuses, readers = append(statuses, oldest.head), readers[1:]
-		advanceReader(oldest)
-	}
-	return statuses
 }

@@ -29,6 +29,8 @@ type Gateway interface {
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
 	// is the Cursor of the last one.
 	ListUnsettled(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) []SourceStatus
+	// ReadUnsettledPage is ListUnsettled in bounded time, so large payloads make a page shorter.
+	ReadUnsettledPage(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) UnsettledPage
 	// BuildProof returns the proof of a decided message without its Certificate, which the caller
 	// gets for GetStatement. It has no Revisions either: the caller adds those that the journey and the
 	// certificate need. It fails with CodeUnknownMessage while there is no outcome.
@@ -95,6 +97,13 @@ type AttemptStatus struct {
 type UnsettledCursor struct {
 	Height uint64
 	ID     ir.MessageID
+}
+
+// UnsettledPage is the answer of ReadUnsettledPage.
+type UnsettledPage struct {
+	Statuses []SourceStatus
+	// Next is the cursor for the next page, or zero if the list is complete.
+	Next UnsettledCursor
 }
 
 // UnsettledFilter selects the messages of ListUnsettled. A zero field matches all.
