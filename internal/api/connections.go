@@ -1,13 +1,18 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -19,15 +24,30 @@ const (
 	maxHeaderSize  = 8 << 10
 	// maxFrameSize bounds the read buffer that each HTTP/2 connection keeps.
 	maxFrameSize = 32 << 10
-	// receiveWindowSize bounds a connection's request bytes that no handler has read.
-	receiveWindowSize = 1 << 20
+	// receiveWindowSize bounds a connection's request bytes that no handler has read. A connection
+	// uploads at most that much per round trip.
+	receiveWindowSize = 256 << 10
+
+	// A client's socket reads yield the processor above unpacedBytesPerSecond. Each read counts
+	// socketReadOverhead bytes more.
+	unpacedBytesPerSecond, unpacedBurstBytes = 256 << 10, 32 << 10
+	socketReadOverhead                       = 128
 )
 
+// Server serves the API.
+type Server struct {
+	*http.Server
+	limiter *limiter
+}
+
 // NewServer returns the API's server. tlsConfig must require a client certificate.
-func NewServer(config Config, tlsConfig *tls.Config) *http.Server {
+func NewServer(config Config, tlsConfig *tls.Config) Server {
 	s := newServer(config)
-	return &http.Server{
+	return Server{limiter: s.limiter, Server: &http.Server{
 		Handler: s.newHandler(), TLSConfig: tlsConfig, ConnState: s.countConnection,
+		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, stream.(*tls.Conn).NetConn())
+		},
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
 		HTTP2: &http.HTTP2Config{
@@ -35,28 +55,99 @@ func NewServer(config Config, tlsConfig *tls.Config) *http.Server {
 			MaxReceiveBufferPerConnection: receiveWindowSize,
 			SendPingTimeout:               pingInterval, WriteByteTimeout: stallTimeout,
 		},
+	}}
+}
+
+// Serve accepts connections from a TCP listener until Shutdown or Close.
+func (s Server) Serve(listener net.Listener) error {
+	return s.ServeTLS(pacedListener{Listener: listener, anonymous: s.limiter.getQuota(keys.Identity{})}, "", "")
+}
+
+type pacedListener struct {
+	net.Listener
+	// anonymous is shared by all connections that have not finished their handshake.
+	anonymous *quota
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	accepted := &connection{Conn: socket}
+	accepted.owner.Store(l.anonymous)
+	return accepted, nil
+}
+
+type connectionKey struct{}
+
+// connection is a client's socket, below TLS.
+type connection struct {
+	net.Conn
+	owner atomic.Pointer[quota]
+	// slot is the connection's part of quota.connections, or nil before its client is known.
+	slot *reservation
+
+	mutex sync.Mutex
+	// window has receiveWindowSize while pausedCount handlers do not read their bodies.
+	window      reservation
+	pausedCount int
+}
+
+// Read passes on a busy client's bytes only after the runnable goroutines have had their turn, for
+// one connection at a time and for the clients in turn.
+//
+// Go has no priorities. Without this, thousands of requests are runnable at once, and Raft's
+// heartbeats wait behind them until an election starts (journal/api-budgets.md).
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if owner := c.owner.Load(); count > 0 && !owner.unpacedRate.AllowN(time.Now(), count+socketReadOverhead) {
+		turn := &reservation{account: &owner.socketReads}
+		<-turn.enqueue(1)
+		runtime.Gosched()
+		turn.close()
+	}
+	return count, err
 }
 
 // countConnection counts a connection against its client from its first byte after the handshake,
 // and closes it if the client has too many.
-func (s *server) countConnection(connection net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		if counted, ok := s.connections.LoadAndDelete(connection); ok {
-			counted.(*reservation).close()
-		}
+func (s *server) countConnection(stream net.Conn, state http.ConnState) {
+	counted := stream.(*tls.Conn).NetConn().(*connection)
+	if state == http.StateClosed && counted.slot != nil {
+		counted.slot.close()
+	}
+	if state != http.StateActive || counted.slot != nil {
 		return
 	}
-	if _, isCounted := s.connections.Load(connection); isCounted || state != http.StateActive {
-		return
-	}
-	if identity, err := keys.GetPeerIdentity(connection.(*tls.Conn).ConnectionState()); err == nil {
-		counted := &reservation{account: &s.limiter.getQuota(identity).connections}
-		if counted.tryAdd(1) {
-			s.connections.Store(connection, counted)
+	if identity, err := keys.GetPeerIdentity(stream.(*tls.Conn).ConnectionState()); err == nil {
+		owner := s.limiter.getQuota(identity)
+		counted.owner.Store(owner)
+		counted.slot, counted.window.account = &reservation{account: &owner.connections}, &owner.requestBytes
+		if counted.slot.tryAdd(1) {
 			return
 		}
-		s.Logger.Debug("API connection refused", "client", identity.Name, "error", counted.account.newOverloadedError())
+		s.Logger.Debug("API connection refused", "client", identity.Name, "error", owner.connections.newOverloadedError())
 	}
-	connection.Close()
+	counted.Close()
+}
+
+// pauseReading runs wait, during which the request's connection buffers its unread body.
+func pauseReading(ctx context.Context, wait func() error) error {
+	paused := ctx.Value(connectionKey{}).(*connection)
+	if err := paused.addPaused(1); err != nil {
+		return toRPCError(err)
+	}
+	defer paused.addPaused(-1) //nolint:errcheck // A reservation can always shrink.
+	return wait()
+}
+
+func (c *connection) addPaused(delta int) *ir.Error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.window.tryResize(min(c.pausedCount+delta, 1) * receiveWindowSize) {
+		return c.window.account.newOverloadedError()
+	}
+	c.pausedCount += delta
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -65,8 +64,6 @@ type server struct {
 	limiter   *limiter
 	scheduler *scheduler
 	history   historyCache
-	// connections maps each counted net.Conn to its *reservation.
-	connections sync.Map
 }
 
 func newServer(config Config) *server {

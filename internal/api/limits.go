@@ -44,16 +44,18 @@ type limiter struct {
 	// handlerPool counts the calls of Config.Handlers, which neither reserve memory nor use the scheduler.
 	handlerPool    pool
 	connectionPool pool
+	// socketReadPool counts the reads that are yielding the processor.
+	socketReadPool pool
 }
 
 type quota struct {
 	limits                    *Limits
-	rate                      *rate.Limiter
+	rate, unpacedRate         *rate.Limiter
 	requestCount, streamCount atomic.Int64
 	// reads and writes are separate, so a client's reads do not delay its messages.
 	reads, writes taskQueue
 
-	requestBytes, responseBytes, decoders, certifications, handlers, connections account
+	requestBytes, responseBytes, decoders, certifications, handlers, connections, socketReads account
 }
 
 func newLimiter(limits Limits) *limiter {
@@ -69,6 +71,7 @@ func newLimiter(limits Limits) *limiter {
 		certificationPool: pool{unit: "certificates being collected", capacity: 256, share: 64},
 		handlerPool:       pool{unit: "concurrent scrapes and profiles", capacity: 16, share: 4},
 		connectionPool:    pool{unit: "connections", capacity: 2048, share: 1024},
+		socketReadPool:    pool{capacity: 1, share: 1},
 	}
 }
 
@@ -84,6 +87,8 @@ func (l *limiter) getQuota(identity keys.Identity) *quota {
 			certifications: account{pool: &l.certificationPool},
 			handlers:       account{pool: &l.handlerPool},
 			connections:    account{pool: &l.connectionPool},
+			socketReads:    account{pool: &l.socketReadPool},
+			unpacedRate:    rate.NewLimiter(unpacedBytesPerSecond, unpacedBurstBytes),
 		})
 	}
 	return found.(*quota)

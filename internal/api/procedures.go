@@ -25,7 +25,7 @@ type procedure struct {
 	isStream bool
 	// hasTransactions is set if a request may be as large as a transaction.
 	hasTransactions bool
-	// hasPages is set if a response often has about maxPageBytes.
+	// hasPages is set if a response can have about maxPageBytes.
 	hasPages bool
 }
 
@@ -46,14 +46,14 @@ var procedures = map[string]procedure{
 	rpc.LedgerServiceFindArrivalProcedure:          {role: registry.ClientReader},
 	rpc.LedgerServiceFollowInboxProcedure:          {role: registry.ClientReader, isStream: true, hasPages: true},
 	rpc.LedgerServiceFollowLogProcedure:            {role: registry.ClientReader, isStream: true},
-	rpc.LedgerServiceFollowQueryProcedure:          {role: registry.ClientReader, isStream: true},
+	rpc.LedgerServiceFollowQueryProcedure:          {role: registry.ClientReader, isStream: true, hasPages: true},
 	rpc.LedgerServiceGetDestinationStatusProcedure: {role: registry.ClientReader},
 	rpc.LedgerServiceGetLogBoundsProcedure:         {role: registry.ClientReader},
 	rpc.LedgerServiceGetProofProcedure:             {role: registry.ClientReader},
 	rpc.LedgerServiceGetSourceStatusProcedure:      {role: registry.ClientReader},
 	rpc.LedgerServiceListArrivalsProcedure:         {role: registry.ClientReader},
 	rpc.LedgerServiceListUnsettledProcedure:        {role: registry.ClientReader},
-	rpc.LedgerServiceQueryProcedure:                {role: registry.ClientReader},
+	rpc.LedgerServiceQueryProcedure:                {role: registry.ClientReader, hasPages: true},
 	rpc.LedgerServiceReadInboxProcedure:            {role: registry.ClientReader, hasPages: true},
 
 	rpc.LedgerServiceSubmitProcedure:       {role: registry.ClientWriter, hasTransactions: true},

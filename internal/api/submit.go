@@ -170,7 +170,7 @@ func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 		unsent: semaphore.NewWeighted(ir.MaxUnacknowledged), posted: semaphore.NewWeighted(maxPostedBytes),
 		memory: &getCaller(ctx).memory, ready: make(chan struct{}, 1),
 	}
-	if err := s.sendLeaderHeartbeat(ctx, stream, queue); err != nil {
+	if err := pauseReading(ctx, func() error { return s.sendLeaderHeartbeat(ctx, stream, queue) }); err != nil {
 		return err
 	}
 	received := make(chan error, 1)
@@ -249,10 +249,10 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 		return toRPCError(c.requestBytes.newOverloadedError())
 	}
 	size := int64(max(len(request.Transaction), minPostedSize))
-	if err := c.pauseReading(ctx, queue.posted, size); err != nil {
+	if err := acquireLimit(ctx, queue.posted, size); err != nil {
 		return err
 	}
-	if err := c.pauseReading(ctx, queue.unsent, 1); err != nil {
+	if err := acquireLimit(ctx, queue.unsent, 1); err != nil {
 		queue.posted.Release(size)
 		return err
 	}
@@ -272,14 +272,10 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 	return nil
 }
 
-// pauseReading acquires amount of limit. While it waits, the connection buffers the unread body.
-func (c *caller) pauseReading(ctx context.Context, limit *semaphore.Weighted, amount int64) error {
+// acquireLimit acquires amount of a stream's limit.
+func acquireLimit(ctx context.Context, limit *semaphore.Weighted, amount int64) error {
 	if limit.TryAcquire(amount) {
 		return nil
 	}
-	if !c.memory.tryAdd(receiveWindowSize) {
-		return toRPCError(c.requestBytes.newOverloadedError())
-	}
-	defer c.memory.release(receiveWindowSize)
-	return limit.Acquire(ctx, amount)
+	return pauseReading(ctx, func() error { return limit.Acquire(ctx, amount) })
 }

@@ -71,7 +71,8 @@ func TestSubmitStreamStopsReadingBeforeItReturns(t *testing.T) {
 	replica := deposedReplica{machine: network.GetLedger("A").Gateway, body: body}
 	observed := &observedServer{server: newServer(Config{Replica: replica, Post: runCallback}), body: body}
 	c := observed.newCaller(keys.Identity{Kind: keys.KindProcess}, procedure{}, &http.Request{Body: body})
-	ctx := context.WithValue(t.Context(), callerKey{}, c)
+	socket := &connection{window: reservation{account: &c.requestBytes}}
+	ctx := context.WithValue(context.WithValue(t.Context(), callerKey{}, c), connectionKey{}, socket)
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, hopgatev1connect.LedgerServiceSubmitStreamProcedure, body)
 	request.ProtoMajor = 2
 	request.Header.Set("Content-Type", "application/connect+proto")

@@ -20,6 +20,8 @@ const (
 	reservedHeapFactor  = 8
 	untouchedBlockBytes = 1 << 20
 	collapseInterval    = 2 * time.Minute
+	// minMemoryLimit keeps a process below 1 GiB while its live memory is below about 600 MiB.
+	minMemoryLimit = 768 << 20
 )
 
 // allocateUntouched returns size bytes that are not resident. It uses blocks, because the runtime
@@ -39,6 +41,9 @@ func manageMemory(ctx context.Context, heapFloorBytes int) {
 	if os.Getenv("GOGC") == "" {
 		ballast := allocateUntouched(heapFloorBytes) // The collector counts it as live.
 		defer runtime.KeepAlive(ballast)
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		updateMemoryLimit(ctx)
 	}
 	heap := reserveHeap(reservedHeapFactor * heapFloorBytes)
 	heap.setHugePages(true)
@@ -65,6 +70,20 @@ func manageMemory(ctx context.Context, heapFloorBytes int) {
 			allocatedAtRelease = allocated
 		}
 		allocatedAtTick = allocated
+	}
+}
+
+// updateMemoryLimit sets the collector's soft limit, now and after each collection until ctx ends. A large
+// heap then grows by half between collections instead of doubling. A fixed limit would make the collector
+// run continuously once the live memory is near it.
+func updateMemoryLimit(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+liveBytes/2)))
+	if ctx.Err() == nil {
+		// An object with a pointer has its own allocation, so the next collection frees it.
+		runtime.AddCleanup(new(*byte), updateMemoryLimit, ctx)
 	}
 }
 

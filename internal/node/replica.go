@@ -54,7 +54,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
 	go func() {
-		serverErr <- server.ServeTLS(listener, "", "")
+		serverErr <- server.Serve(listener)
 		stopServing()
 	}()
 	err = n.serve(serving)
@@ -97,7 +97,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	})
 }
 
-func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) *http.Server {
+func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server {
 	var applicationNames []string
 	for _, application := range n.Applications {
 		applicationNames = append(applicationNames, application.Name())
