@@ -79,6 +79,9 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 	case source.NoPath != "":
 		s.BlockedBy = BlockedByNoPath
 		cause = "the source has no path for another attempt: " + source.NoPath
+	case source.Deferred && !s.BlockedBy.isPathFault():
+		s.BlockedBy, s.Reason = BlockedByApplication, ""
+		cause = "the destination's application has deferred it, and the source retries; `hopgate health` shows why"
 	case hasPassed(convertTime(source.OverdueAt)) || hasPassed(convertTime(source.SettleBy)):
 		// A cause on the path is more useful than the retry that follows from it.
 		if !s.BlockedBy.isPathFault() && s.BlockedBy != BlockedByChallengeWindow {

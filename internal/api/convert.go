@@ -106,6 +106,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		Digest:     convertDigest(status.Digest),
 
 		NeedsResolution: status.NeedsResolution,
+		Deferred:        status.IsDeferred,
 	}
 }
 

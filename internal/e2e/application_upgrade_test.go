@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/e2e/countertest"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -81,6 +83,10 @@ func TestApplicationUpgradeUnderLoad(t *testing.T) {
 	_, err := n.callCounter("beta", countertest.Request{FillCount: keyCount})
 	n.requireNoError(err)
 	n.requireRefusedRestart(testnet.BuildBinary(t, ""), `lacks the network's application "counter"`)
+	otherRules := testnet.WriteFile(t, "hopgate", "#!/bin/sh\necho '{\"rules_version\": 1}'\n")
+	n.requireNoError(os.Chmod(otherRules, 0o700))
+	_, err = deploy.RestartRolling(t.Context(), n.Directory, deploy.Options{Executable: otherRules})
+	expectApplicationOutput(t, fmt.Sprint(err), "no process was restarted", "cannot run in one network")
 	callCount, stopLoad := n.startCounterLoad(keyCount)
 
 	n.Executable = version2

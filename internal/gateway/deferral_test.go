@@ -114,6 +114,7 @@ func TestDeferralQuotaDelaysAndLosesNothing(t *testing.T) {
 	if f.beta.GetDestinationStatus(ir.MessageID{Stream: ids[0].Stream, Sequence: 301}).DeferralReason == "" {
 		t.Fatal("one client has used the whole quota")
 	}
+	expectEqual(t, "the source's flag of a dropped message", f.getSourceStatus(ids[299]).IsDeferred, true)
 	f.callScript(f.beta, "set:room")
 	expectEqual(t, "the execution count", f.Finish(2*ir.Minute).Executed, 301)
 	f.expectVerdict(ir.VerdictExecuted, ids...)

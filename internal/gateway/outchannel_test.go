@@ -11,8 +11,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func newChannelDeletion(sender, channel string) *ir.DeleteChannel {
-	return &ir.DeleteChannel{Destination: beta, Application: "script", Sender: sender, Channel: channel}
+func newChannelDeletion(channel string) *ir.DeleteChannel {
+	return &ir.DeleteChannel{Destination: beta, Application: "script", Sender: "admin", Channel: channel}
 }
 
 func TestSettledChannelsLeaveNoState(t *testing.T) {
@@ -53,7 +53,7 @@ func TestClosedChannelsCountAgainstTheirOwnerUntilDeleted(t *testing.T) {
 	head.Timeout = 2 * ir.Second
 	f.dropFirstAttempts(1)
 	failed := f.alpha.Send(1, head)[0]
-	expectCode(t, f.alpha.Execute(newChannelDeletion("admin", "c"))[0].Err, ir.CodeInvalidArgument)
+	expectCode(t, f.alpha.Execute(newChannelDeletion("c"))[0].Err, ir.CodeInvalidArgument)
 	f.Settle(ir.Minute)
 	expectEqual(t, "the closed channel", f.alpha.GetOverview(f.Now).ClosedChannels[0],
 		inspect.ClosedChannel{Stream: failed.Stream, Sender: "admin", Channel: "c", FailedSequence: 1})
@@ -64,9 +64,9 @@ func TestClosedChannelsCountAgainstTheirOwnerUntilDeleted(t *testing.T) {
 
 	expectCode(t, f.executeAsUser(newOrderedSend("c")), "")
 	f.callScript(f.alpha, "send:beta: send:beta:")
-	expectCode(t, f.executeAsUser(newChannelDeletion("admin", "c")), ir.CodeUnauthorized)
+	expectCode(t, f.executeAsUser(newChannelDeletion("c")), ir.CodeUnauthorized)
 
-	expectCode(t, f.alpha.Execute(newChannelDeletion("admin", "c"))[0].Err, "")
+	expectCode(t, f.alpha.Execute(newChannelDeletion("c"))[0].Err, "")
 	f.alpha.Send(2, newOrderedSend("c"))
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 5)
 	expectEqual(t, "the closed channels", len(f.alpha.GetOverview(f.Now).ClosedChannels), 0)
@@ -77,10 +77,10 @@ func TestChannelWithAnUndecidedMessageCannotBeDeleted(t *testing.T) {
 	ids := f.alpha.Send(2, newScriptSend("c", "await:room"))
 	f.alpha.Execute(&ir.Cancel{ID: ids[1]})
 	f.RunUntil(ir.Minute, "the closure", func() bool { return len(f.alpha.GetOverview(f.Now).ClosedChannels) > 0 })
-	expectCode(t, f.alpha.Execute(newChannelDeletion("admin", "c"))[0].Err, ir.CodeInvalidArgument)
+	expectCode(t, f.alpha.Execute(newChannelDeletion("c"))[0].Err, ir.CodeInvalidArgument)
 	f.callScript(f.beta, "set:room")
 	f.Settle(ir.Minute)
-	expectCode(t, f.alpha.Execute(newChannelDeletion("admin", "c"))[0].Err, "")
+	expectCode(t, f.alpha.Execute(newChannelDeletion("c"))[0].Err, "")
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 1)
 }
 
@@ -141,7 +141,7 @@ func TestChannelsOfRulesVersion1CarryOver(t *testing.T) {
 	expectEqual(t, "the executions outside the stalled channel", f.beta.GetOverview(f.Now).Totals.Executed, 7)
 	f.callScript(f.beta, "set:room")
 	f.Settle(ir.Minute)
-	expectCode(t, f.alpha.Execute(newChannelDeletion("admin", "closed"))[0].Err, "")
+	expectCode(t, f.alpha.Execute(newChannelDeletion("closed"))[0].Err, "")
 	ids = append(ids, f.alpha.Send(2, newOrderedSend("closed"))...)
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, uint64(len(ids)))
 }

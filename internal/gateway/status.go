@@ -29,7 +29,7 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 	}
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
 	status.Digest, _ = g.findSentDigest(stream, sequence)
-	status.NeedsResolution = group.NeedsResolution
+	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()
 	last := group.getLastAttempt(message)
 	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
 		last = requested

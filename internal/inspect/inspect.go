@@ -124,7 +124,9 @@ type SourceStatus struct {
 	Digest ir.Hash
 	// NeedsResolution is set while the outcome is unknown, and IsResolved once an administrator chose Verdict.
 	NeedsResolution, IsResolved bool
-	Cursor                      UnsettledCursor
+	// IsDeferred is set once the destination has reported the message, or one before it on its channel, as deferred.
+	IsDeferred bool
+	Cursor     UnsettledCursor
 	// Attempts holds the first attempt and, if there is a later one, the last.
 	Attempts    []AttemptStatus
 	PayloadSize int

@@ -421,7 +421,9 @@ type SourceStatus struct {
 	// Set if verdict is an administrator's resolution of an unknown outcome.
 	Resolved bool `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	// When the source should have learned the outcome of the first attempt. Retries do not move it.
-	OverdueAt     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=overdue_at,json=overdueAt,proto3" json:"overdue_at,omitempty"`
+	OverdueAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=overdue_at,json=overdueAt,proto3" json:"overdue_at,omitempty"`
+	// Set once the destination has reported the message, or one before it on its channel, as deferred.
+	Deferred      bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *SourceStatus) GetOverdueAt() *timestamppb.Timestamp {
 		return x.OverdueAt
 	}
 	return nil
+}
+
+func (x *SourceStatus) GetDeferred() bool {
+	if x != nil {
+		return x.Deferred
+	}
+	return false
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1612,7 +1621,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xde\x03\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xfa\x03\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1630,7 +1639,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	" \x01(\bR\x0fneedsResolution\x12\x1a\n" +
 	"\bresolved\x18\v \x01(\bR\bresolved\x129\n" +
 	"\n" +
-	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\"\x80\x01\n" +
+	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\x12\x1a\n" +
+	"\bdeferred\x18\r \x01(\bR\bdeferred\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
