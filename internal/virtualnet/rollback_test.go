@@ -335,9 +335,7 @@ func TestRollbackBeforeKeyRotationStops(t *testing.T) {
 func TestSecondRollbackNeedsAnotherIncarnation(t *testing.T) {
 	n := startPair(t, "light_client")
 	disks := n.backUpAlpha()
-	for range 40 { // The relayer then has seen a greater height than incarnation 1 has blocks.
-		n.saveMessage(alpha, "lost")
-	}
+	n.exchangeMessages()
 	for incarnation := ir.Incarnation(1); incarnation <= 2; incarnation++ {
 		n.restartFrom(disks)
 		n.requireStop()
@@ -633,5 +631,24 @@ func (w *stallingWitness) Receive(from string, frame []byte) {
 	if clientwire.IsWitnessFrame(frame) {
 		items := [][]byte{w.pair.signSend(alpha, "stalling").Encode()}
 		w.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: items}.Encode())
+	}
+}
+
+func TestRelayerGetsThePublicationsOfANewIncarnation(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.World.Crash(n.Registry.GetLedger(alpha).Relayers[1])
+	disks := n.backUpAlpha()
+	for range 100 { // The relayer then has seen more blocks than the restored log has.
+		n.saveMessage(alpha, "lost")
+	}
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.exchangeMessages()
+	for range 10 {
+		id := n.saveMessage(alpha, "published")
+		n.World.RunFor(300 * time.Millisecond)
+		if n.GetGateway(beta).GetDestinationStatus(id).Outcome.Verdict != ir.VerdictExecuted {
+			t.Fatalf("sequence %d waits for the relayer's poll of the outbox", id.Sequence)
+		}
 	}
 }
