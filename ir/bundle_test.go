@@ -141,7 +141,8 @@ func TestRootsSurviveSplittingMergingAndPruning(t *testing.T) {
 
 // checkHistory checks that each journey of a stored history has its packet's roots and receipt.
 func checkHistory(c *carrier, packets []*ir.Packet) {
-	history := &ir.History{Checkpoint: ir.Checkpoint{Ledger: 2, Height: 1, Time: 1}, Revision: 3, RevisionDigest: ir.Hash{9}}
+	history := &ir.History{Checkpoint: ir.Checkpoint{Ledger: 2, Height: 1, Time: 1}, Revision: 3}
+	history.RevisionDigest = ir.Hash{9}
 	for index, packet := range packets {
 		history.Decisions = append(history.Decisions, ir.Decision{Packet: packet, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte{byte(index)}}})
 	}
@@ -160,7 +161,9 @@ func checkHistory(c *carrier, packets []*ir.Packet) {
 			c.Fatalf("journey %d has another receipt, or error %v", index, err)
 		}
 		c.checkRoots(single)
-		if root, err := merkle.ComputeProofRoot(journey.OutcomeProof, journey.Outcome.Hash(single[0], 3, ir.Hash{9}), ir.MaxProofDepth); err != nil || root != history.Checkpoint.Root {
+		leaf := journey.Outcome.Hash(single[0], 3, ir.Hash{9})
+		root, err := merkle.ComputeProofRoot(journey.OutcomeProof, leaf, ir.MaxProofDepth)
+		if err != nil || root != history.Checkpoint.Root {
 			c.Fatalf("journey %d leads to root %s, error %v", index, root, err)
 		}
 		header, _ := ir.DecodeHeader(packet.Header)

@@ -12,7 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/merkle"
 )
 
-// Version is the first byte of every transaction and proof.
+// Version is the first byte of every transaction, and of proofs and histories in their first format.
 const Version = 1
 
 // Limits of the encoding. A ledger's configured limits may be lower.

@@ -144,9 +144,11 @@ func (r *Report) addWarnings(subject string, trusted *registry.Registry, attesta
 		case epoch.Revoked:
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s is revoked as of revision %d", prefix, latest))
 		case epoch.ValidUntil != 0 && r.Kind == KindStatus:
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ends at %d as of revision %d, and a status has no time", prefix, epoch.ValidUntil, latest))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ends at %d as of revision %d, and a status has no time",
+				prefix, epoch.ValidUntil, latest))
 		case epoch.ValidUntil != 0 && r.Checkpoint.Time > epoch.ValidUntil:
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ended at %d, before the outcome, as of revision %d", prefix, epoch.ValidUntil, latest))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s ended at %d, before the outcome, as of revision %d",
+				prefix, epoch.ValidUntil, latest))
 		}
 	}
 }

@@ -39,7 +39,8 @@ func (g *generator) signWithSmallOrderPoint(proof ir.Proof) []byte {
 	}
 	contents, err := verifier.OpenProof(g.network.Registry, &proof)
 	g.network.Check(err)
-	keySeed := sha256.Sum256(fmt.Appendf(nil, "%s/%d/0", contents.Registry.GetValidators(ledger).Name, proof.Certificate.Epoch))
+	validators := contents.Registry.GetValidators(ledger)
+	keySeed := sha256.Sum256(fmt.Appendf(nil, "%s/%d/0", validators.Name, proof.Certificate.Epoch))
 	secret := sha512.Sum512(keySeed[:])
 	secret[0], secret[31] = secret[0]&248, secret[31]&63|64
 	point, err := hex.DecodeString(drawElement(g.mutator, smallOrderPoints))

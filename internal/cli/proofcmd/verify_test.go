@@ -59,3 +59,40 @@ func TestVerify(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyRequiresTheExpectedDigest(t *testing.T) {
+	n, directory := forgetest.New(t), netdir.Directory(t.TempDir())
+	n.Check(directory.SaveManifest(n.Manifest))
+	traversal := n.Send(forgetest.NewMessage(1))
+	journey, digest := n.Prove(traversal, ir.VerdictExecuted, 0), traversal.Packets[0].Digest
+	proveStatus := func(digest ir.Hash) *ir.Proof {
+		status := ir.Status{ID: forgetest.NewMessage(1).Header.ID, Verdict: ir.VerdictExecuted, Digest: digest}
+		proof, err := n.ProveStatus(status)
+		n.Check(err)
+		return proof
+	}
+	for name, test := range map[string]struct {
+		proof    *ir.Proof
+		digest   ir.Hash
+		expected string
+	}{
+		"journey":        {journey, digest, "valid journey proof"},
+		"other journey":  {journey, ir.Hash{1}, "invalid_outcome"},
+		"status":         {proveStatus(digest), digest, "valid status proof"},
+		"other status":   {proveStatus(ir.Hash{1}), digest, "invalid_outcome"},
+		"unbound status": {proveStatus(ir.Hash{}), digest, "invalid_outcome: the proof binds no digest"},
+		"zero digest":    {journey, ir.Hash{}, "--digest is zero"},
+	} {
+		var output strings.Builder
+		context := command.Context{Directory: directory, Stdin: bytes.NewReader(test.proof.Encode()), Stdout: &output}
+		verify := proofcmd.NewCommands(&context)[0]
+		verify.SilenceErrors, verify.SilenceUsage = true, true
+		verify.SetArgs([]string{"-", "--digest", test.digest.String()})
+		if err := verify.Execute(); err != nil {
+			output.WriteString(err.Error())
+		}
+		if !strings.Contains(output.String(), test.expected) {
+			t.Errorf("%s: got %q, expected %q", name, &output, test.expected)
+		}
+	}
+}
