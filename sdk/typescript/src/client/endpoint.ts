@@ -7,6 +7,9 @@ import { decodeText, Reader } from "../verifier/wire.js";
 
 const MAX_RESPONSE_SIZE = 256 * 2 ** 20;
 const ENVELOPE_HEADER_SIZE = 5;
+const MAX_TIMEOUT_EXTENSIONS = 8;
+/** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
+const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
 
 /** A failed exchange with one replica. */
@@ -50,6 +53,8 @@ function encodeEnvelope(message: Buffer): Buffer {
 /** The API of one replica. */
 export class Endpoint {
   #connection: { session: ClientHttp2Session; ready: Promise<unknown> } | undefined;
+  /** Counts the chunks of all successful responses. */
+  #receivedChunkCount = 0;
 
   constructor(
     readonly name: string,
@@ -71,6 +76,7 @@ export class Endpoint {
     if (!this.#connection || this.#connection.session.closed || this.#connection.session.destroyed) {
       const session = connect(`https://${this.address}`, {
         secureContext: this.secureContext,
+        maxSessionMemory: MAX_SESSION_MEGABYTES,
         checkServerIdentity: (_, certificate) => this.#checkIdentity(certificate),
       });
       // The session's requests report its errors.
@@ -81,13 +87,22 @@ export class Endpoint {
     return this.#connection;
   }
 
-  /** Yields the chunks of a response's body. It drops the connection after `timeoutMs` of waiting for one. */
+  /**
+   * Yields the chunks of a response's body. It drops the connection after `timeoutMs` of waiting for one, or
+   * later if the replica answers other requests meanwhile: this one may wait behind the client's own backlog.
+   */
   async *#exchange(method: string, contentType: string, body: Buffer, timeoutMs: number): AsyncGenerator<Buffer, void> {
     const { session, ready } = this.#connect();
-    const startWatchdog = () =>
-      setTimeout(() => {
-        session.destroy(new Error(`no answer within ${timeoutMs} ms`));
+    const startWatchdog = (extensionCount = 0): NodeJS.Timeout => {
+      const chunkCount = this.#receivedChunkCount;
+      return setTimeout(() => {
+        if (this.#receivedChunkCount > chunkCount && extensionCount < MAX_TIMEOUT_EXTENSIONS) {
+          watchdog = startWatchdog(extensionCount + 1);
+        } else {
+          session.destroy(new Error(`no answer within ${timeoutMs} ms`));
+        }
       }, timeoutMs);
+    };
     let watchdog = startWatchdog();
     let isSent = false;
     try {
@@ -99,14 +114,20 @@ export class Endpoint {
         // With the length, a replica reserves the body's memory or refuses it before any of it is read.
         "content-length": body.length,
       });
+      // A refusal can arrive before the body is written, so the stream can fail after the loop below has ended.
+      stream.on("error", () => undefined);
       isSent = true;
       let status: unknown;
       const errorChunks: Buffer[] = [];
       stream.once("response", (headers: IncomingHttpHeaders) => (status = headers[":status"])).end(body);
       for await (const chunk of stream as AsyncIterable<Buffer>) {
         clearTimeout(watchdog);
-        if (status === 200) yield chunk;
-        else errorChunks.push(chunk);
+        if (status === 200) {
+          this.#receivedChunkCount++;
+          yield chunk;
+        } else {
+          errorChunks.push(chunk);
+        }
         watchdog = startWatchdog();
       }
       if (status === undefined) throw new Error("the connection ended before the response");

@@ -1,4 +1,5 @@
 // The choice among a ledger's replicas.
+import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError } from "../verifier/errors.js";
 import { type Endpoint, ReplicaError } from "./endpoint.js";
@@ -6,6 +7,7 @@ import { type Endpoint, ReplicaError } from "./endpoint.js";
 const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
 const BACKOFF_STEP_MS = 10;
 const MAX_BACKOFF_MS = 200;
+const MAX_OVERLOAD_DELAY_MS = 500;
 const MAX_TIMEOUT_FACTOR = 8;
 
 /** A write reached a ledger but got no final answer, so it may have been saved. Repeat it only with an idempotency key. */
@@ -80,7 +82,9 @@ export class ReplicaSet {
             `ledger ${this.ledgerName} does not answer (${error.detail}); \`hopgate health\` shows why`,
           );
         }
-        await this.#recordFailure(endpoint, error, failureCount);
+        // Only the leader takes a transaction, so another replica would receive its bytes for nothing.
+        if (method === "Submit" && error.code === "overloaded") await sleep(randomInt(MAX_OVERLOAD_DELAY_MS));
+        else await this.#recordFailure(endpoint, error, failureCount);
       }
     }
   }

@@ -1,0 +1,15 @@
+package crosscheck
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func TestClientAtLimitsAndAfterMoves(t *testing.T) {
+	skipUnless(t, *useNode, "test")
+	firstPort := testnet.ReservePorts(t, 8)
+	network := testnet.Start(t, testnet.Options{})
+	t.Logf("%s", runScript(t, "limits.js", nil, string(network.Directory), network.Executable, strconv.Itoa(firstPort)))
+}
