@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // ledgerDetails is what a ledger's page shows besides its part of the networkView.
@@ -16,12 +17,18 @@ type ledgerDetails struct {
 }
 
 type streamView struct {
-	Destination string    `json:"destination"`
-	Application string    `json:"application"`
-	Unsettled   uint64    `json:"unsettled"`
-	OldestTime  time.Time `json:"oldest_time"`
-	IsOverdue   bool      `json:"overdue,omitempty"`
-	NoPath      string    `json:"no_path,omitempty"`
+	Destination  string    `json:"destination"`
+	Application  string    `json:"application"`
+	Unsettled    uint64    `json:"unsettled"`
+	OldestTime   time.Time `json:"oldest_time,omitzero"`
+	IsOverdue    bool      `json:"overdue,omitempty"`
+	UnknownCount uint64    `json:"unknown_count,omitempty"`
+	HasConflict  bool      `json:"conflict,omitempty"`
+	NoPath       string    `json:"no_path,omitempty"`
+}
+
+func isOverdue(stream *hopgatev1.Stream) bool {
+	return stream.OverdueSince != nil || stream.NoPath != ""
 }
 
 func (s *server) getLedger(r *http.Request) (any, error) {
@@ -35,12 +42,14 @@ func (s *server) getLedger(r *http.Request) (any, error) {
 	streams := result[[]streamView]{Error: polled.Error, IsLoading: polled.IsLoading}
 	for _, stream := range polled.Value.getLatest().GetStreams() {
 		streams.Value = append(streams.Value, streamView{
-			Destination: stream.Destination,
-			Application: stream.Application,
-			Unsettled:   stream.Unsettled,
-			OldestTime:  convertTime(stream.OldestTime),
-			IsOverdue:   client.IsStreamStuck(stream),
-			NoPath:      stream.NoPath,
+			Destination:  stream.Destination,
+			Application:  stream.Application,
+			Unsettled:    stream.Unsettled,
+			OldestTime:   convertTime(stream.OldestTime),
+			IsOverdue:    isOverdue(stream),
+			UnknownCount: stream.NeedsResolution,
+			HasConflict:  stream.ConflictSequence > 0,
+			NoPath:       stream.NoPath,
 		})
 	}
 	return ledgerDetails{

@@ -13,23 +13,12 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 func TestHandlerWithStoppedNetwork(t *testing.T) {
-	directory := testnet.Init(t, testnet.Options{}).Directory
-	network, err := client.Open(string(directory), client.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer network.Close()
-	observer, err := health.NewObserver(directory, network)
-	if err != nil {
-		t.Fatal(err)
-	}
-	handler := NewHandler(t.Context(), observer, []string{"explorer.example"})
+	handler := openHandler(t, testnet.Init(t, testnet.Options{}), "explorer.example")
 	for _, test := range []struct {
 		method, url, fetchSite string
 		expectedStatus         int

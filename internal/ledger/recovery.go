@@ -304,7 +304,7 @@ func (r *Replica) updateRecovery() {
 		state.targetHeight = r.leader.appliedHeight
 	}
 	if r.hasReached(state.target) && r.applied.height >= state.targetHeight {
-		*state = recovery{isCurrent: true}
+		*state = recovery{diskAtStart: state.diskAtStart, isCurrent: true}
 		r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
 		r.notifyWatchers()
 	}

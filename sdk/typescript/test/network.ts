@@ -209,21 +209,32 @@ test("killing the source's leader and the followed replica mid-stream loses and 
   assert.equal(await client.send("beta", { destination: "gamma", payload: "" }), `beta/gamma/inbox/${entries.length + 1}`);
 });
 
-test("a message behind a stopped ledger stays late, with its cause, across retries", OPTIONS, async () => {
+test("a message behind a stopped ledger or link stays late, with its cause, across retries", OPTIONS, async () => {
   await runCommand("down", "bypass");
   const id = await client.send("alpha", { destination: "beta", payload: "late", path: ["alpha", "bypass", "beta"] });
   try {
-    // Each retry moves expectedBy.
-    for (const expectedTimes = new Set<number | undefined>(); expectedTimes.size < 3;) {
-      await sleep(100);
+    for (let retryCount = 0; retryCount < 3; retryCount++) {
+      await runCommand("retry", id);
       const status = await client.getStatus(id);
       assert.equal(status.state, "pending");
       assert.deepEqual([status.late, status.blockedBy], [true, "ledger_unreachable"]);
       assert.match(status.reason ?? "", /ledger bypass, the next on the path, does not answer/);
-      expectedTimes.add(status.expectedBy?.getTime());
     }
   } finally {
+    await runCommand("chaos", "halt", "alpha", "bypass");
     await runCommand("up", "bypass");
+  }
+  try {
+    const readCause = async () => {
+      const status = await client.getStatus(id);
+      assert.equal(status.state, "pending");
+      return status.late && status.blockedBy;
+    };
+    while ((await readCause()) !== "relay") await sleep(100);
+    await runCommand("retry", id);
+    assert.equal(await readCause(), "relay");
+  } finally {
+    await runCommand("chaos", "heal");
   }
   assert.equal((await client.waitForOutcome(id)).verdict, "executed");
 });

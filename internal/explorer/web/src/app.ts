@@ -28,6 +28,11 @@ const main = requireElement("main", HTMLElement);
 const query = requireElement("query", HTMLInputElement);
 let pageController = new AbortController();
 
+// The document's relative URLs would change their meaning with each navigation.
+for (const link of document.querySelectorAll<HTMLAnchorElement | HTMLLinkElement>("a, link[rel=icon]")) {
+  link.href = new URL(link.href).pathname;
+}
+
 function showNotFound({ root }: Page): void {
   const home = createElement("a", { href: ROOT_PATH }, "open the network page");
   const text = "This address is not a page of the explorer. Search for a message ID or a ledger, or ";

@@ -45,6 +45,12 @@ function createFilterForm({ parameters, navigate }: Page, path: string, fields: 
   return form;
 }
 
+/** The total can be a second older than the rows, so it is left out where they contradict it. */
+function formatRowCount({ rows, total, upper_bound: isUpperBound }: List<unknown>): string {
+  const count = formatCount(rows.length);
+  return total < rows.length ? count : `${count} of ${isUpperBound ? "at most " : ""}${formatCount(total)}`;
+}
+
 export function showList<T>(page: Page, definition: ListDefinition<T>): void {
   const { path, countedParameter, pollIntervalMs } = definition;
   const parameters = Object.fromEntries(page.parameters);
@@ -70,8 +76,7 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
     ),
     renderCard(
       parameters.ledger ? `At ${parameters.ledger}` : "All ledgers",
-      `${formatCount(list.rows.length)} of ${list.upper_bound ? "at most " : ""}` +
-        `${formatCount(Math.max(list.total, list.rows.length))}, ${definition.order}`,
+      `${formatRowCount(list)}, ${definition.order}`,
       countedParameter && Object.keys(list.counts).length > 0 && renderCounts(countedParameter, list.counts),
       renderRows(list),
       createElement(

@@ -108,9 +108,20 @@ export interface Result<T> {
   loading?: boolean;
 }
 
+export interface Stream {
+  destination: string;
+  application: string;
+  unsettled: number;
+  oldest_time?: string;
+  overdue?: boolean;
+  no_path?: string;
+  unknown_count?: number;
+  conflict?: boolean;
+}
+
 export interface LedgerDetails {
   replicas: Result<{ name: string; host: string; role: string; height: number; apply_lag_ms: number }[]>;
-  streams: Result<{ destination: string; application: string; unsettled: number; oldest_time: string; overdue?: boolean; no_path?: string }[]>;
+  streams: Result<Stream[]>;
   unsettled: Result<Status[]>;
   executions: Result<{ entries: Decision[] | null }>;
 }

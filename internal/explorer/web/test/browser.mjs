@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer, request as sendRequest } from "node:http";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, afterEach, test } from "node:test";
@@ -53,9 +55,20 @@ after(async () => {
 const findCard = (name) => page.getByRole("region", { name, exact: true });
 const waitForText = (text, scope = page) => scope.getByText(text).first().waitFor();
 
+/** Saves the page at the desktop width and at 600 px, where neither the page nor a list may scroll sideways. */
 async function saveScreenshot(name) {
-  if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true });
+  for (const width of [600, 1200]) {
+    await page.setViewportSize({ width, height: 700 });
+    const overflows = await page.locator("html, .stacked .scroll").evaluateAll((elements) =>
+      elements.map(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth));
+    assert.equal(Math.max(...overflows), 0, `${name} overflows at ${width} px`);
+    const path = SCREENSHOT_DIRECTORY && join(SCREENSHOT_DIRECTORY, `${name}-${width}.png`);
+    if (path) await page.screenshot({ path, fullPage: true });
+  }
 }
+
+const findProblem = (text) => page.locator(".problems li").filter({ hasText: text }).first();
+const clickLink = (name, scope = page) => scope.getByRole("link", { name }).first().click();
 
 async function submitSearch(query) {
   await page.keyboard.press("/");
@@ -85,8 +98,8 @@ test("the graph is stable, and the keyboard selects a ledger", async () => {
 test("empty lists and unknown names say so", async () => {
   await page.getByRole("link", { name: "Refusals" }).click();
   await waitForText("No refusals.");
-  await page.getByRole("link", { name: "Stalled channels" }).click();
-  await waitForText("No channel is stalled.");
+  await page.getByRole("link", { name: "Channels" }).click();
+  await waitForText("No channel is stalled or closed.");
   await submitSearch("<img src=x onerror=alert(1)>");
   await waitForText("No ledger matches.");
   await submitSearch("alpha/beta/inbox/999");
@@ -95,6 +108,12 @@ test("empty lists and unknown names say so", async () => {
   await waitForText("is not source/destination/application/sequence");
   await page.goto(`/ledger/${encodeURIComponent(MARKUP)}`);
   await waitForText("Not found");
+});
+
+test("an unknown address has the explorer's frame and a way back", async () => {
+  assert.equal((await page.goto("/no/such/page")).status(), 404);
+  await clickLink("open the network page");
+  await waitForText("No problems found.");
 });
 
 test("a four-hop journey counts down its window and ends with a proof", async () => {
@@ -137,11 +156,67 @@ test("pasted and uploaded proofs are verified", async () => {
   await waitForText(journeyId, findCard("What it proves"));
 });
 
+test("a changed file that is chosen again gets its own verdict", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "hopgate-proof-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const path = join(directory, "chosen.json");
+  // Playwright's own method dispatches a change event in every case. The browser does so only for a new selection.
+  const session = await page.context().newCDPSession(page);
+  const chooseFile = async (contents) => {
+    await writeFile(path, contents);
+    const { result } = await session.send("Runtime.evaluate", { expression: 'document.querySelector("input[type=file]")' });
+    await session.send("DOM.setFileInputFiles", { objectId: result.objectId, files: [path] });
+  };
+  await page.goto("/verify");
+  await chooseFile(proofText);
+  await waitForText(/^Valid proof/);
+  await chooseFile(proofText.replace('"executed"', '"expired"'));
+  await waitForText("Invalid proof");
+  await waitForText("Input: chosen.json");
+  await page.getByLabel("Proof as JSON").fill("{");
+  assert.equal(await page.locator("main .notice").count(), 0);
+});
+
+test("the explorer works under a reverse proxy's path prefix", async (context) => {
+  const [prefix, outsideUrls] = ["/tools/hopgate/", []];
+  const proxy = createServer((request, response) => {
+    if (!request.url.startsWith(prefix)) {
+      outsideUrls.push(request.url);
+      response.writeHead(404).end();
+      return;
+    }
+    const target = JSON.parse(banner).url + request.url.slice(prefix.length);
+    const forwarded = sendRequest(target, { method: request.method, headers: request.headers }, (answer) =>
+      answer.pipe(response.writeHead(answer.statusCode, answer.headers)));
+    request.pipe(forwarded.on("error", () => response.destroy()));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(async () => {
+    await page.goto("/");
+    proxy.close().closeAllConnections();
+  });
+  await page.goto(`http://127.0.0.1:${proxy.address().port}${prefix}`);
+  await waitForText("6 of 6");
+  await submitSearch(journeyId);
+  await page.reload();
+  await waitForText(/^Valid proof/);
+  await clickLink("gamma");
+  await waitForText("leader", findCard("Replicas"));
+  await clickLink("Verify a proof");
+  await page.getByLabel("Proof as JSON").fill(proofText);
+  await page.getByRole("button", { name: "Verify", exact: true }).click();
+  await clickLink(journeyId);
+  await page.waitForURL(`**${prefix}message/${journeyId}`);
+  assert.deepEqual(outsideUrls, []);
+});
+
 test("hostile payloads and channel names stay text", async () => {
   const id = sendMessage("--wait --from alpha --to hub", "--channel", MARKUP, "--payload", `${MARKUP}${RIGHT_TO_LEFT_OVERRIDE}${"x".repeat(10_000)}`);
   await submitSearch("HUB");
   await waitForText("leader", findCard("Replicas"));
   await waitForText(MARKUP, findCard("Recent executions"));
+  const isCut = (text) => text.getBoundingClientRect().right > text.closest("td").getBoundingClientRect().right;
+  assert.equal(await findCard("Recent executions").getByText(MARKUP).evaluate(isCut), false);
   await saveScreenshot("ledger");
   assert.equal(await page.locator("main img").count(), 0);
   await findCard("Recent executions").getByRole("link", { name: id }).click();
@@ -161,15 +236,36 @@ test("the theme follows the system until it is switched", async () => {
   assert.equal(await getBackground(), lightBackground);
 });
 
-test("refused evidence is listed", async () => {
+test("forgeries stay one step away under a storm of repeats, with readable details", async () => {
   runCommand("chaos forge --path alpha,hub");
-  const [refusal] = runCommand("refusals --json --ledger hub").trim().split("\n").map((line) => JSON.parse(line));
-  await page.goto("/refusals?ledger=hub");
-  await waitForText(refusal.detail, findCard("At hub"));
+  const storm = spawn(HOPGATE_BINARY, "chaos storm --ledger hub --rate 300 --duration 3s".split(" "), { stdio: "ignore" });
+  for (const exited = once(storm, "exit"); !(await Promise.race([exited, page.waitForTimeout(100)])); ) {
+    sendMessage("--from alpha --to hub --payload text");
+  }
+  const refusals = runCommand("refusals --json --ledger hub").trim().split("\n").map((line) => JSON.parse(line));
+  await page.goto("/problems");
+  await clickLink("List the refusals", findProblem("forgery"));
+  await waitForText(`50 of ${refusals.length},`, findCard("At hub"));
+  await clickLink("Next page");
+  await waitForText(`${Math.min(refusals.length - 50, 50)} of ${refusals.length},`, findCard("At hub"));
+  await clickLink(/^forgeries/);
+  await waitForText("invalid signature", page.locator("tbody"));
+  assert.equal(await page.locator("tbody").getByText("duplicate batch").count(), 0);
   await saveScreenshot("refusals");
+  const { detail } = refusals.find(({ code }) => code === "below_threshold");
+  await page.getByLabel("Text").fill(detail);
+  await page.keyboard.press("Enter");
+  await waitForText(detail, findCard("At hub"));
+
+  runCommand("chaos false-claim --from gamma --to rollup");
+  const rawValue = /[0-9a-f]{16}|\d{13}/;
+  assert.match(runCommand("refusals --ledger rollup"), rawValue);
+  await page.goto("/refusals?ledger=rollup");
+  await waitForText("is removed from the link");
+  assert.doesNotMatch((await page.locator("tbody .user-text").allInnerTexts()).join(" "), rawValue);
 });
 
-test("a stalled channel, its messages and the stalled link are explained", async () => {
+test("a stalled channel leads to its blocker, and a stalled link to its messages", async () => {
   runCommand("chaos halt alpha hub");
   const flags = "--from alpha --to beta --ordered --payload text --path";
   const firstId = sendMessage(flags, "alpha,hub,beta", "--channel", MARKUP);
@@ -178,21 +274,76 @@ test("a stalled channel, its messages and the stalled link are explained", async
   await waitForText(MARKUP);
   assert.equal(await page.locator("main img").count(), 0);
   await saveScreenshot("channels");
+  await clickLink(firstId, findProblem("channel stalled"));
+  await waitForText("The relay is late");
   await page.goto(`/message/${secondId}`);
   await waitForText("Waiting for an earlier message of its channel");
+  await page.getByRole("link", { name: firstId }).waitFor();
   await page.goto("/ledger/alpha");
   await waitForText(firstId, findCard("Unsettled messages"));
   await page.goto("/");
   await waitForText("alpha → hub", findCard("Problems"));
   assert.equal(await page.locator(".edge.bad").count(), 1);
+
+  const line = JSON.stringify({ source: "alpha", destination: "hub", payload: "", channel: "bulk", path: "alpha,hub" });
+  execFileSync(HOPGATE_BINARY, ["send", "--batch", "-"], { input: `${line}\n`.repeat(70) });
+  await clickLink("List the messages", findProblem("alpha → hub"));
+  await waitForText(firstId);
+  await waitForText("50 of at most");
+  await saveScreenshot("messages");
+  await page.getByLabel("Channel").fill("bulk");
+  await page.keyboard.press("Enter");
+  await clickLink("Next page");
+  await waitForText("20 of at most");
+
+  runCommand("cancel", firstId);
+  runCommand("retry --path alpha,bypass,beta", firstId);
+  await page.goto("/channels");
+  await findProblem("channel closed").getByRole("link", { name: firstId }).waitFor();
+  await clickLink("List the failed messages", findProblem("channel closed"));
+  await waitForText("2 of 2,");
+  assert.deepEqual(await page.locator("tbody a").allTextContents(), [firstId, secondId]);
+  await clickLink(secondId);
+  await waitForText("An earlier message of its ordered channel failed");
+});
+
+test("a stuck message stays late across retries", async () => {
+  const id = sendMessage("--from hub --to alpha --payload text --path hub,alpha");
+  const row = findCard("Unsettled messages").getByRole("row").filter({ hasText: id });
+  await page.goto("/ledger/hub");
+  await page.mouse.move(0, 0); // A list pauses under the pointer.
+  await waitForText("late: relay", row);
+  for (let retryCount = 0; retryCount < 3; retryCount++) {
+    runCommand("retry", id);
+    await page.waitForResponse(/api\/ledger/);
+    await page.waitForResponse(/api\/ledger/);
+    assert.match(await row.innerText(), /late: relay/);
+  }
+});
+
+test("an expired message says what happened, and its expiry request is no journey", async () => {
+  await submitSearch(sendMessage("--from alpha --to hub --payload text --path alpha,hub --timeout 4s"));
+  await waitForText("had not executed by its deadline");
+  await waitForText("send it again");
+  await waitForText("settlement", findCard("Expiry request"));
+  assert.equal(await findCard("Journey").locator(".timeline").count(), 0);
+  await saveScreenshot("expired");
 });
 
 test("a dead replica, a dead ledger and a dead server are reported", async () => {
-  runCommand("chaos kill --leader-of rollup");
-  await waitForText("1 replica down", findCard("Problems"));
+  runCommand("chaos kill --leader-of alpha");
+  await page.goto("/");
+  await waitForText(/alpha-r\d does not answer/, findCard("Problems"));
+  await waitForText(/^hopgate up alpha-r\d$/, findCard("Problems"));
+  await page.getByRole("button", { name: /^alpha, 1 replica down, \d overdue stream/ }).waitFor();
   runCommand("chaos kill --ledger gamma");
   await waitForText("5 of 6");
   await page.getByRole("button", { name: "gamma, unreachable" }).waitFor();
+  await waitForText("They omit the messages of gamma");
+  await waitForText("no replica answers", findCard("Problems"));
+  await saveScreenshot("network");
+  await clickLink(/^Show all/);
+  await waitForText("alpha/hub/inbox");
   await saveScreenshot("problems");
   await page.goto("/ledger/gamma");
   await waitForText("The ledger does not answer");

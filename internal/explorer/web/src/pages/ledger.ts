@@ -7,7 +7,7 @@ import { type Child, createElement, patchContent } from "../dom";
 import { formatAge, formatBytes, formatCount, formatDuration, formatIdentifier, formatRate, UNKNOWN } from "../format";
 import { renderCondition } from "../problems";
 import { renderReason } from "../reason";
-import type { Ledger, LedgerDetails, Link, Network, Result, Status } from "../types";
+import type { Ledger, LedgerDetails, Link, Network, Result, Status, Stream } from "../types";
 import { buildUrl, getMessagesUrl } from "../urls";
 import { DECISION_COLUMNS, MESSAGE_COLUMNS, renderLateness } from "./lists";
 import { formatReported } from "./network";
@@ -93,13 +93,22 @@ function renderLinks(ledger: Ledger, links: Link[]): Child {
   ));
 }
 
+function renderStreamState({ overdue, no_path: noPath, unknown_count: unknownCount, conflict }: Stream): Child {
+  const labels = [
+    overdue && (noPath ? "no path" : "overdue"),
+    unknownCount && `${formatCount(unknownCount)} with an unknown outcome`,
+    conflict && "ID conflict",
+  ].filter((label) => typeof label === "string");
+  return labels.length > 0 ? [labels.map((label) => [renderBadge("warning", label), " "]), noPath] : "not overdue";
+}
+
 function renderStreams(ledger: string, { streams }: LedgerDetails): Child {
   return renderCard("Streams", "with unsettled messages", renderResult(streams, (rows) => renderTable(
     rows ?? [],
     "Every stream is settled.",
     ["Destination", ({ destination }) => renderLedgerLink(destination)],
     ["Application", ({ application }) => application],
-    ["State", ({ overdue, no_path }) => [overdue ? renderBadge("warning", no_path ? "no path" : "overdue") : "on time", no_path && ` ${no_path}`]],
+    ["State", renderStreamState],
     ["Unsettled", ({ unsettled, destination: to, application: app }) =>
       createElement("a", { href: getMessagesUrl({ ledger, to, app }) }, formatCount(unsettled)), "number"],
     ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],

@@ -1,0 +1,110 @@
+package health_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
+	n := startNetwork(t, "protocol: light_client")
+	for _, test := range []struct {
+		fault, repair, reasonPart string
+		canRetry                  bool
+	}{
+		{"down B", "up", "ledger B, the next on the path, does not answer", true},
+		{"chaos halt A B", "chaos heal", "the relay over A->B is late", true},
+		{"link pause A B", "link resume A B", "the link is paused", false},
+	} {
+		// A paused link takes no new message, so a halt holds the message until the fault is in place.
+		n.MustRun("chaos", "halt", "A", "B")
+		id := n.sendMessage()
+		n.MustRun(strings.Fields(test.fault)...)
+		readStatuses := func() []client.Status {
+			listed := slices.DeleteFunc(testnet.RunJSON[client.Status](n.Network, "messages", "--ledger", "A"),
+				func(status client.Status) bool { return status.ID != id })
+			return []client.Status{listed[0], testnet.RunJSON[client.Status](n.Network, "status", id)[0]}
+		}
+		testnet.WaitUntil(t, id+" is overdue", func() bool {
+			return strings.Contains(n.MustRun("messages", "--ledger", "A", "--overdue"), id)
+		})
+		for range 3 {
+			if test.canRetry {
+				n.MustRun("retry", id)
+			}
+			for _, status := range readStatuses() {
+				if !status.Late || status.BlockedBy == "" || !strings.Contains(status.Reason, test.reasonPart) {
+					t.Fatalf("after %q the status is %+v, expected a late one with %q", test.fault, status, test.reasonPart)
+				}
+			}
+		}
+		n.MustRun("chaos", "heal")
+		n.MustRun(strings.Fields(test.repair)...)
+		if status := testnet.RunJSON[client.Status](n.Network, "status", id, "--wait")[0]; status.Late {
+			t.Errorf("an executed message has the status %+v", status)
+		}
+	}
+}
+
+func TestChannelLeadsToItsBlockerAndItsFailedMessages(t *testing.T) {
+	n := faultNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: `
+ledgers:
+  - {name: A, replicas: 4, finality_delay_ms: 50}
+  - {name: B, replicas: 4, finality_delay_ms: 50}
+  - {name: X, replicas: 4, finality_delay_ms: 50}
+links:
+  - {between: [A, B], protocol: light_client}
+  - {between: [A, X], protocol: light_client}
+  - {between: [X, B], protocol: light_client}
+`})}
+	sendOrdered := func(channel, payload, path string) string {
+		return n.sendMessage("--ordered", "--channel", channel, "--payload", payload, "--path", path)
+	}
+	n.sendMessage("--wait") // The IDs' sequences now differ from the positions on the channel.
+	n.MustRun("chaos", "halt", "A", "X")
+	blocker := sendOrdered("orders", "first", "A,X,B")
+	sendOrdered("orders", "", "A,B")
+	sendOrdered("orders", "third", "A,B")
+	other := sendOrdered("other", "unrelated", "A,X,B")
+
+	if stalled := n.waitForCause(health.KindChannel, health.CauseChannelStalled, "2 messages"); stalled.MessageID != blocker {
+		t.Errorf("the stalled channel is %+v, expected the blocker %s", stalled, blocker)
+	}
+	if printed := n.runPrintedCommand("message: hopgate status"); !strings.Contains(printed, blocker) {
+		t.Errorf("the channel's message is not %s:\n%s", blocker, printed)
+	}
+	listed := n.runPrintedCommand("hopgate messages --ledger A --to B --app inbox --sender")
+	if strings.Count(listed, " orders ") != 3 || strings.Contains(listed, other) {
+		t.Errorf("the channel's messages are:\n%s", listed)
+	}
+	if listed := n.MustRun("messages", "--via", "X,A"); strings.Count(listed, "A/B/inbox/") != 2 {
+		t.Errorf("the messages over the halted link are:\n%s", listed)
+	}
+
+	n.MustRun("cancel", blocker)
+	n.MustRun("retry", blocker, "--path", "A,B")
+	n.waitForCause(health.KindChannel, health.CauseChannelClosed, blocker+" failed")
+	n.MustRun("chaos", "heal")
+	n.MustRun("status", other, "--wait")
+	batch := n.runPrintedCommand("hopgate messages --ledger A --to B --app inbox --sender", "--batch", "--new-channel", "again")
+	if result := n.RunWithInput(batch, "send", "--batch", "-"); result.ExitCode != 0 {
+		t.Fatalf("send --batch refused\n%s%s%s", batch, result.Stdout, result.Stderr)
+	}
+	n.sendMessage("--ordered", "--channel", "again", "--wait")
+	var payloads []string
+	for _, entry := range testnet.RunJSON[struct {
+		Channel string
+		Payload []byte
+	}](n.Network, "inbox", "--ledger", "B") {
+		if entry.Channel == "again" || entry.Channel == "orders" {
+			payloads = append(payloads, string(entry.Payload))
+		}
+	}
+	if expected := []string{"first", "", "third", "text"}; !slices.Equal(payloads, expected) {
+		t.Errorf("the payloads are %q, expected %q", payloads, expected)
+	}
+}
