@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -138,6 +139,7 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 		return nil, err
 	}
 	ctx := g.resetHandlerContext(application)
+	ctx.workLimit = math.MaxInt // a query is no part of a block
 	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})

@@ -103,7 +103,9 @@ func TestRandomTransactionsStayWithinBudgets(t *testing.T) {
 			z.Finish(10 * ir.Minute)
 			for _, result := range slices.Concat(results...) {
 				expectCode(t, result.Err, "")
-				z.expectVerdict(ir.VerdictExecuted, result.Sent...)
+				for _, id := range result.Sent {
+					expectEqual(t, "the verdict", z.getVerdict(id), ir.VerdictExecuted)
+				}
 			}
 			expectEqual(t, "the held shares", z.alpha.CountHeldShares(), 0)
 			t.Logf("%d transactions saved %d messages, and %d exceeded a share", z.appliedCount, len(z.sent), z.refusalCount)

@@ -48,6 +48,7 @@ func (g *Gateway) runCallback(call *callback) bool {
 		record := call.encodeRecord()
 		g.work.addWork(keyWork + len(record))
 		application.callbacks.Append(record)
+		application.state.Deferrals.CallbackBytes.Add(call.owner, uint64(len(record)))
 		application.state.Deferrals.Callbacks.addItem(g.state.Time)
 		return false
 	default:
@@ -67,18 +68,22 @@ func (g *Gateway) retryDeferredCallbacks() {
 			g.work.addWork(messageWork + len(record))
 			queue.Release(queue.First() + 1)
 			schedule.Count--
-			return g.runCallback(decodeCallback(record))
+			call := decodeCallback(record)
+			application.state.Deferrals.CallbackBytes.Release(call.owner, uint64(len(record)))
+			return g.runCallback(call)
 		})
 	}
 }
 
-// checkCallbackQuota refuses new messages of an application while its deferred callbacks exceed the
+// checkCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
 // limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
-func (g *Gateway) checkCallbackQuota(application *application) *ir.Error {
-	if application.state.Deferrals.Callbacks.Count == 0 || g.work.class == workCallbacks ||
-		application.callbacks.Size() < g.limits.DeferredBytes {
+func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir.Error {
+	quota, limit := &application.state.Deferrals.CallbackBytes, g.limits.DeferredBytes
+	// No callback is ever refused, so other owners can hold more than the whole limit.
+	if quota.Used[owner] == 0 || g.work.class == workCallbacks || quota.Allows(owner, 1, limit) {
 		return nil
 	}
-	return ir.Errorf(ir.CodeBacklogFull, "application %q has deferred %d bytes of outcome callbacks, the limit is %d",
-		application.name, application.callbacks.Size(), g.limits.DeferredBytes)
+	return ir.Errorf(ir.CodeBacklogFull,
+		"application %q has deferred %d bytes of outcome callbacks for %q, whose share of the limit is %d",
+		application.name, quota.Used[owner], owner, quota.GetShare(owner, limit))
 }

@@ -24,6 +24,8 @@ type deferrals struct {
 	Messages, Callbacks passSchedule
 	// Bytes is the size of the stored messages.
 	Bytes share.Quota
+	// CallbackBytes counts the deferred callbacks by the owner of their message.
+	CallbackBytes share.Quota `json:",omitzero"`
 	// Reason is that of the last deferral.
 	Reason string
 	// The next message to try is the first one from sequence NextSequence of state.InStreams[StreamIndex] on.

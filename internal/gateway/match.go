@@ -76,8 +76,8 @@ func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.Outcom
 }
 
 func (group *routeGroup) hasUnsettled(outcomes ir.OutcomeRange) bool {
-	if group.Unsettled.Contains(outcomes.First) {
-		return true
+	if hasFirst := group.Unsettled.Contains(outcomes.First); hasFirst || outcomes.Count == 1 {
+		return hasFirst
 	}
 	next := group.Unsettled.list(outcomes.First, 1)
 	return len(next) > 0 && next[0] < outcomes.First+outcomes.Count
@@ -122,6 +122,7 @@ func (g *Gateway) matchCommitment(
 func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
 	var refusal *ir.Error
 	for _, group := range stream.Groups {
+		g.work.addWork(stepWork * len(ranges))
 		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.hasUnsettled) {
 			if refusal = g.block.batch.CheckPolicy(packet, &group.Policy); refusal == nil {
 				return true, nil

@@ -43,7 +43,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, err
 	}
 	application := g.applications[send.Application]
-	if err := g.checkCallbackQuota(application); err != nil {
+	if err := g.checkCallbackQuota(application, plan.owner); err != nil {
 		return ir.MessageID{}, err
 	}
 	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application})

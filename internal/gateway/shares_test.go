@@ -163,6 +163,21 @@ func TestOneSendersResultsDoNotDelayAnother(t *testing.T) {
 	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 1010)
 }
 
+func TestOneClientsDeferredCallbacksDoNotGetAnotherRefused(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSend(hub)
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 1 << 10 })
+	send.Payload = []byte("callback/await:open")
+	f.sendHeavy(100, send)
+	f.Settle(ir.Minute)
+	_, refusal := f.executeHeavy(send)
+	expectCode(t, refusal, ir.CodeBacklogFull)
+	f.alpha.Send(1, newSend(hub))
+	f.alpha.Execute(&ir.Call{Application: "script", Input: []byte("set:open")})
+	f.Finish(ir.Minute)
+	f.sendHeavy(100, send)
+}
+
 func TestOneClientsRefusalsDoNotPushOthersOutOfTheLog(t *testing.T) {
 	t.Parallel()
 	const heavyCount = 9000

@@ -13,7 +13,7 @@ import (
 const stateVersion = 2
 
 // state is the part of the replicated state that lives in memory. Its size depends on the number
-// of links and streams, not on the backlog. Save stores it as JSON, so the names of the exported
+// of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
 	Version int
