@@ -25,9 +25,9 @@ type caller struct {
 	keys.Identity
 	*quota
 	procedure procedure
-	// memory is the request's part of quota.requestBytes.
-	memory   reservation
-	response responseMemory
+	// memory is the request's part of quota.requestBytes, and answers that of quota.answerBytes.
+	memory, answers reservation
+	response        responseMemory
 	// body is the request's. Closing it interrupts a read.
 	body meteredBody
 	// clientTime is the value of hopgatev1.ClientTimeHeader, or 0.
@@ -38,7 +38,7 @@ func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*ca
 
 func (s *server) newCaller(identity keys.Identity, called procedure, request *http.Request) *caller {
 	c := &caller{Identity: identity, quota: s.limiter.getQuota(identity), procedure: called}
-	c.memory.account = &c.requestBytes
+	c.memory.account, c.answers.account = &c.requestBytes, &c.answerBytes
 	c.response.account, c.response.expansion = &c.responseBytes, getExpansion(request.Header.Get("Content-Type"))
 	c.body = meteredBody{
 		ReadCloser: request.Body, memory: &c.memory,
@@ -101,6 +101,7 @@ func (s *server) serveCaller(c *caller, next http.Handler, writer http.ResponseW
 	}
 	defer release()
 	defer c.memory.close()
+	defer c.answers.close()
 	defer c.response.close()
 	if !c.memory.tryAdd(requestOverhead) || !c.body.reserve(int(request.ContentLength)) {
 		return c.requestBytes.newOverloadedError()

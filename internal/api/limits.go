@@ -34,9 +34,10 @@ type limiter struct {
 	limits Limits
 	quotas sync.Map // keys.Identity to *quota
 
-	// requestPool has what a client sends, and the answers to its transactions. responsePool has the
-	// answers to its reads, so a slow reader does not block the client's writes.
-	requestPool, responsePool pool
+	// requestPool has what a client sends, responsePool the responses to its reads, and answerPool those
+	// to its transactions. They are separate so that neither slow readers nor new requests take the
+	// memory that a submitted transaction needs to finish.
+	requestPool, responsePool, answerPool pool
 	// decoderPool counts the history records that are being decoded, whose memory is not known in advance.
 	decoderPool pool
 	// certificationPool keeps clients far below the replica's limit, which blocks and agents share.
@@ -55,7 +56,8 @@ type quota struct {
 	// reads and writes are separate, so a client's reads do not delay its messages.
 	reads, writes taskQueue
 
-	requestBytes, responseBytes, decoders, certifications, handlers, connections, socketReads account
+	requestBytes, responseBytes, answerBytes                     account
+	decoders, certifications, handlers, connections, socketReads account
 }
 
 func newLimiter(limits Limits) *limiter {
@@ -67,6 +69,7 @@ func newLimiter(limits Limits) *limiter {
 		},
 		requestPool:       pool{unit: "bytes of memory for requests", capacity: 192 << 20, share: 80 << 20},
 		responsePool:      pool{unit: "bytes of memory for responses", capacity: 128 << 20, share: 32 << 20},
+		answerPool:        pool{capacity: 96 << 20, share: 32 << 20},
 		decoderPool:       pool{unit: "history record being decoded", capacity: 2, share: 1},
 		certificationPool: pool{unit: "certificates being collected", capacity: 256, share: 64},
 		handlerPool:       pool{unit: "concurrent scrapes and profiles", capacity: 16, share: 4},
@@ -83,6 +86,7 @@ func (l *limiter) getQuota(identity keys.Identity) *quota {
 			rate:           rate.NewLimiter(rate.Limit(l.limits.RequestsPerSecond), l.limits.RequestsPerSecond),
 			requestBytes:   account{pool: &l.requestPool},
 			responseBytes:  account{pool: &l.responsePool},
+			answerBytes:    account{pool: &l.answerPool},
 			decoders:       account{pool: &l.decoderPool},
 			certifications: account{pool: &l.certificationPool},
 			handlers:       account{pool: &l.handlerPool},

@@ -22,7 +22,7 @@ const (
 	maxPostedBytes = 4 << 20
 	minPostedSize  = 32 << 10
 	// submissionOverhead is the memory that a streamed transaction counts until its answer is sent. It
-	// covers a refusal.
+	// covers a refusal or a short response.
 	submissionOverhead = 1 << 10
 )
 
@@ -37,7 +37,7 @@ type submission struct {
 	err      *ir.Error
 	leader   string
 	registry *registry.Registry
-	// reservedBytes is the part of the caller's memory that response holds.
+	// reservedBytes is the part of caller.answers that response holds.
 	reservedBytes int
 }
 
@@ -46,7 +46,8 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
-		if answer.reservedBytes = len(response) * c.response.expansion; !c.memory.tryAdd(answer.reservedBytes) {
+		answer.reservedBytes = max(len(response)*c.response.expansion-submissionOverhead, 0)
+		if !c.answers.tryAdd(answer.reservedBytes) {
 			answer = submission{err: errAnswerDropped}
 		}
 		if err != nil {
@@ -129,7 +130,7 @@ type answerQueue struct {
 	unsent *semaphore.Weighted
 	// posted has the bytes of the transactions that wait for the actor.
 	posted  *semaphore.Weighted
-	memory  *reservation
+	caller  *caller
 	ready   chan struct{}
 	mutex   sync.Mutex
 	answers []submission
@@ -157,7 +158,8 @@ func (q *answerQueue) flush(stream *submitStream) error {
 			return err
 		}
 		answers[index] = submission{}
-		q.memory.release(submissionOverhead + answer.reservedBytes)
+		q.caller.memory.release(submissionOverhead)
+		q.caller.answers.release(answer.reservedBytes)
 	}
 	q.unsent.Release(int64(len(answers)))
 	return nil
@@ -168,7 +170,7 @@ func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
 	defer cancel()
 	queue := &answerQueue{
 		unsent: semaphore.NewWeighted(ir.MaxUnacknowledged), posted: semaphore.NewWeighted(maxPostedBytes),
-		memory: &getCaller(ctx).memory, ready: make(chan struct{}, 1),
+		caller: getCaller(ctx), ready: make(chan struct{}, 1),
 	}
 	if err := pauseReading(ctx, func() error { return s.sendLeaderHeartbeat(ctx, stream, queue) }); err != nil {
 		return err

@@ -1,0 +1,218 @@
+package overload
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/api"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	rpc "github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+)
+
+const (
+	// A round has up to transactionCount different transactions or roundBytes, and then repeats them.
+	transactionCount, roundBytes = 32, 16 << 20
+	// maxPayloadBytes bounds the large payloads of a run, each of which is on disk about 20 times.
+	maxPayloadBytes = 64 << 20
+)
+
+// workload is a kind of load on the replicas of ledger.
+type workload struct {
+	name   string
+	ledger ir.LedgerID
+	run    func(context.Context, *load)
+}
+
+func listWorkloads() []workload {
+	inboxQuery := inbox.EncodeRead(0, 1000)
+	return []workload{
+		newWriteWorkload("empty sends", ir.MaxOperations, drawSend),
+		newWriteWorkload("large sends", 2, drawLargeSend),
+		newWriteWorkload("large calls", 2, drawLargeCall),
+		newWriteWorkload("new channels", ir.MaxOperations, drawOrderedSend),
+		newWriteWorkload("new policies", ir.MaxOperations, drawSendWithPolicy),
+		newWriteWorkload("retries and cancellations", ir.MaxOperations, drawRetry),
+		newWriteWorkload("refused operations", ir.MaxOperations, drawRefusedOperation),
+		{"unfinished bodies", sourceID, sendUnfinishedBodies},
+		{"compressed bodies", sourceID, sendCompressedBodies},
+		{"scrapes", sourceID, sendScrapes},
+		newReadWorkload(sourceID, rpc.LedgerServiceGetSourceStatusProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.GetSourceStatusRequest{Id: fmt.Sprint("A/C/inbox/", 1+random.IntN(largeMessageCount))}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListUnsettledProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.ListUnsettledRequest{OverdueOnly: drawElement(random, false, true)}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceGetOverviewProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.GetOverviewRequest{}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceGetProofProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.GetProofRequest{Id: drawExecutedID(random)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceGetDestinationStatusProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.GetDestinationStatusRequest{Id: drawExecutedID(random)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceCertifyHistoryProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.CertifyHistoryRequest{Index: 1 + random.Uint64N(16)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceReadInboxProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.ReadInboxRequest{After: random.Uint64N(16)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceQueryProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.QueryRequest{Application: inbox.Name, Request: inboxQuery}
+		}),
+		newStreamWorkload(rpc.LedgerServiceFollowInboxProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.FollowInboxRequest{After: random.Uint64N(16)}
+		}),
+		newStreamWorkload(rpc.LedgerServiceFollowQueryProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.FollowQueryRequest{Application: inbox.Name, Request: inboxQuery}
+		}),
+		newStreamWorkload(rpc.LedgerServiceFollowLogProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.FollowLogRequest{Log: drawElement(random, hopgatev1.Log_LOG_EVENTS, hopgatev1.Log_LOG_HISTORY)}
+		}),
+	}
+}
+
+// drawExecutedID returns the ID of a large message, or of one in a large block.
+func drawExecutedID(random *rand.Rand) string {
+	return fmt.Sprint("A/B/inbox/", 1+random.IntN(drawElement(random, largeMessageCount, smallMessageCount)))
+}
+
+func newReadWorkload(ledger ir.LedgerID, path string, drawMessage func(*rand.Rand) proto.Message) workload {
+	return workload{path, ledger, func(ctx context.Context, l *load) {
+		l.repeatRequests(ctx, drawElement(l.random, 256, maxRequestCount), func(random *rand.Rand) *http.Request {
+			return l.newUnaryRequest(path, l.encodeMessage(drawMessage(random)))
+		})
+	}}
+}
+
+func newStreamWorkload(path string, drawMessage func(*rand.Rand) proto.Message) workload {
+	return workload{path, destinationID, func(ctx context.Context, l *load) {
+		l.repeatRequests(ctx, maxStreamCount, func(random *rand.Rand) *http.Request {
+			return l.newStreamRequest(path, bytes.NewReader(l.encodeEnvelope(drawMessage(random))))
+		})
+	}}
+}
+
+// newWriteWorkload submits transactions of operationCount operations, as requests or in streams.
+func newWriteWorkload(name string, operationCount int, drawOperation func(*load) ir.Operation) workload {
+	return workload{name, sourceID, func(ctx context.Context, l *load) {
+		isStreamed := drawElement(l.random, false, true)
+		var bodies [][]byte
+		for size := 0; len(bodies) < transactionCount && size < roundBytes; size += len(bodies[len(bodies)-1]) {
+			operations := make([]ir.Operation, operationCount)
+			for index := range operations {
+				operations[index] = drawOperation(l)
+			}
+			if signed := l.signTransaction(l.clientName, l.random.Uint64(), operations); isStreamed {
+				bodies = append(bodies, l.encodeEnvelope(&hopgatev1.SubmitStreamRequest{Tag: 1, Transaction: signed}))
+			} else {
+				bodies = append(bodies, l.encodeMessage(&hopgatev1.SubmitRequest{Transaction: signed}))
+			}
+		}
+		if !isStreamed {
+			l.repeatRequests(ctx, drawElement(l.random, 64, maxRequestCount), func(random *rand.Rand) *http.Request {
+				return l.newUnaryRequest(rpc.LedgerServiceSubmitProcedure, drawElement(random, bodies...))
+			})
+			return
+		}
+		l.repeatRequests(ctx, drawElement(l.random, 4, maxStreamCount), func(random *rand.Rand) *http.Request {
+			readers := make([]io.Reader, 256)
+			for index := range readers {
+				readers[index] = bytes.NewReader(drawElement(random, bodies...))
+			}
+			return l.newStreamRequest(rpc.LedgerServiceSubmitStreamProcedure, io.MultiReader(readers...))
+		})
+	}}
+}
+
+func newSend(l *load) *ir.Send {
+	return &ir.Send{Destination: drawElement(l.random, destinationID, stoppedID), Application: inbox.Name}
+}
+
+func drawSend(l *load) ir.Operation { return newSend(l) }
+
+func drawLargeSend(l *load) ir.Operation {
+	send := newSend(l)
+	if send.Payload = make([]byte, ir.MaxPayloadSize); l.payloadBytes.Add(ir.MaxPayloadSize) > maxPayloadBytes {
+		send.Timeout = 1 // The source refuses it.
+	}
+	return send
+}
+
+func drawLargeCall(l *load) ir.Operation {
+	return &ir.Call{
+		Application: drawElement(l.random, inbox.Name, "lending", "governance"),
+		Input:       []byte(`{"actions":[` + strings.Repeat("{},", ir.MaxPayloadSize/3-8) + "{}]}"),
+	}
+}
+
+func drawOrderedSend(l *load) ir.Operation {
+	send := newSend(l)
+	send.Channel, send.Ordered = fmt.Sprintf("%0*d", ir.MaxNameSize, l.random.Uint64()), true
+	return send
+}
+
+func drawSendWithPolicy(l *load) ir.Operation {
+	send := newSend(l)
+	send.Policy.ExcludedLedgers = []ir.LedgerID{stoppedID + 1 + ir.LedgerID(l.random.IntN(30_000))}
+	send.Timeout = ir.Duration(l.random.Int64N(int64(ir.MaxTimeout)))
+	return send
+}
+
+// drawRetry selects one of the client's own large messages to the stopped ledger.
+func drawRetry(l *load) ir.Operation {
+	id := ir.MessageID{
+		Stream:   ir.Stream{Source: sourceID, Destination: stoppedID, Application: inbox.Name},
+		Sequence: uint64(slices.Index(heavyClients, l.clientName)*largeMessageCount + 1 + l.random.IntN(largeMessageCount)),
+	}
+	if l.random.IntN(ir.MaxOperations) == 0 && id.Sequence%largeMessageCount == 0 {
+		return &ir.Cancel{ID: id}
+	}
+	return &ir.Retry{ID: id}
+}
+
+func drawRefusedOperation(l *load) ir.Operation {
+	return drawElement[ir.Operation](l.random,
+		&ir.DetachArchive{}, &ir.Call{Application: inbox.Name}, &ir.Call{Application: "x"}, &ir.Send{Application: inbox.Name})
+}
+
+func sendUnfinishedBodies(ctx context.Context, l *load) {
+	body := l.encodeEnvelope(&hopgatev1.SubmitStreamRequest{Tag: 1, Transaction: make([]byte, ir.MaxTransactionSize)})
+	l.repeatRequests(ctx, maxStreamCount, func(*rand.Rand) *http.Request {
+		unfinished := io.MultiReader(bytes.NewReader(body[:len(body)-1]), blockedReader{ctx})
+		return l.newStreamRequest(rpc.LedgerServiceSubmitStreamProcedure, unfinished)
+	})
+}
+
+func sendCompressedBodies(ctx context.Context, l *load) {
+	var body bytes.Buffer
+	compressor := gzip.NewWriter(&body)
+	_, err := compressor.Write(l.encodeMessage(&hopgatev1.SubmitRequest{Transaction: make([]byte, ir.MaxTransactionSize)}))
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		l.t.Error(err)
+	}
+	l.repeatRequests(ctx, maxRequestCount, func(*rand.Rand) *http.Request {
+		request := l.newUnaryRequest(rpc.LedgerServiceSubmitProcedure, body.Bytes())
+		request.Header.Set("Content-Encoding", "gzip")
+		return request
+	})
+}
+
+func sendScrapes(ctx context.Context, l *load) {
+	l.repeatRequests(ctx, maxRequestCount, func(random *rand.Rand) *http.Request {
+		return l.newRequest(http.MethodGet, drawElement(random, api.MetricsPath, api.HealthPath, netdir.StatusPath), "", nil)
+	})
+}
