@@ -118,6 +118,18 @@ groups:
         annotations:
           summary: "An ordered channel into {{ $labels.ledger }} has waited 15 minutes for a predecessor."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
+      - alert: HopgateApplicationDeferring
+        expr: max by (ledger, application) (hopgate_application_deferred_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Application {{ $labels.application }} on {{ $labels.ledger }} has deferred work for 5 minutes."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
+      - alert: HopgateMigrationFailed
+        expr: max by (ledger, application) (hopgate_application_migration_failed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Application {{ $labels.application }} on {{ $labels.ledger }} cannot migrate to its new version."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
       - alert: HopgateBacklogNearLimit
         expr: max by (ledger) (hopgate_backlog_bytes / hopgate_backlog_limit_bytes) > 0.5
         labels: {severity: warning}
