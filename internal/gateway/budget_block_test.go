@@ -98,7 +98,7 @@ func TestExpensiveHandlersAreCarriedOver(t *testing.T) {
 func TestDeferredAcknowledgementIsCheckedAgainAfterARevocation(t *testing.T) {
 	t.Parallel()
 	f := newBudgetFixture(t, 1)
-	f.executeHeavy(newAmplifierCall("set", 1, 4<<20))
+	expectCode(t, f.alpha.Execute(newAmplifierCall("set", 1, 4<<20))[0].Err, "")
 	ids := f.sendHeavy(100, newAmplifierSend("outcome", "scan", 1, 0))
 	f.RunUntil(ir.Minute, "the first outcome", func() bool { return f.alpha.GetOverview(f.Now).Totals.Settled > 0 })
 	f.RotateKeys(0, *f.Registry.GetProfile(f.GetLink("hub", "alpha").ID).KeySets["attestor"])

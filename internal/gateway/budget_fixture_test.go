@@ -127,7 +127,8 @@ func (f *fixture) submitHeavy(transaction ir.ClientTransaction) (response ir.Res
 // executeHeavy runs operations of heavyClient, and returns the saved messages and the last refusal.
 func (f *fixture) executeHeavy(operations ...ir.Operation) (ids []ir.MessageID, refusal *ir.Error) {
 	f.t.Helper()
-	response := f.submitHeavy(ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, Operations: operations})
+	transaction := ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, Operations: operations}
+	response := f.submitHeavy(transaction)
 	refusal = response.Err
 	for _, result := range response.Results {
 		if ids = append(ids, result.Sent...); result.Err != nil {

@@ -108,7 +108,8 @@ func TestRandomTransactionsStayWithinBudgets(t *testing.T) {
 				}
 			}
 			expectEqual(t, "the held shares", z.alpha.CountHeldShares(), 0)
-			t.Logf("%d transactions saved %d messages, and %d exceeded a share", z.appliedCount, len(z.sent), z.refusalCount)
+			t.Logf("%d transactions saved %d messages, and %d exceeded a share",
+				z.appliedCount, len(z.sent), z.refusalCount)
 			if z.appliedCount < 10 || z.refusalCount == 0 {
 				t.Fatal("the client has not reached its limits")
 			}

@@ -79,8 +79,8 @@ func (g *Gateway) retryDeferredCallbacks() {
 // limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
 func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir.Error {
 	quota, limit := &application.state.Deferrals.CallbackBytes, g.limits.DeferredBytes
-	// No callback is ever refused, so other owners can hold more than the whole limit.
-	if quota.Used[owner] == 0 || g.work.class == workCallbacks || quota.Allows(owner, 1, limit) {
+	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
+	if quota.Used[owner] <= limit/16 || g.work.class == workCallbacks || quota.Allows(owner, 1, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -95,8 +97,10 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 		p.isShared = true
 		g.state.Shares.Producers.Add(p.sender, 1)
 	}
-	p.last, p.expiresAt = transaction.Sequence, max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
-	g.storeResponse(&p, operationsHash, encoded)
+	p.last = transaction.Sequence
+	p.expiresAt = max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
+	hasRefusal := slices.ContainsFunc(response.Results, func(r ir.OperationResult) bool { return r.Err != nil })
+	g.storeResponse(&p, operationsHash, encoded, hasRefusal)
 	g.saveProducer(&p)
 	if !p.isKnown {
 		g.state.ProducerCount++
@@ -119,7 +123,7 @@ func (g *Gateway) checkProducerShares(p *producer) *ir.Error {
 			p.sender, count)
 	case !shares.Responses.Allows(p.sender, responseOverhead, maxResponseBytes):
 		return ir.Errorf(ir.CodeBacklogFull,
-			"client %q has %d bytes of stored responses, which is its share; acknowledge them or wait until they expire",
+			"client %q has %d bytes of stored responses, which is its share; acknowledge them or let them expire",
 			p.sender, shares.Responses.Used[p.sender])
 	}
 	return nil

@@ -144,7 +144,8 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 // backlog, so that has drained too. What is on a much slower path is resent: it would otherwise
 // delay its successors on ordered channels, and the detection of the group's next failure.
 func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
-	if group.Route == group.Preferred || path != group.Preferred.Path || group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
+	if group.Route == group.Preferred || path != group.Preferred.Path ||
+		group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
 		return
 	}
 	if group.Route.Floor > group.Preferred.Floor+g.getRoundTrip(stream, path) && !group.Unsettled.IsEmpty() {

@@ -96,9 +96,10 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	if err != nil {
 		return ir.OperationResult{Err: err}
 	}
-	output, sent, handlerErr := g.runHandler(application, client.Name, ir.MaxCallOutputSize, func(ctx app.Context) ([]byte, error) {
+	handler := func(ctx app.Context) ([]byte, error) {
 		return application.handlers.OnCall(ctx, app.Call{Sender: client.Name, Administrator: client.Administrator, Input: call.Input})
-	})
+	}
+	output, sent, handlerErr := g.runHandler(application, client.Name, ir.MaxCallOutputSize, handler)
 	if errors.Is(handlerErr, errHandlerWork) {
 		return ir.OperationResult{Err: errTransactionWork}
 	}

@@ -67,7 +67,8 @@ func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 
 // findGroup returns the group of sequence, or nil if it is not unsettled.
 func (s *outStream) findGroup(sequence uint64) *routeGroup {
-	if index := slices.IndexFunc(s.Groups, func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }); index >= 0 {
+	hasSequence := func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }
+	if index := slices.IndexFunc(s.Groups, hasSequence); index >= 0 {
 		return s.Groups[index]
 	}
 	return nil

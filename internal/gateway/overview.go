@@ -81,7 +81,8 @@ func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 		if group.NeedsResolution {
 			described.NeedsResolution += group.Unsettled.GetCardinality()
 		}
-		if since := group.Retry.OverdueSince; since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
+		since := group.Retry.OverdueSince
+		if since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since
 		}
 		if group.NoPath != nil && !group.Unsettled.IsEmpty() {

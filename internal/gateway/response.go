@@ -11,8 +11,8 @@ import (
 const (
 	// responseOverhead is the size that a stored response counts for its key and its operations' hash.
 	responseOverhead = 96
-	// A response of minCompressedSize or more is stored compressed, behind compressedMarker instead of
-	// its ir.Version. The results of a transaction are much alike, and far larger than its operations.
+	// A response with refusals and minCompressedSize or more is stored compressed, behind compressedMarker
+	// instead of its ir.Version. Refusals are much alike, and can be far larger than their operations.
 	minCompressedSize, compressedMarker = 4096, 0
 )
 
@@ -25,14 +25,14 @@ func getResponseKey(producerKey []byte, sequence uint64) []byte {
 }
 
 // storeResponse keeps the response to the producer's last transaction for a repeat of it.
-func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []byte) {
+func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []byte, hasRefusal bool) {
 	if p.isShared {
 		size := uint64(responseOverhead + len(response))
 		p.responseBytes += size
 		g.state.Shares.Responses.Add(p.sender, size)
 	}
 	value := operationsHash[:]
-	if len(response) >= minCompressedSize {
+	if hasRefusal && len(response) >= minCompressedSize {
 		value, response = append(value, compressedMarker), s2.Encode(nil, response)
 	}
 	g.store.Set(getResponseKey(p.key, p.last), append(value, response...))

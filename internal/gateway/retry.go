@@ -75,7 +75,9 @@ func (group *routeGroup) getLastAttempt(message *savedMessage) inspect.AttemptSt
 		}
 	}
 	if group.IsSettlement { // the first expire attempt follows the deadline
-		return inspect.AttemptStatus{Number: message.first.Number + 1, Path: group.Route.Path, Time: message.decodeHeader().Deadline}
+		return inspect.AttemptStatus{
+			Number: message.first.Number + 1, Path: group.Route.Path, Time: message.decodeHeader().Deadline,
+		}
 	}
 	return message.first
 }
@@ -156,7 +158,8 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
-	group.Retry.Probe, group.Retry.Resend, group.CheckAt = nil, &retryPass{Attempt: g.startAttempt(stream, path), Through: through}, g.state.Time
+	group.Retry.Probe, group.CheckAt = nil, g.state.Time
+	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
 }
 
 func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {

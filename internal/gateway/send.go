@@ -104,8 +104,8 @@ func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Dura
 		return ir.Errorf(ir.CodeBacklogFull, "%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
 			g.ledger.Name, g.state.BacklogBytes, g.limits.BacklogBytes)
 	case !g.hasRulesV1():
-		backlog, total := &g.state.Shares.Backlog, g.state.BacklogBytes
-		if err := backlog.checkBytes(plan.owner, send.Destination, planBytes, total, g.limits.BacklogBytes); err != nil {
+		backlog, total, limit := &g.state.Shares.Backlog, g.state.BacklogBytes, g.limits.BacklogBytes
+		if err := backlog.checkBytes(plan.owner, send.Destination, planBytes, total, limit); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,9 @@ func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
 
 // settleMessage applies a matched outcome, unless the message's own policy does not accept the path of
 // the acknowledgement.
-func (g *Gateway) settleMessage(stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet) *ir.Error {
+func (g *Gateway) settleMessage(
+	stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet,
+) *ir.Error {
 	message := g.loadMessage(stream, sequence)
 	header := message.decodeHeader()
 	if err := g.block.batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {

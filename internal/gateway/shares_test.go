@@ -21,7 +21,8 @@ func TestClientAtItsShareLeavesRoomAndGetsItBack(t *testing.T) {
 		"backlog": {registry.Limits{BacklogBytes: limit}, sends},
 		"outbox":  {registry.Limits{OutboxBytes: limit}, sends},
 		"backlog through calls": {
-			registry.Limits{BacklogBytes: limit}, slices.Repeat([]ir.Operation{newAmplifierCall("send", 1, size)}, len(sends)),
+			registry.Limits{BacklogBytes: limit},
+			slices.Repeat([]ir.Operation{newAmplifierCall("send", 1, size)}, len(sends)),
 		},
 		"policies": {
 			operations: buildOperations(300, func(index int) *ir.Send { return newDistinctSend(hub, index) }),
@@ -123,7 +124,10 @@ func TestStalledMessagesDoNotDelayTheReroutingOfOthers(t *testing.T) {
 	}
 	for name, stall := range map[string]func(*fixture){
 		"another client's channels": func(f *fixture) {
-			stallChannels(func(operations ...ir.Operation) { f.executeHeavy(operations...) })
+			stallChannels(func(operations ...ir.Operation) {
+				_, refusal := f.executeHeavy(operations...)
+				expectCode(f.t, refusal, "")
+			})
 		},
 		"the same client's channels": func(f *fixture) {
 			stallChannels(func(operations ...ir.Operation) { f.alpha.Execute(operations...) })

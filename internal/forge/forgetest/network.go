@@ -158,7 +158,8 @@ func (n *Network) Send(message Message) *forge.Traversal {
 		packets = append(packets, ir.NewPacket(n.Registry.Network(), message.Header.Append(nil), []byte("hello"), message.Attempt))
 		message.Header.ID.Sequence++
 	}
-	traversal, err := n.Carry(forge.Position{Sequence: message.Attempt.Number, Height: 300 + message.Attempt.Number, Time: Start}, packets...)
+	start := forge.Position{Sequence: message.Attempt.Number, Height: 300 + message.Attempt.Number, Time: Start}
+	traversal, err := n.Carry(start, packets...)
 	n.Check(err)
 	return traversal
 }
@@ -176,7 +177,8 @@ func (n *Network) Prove(traversal *forge.Traversal, verdict ir.Verdict, delay ir
 		decisions = append(decisions, ir.Decision{Packet: packet, Outcome: outcome})
 	}
 	destination := n.Registry.GetProfile(traversal.Deliveries[len(traversal.Deliveries)-1].Link).To.ID
-	proof, err := n.ProveJourney(ir.Checkpoint{Ledger: destination, Height: 900, Time: traversal.ReceivedAt.Add(delay)}, decisions...)
+	checkpoint := ir.Checkpoint{Ledger: destination, Height: 900, Time: traversal.ReceivedAt.Add(delay)}
+	proof, err := n.ProveJourney(checkpoint, decisions...)
 	n.Check(err)
 	return proof
 }
