@@ -187,7 +187,9 @@ func (n *Network) GetStatus(id app.MessageID) Status {
 	n.check(convertRefusal(refusal))
 	destination := n.harness.GetLedger(id.Destination).GetDestinationStatus(resolved)
 	status := Status{
-		Outcome:        app.Outcome{Verdict: destination.Outcome.Verdict, Result: slices.Clone(destination.Outcome.Result)},
+		Outcome: app.Outcome{
+			Verdict: destination.Outcome.Verdict, Result: slices.Clone(destination.Outcome.Result),
+		},
 		IsSettled:      source.Verdict != 0,
 		DeferralReason: destination.DeferralReason,
 	}

@@ -50,7 +50,8 @@ func TestUpgradeKeepsWritesAndMessagesDuringTheMigration(t *testing.T) {
 	hub.MustCall(countertest.Name, countertest.Request{Key: "0", IsDeletion: true})
 	callCount := 0
 	for ; hub.GetVersion(countertest.Name) == 1; callCount++ {
-		hub.MustCall(countertest.Name, countertest.Request{Key: strconv.Itoa(1 + network.Random().IntN(counterCount-1))})
+		key := strconv.Itoa(1 + network.Random().IntN(counterCount-1))
+		hub.MustCall(countertest.Name, countertest.Request{Key: key})
 	}
 	network.RestoreAll()
 	if err := network.WaitForUpgrade(countertest.Name); err != nil || callCount < 3 {

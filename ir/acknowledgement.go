@@ -70,7 +70,8 @@ func DecodeAcknowledgement(payload []byte) ([]OutcomeGroup, error) {
 		if reader.Bool() {
 			group.Commitment, limit, lastVerdict = readDigest(reader), min(remaining, MaxCommitted), VerdictUnknown
 		}
-		group.Ranges = readOutcomeRanges(reader, limit, func(r *wire.Reader) Verdict { return readEnum(r, lastVerdict) })
+		readVerdict := func(reader *wire.Reader) Verdict { return readEnum(reader, lastVerdict) }
+		group.Ranges = readOutcomeRanges(reader, limit, readVerdict)
 		for _, outcomes := range group.Ranges {
 			if outcomes.Count == 0 || outcomes.Verdict == VerdictIDConflict {
 				reader.Fail("range of %d sequences with verdict %s", outcomes.Count, outcomes.Verdict)

@@ -8,7 +8,8 @@ import (
 )
 
 func TestHeaderExtensionHasOneEncoding(t *testing.T) {
-	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: 9}}
+	stream := ir.Stream{Source: 1, Destination: 2, Application: "inbox"}
+	header := ir.Header{ID: ir.MessageID{Stream: stream, Sequence: 9}}
 	base := header.Append(nil)
 	for size, extension := range map[int]ir.HeaderExtension{
 		0:  {},
@@ -19,7 +20,8 @@ func TestHeaderExtensionHasOneEncoding(t *testing.T) {
 		encoded := header.Append(nil)
 		decoded, err := ir.DecodeHeader(encoded)
 		if err != nil || decoded.Extension != extension || len(encoded) != len(base)+size {
-			t.Errorf("%+v has %d bytes and decodes as %+v: %v", extension, len(encoded)-len(base), decoded.Extension, err)
+			t.Errorf("%+v has %d bytes and decodes as %+v: %v",
+				extension, len(encoded)-len(base), decoded.Extension, err)
 		}
 	}
 	for _, suffix := range [][]byte{{0}, {0, 0}, {1}, {1, 8}, {1, 0, 0}} {

@@ -188,7 +188,8 @@ func (a Application) castVote(ctx app.Context, voter string, request Request) ([
 	case request.Proposal == 0:
 		return nil, errors.New("vote needs a proposal number")
 	case weight == 0 && !a.isVersion1:
-		return nil, fmt.Errorf("%s is not a voter on %s; an administrator adds one with set_weight", voter, ctx.Ledger())
+		return nil, fmt.Errorf("%s is not a voter on %s; an administrator adds one with set_weight",
+			voter, ctx.Ledger())
 	case !isSet:
 		weight = 1
 	}

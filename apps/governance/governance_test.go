@@ -168,7 +168,8 @@ func TestBadRequests(t *testing.T) {
 	f.expectError(f.home, newProposal(1, governance.MaxActions+1, "5"), "1 to 32 actions")
 	f.expectError(f.home, newProposal(0, 1, "5"), "threshold above 0")
 	f.expectError(f.home, newProposal(1, 1, strings.Repeat("5", governance.MaxTextSize)), "at most 1024 bytes")
-	f.home.MustCall(governance.Name, governance.Request{Method: "set_weight", Account: apptest.Administrator, Weight: 1})
+	f.home.MustCall(governance.Name,
+		governance.Request{Method: "set_weight", Account: apptest.Administrator, Weight: 1})
 	for input, expected := range map[string]string{
 		`{"method":"vote","proposal":1}`:                                 "needs support",
 		`{"method":"vote","home":"beta","support":true}`:                 "needs a proposal",

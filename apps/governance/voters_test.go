@@ -41,7 +41,9 @@ func TestRefusedFanOutIsReportedToTheDecidingVoter(t *testing.T) {
 
 func TestDecidingVoteWaitsWhileNothingCanBeSent(t *testing.T) {
 	f := newFixture(t, apptest.Options{Topology: `
-ledgers: [{name: hub, replicas: 4, finality_delay_ms: 100, rate_limit: 1}, {name: alpha, replicas: 4, finality_delay_ms: 100}]
+ledgers:
+  - {name: hub, replicas: 4, finality_delay_ms: 100, rate_limit: 1}
+  - {name: alpha, replicas: 4, finality_delay_ms: 100}
 links: [{between: [alpha, hub], protocol: light_client}]`}, "hub")
 	f.home.MustCall(governance.Name, newProposal(1, 2, "last"))
 	f.home.MustCall(governance.Name, newProposal(1, 20, "first"))

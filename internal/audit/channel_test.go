@@ -51,7 +51,8 @@ func TestChannelStartsAgainOnlyWhenIdleOrDeleted(t *testing.T) {
 		for seed := range uint64(8) {
 			report := s.runAudit(seed)
 			isClean := report.GetVerdict() == audit.VerdictClean
-			if text := report.FormatText(); isClean != (test.expected.Name == "") || !strings.Contains(text, test.expected.Name) {
+			text := report.FormatText()
+			if isClean != (test.expected.Name == "") || !strings.Contains(text, test.expected.Name) {
 				t.Fatalf("%s, seed %d: expected the violation %q in:\n%s", name, seed, test.expected.Name, text)
 			}
 		}

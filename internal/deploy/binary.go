@@ -52,7 +52,8 @@ func (l *launcher) checkRules(ctx context.Context, binary *Binary) error {
 		}
 		// A replica that is down or recovering reports no version. checkQuorumWithout deals with it.
 		status, _ := l.probe.getStatus(ctx, &process)
-		isCompatible := max(status.MinRulesVersion, binary.MinRulesVersion) <= min(status.RulesVersion, binary.RulesVersion)
+		isCompatible := max(status.MinRulesVersion, binary.MinRulesVersion) <=
+			min(status.RulesVersion, binary.RulesVersion)
 		if status.RulesVersion == 0 || isCompatible {
 			return nil
 		}
@@ -75,12 +76,14 @@ func (b *Binary) checkApplications(current *registry.Registry) error {
 	for _, record := range slices.Backward(records) {
 		linked, ok := b.Applications[record.Name]
 		if !ok {
-			return ir.Errorf(ir.CodeInvalidArgument, "this binary lacks the network's application %q; pass it to hopgate.Main",
+			return ir.Errorf(ir.CodeInvalidArgument,
+				"this binary lacks the network's application %q; pass it to hopgate.Main",
 				record.Name)
 		}
 		if !linked.Contains(record.GetVersion()) {
-			return ir.Errorf(ir.CodeInvalidArgument, "this binary lacks version %d of application %q, which the network has "+
-				"activated; link consecutive versions through app.Version.Previous", record.GetVersion(), record.Name)
+			return ir.Errorf(ir.CodeInvalidArgument,
+				"this binary lacks version %d of application %q, which the network has "+
+					"activated; link consecutive versions through app.Version.Previous", record.GetVersion(), record.Name)
 		}
 	}
 	return nil

@@ -22,6 +22,8 @@ import (
 
 const counterPackage = "github.com/fallowmere/hopgate/internal/e2e/countertest/version"
 
+var counterOptions = testnet.Options{Topology: twoLedgerTopology, MainPackage: counterPackage + "1"}
+
 func (n *auditedNetwork) listProcessIDs() (ids []int) {
 	for _, process := range n.ListProcesses() {
 		if !process.Running {
@@ -45,7 +47,8 @@ func (n *auditedNetwork) requireRefusedRestart(executable, expected string) {
 }
 
 func (n *auditedNetwork) callCounter(ledger string, request countertest.Request) (client.CallResult, error) {
-	return n.client.Call(n.t.Context(), ledger, client.Call{Application: countertest.Name, Input: app.EncodeJSON(request)})
+	return n.client.Call(n.t.Context(), ledger,
+		client.Call{Application: countertest.Name, Input: app.EncodeJSON(request)})
 }
 
 // startCounterLoad increments keyCount counters by messages in both directions. stop returns their IDs.
@@ -78,7 +81,7 @@ func (n *auditedNetwork) startCounterLoad(keyCount int) (callCount *atomic.Int64
 func TestApplicationUpgradeUnderLoad(t *testing.T) {
 	const keyCount = 20_000
 	t.Parallel()
-	n := newAuditedNetwork(t, testnet.Start(t, testnet.Options{Topology: twoLedgerTopology, MainPackage: counterPackage + "1"}))
+	n := newAuditedNetwork(t, testnet.Start(t, counterOptions))
 	version1, version2 := n.Executable, testnet.BuildBinary(t, counterPackage+"2")
 	_, err := n.callCounter("beta", countertest.Request{FillCount: keyCount})
 	n.requireNoError(err)
@@ -121,7 +124,7 @@ func TestApplicationUpgradeUnderLoad(t *testing.T) {
 
 func TestHandlerPanicIsLoggedWithItsStack(t *testing.T) {
 	t.Parallel()
-	network := testnet.Start(t, testnet.Options{Topology: twoLedgerTopology, MainPackage: counterPackage + "1"})
+	network := testnet.Start(t, counterOptions)
 	result := network.Run("call", "--ledger", "alpha", "--app", countertest.Name, "--input", `{"panic":true}`)
 	expectApplicationOutput(t, result.Stderr, "the application panicked")
 	var logs string

@@ -31,7 +31,9 @@ func (n *auditedNetwork) scrapeMetrics(replica string) string {
 	address := "https://" + n.LoadRegistry().GetProcess(replica).APIAddress + "/metrics"
 	request, err := http.NewRequestWithContext(n.t.Context(), http.MethodGet, address, nil)
 	n.requireNoError(err)
-	transport := &http.Transport{TLSClientConfig: administrator.Credentials.ClientConfig(replica), DisableKeepAlives: true}
+	transport := &http.Transport{
+		TLSClientConfig: administrator.Credentials.ClientConfig(replica), DisableKeepAlives: true,
+	}
 	response, err := transport.RoundTrip(request)
 	n.requireNoError(err)
 	defer response.Body.Close()
@@ -70,7 +72,8 @@ func TestFullInboxDefersMessagesUntilThereIsRoom(t *testing.T) {
 	n.MustRun("inbox", "--ledger", "beta", "--commit", "1")
 	n.requireVerdict(ir.VerdictExecuted, first, second)
 	quotes := []string{"--from", "alpha", "--to", "beta", "--channel", "quotes"}
-	n.requireFailure(1, n.client.FormatMessageID(expiring), append([]string{"send", "--ordered", "--payload="}, quotes...)...)
+	n.requireFailure(1, n.client.FormatMessageID(expiring),
+		append([]string{"send", "--ordered", "--payload="}, quotes...)...)
 	n.MustRun(append([]string{"channel", "delete"}, quotes...)...)
 	n.requireVerdict(ir.VerdictExecuted, sendOrder("quotes", "quote-2", 0))
 	var payloads []string
@@ -94,7 +97,8 @@ func TestGovernanceCountsOnlyVotersAndReportsAnUnsentFanOut(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Topology: twoLedgerTopology})
 	expectCall := func(exitCode int, expected, caller, ledger, input string) {
 		t.Helper()
-		result := network.Run("call", "--wait", "--client", caller, "--ledger", ledger, "--app", "governance", "--input", input)
+		result := network.Run("call", "--wait", "--client", caller, "--ledger", ledger, "--app", "governance",
+			"--input", input)
 		if result.ExitCode != exitCode || !strings.Contains(result.Stdout+result.Stderr, expected) {
 			t.Errorf("%s on %s ended with %+v, expected status %d and %q", input, ledger, result, exitCode, expected)
 		}
@@ -109,7 +113,8 @@ func TestGovernanceCountsOnlyVotersAndReportsAnUnsentFanOut(t *testing.T) {
 	}
 	expectCall(0, "executed", "admin", "alpha", `{"method":"resume","proposal":2,"timeout_ms":600000}`)
 	const query = `{"method":"parameter","home":"alpha","key":"fee"}`
-	if execution := queryApplication[governance.Execution](network, "beta", "governance", query); execution.Value != "5" {
+	execution := queryApplication[governance.Execution](network, "beta", "governance", query)
+	if execution.Value != "5" {
 		t.Errorf("beta has the parameter %+v", execution)
 	}
 }

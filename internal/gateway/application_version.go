@@ -68,8 +68,8 @@ func (a *application) selectVersion(store statemachine.Store) {
 func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Error {
 	linked := g.applications[record.Name]
 	if linked == nil {
-		return ir.Errorf(ir.CodeInvalidRevision, "the registry has application %q, which is not linked into this binary",
-			record.Name)
+		return ir.Errorf(ir.CodeInvalidRevision,
+			"the registry has application %q, which is not linked into this binary", record.Name)
 	}
 	required := []uint32{record.GetVersion()}
 	if state := g.state.Applications[record.Name]; state != nil {
@@ -78,7 +78,8 @@ func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Erro
 	for _, version := range required {
 		if linked.versions[version] == nil {
 			return ir.Errorf(ir.CodeInvalidRevision,
-				"the ledger needs version %d of application %q, which is not linked into this binary", version, record.Name)
+				"the ledger needs version %d of application %q, which is not linked into this binary",
+				version, record.Name)
 		}
 	}
 	return nil

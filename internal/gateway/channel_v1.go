@@ -27,7 +27,8 @@ func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
 			"a message on ordered channel %q has failed, which closed the channel; use a new channel name", name)
 	case c.last == 0 && g.state.ChannelCount >= maxChannelsV1:
 		return ir.Errorf(ir.CodeBacklogFull,
-			"%s has opened %d ordered channels, which is the limit; use an existing channel", g.ledger.Name, maxChannelsV1)
+			"%s has opened %d ordered channels, which is the limit; use an existing channel",
+			g.ledger.Name, maxChannelsV1)
 	}
 	return nil
 }
@@ -241,6 +242,7 @@ func (g *Gateway) describeChannelV1(name []byte) inspect.StalledChannel {
 
 func (g *Gateway) describeEarlyV1(stream ir.Stream, sequence uint64, status *inspect.DestinationStatus) {
 	if packet, header := g.loadEarly(stream, sequence); packet != nil {
-		status.Packet, status.WaitsFor = packet, g.loadChannel(encodeChannel(stream, header.Sender, header.Channel)).next
+		status.Packet = packet
+		status.WaitsFor = g.loadChannel(encodeChannel(stream, header.Sender, header.Channel)).next
 	}
 }

@@ -66,7 +66,8 @@ func TestDeferredMessageIsCheckedAgain(t *testing.T) {
 			f.Run(3 * ir.Second)
 		},
 		ir.VerdictPolicyRefused: func(f *fixture, _ ir.MessageID) {
-			f.Revise(registry.Records{Applications: []registry.Application{{Name: "script", AllowedSenders: []string{"user"}}}})
+			record := registry.Application{Name: "script", AllowedSenders: []string{"user"}}
+			f.Revise(registry.Records{Applications: []registry.Application{record}})
 		},
 	} {
 		t.Run(expected.String(), func(t *testing.T) {
@@ -108,7 +109,8 @@ func TestDeferralQuotaDelaysAndLosesNothing(t *testing.T) {
 	ids := f.alpha.Send(300, newScriptSend("", "await:room"))
 	expectCode(t, f.executeAsUser(newScriptSend("", "await:room")), "")
 	f.Run(ir.Minute)
-	if state := f.getScriptState(f.beta); state.DeferredBytes > limit || f.countRefusals(beta, ir.CodeBacklogFull) == 0 {
+	if state := f.getScriptState(f.beta); state.DeferredBytes > limit ||
+		f.countRefusals(beta, ir.CodeBacklogFull) == 0 {
 		t.Fatalf("the quota of %d bytes left %+v", limit, state)
 	}
 	if f.beta.GetDestinationStatus(ir.MessageID{Stream: ids[0].Stream, Sequence: 301}).DeferralReason == "" {
@@ -145,14 +147,16 @@ func TestTransientRefusalOfASendDefersMessagesAndCallbacks(t *testing.T) {
 			f.hub.IsDown = false
 			f.Run(30 * ir.Second)
 			state := f.getScriptState(ledger)
-			if state.DeferredCount+state.DeferredCallbackCount == 0 || !strings.Contains(state.DeferralReason, "backlog_full") {
+			if state.DeferredCount+state.DeferredCallbackCount == 0 ||
+				!strings.Contains(state.DeferralReason, "backlog_full") {
 				t.Fatalf("the state is %+v, expected a deferral for the full backlog", state)
 			}
 			f.reviseLedger(test.ledger, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 0 })
 			f.Run(20 * ir.Second)
 			expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 6)
 			f.expectVerdict(ir.VerdictExecuted, ids...)
-			f.expectKeys(alpha, "outcome/beta", "outcome/beta/1=executed:;outcome/beta/2=executed:;outcome/beta/3=executed:;")
+			f.expectKeys(alpha, "outcome/beta",
+				"outcome/beta/1=executed:;outcome/beta/2=executed:;outcome/beta/3=executed:;")
 		})
 	}
 }

@@ -55,7 +55,9 @@ func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, erro
 func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.OutcomeRange {
 	for _, outcomes := range ranges {
 		if outcomes.Verdict == ir.VerdictDeferred {
-			isAffected := func(group *routeGroup) bool { return group.acceptsDeferral() && group.hasUnsettled(outcomes) }
+			isAffected := func(group *routeGroup) bool {
+				return group.acceptsDeferral() && group.hasUnsettled(outcomes)
+			}
 			if slices.ContainsFunc(s.Groups, isAffected) {
 				matched = append(matched, outcomes)
 			}

@@ -64,7 +64,8 @@ func (c stalledChannel) addMessage(header *ir.Header, since ir.Time) {
 	key, count, start := addPrefix(prefixStall, c.name), uint64(0), uint64(since)
 	decodeFields(c.store.Get(key), &count, &start)
 	c.store.Set(key, encodeFields(count+1, start))
-	c.store.Set(c.getSuccessorKey(header.Extension.Predecessor), encodeFields(header.ID.Sequence, header.ChannelSequence-1))
+	c.store.Set(c.getSuccessorKey(header.Extension.Predecessor),
+		encodeFields(header.ID.Sequence, header.ChannelSequence-1))
 }
 
 // removeMessage undoes addMessage, and returns since when the channel has had early messages.

@@ -24,10 +24,9 @@ type outChannel struct {
 	// of the last message, or of the first failed one if the channel is closed.
 	next, last uint64
 	// isCounted is set if the record counts against its owner. One of rules version 1 does not, and lacks
-	// the other fields. Messages of that version are never in unsettledCount.
+	// unsettledCount. Messages of that version are never counted there.
 	isCounted      bool
 	unsettledCount uint64
-	lastDigest     ir.Hash
 }
 
 func (c *outChannel) isClosed() bool { return c.next == 0 }
@@ -41,7 +40,7 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 		reader := wire.NewReader(record)
 		c.next, c.last = reader.Uint(), reader.Uint()
 		if c.isCounted = reader.Remaining() > 0; c.isCounted {
-			c.unsettledCount, c.lastDigest = reader.Uint(), reader.Hash()
+			c.unsettledCount = reader.Uint()
 		}
 		checkStored(reader.Finish())
 	}
@@ -49,9 +48,9 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 }
 
 func (g *Gateway) saveOutChannel(c *outChannel) {
-	record := wire.AppendUint(wire.AppendUint(make([]byte, 0, 64), c.next), c.last)
+	record := wire.AppendUint(wire.AppendUint(make([]byte, 0, 24), c.next), c.last)
 	if !g.hasRulesV1() {
-		record = append(wire.AppendUint(record, c.unsettledCount), c.lastDigest[:]...)
+		record = wire.AppendUint(record, c.unsettledCount)
 		if !c.isCounted {
 			g.state.OwnedChannels.Add(c.owner, 1)
 		}
@@ -72,9 +71,11 @@ func (g *Gateway) planOrderedSend(
 	plan *sendPlan, stream *outStream, header *ir.Header, c *outChannel,
 ) (*routeGroup, *ir.Error) {
 	var group *routeGroup
+	var digest ir.Hash
 	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
 		*c, group = earlier.channel, earlier.group
-		c.addMessage(&earlier.header, ir.HashMessage(g.network, earlier.header.Append(nil), earlier.payloadHash))
+		digest = ir.HashMessage(g.network, earlier.header.Append(nil), earlier.payloadHash)
+		c.addMessage(&earlier.header)
 		c.isCounted = true
 	} else {
 		*c = g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
@@ -84,13 +85,19 @@ func (g *Gateway) planOrderedSend(
 		group = stream.findGroup(c.last)
 		if !c.isCounted && !g.hasRulesV1() {
 			plan.newChannelCount++
-			g.convertOutChannelV1(stream, c, group != nil)
+			if group == nil { // rules version 1 kept the record of an idle channel
+				c.next, c.last = 1, 0
+			}
+		}
+		if c.last > 0 && !g.hasRulesV1() {
+			// It is retained, because the channel's unsettled messages keep the watermark below it.
+			digest, _ = g.findSentDigest(stream, c.last)
 		}
 	}
 	header.ChannelSequence = c.next
 	if !g.hasRulesV1() {
 		header.Extension = ir.HeaderExtension{
-			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: c.lastDigest,
+			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: digest,
 		}
 	}
 	return group, nil
@@ -107,15 +114,6 @@ func (p *sendPlan) findChannelEnd(stream *outStream, channel string) *plannedSen
 	return nil
 }
 
-// convertOutChannelV1 completes a record of rules version 1, or resets it if its channel is idle.
-func (g *Gateway) convertOutChannelV1(stream *outStream, c *outChannel, isUnsettled bool) {
-	if isUnsettled {
-		c.lastDigest, _ = g.findSentDigest(stream, c.last)
-	} else {
-		c.next, c.last = 1, 0
-	}
-}
-
 func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Header) *ir.Error {
 	switch {
 	case g.hasRulesV1():
@@ -130,21 +128,22 @@ func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Head
 			failed, header.Channel)
 	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
-			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`", c.owner, maxOwnedChannels)
+			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",
+			c.owner, maxOwnedChannels)
 	}
 	return nil
 }
 
-func (c *outChannel) addMessage(header *ir.Header, digest ir.Hash) {
-	c.next, c.last, c.lastDigest = header.ChannelSequence+1, header.ID.Sequence, digest
+func (c *outChannel) addMessage(header *ir.Header) {
+	c.next, c.last = header.ChannelSequence+1, header.ID.Sequence
 	c.unsettledCount++
 }
 
-func (g *Gateway) commitOrderedSend(send *plannedSend, digest ir.Hash) {
+func (g *Gateway) commitOrderedSend(send *plannedSend) {
 	if g.hasRulesV1() && send.header.ChannelSequence == 1 {
 		g.state.ChannelCount++
 	}
-	send.channel.addMessage(&send.header, digest)
+	send.channel.addMessage(&send.header)
 	g.saveOutChannel(&send.channel)
 }
 
@@ -199,7 +198,8 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 			cmp.Or(operation.Sender, g.ledger.Name), operation.Channel, stream.Application,
 			g.registry.GetLedgerName(stream.Destination))
 	case c.unsettledCount > 0:
-		return ir.Errorf(ir.CodeInvalidArgument, "channel %q has %d unsettled messages; delete it once they have settled",
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"channel %q has %d unsettled messages; delete it once they have settled",
 			operation.Channel, c.unsettledCount)
 	case g.outStreams[stream].Settled.Watermark < g.outStreams[stream].UnboundThrough:
 		return ir.Errorf(ir.CodeInvalidArgument,

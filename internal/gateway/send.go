@@ -140,7 +140,7 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	packet := g.enqueueAttempt(stream, group, message, send.payloadHash, message.first)
 	g.recordSent(stream, message.sequence, packet.Digest)
 	if header.ChannelSequence > 0 {
-		g.commitOrderedSend(send, packet.Digest)
+		g.commitOrderedSend(send)
 	}
 	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
 	g.addToGroup(stream, group, message, header.Deadline)

@@ -8,8 +8,8 @@ func (s *ledgerState) emitApplications(output emitter) {
 		labelled.emitGauge("application_version", "Version whose handlers run.", float64(state.Version))
 		labelled.emitFlag("application_migration_failed", "1 if the migration to the next version has stopped.",
 			state.MigrationError != "")
-		labelled.emitGauge("application_deferred_messages", "Verified messages that the application cannot execute yet.",
-			float64(state.DeferredCount))
+		labelled.emitGauge("application_deferred_messages",
+			"Verified messages that the application cannot execute yet.", float64(state.DeferredCount))
 		labelled.emitGauge("application_deferred_bytes", "Size of those messages.", float64(state.DeferredBytes))
 		labelled.emitGauge("application_deferred_limit_bytes", "Size above which their sources must resend them.",
 			float64(state.DeferredLimitBytes))

@@ -26,7 +26,8 @@ func (o *Operator) SetApplication(ctx context.Context, application registry.Appl
 func (o *Operator) UpgradeApplication(ctx context.Context, name string, version uint32) error {
 	current := o.current.GetApplication(name)
 	if current == nil {
-		return ir.Errorf(ir.CodeUnknownApplication, "application %q is not in the registry; `hopgate policy set` adds it", name)
+		return ir.Errorf(ir.CodeUnknownApplication,
+			"application %q is not in the registry; `hopgate policy set` adds it", name)
 	}
 	if current.GetVersion() > version {
 		return ir.Errorf(ir.CodeInvalidArgument, "application %q has version %d, which cannot go back to %d",

@@ -106,7 +106,8 @@ func checkOutcome(status *client.Status) error {
 // checkUnsent fails if a handler's output reports messages that it could not send.
 func checkUnsent(output []byte) error {
 	if unsent := app.DecodeUnsent(output); unsent.Count > 0 {
-		return fmt.Errorf("the application could not send %d messages: %s", unsent.Count, command.EscapeText(unsent.Reason))
+		return fmt.Errorf("the application could not send %d messages: %s",
+			unsent.Count, command.EscapeText(unsent.Reason))
 	}
 	return nil
 }

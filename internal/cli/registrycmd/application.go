@@ -76,7 +76,8 @@ func listApplications(ctx context.Context, network *client.Client) ([]applicatio
 			overview, err := network.GetOverview(ctx, ledger.Name)
 			for _, state := range overview.GetApplications() {
 				rows[index] = append(rows[index], applicationRow{
-					Ledger: ledger.Name, Application: state.Name, Version: state.Version, TargetVersion: state.TargetVersion,
+					Ledger: ledger.Name, Application: state.Name,
+					Version: state.Version, TargetVersion: state.TargetVersion,
 					MigratedKeys: state.MigratedKeys, MigrationError: state.MigrationError,
 				})
 			}
