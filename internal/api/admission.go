@@ -94,7 +94,9 @@ func (s *server) identifyCaller(request *http.Request) (*caller, *ir.Error) {
 }
 
 // serveCaller calls next unless it returns a refusal, and then releases all that the request holds.
-func (s *server) serveCaller(c *caller, next http.Handler, writer http.ResponseWriter, request *http.Request) *ir.Error {
+func (s *server) serveCaller(
+	c *caller, next http.Handler, writer http.ResponseWriter, request *http.Request,
+) *ir.Error {
 	release, err := c.acquire(c.procedure.isStream)
 	if err != nil {
 		return err

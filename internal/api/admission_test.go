@@ -84,7 +84,8 @@ func TestLaggingReplicaAdmitsAClientWhoseRoleWasRaised(t *testing.T) {
 	record.SetRole(registry.ClientReader)
 	f.network.Revise(registry.Records{Clients: []registry.Client{record}})
 	response := httptest.NewRecorder()
-	f.newHandler().ServeHTTP(response, newClientRequest(t, "admin", hopgatev1connect.LedgerServiceReadInboxProcedure, "{}"))
+	f.newHandler().ServeHTTP(response,
+		newClientRequest(t, "admin", hopgatev1connect.LedgerServiceReadInboxProcedure, "{}"))
 	if response.Code != http.StatusOK {
 		t.Errorf("the response is %d %s, expected 200", response.Code, response.Body)
 	}

@@ -175,8 +175,8 @@ func TestRecoveringReplicaShowsClientsOnlyThatItRecovers(t *testing.T) {
 		"GetReplicaStatus": `{"recovering":true}`,
 		api.HealthPath:     `{"leader":false,"leader_name":"","height":0,"recovering":true,`,
 		api.MetricsPath:    "hopgate_replica_leader0hopgate_replica_recovering1",
-		netdir.StatusPath: `{"name":"alpha-r1","pid":0,"leader":false,"state":"recovering","term":0,"height":0,"rules_version":0,"applications":null,` +
-			`"application_versions":null,"min_rules_version":0}`,
+		netdir.StatusPath: `{"name":"alpha-r1","pid":0,"leader":false,"state":"recovering","term":0,"height":0,` +
+			`"rules_version":0,"applications":null,"application_versions":null,"min_rules_version":0}`,
 	} {
 		early.expect(t, method, "{}", http.StatusForbidden, "revoked")
 		_, answer := late.request(t, method, "{}")

@@ -127,7 +127,8 @@ func (s *server) countConnection(stream net.Conn, state http.ConnState) {
 		if counted.slot.tryAdd(1) {
 			return
 		}
-		s.Logger.Debug("API connection refused", "client", identity.Name, "error", owner.connections.newOverloadedError())
+		s.Logger.Debug("API connection refused",
+			"client", identity.Name, "error", owner.connections.newOverloadedError())
 	}
 	counted.Close()
 }

@@ -24,7 +24,8 @@ func expectCommand(t *testing.T, network *testnet.Network, command, errorText st
 	defer cancel()
 	output, err := network.NewCommand(ctx, strings.Fields(command)...).CombinedOutput()
 	if (err == nil) != (errorText == "") || !strings.Contains(string(output), errorText) {
-		t.Errorf("hopgate %s: the error is %v with the output %.300q, expected the error %q", command, err, output, errorText)
+		t.Errorf("hopgate %s: the error is %v with the output %.300q, expected the error %q",
+			command, err, output, errorText)
 	}
 }
 

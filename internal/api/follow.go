@@ -109,7 +109,7 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 	}
 	u := &subscription[T]{server: s, caller: getCaller(ctx), poll: content.poll, updates: make(chan result[T], 1)}
 	tasks, memory := &u.caller.reads, &u.caller.response
-	// The subscription holds the request until it is closed. After an error no block reaches it any more.
+	// The subscription refers to the request, so the memory stays reserved until the actor has closed it.
 	defer awaitWithTimeout(context.WithoutCancel(ctx), s, func(finish func(struct{}, *ir.Error)) { //nolint:errcheck
 		u.close()
 		finish(struct{}{}, nil)

@@ -49,7 +49,8 @@ func TestConcurrentProofsOfOneBlockLoadItOnce(t *testing.T) {
 		getCaller(ctx).quota = c.quota
 		group.Go(func() {
 			proof, err := f.buildProof(ctx, &hopgatev1.GetProofRequest{Id: f.network.Registry.FormatMessageID(id)})
-			if expected, _ := history.BuildJourney(history.Find(id)); err != nil || !reflect.DeepEqual(proof.Journey, expected) {
+			expected, _ := history.BuildJourney(history.Find(id))
+			if err != nil || !reflect.DeepEqual(proof.Journey, expected) {
 				t.Errorf("message %d has another journey than in its record, with the error %v", id.Sequence, err)
 			}
 		})

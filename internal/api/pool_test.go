@@ -91,7 +91,8 @@ func TestPoolKeepsItsBoundsAndGetsEverythingBack(t *testing.T) {
 				t.Fatal("a waiter that fits is not granted")
 			}
 			if amount != owner.used || amount > p.share || total != p.used || total > p.capacity {
-				t.Fatalf("an account holds %d and counts %d; the pool holds %d and counts %d", amount, owner.used, total, p.used)
+				t.Fatalf("an account holds %d and counts %d; the pool holds %d and counts %d",
+					amount, owner.used, total, p.used)
 			}
 		}
 	}

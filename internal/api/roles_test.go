@@ -51,7 +51,8 @@ func TestRolesLimitClients(t *testing.T) {
 		expect(t, "Submit", encodeSubmission(transaction), http.StatusForbidden, "has the role monitor")
 
 	// The agents' port serves batches with their payloads after a hello. A client gets only a health report.
-	connection, err := tls.Dial("tcp", current.GetProcess(leaderName).Address, monitor.Credentials.ClientConfig(leaderName))
+	address := current.GetProcess(leaderName).Address
+	connection, err := tls.Dial("tcp", address, monitor.Credentials.ClientConfig(leaderName))
 	mustSucceed(t, err)
 	defer connection.Close()
 	mustSucceed(t, connection.SetDeadline(time.Now().Add(time.Minute)))

@@ -84,7 +84,10 @@ func (s *scheduler) dispatchSlices() {
 	finished := make(chan struct{}, 1)
 	runSlice := func() {
 		defer signalChannel(finished)
-		for startedAt := time.Now(); s.runNextTask() && time.Since(startedAt) < sliceDuration; {
+		for startedAt := time.Now(); s.runNextTask(); {
+			if time.Since(startedAt) >= sliceDuration {
+				return
+			}
 		}
 	}
 	for {

@@ -17,7 +17,8 @@ import (
 func TestBodyIsRefusedBeyondTheShare(t *testing.T) {
 	memory := &reservation{account: &account{pool: &pool{capacity: 1 << 20, share: 1000 * bodyExpansion}}}
 	for size, expected := range map[int]ir.Code{1000: "", 1001: ir.CodeOverloaded} {
-		body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", size))), memory: memory, maxSize: 2000}
+		reader := strings.NewReader(strings.Repeat("x", size))
+		body := &meteredBody{ReadCloser: io.NopCloser(reader), memory: memory, maxSize: 2000}
 		if _, err := io.ReadAll(body); ir.GetCode(err) != expected {
 			t.Errorf("a body of %d bytes has the error %v, expected the code %q", size, err, expected)
 		}

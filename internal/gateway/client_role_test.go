@@ -11,7 +11,8 @@ import (
 func TestOnlyWritersSignTransactions(t *testing.T) {
 	f := newFixture(t)
 	for role, expectedCode := range map[registry.ClientRole]ir.Code{
-		registry.ClientMonitor: ir.CodeUnauthorized, registry.ClientReader: ir.CodeUnauthorized, registry.ClientWriter: "",
+		registry.ClientMonitor: ir.CodeUnauthorized, registry.ClientReader: ir.CodeUnauthorized,
+		registry.ClientWriter: "",
 	} {
 		savedCount := f.alpha.GetOverview(f.Now).Totals.Saved
 		record := *f.Registry.GetClient("admin")
@@ -25,6 +26,7 @@ func TestOnlyWritersSignTransactions(t *testing.T) {
 		f.alpha.Include(signed, func(response ir.Response) { applied = &response })
 		f.RunUntil(ir.Minute, "the transaction is applied", func() bool { return applied != nil })
 		expectCode(t, applied.Err, expectedCode)
-		expectEqual(t, "whether a message is saved", f.alpha.GetOverview(f.Now).Totals.Saved > savedCount, expectedCode == "")
+		expectEqual(t, "whether a message is saved",
+			f.alpha.GetOverview(f.Now).Totals.Saved > savedCount, expectedCode == "")
 	}
 }

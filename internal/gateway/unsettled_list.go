@@ -86,7 +86,8 @@ func (g *Gateway) ReadUnsettledPage(
 		scans, page.Next = slices.Delete(scans, 0, 1), oldest.status.Cursor
 		payloadBytes += oldest.status.PayloadSize
 		if filter.OverdueOnly && !oldest.group.IsSettlement && oldest.status.OverdueAt >= now {
-			oldest.sequences.AndNot(&oldest.group.Unsettled.Bitmap) // The group's later messages are not overdue either.
+			// The group's later messages are not overdue either.
+			oldest.sequences.AndNot(&oldest.group.Unsettled.Bitmap)
 		} else {
 			page.Statuses = append(page.Statuses, oldest.status)
 		}
@@ -103,7 +104,8 @@ func (g *Gateway) ListUnsettled(
 ) (statuses []inspect.SourceStatus) {
 	for {
 		page := g.ReadUnsettledPage(after, limit-len(statuses), filter, now)
-		if statuses, after = append(statuses, page.Statuses...), page.Next; len(statuses) >= limit || after.Height == 0 {
+		statuses, after = append(statuses, page.Statuses...), page.Next
+		if len(statuses) >= limit || after.Height == 0 {
 			return statuses
 		}
 	}

@@ -58,7 +58,8 @@ func (f *fixture) newLoad(clientName string, ledger ir.LedgerID, seed uint64) *l
 		codec:   drawElement(random, "json", "proto"),
 		mode:    drawElement(random, readAll, readAll, readNothing, cancelEarly),
 	}
-	if other := drawElement(random, f.registry.GetValidators(ledger).Members...); random.IntN(4) == 0 && ledger != sourceID {
+	other := drawElement(random, f.registry.GetValidators(ledger).Members...)
+	if random.IntN(4) == 0 && ledger != sourceID {
 		l.replica = other
 	}
 	for range drawElement(random, 8, 8, 32, 256) {

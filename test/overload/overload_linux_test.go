@@ -59,7 +59,8 @@ func watchMemory(ctx context.Context, t *testing.T, pids map[string]int) (maxByt
 		for name, pid := range pids {
 			size, err := readPeakMemory(pid)
 			if maxBytes = max(maxBytes, size); err != nil || size > maxReplicaBytes {
-				t.Errorf("%s has %d MiB and the error %v, expected at most %d MiB", name, size>>20, err, maxReplicaBytes>>20)
+				t.Errorf("%s has %d MiB and the error %v, expected at most %d MiB",
+					name, size>>20, err, maxReplicaBytes>>20)
 				for pid := range maps.Values(pids) {
 					_ = syscall.Kill(pid, syscall.SIGKILL) // It fails only if the process has exited.
 				}

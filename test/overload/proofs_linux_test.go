@@ -18,14 +18,16 @@ import (
 func BenchmarkProofsFromLargeBlocks(b *testing.B) {
 	f := newFixture(b)
 	replica, firstSequence := f.leaders[destinationID], len(heavyClients)*largeMessageCount+1
-	service := rpc.NewLedgerServiceClient(&http.Client{Transport: f.newTransport(lightClient, replica)}, f.getURL(replica))
+	transport := f.newTransport(lightClient, replica)
+	service := rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, f.getURL(replica))
 	b.Run("readers=32", func(b *testing.B) {
 		var startedCount atomic.Int64
 		var readers sync.WaitGroup
 		for range 32 {
 			readers.Go(func() {
 				for !b.Failed() && startedCount.Add(1) <= int64(b.N) {
-					request := &hopgatev1.GetProofRequest{Id: fmt.Sprint("A/B/inbox/", firstSequence+rand.IntN(smallMessageCount))}
+					sequence := firstSequence + rand.IntN(smallMessageCount)
+					request := &hopgatev1.GetProofRequest{Id: fmt.Sprint("A/B/inbox/", sequence)}
 					if _, err := service.GetProof(b.Context(), connect.NewRequest(request)); err != nil {
 						b.Error(err)
 					}

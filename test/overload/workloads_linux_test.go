@@ -61,9 +61,10 @@ func listWorkloads() []workload {
 		newReadWorkload(destinationID, rpc.LedgerServiceGetProofProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.GetProofRequest{Id: drawExecutedID(random)}
 		}),
-		newReadWorkload(destinationID, rpc.LedgerServiceGetDestinationStatusProcedure, func(random *rand.Rand) proto.Message {
-			return &hopgatev1.GetDestinationStatusRequest{Id: drawExecutedID(random)}
-		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceGetDestinationStatusProcedure,
+			func(random *rand.Rand) proto.Message {
+				return &hopgatev1.GetDestinationStatusRequest{Id: drawExecutedID(random)}
+			}),
 		newReadWorkload(destinationID, rpc.LedgerServiceCertifyHistoryProcedure, func(random *rand.Rand) proto.Message {
 			return &hopgatev1.CertifyHistoryRequest{Index: 1 + random.Uint64N(16)}
 		}),
@@ -80,7 +81,8 @@ func listWorkloads() []workload {
 			return &hopgatev1.FollowQueryRequest{Application: inbox.Name, Request: inboxQuery}
 		}),
 		newStreamWorkload(rpc.LedgerServiceFollowLogProcedure, func(random *rand.Rand) proto.Message {
-			return &hopgatev1.FollowLogRequest{Log: drawElement(random, hopgatev1.Log_LOG_EVENTS, hopgatev1.Log_LOG_HISTORY)}
+			log := drawElement(random, hopgatev1.Log_LOG_EVENTS, hopgatev1.Log_LOG_HISTORY)
+			return &hopgatev1.FollowLogRequest{Log: log}
 		}),
 	}
 }
@@ -174,9 +176,10 @@ func drawSendWithPolicy(l *load) ir.Operation {
 
 // drawRetry selects one of the client's own large messages to the stopped ledger.
 func drawRetry(l *load) ir.Operation {
+	firstSequence := slices.Index(heavyClients, l.clientName)*largeMessageCount + 1
 	id := ir.MessageID{
 		Stream:   ir.Stream{Source: sourceID, Destination: stoppedID, Application: inbox.Name},
-		Sequence: uint64(slices.Index(heavyClients, l.clientName)*largeMessageCount + 1 + l.random.IntN(largeMessageCount)),
+		Sequence: uint64(firstSequence + l.random.IntN(largeMessageCount)),
 	}
 	if l.random.IntN(ir.MaxOperations) == 0 && id.Sequence%largeMessageCount == 0 {
 		return &ir.Cancel{ID: id}
@@ -186,7 +189,8 @@ func drawRetry(l *load) ir.Operation {
 
 func drawRefusedOperation(l *load) ir.Operation {
 	return drawElement[ir.Operation](l.random,
-		&ir.DetachArchive{}, &ir.Call{Application: inbox.Name}, &ir.Call{Application: "x"}, &ir.Send{Application: inbox.Name})
+		&ir.DetachArchive{}, &ir.Call{Application: inbox.Name}, &ir.Call{Application: "x"},
+		&ir.Send{Application: inbox.Name})
 }
 
 func sendUnfinishedBodies(ctx context.Context, l *load) {
@@ -200,7 +204,8 @@ func sendUnfinishedBodies(ctx context.Context, l *load) {
 func sendCompressedBodies(ctx context.Context, l *load) {
 	var body bytes.Buffer
 	compressor := gzip.NewWriter(&body)
-	_, err := compressor.Write(l.encodeMessage(&hopgatev1.SubmitRequest{Transaction: make([]byte, ir.MaxTransactionSize)}))
+	message := &hopgatev1.SubmitRequest{Transaction: make([]byte, ir.MaxTransactionSize)}
+	_, err := compressor.Write(l.encodeMessage(message))
 	if err := errors.Join(err, compressor.Close()); err != nil {
 		l.t.Error(err)
 	}
@@ -213,6 +218,7 @@ func sendCompressedBodies(ctx context.Context, l *load) {
 
 func sendScrapes(ctx context.Context, l *load) {
 	l.repeatRequests(ctx, maxRequestCount, func(random *rand.Rand) *http.Request {
-		return l.newRequest(http.MethodGet, drawElement(random, api.MetricsPath, api.HealthPath, netdir.StatusPath), "", nil)
+		path := drawElement(random, api.MetricsPath, api.HealthPath, netdir.StatusPath)
+		return l.newRequest(http.MethodGet, path, "", nil)
 	})
 }
