@@ -64,6 +64,9 @@ var pagePlans = map[string]pagePlan{
 		"hopgate up --dir /var/lib/hopgate":     reasonOtherMachine,
 		"rsync":                                 reasonOtherMachine,
 	}},
+	"outcomes.md": {excludedLines: map[string]string{
+		"hopgate resolve": "it needs an unknown outcome; TestPrunedDigestsLeaveOutcomesUnknownUntilResolved runs it",
+	}},
 	"performance.md": {skipReason: reasonBenchmark},
 	"promises.md": {
 		replacements:   map[string]string{"go build -o promises": `go build -C "$REPOSITORY" -buildvcs=false -o "$PWD/promises"`},
