@@ -1501,7 +1501,8 @@ func (x *FollowQueryResponse) GetResponse() []byte {
 
 type ReadInboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// 0 starts at the oldest retained entry. A cursor that would skip entries gives cursor_ahead or pruned.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 0 or more than 1,000 means 1,000. Large payloads make a page shorter.
 	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1845,7 +1846,7 @@ func (x *FollowLogRequest) GetAfter() uint64 {
 
 type FollowLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index of records[0]. It skips indices that were pruned.
+	// The index of records[0]. A stream that would skip a record ends with the code pruned.
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	// Records in their canonical encoding. Empty in a heartbeat.
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
@@ -2303,7 +2304,7 @@ func (x *ListRevisionsRequest) GetAfter() uint64 {
 
 type ListRevisionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The revisions from number after + 1 on, up to about 2 MiB.
+	// The revisions from number after + 1 on, up to about 512 KiB.
 	Revisions [][]byte `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// The number of the revision in force.
 	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
