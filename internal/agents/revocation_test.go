@@ -78,7 +78,8 @@ func TestSignersRefuseCheckpointOfEndedValidatorEpoch(t *testing.T) {
 			f.World.RunFor(20 * time.Second)
 		},
 		"revocation during a partition": func(f *fixture, signers []string) {
-			f.World.Partition(signers, slices.Concat(f.profile.Validators.Members, f.Registry.GetValidators(destination).Members))
+			replicas := slices.Concat(f.profile.Validators.Members, f.Registry.GetValidators(destination).Members)
+			f.World.Partition(signers, replicas)
 			f.replaceValidatorKeys(0)
 			f.World.RunFor(10 * time.Second)
 		},

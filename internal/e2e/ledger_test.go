@@ -43,7 +43,8 @@ func TestForeignDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		requireExecution(t, network, "alpha", "beta")
 		network.MustRun("chaos", "kill", "--all")
 	}
-	own.RequireDataRefused("beta-r1", other.Directory.GetDataDirectory("beta-r1"), other.LoadRegistry().Network().String())
+	otherID := other.LoadRegistry().Network().String()
+	own.RequireDataRefused("beta-r1", other.Directory.GetDataDirectory("beta-r1"), otherID)
 	own.RequireDataRefused("beta-r1", own.Directory.GetDataDirectory("alpha-r1"), "alpha-r1")
 	own.RequireDataRefused("beta-r1", own.Directory.GetDataDirectory("beta-r2"), "beta-r2")
 	own.WipeReplica("beta-r1")

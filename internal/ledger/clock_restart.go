@@ -28,7 +28,8 @@ func (r *Replica) restoreClocks(
 		isLowerBound = true
 	}
 	// A member that has not restarted has counted monotonic time, which no step affects.
-	if low, high, isKnown := r.findPeerTime(); isKnown && (isBefore(&clocks, low) || clocks.lows[rank] > high+maxClockStep) {
+	low, high, isKnown := r.findPeerTime()
+	if isKnown && (isBefore(&clocks, low) || clocks.lows[rank] > high+maxClockStep) {
 		clocks.setAll(low, high)
 		isLowerBound = true
 	}

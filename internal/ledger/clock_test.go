@@ -178,7 +178,9 @@ func TestTimeFollowsCorrectionOfAllClocks(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), func(config *Config) { config.FinalityDelay = 2 * ir.Second })
 		g.startReads(50 * time.Millisecond)
-		for round, base := range []time.Duration{150 * time.Millisecond, time.Hour, time.Hour - time.Second, time.Hour - 5*time.Second} {
+		for round, base := range []time.Duration{
+			150 * time.Millisecond, time.Hour, time.Hour - time.Second, time.Hour - 5*time.Second,
+		} {
 			leader, stopLoad := g.waitForLeader(), g.startLoad(70*time.Millisecond)
 			g.world.RunFor(3 * time.Second)
 			follower := g.getOthers(leader)[0]

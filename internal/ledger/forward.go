@@ -53,6 +53,7 @@ func (r *Replica) receiveAgentFrame(peer *member, kind byte, reader *wire.Reader
 	if kind == frameFromAgent {
 		return r.receiveRequest(agentRoute{name: agent, proxy: peer}, frame)
 	}
-	r.env.Send(agent, clientwire.Envelope{Kind: clientwire.KindForwarded, ReplicaIndex: peer.index, Frame: frame}.Encode())
+	envelope := clientwire.Envelope{Kind: clientwire.KindForwarded, ReplicaIndex: peer.index, Frame: frame}
+	r.env.Send(agent, envelope.Encode())
 	return nil
 }

@@ -27,8 +27,10 @@ func TestAgentReachesLeaderThroughFollower(t *testing.T) {
 			result := g.query(agent, transaction)
 			g.expectCode(result, "")
 			agents := leader.GetStatus().ForwardedAgents
-			if !slices.Contains(*heights, result.height) || !slices.Equal(agents, expectedAgents) || g.findLeader() != leader {
-				t.Fatalf("%s: block %d, publications %v, forwarded agents %q", transaction, result.height, *heights, agents)
+			if !slices.Contains(*heights, result.height) || !slices.Equal(agents, expectedAgents) ||
+				g.findLeader() != leader {
+				t.Fatalf("%s: block %d, publications %v, forwarded agents %q",
+					transaction, result.height, *heights, agents)
 			}
 		}
 		if seed%3 != 0 {

@@ -21,7 +21,8 @@ func TestDirectoryLifecycle(t *testing.T) {
 	disk, err := Open(directory, Options{})
 	requireNoError(t, err)
 	requireEqual(t, "genesis", disk.IsGenesis(), true)
-	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || Erase(directory, Identity{}) == nil {
+	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) ||
+		Erase(directory, Identity{}) == nil {
 		t.Fatalf("a locked directory was not refused: %v", err)
 	}
 	large := makeBytes(newRandom(1), 2<<20)

@@ -29,7 +29,8 @@ func (c *Client) sendToTarget(frame []byte) {
 }
 
 func (c *Client) sendThroughProxy(proxy string, replicaIndex int, frame []byte) {
-	c.env.Send(proxy, clientwire.Envelope{Kind: clientwire.KindForward, ReplicaIndex: replicaIndex, Frame: frame}.Encode())
+	envelope := clientwire.Envelope{Kind: clientwire.KindForward, ReplicaIndex: replicaIndex, Frame: frame}
+	c.env.Send(proxy, envelope.Encode())
 }
 
 func (c *Client) encodeProbe() []byte {
