@@ -119,6 +119,10 @@ func (c *Client) walkPath(
 				status.Unreachable = append(status.Unreachable, link.To)
 			}
 		}
+		if ir.GetCode(err) == ir.CodeRolledBack {
+			status.BlockedBy, status.Reason = BlockedByUnreachable, ir.AsError(err, ir.CodeInternal).Detail
+			return false
+		}
 		if arrival == nil {
 			status.BlockedBy, status.Reason = BlockedByUnreachable, fmt.Sprintf("ledger %s, the next on the path, does not answer", link.To)
 			return false

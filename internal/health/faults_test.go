@@ -26,11 +26,15 @@ type faultNetwork struct {
 	t *testing.T
 }
 
-func startNetwork(t *testing.T, linkFields string) faultNetwork {
-	n := faultNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: `
+func formatTopology(linkFields string) string {
+	return `
 ledgers: [{name: A, replicas: 4, finality_delay_ms: 50}, {name: B, replicas: 4, finality_delay_ms: 50}]
 links: [{between: [A, B], ` + linkFields + `}]
-`})}
+`
+}
+
+func startNetwork(t *testing.T, linkFields string) faultNetwork {
+	n := faultNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: formatTopology(linkFields)})}
 	n.sendMessage("--wait")
 	return n
 }
@@ -197,6 +201,24 @@ func TestDiskFaults(t *testing.T) {
 	}
 }
 
+func TestForeignDirectory(t *testing.T) {
+	n := startNetwork(t, "protocol: light_client")
+	n.MustRun("down", "A-r1")
+	n.WipeReplica("B-r1")
+	own, foreign := n.Directory.GetDataDirectory("A-r1"), n.Directory.GetDataDirectory("B-r1")
+	if err := os.Rename(own, foreign); err != nil {
+		t.Fatal(err)
+	}
+	n.Run("up", "B-r1") // The replica exits.
+	finding := n.waitForCause(health.KindProcess, health.CauseFailed, "move this one away")
+	if err := os.Rename(foreign, own); err != nil {
+		t.Fatal(err)
+	}
+	n.applyRemedy(finding)
+	n.applyRemedy(n.waitForCause(health.KindProcess, health.CauseStopped, "A-r1 does not answer: it is not running"))
+	n.expectRecovery()
+}
+
 func TestWipedMajority(t *testing.T) {
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("down", "B")
@@ -224,6 +246,16 @@ func TestPartitionedRelayers(t *testing.T) {
 	n.sendMessage()
 	n.waitForCause(health.KindLink, health.CausePartition, "is cut off from B-r")
 	n.waitForOnlyCause(health.CausePartition)
+	n.MustRun("chaos", "heal")
+	n.expectRecovery()
+}
+
+func TestLeaderCutFromRelayers(t *testing.T) {
+	n := startNetwork(t, "protocol: light_client")
+	leader := n.WaitForLeader("A")
+	n.MustRun("chaos", "partition", leader, "--peers", strings.Join(n.listAgents("relayer"), ","))
+	n.sendMessage("--wait")
+	n.waitForCause(health.KindProcess, health.CausePartition, leader+" is cut off from relayer")
 	n.MustRun("chaos", "heal")
 	n.expectRecovery()
 }

@@ -11,12 +11,15 @@ import (
 // minPingUptime is the uptime below which a process's peers may still back off from dialling it.
 const minPingUptime = 2 * probe.PingTimeout
 
-// diagnosePartitions fills silentPeers. A pair is cut only if both answered their own probes, so a stopped or
-// paused peer is no partition. It attributes the cuts greedily to the process that has the most.
+// diagnosePartitions fills silentPeers. A pair is cut only if both answered their own probes promptly, so a
+// stopped, paused or overloaded peer is no partition. The cuts go to the process that has the most.
 func (d *diagnosis) diagnosePartitions() (findings []Finding) {
+	canAnswer := func(observed ProcessObservation) bool {
+		return observed.Uptime >= minPingUptime && observed.GetLatency() < probe.PingTimeout/2
+	}
 	for name, observed := range d.Processes {
 		for _, peer := range observed.SilentPeers {
-			if min(observed.Uptime, d.Processes[peer].Uptime) >= minPingUptime && !slices.Contains(d.silentPeers[name], peer) {
+			if canAnswer(observed) && canAnswer(d.Processes[peer]) && !slices.Contains(d.silentPeers[name], peer) {
 				d.silentPeers[name], d.silentPeers[peer] = append(d.silentPeers[name], peer), append(d.silentPeers[peer], name)
 			}
 		}

@@ -30,6 +30,11 @@ func (r *Result) GetClockOffset() time.Duration {
 	return max(r.SentAt.Sub(r.EndedAt), 0) + min(r.ReceivedAt.Sub(r.StartedAt), 0)
 }
 
+// GetLatency returns how long the probe took besides the process's wait for its peers.
+func (r *Result) GetLatency() time.Duration {
+	return r.EndedAt.Sub(r.StartedAt) - r.SentAt.Sub(r.ReceivedAt)
+}
+
 // Fetch probes the process at the transport address. config has a client's certificate and a VerifyConnection.
 func Fetch(ctx context.Context, address string, config *tls.Config) *Result {
 	result := &Result{StartedAt: time.Now()}

@@ -86,7 +86,7 @@ func formatFindings(findings []health.Finding, showsAll bool) (rows [][]any) {
 		if finding.MessageID != "" {
 			addNote("message", "hopgate status "+finding.MessageID)
 		}
-		if finding.Messages != nil && (finding.Condition != health.Degraded || finding.Cause == health.CausePaused) {
+		if finding.Messages != nil {
 			addNote("messages", formatMessagesCommand(finding.Messages))
 		}
 	}

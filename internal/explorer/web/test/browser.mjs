@@ -1,9 +1,9 @@
 // Drives the explorer in Chromium. TestBrowser (../../browser_test.go) starts the network and sets
 // HOPGATE_BINARY and HOPGATE_DIR. With SCREENSHOT_DIRECTORY set, each page is saved there.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, request as sendRequest } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -11,7 +11,7 @@ import { createInterface } from "node:readline";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const { HOPGATE_BINARY, SCREENSHOT_DIRECTORY } = process.env;
+const { HOPGATE_BINARY, HOPGATE_DIR, SCREENSHOT_DIRECTORY } = process.env;
 const MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
 const RIGHT_TO_LEFT_OVERRIDE = "\u202e";
 
@@ -330,7 +330,45 @@ test("an expired message says what happened, and its expiry request is no journe
   await saveScreenshot("expired");
 });
 
+test("a rolled-back ledger, an unknown outcome and its resolution are named", async (context) => {
+  const backup = await mkdtemp(join(tmpdir(), "hopgate-backup-"));
+  context.after(() => rm(backup, { recursive: true }));
+  const copyData = async (from, to) => {
+    runCommand("down gamma");
+    for (const name of ["gamma-r1", "gamma-r2", "gamma-r3", "gamma-r4"]) {
+      await rm(join(to, name), { recursive: true, force: true });
+      await cp(join(from, name), join(to, name), { recursive: true });
+    }
+    // It fails for a ledger that stops as rolled back.
+    spawnSync(HOPGATE_BINARY, ["up", "gamma", "--timeout", "8s"]);
+  };
+  await copyData(join(HOPGATE_DIR, "data"), backup);
+  sendMessage("--wait --from gamma --to beta --payload text");
+  runCommand("chaos halt gamma beta --one-way");
+  const id = sendMessage("--wait --from beta --to gamma --payload text");
+  await page.goto("/problems?ledger=gamma");
+  await findProblem("batches refused").waitFor();
+  await copyData(backup, join(HOPGATE_DIR, "data"));
+  await waitForText("hopgate ledger restore gamma", findProblem("rolled back"));
+  await page.goto("/");
+  await page.getByRole("button", { name: "gamma, rolled back" }).waitFor();
+  await page.goto("/messages?to=gamma");
+  await waitForText("ledger restore gamma", page.getByRole("row").filter({ hasText: id }));
+  runCommand("chaos heal");
+  runCommand("ledger restore gamma");
+  await page.goto("/problems");
+  await clickLink("List the messages", findProblem("outcome unknown"));
+  await waitForText("late: operator");
+  await clickLink(id);
+  await waitForText("hopgate resolve");
+  runCommand("resolve --as failed", id);
+  await waitForText("an administrator settled the message as failed");
+  await waitForText("so it has no proof");
+});
+
 test("a dead replica, a dead ledger and a dead server are reported", async () => {
+  runCommand("chaos halt alpha hub");
+  sendMessage("--from alpha --to hub --payload text --path alpha,hub");
   runCommand("chaos kill --leader-of alpha");
   await page.goto("/");
   await waitForText(/alpha-r\d does not answer/, findCard("Problems"));

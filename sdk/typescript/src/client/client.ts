@@ -243,7 +243,7 @@ export class Client {
   async #readStatus(query: MessageQuery): Promise<Outcome | Pending> {
     const { id } = query;
     const { destination } = parseEnds(id);
-    const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreRetryable);
+    const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreOutage);
     let status = query.digest === undefined ? await this.#readSource(query) : undefined;
     query.digest ??= status?.digest;
     const arrival = await readArrival();
@@ -266,7 +266,7 @@ export class Client {
       async (link, senderHeight) => {
         if (link.to === destination && !arrival) return undefined;
         return Promise.race([
-          this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreRetryable),
+          this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreOutage),
           sleep(TRACE_TIMEOUT_FACTOR * this.timeouts.failoverTimeoutMs, undefined, { ref: false }),
         ]);
       },
@@ -361,8 +361,9 @@ function explainArrival(arrival?: Responses["GetDestinationStatus"]): Pick<Pendi
   return { blockedBy: "channel_predecessor", reason: "waits for an earlier message of its ordered channel" };
 }
 
-function ignoreRetryable(error: unknown): undefined {
-  if (!isRetryable(error)) throw error;
+/** Rethrows `error` unless it says that a ledger serves no reads. */
+function ignoreOutage(error: unknown): undefined {
+  if (!isRetryable(error) && !(error instanceof HopgateError && error.code === "rolled_back")) throw error;
 }
 
 function getGeneration(registry: Registry, processName: string): number {

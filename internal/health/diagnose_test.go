@@ -1,0 +1,149 @@
+package health_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+type observation struct{ health.Observation }
+
+func newHealthyObservation(current *registry.Registry) observation {
+	now := time.Unix(1_800_000_000, 0)
+	o := health.Observation{
+		Registry: current, Time: now, Window: health.DefaultWindow,
+		Ledgers: map[string]health.LedgerObservation{}, Processes: map[string]health.ProcessObservation{},
+	}
+	for _, ledger := range current.Records().Ledgers {
+		observed := health.LedgerObservation{Overview: &client.Overview{Ledger: ledger.Name}}
+		for index, name := range current.GetValidators(ledger.ID).Members {
+			observed.Replicas = append(observed.Replicas, client.ReplicaStatus{Name: name, IsLeader: index == 0})
+		}
+		o.Ledgers[ledger.Name] = observed
+	}
+	for _, process := range current.Records().Processes {
+		o.Processes[process.Name] = health.ProcessObservation{Result: probe.Result{
+			Report:    probe.Report{Version: probe.Version, ReceivedAt: now, SentAt: now, Uptime: time.Hour},
+			StartedAt: now, EndedAt: now, IsConnected: true,
+		}}
+	}
+	return observation{o}
+}
+
+func (o observation) editProcess(name string, edit func(*health.ProcessObservation)) {
+	process := o.Processes[name]
+	edit(&process)
+	o.Processes[name] = process
+}
+
+func (o observation) failProbe(name string, err error, local health.LocalState) {
+	o.Processes[name] = health.ProcessObservation{Result: probe.Result{Err: err, EndedAt: o.Time}, Local: local}
+}
+
+func (o observation) silencePeer(name, peer string) {
+	o.editProcess(name, func(p *health.ProcessObservation) { p.SilentPeers = append(p.SilentPeers, peer) })
+}
+
+func (o observation) addOverdueStream() {
+	o.Ledgers["A"].Overview.Streams = []*hopgatev1.Stream{
+		{Destination: "B", Application: "inbox", Unsettled: 1, OverdueSince: timestamppb.New(o.Time)},
+	}
+}
+
+func (o observation) addRefusal(code ir.Code, age time.Duration) {
+	ledger := o.Ledgers["B"]
+	ledger.Refusals = []client.Refusal{{Code: code, Time: o.Time.Add(-age), Link: &client.Link{From: "A", To: "B"}}}
+	o.Ledgers["B"] = ledger
+}
+
+func TestDiagnose(t *testing.T) {
+	current := testnet.Init(t, testnet.Options{Topology: formatTopology("protocol: light_client")}).LoadRegistry()
+	for _, test := range []struct {
+		name     string
+		edit     func(observation)
+		expected []string
+	}{
+		{"healthy", func(observation) {}, nil},
+		{"a firewall before every transport port blames no process", func(o observation) {
+			for name := range o.Processes {
+				o.failProbe(name, os.ErrDeadlineExceeded, health.LocalState{})
+			}
+		}, []string{"ok process all: unreachable"}},
+		{"a host that is down is not a paused process", func(o observation) {
+			o.failProbe("relayer-2", os.ErrDeadlineExceeded, health.LocalState{})
+		}, []string{"degraded process relayer-2: unreachable"}},
+		{"a failed peer is no partition", func(o observation) {
+			o.failProbe("relayer-1", syscall.ECONNREFUSED, health.LocalState{ExitError: "no space left on device"})
+			o.silencePeer("A-r1", "relayer-1")
+		}, []string{"degraded process relayer-1: failed"}},
+		{"a peer that was stalled during the pings is no partition", func(o observation) {
+			o.editProcess("relayer-1", func(p *health.ProcessObservation) { p.StartedAt = o.Time.Add(-3 * time.Second) })
+			o.silencePeer("A-r1", "relayer-1")
+		}, nil},
+		{"cuts belong to the process that has the most", func(o observation) {
+			o.silencePeer("A-r1", "relayer-1")
+			o.silencePeer("B-r1", "relayer-1")
+		}, []string{"degraded process relayer-1: partition"}},
+		{"an API port alone is closed", func(o observation) {
+			o.Ledgers["A"].Replicas[3].Err = errors.New("connection refused")
+		}, []string{"degraded process A-r4: unreachable", "degraded ledger A: unreachable"}},
+		{"a burst of repeats after an election is no storm", func(o observation) {
+			o.editProcess("B-r1", func(p *health.ProcessObservation) {
+				p.Refusals = []probe.RefusalBurst{{Code: ir.CodeDuplicateBatch, Count: 5000, FirstAge: time.Second}}
+			})
+		}, nil},
+		{"evidence under revoked keys is no forgery", func(o observation) { o.addRefusal(ir.CodeInactiveProfile, 0) }, nil},
+		{"an old forgery is over", func(o observation) { o.addRefusal(ir.CodeBrokenChain, time.Hour) }, nil},
+		{"a forged packet in a signed batch", func(o observation) {
+			o.addRefusal(ir.CodeBrokenChain, time.Minute)
+		}, []string{"degraded evidence B: forgery"}},
+		{"a deferral explains its stream", func(o observation) {
+			o.addOverdueStream()
+			o.Ledgers["B"].Overview.Applications = []*hopgatev1.ApplicationState{{Name: "inbox", DeferredCount: 1}}
+			o.Ledgers["B"].Overview.DeferredStreams = []*hopgatev1.DeferredStream{
+				{Source: "A", Application: "inbox", Count: 1, FirstSequence: 7},
+			}
+		}, []string{"stuck stream A/B/inbox: deferred", "stuck application B/inbox: deferred at A/B/inbox/7"}},
+		{"migrations", func(o observation) {
+			o.Ledgers["A"].Overview.Applications = []*hopgatev1.ApplicationState{
+				{Name: "lending", Version: 1, TargetVersion: 2},
+				{Name: "governance", Version: 1, TargetVersion: 2, MigrationError: "key 7 is malformed"},
+			}
+		}, []string{"ok application A/lending: migrating", "stuck application A/governance: migration_failed"}},
+		{"an overdue stream gets no invented cause", observation.addOverdueStream,
+			[]string{"stuck stream A/B/inbox: overdue"}},
+	} {
+		observed := newHealthyObservation(current)
+		test.edit(observed)
+		var actual []string
+		for _, finding := range health.Diagnose(observed.Observation) {
+			text := fmt.Sprintf("%s %s %s: %s", finding.Condition, finding.Kind, finding.Name, finding.Cause)
+			if finding.MessageID != "" {
+				text += " at " + finding.MessageID
+			}
+			if finding.Cause != "" || finding.Condition != health.OK {
+				actual = append(actual, text)
+			}
+			if finding.Condition != health.OK && finding.Remedy == "" {
+				t.Errorf("%s: %s has no remedy", test.name, text)
+			}
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the findings are %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
