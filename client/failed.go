@@ -45,7 +45,10 @@ func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
 	if filter.Source == "" || filter.Destination == "" {
-		return nil, false, ir.Errorf(ir.CodeInvalidArgument, "a list of failed messages needs a source and a destination")
+		return nil, false, ir.Errorf(
+			ir.CodeInvalidArgument,
+			"a list of failed messages needs a source and a destination",
+		)
 	}
 	scan := &failureScan{client: c, filter: filter, includesPayloads: includesPayloads}
 	if err := c.checkFilter(ctx, filter); err != nil {
@@ -167,7 +170,8 @@ func (s *failureScan) confirmAtSource(ctx context.Context) error {
 			}
 			// A source that has pruned the digest compared it when it settled.
 			source := response.GetStatus()
-			isSettledAlike := source.GetDigest() == "" && source.GetVerdict() == failure.Verdict && !source.GetResolved()
+			isSettledAlike := source.GetDigest() == "" && source.GetVerdict() == failure.Verdict &&
+				!source.GetResolved()
 			if source.GetDigest() != failure.Digest && !isSettledAlike {
 				s.failures[index].Status = nil
 			}

@@ -115,7 +115,10 @@ func (r ledgerReader) fetchExecutions(ctx context.Context, previous executionLog
 	for err == nil && !scan.isDone() && scan.rangeCount < maxScannedBlocks {
 		err = scan.scanRange(ctx)
 	}
-	return executionLog{Entries: keepLast(slices.Concat(previous.Entries, scan.entries), maxListedMessages), cursor: last}, err
+	return executionLog{
+		Entries: keepLast(slices.Concat(previous.Entries, scan.entries), maxListedMessages),
+		cursor:  last,
+	}, err
 }
 
 // listDecisions lists a ledger's retained decisions, newest first. A cursor is an eventPosition.
@@ -132,7 +135,13 @@ func (s *server) listDecisions(r *http.Request) (any, error) {
 	})
 	if cursor := query.Get("cursor"); cursor != "" && err == nil {
 		last := scan.end.record
-		if _, err := fmt.Sscanf(cursor, "%d-%d", &scan.end.record, &scan.end.event); err != nil || scan.end.record > last {
+		if _, err := fmt.Sscanf(
+			cursor,
+			"%d-%d",
+			&scan.end.record,
+			&scan.end.event,
+		); err != nil ||
+			scan.end.record > last {
 			return nil, ir.Errorf(ir.CodeInvalidArgument, "cursor %.40q is not from a page of this list", cursor)
 		}
 	}

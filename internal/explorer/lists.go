@@ -108,7 +108,8 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 	}
 	var rows []health.Finding
 	for _, finding := range current.problems {
-		if request.matchLedger(finding.Ledgers...) && request.matchText(finding.Name, finding.Reason, string(finding.Cause)) {
+		if request.matchLedger(finding.Ledgers...) &&
+			request.matchText(finding.Name, finding.Reason, string(finding.Cause)) {
 			list.Counts[string(finding.Kind)]++
 			if kind == "" || finding.Kind == kind {
 				rows = append(rows, finding)
@@ -136,7 +137,11 @@ func (s *server) listRefusals(r *http.Request) (any, error) {
 }
 
 // buildRefusalList lists the newest refusals first. A code other than "" selects refusals.
-func buildRefusalList(results map[string]result[[]client.Refusal], request listRequest, code string) listView[refusalView] {
+func buildRefusalList(
+	results map[string]result[[]client.Refusal],
+	request listRequest,
+	code string,
+) listView[refusalView] {
 	list := newList[refusalView]()
 	var rows []refusalView
 	for name, polled := range results {

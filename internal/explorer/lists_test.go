@@ -24,7 +24,12 @@ func TestRepeatsDoNotHideForgeries(t *testing.T) {
 		refusals := make([]client.Refusal, 1000)
 		for index := range refusals {
 			refusals[index] = client.Refusal{
-				Index: uint64(index + 1), Time: time.Unix(int64(2*index+offset), 0), Code: ir.CodeDuplicateBatch, Link: &client.Link{},
+				Index: uint64(
+					index + 1,
+				),
+				Time: time.Unix(int64(2*index+offset), 0),
+				Code: ir.CodeDuplicateBatch,
+				Link: &client.Link{},
 			}
 		}
 		refusals[0].Code = ir.CodeInvalidSignature
@@ -32,7 +37,8 @@ func TestRepeatsDoNotHideForgeries(t *testing.T) {
 	}
 	forgeries := buildRefusalList(results, listRequest{}, codeForgeries)
 	if len(forgeries.Rows) != 2 || forgeries.Total != 2 || forgeries.Next != "" ||
-		forgeries.Counts[string(ir.CodeDuplicateBatch)] != 1998 || !slices.Equal(forgeries.Missing, []string{"silent"}) {
+		forgeries.Counts[string(ir.CodeDuplicateBatch)] != 1998 ||
+		!slices.Equal(forgeries.Missing, []string{"silent"}) {
 		t.Errorf("the list of forgeries is %+v", forgeries)
 	}
 	expectedTime := int64(1999)
@@ -69,10 +75,21 @@ func openHandler(t *testing.T, network *testnet.Network, allowedHosts ...string)
 func readAllPages(t *testing.T, handler http.Handler, path string) (ids []string) {
 	for cursor := ""; ; {
 		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, httptest.NewRequest("GET", "http://localhost"+path+"&cursor="+url.QueryEscape(cursor), nil))
+		handler.ServeHTTP(
+			response,
+			httptest.NewRequest("GET", "http://localhost"+path+"&cursor="+url.QueryEscape(cursor), nil),
+		)
 		var page listView[struct{ ID string }]
-		if json.Unmarshal(response.Body.Bytes(), &page) != nil || response.Code != http.StatusOK || len(page.Rows) > pageLength {
-			t.Fatalf("%s at cursor %q: got %d with %d rows: %.200s", path, cursor, response.Code, len(page.Rows), response.Body)
+		if json.Unmarshal(response.Body.Bytes(), &page) != nil || response.Code != http.StatusOK ||
+			len(page.Rows) > pageLength {
+			t.Fatalf(
+				"%s at cursor %q: got %d with %d rows: %.200s",
+				path,
+				cursor,
+				response.Code,
+				len(page.Rows),
+				response.Body,
+			)
 		}
 		for _, row := range page.Rows {
 			ids = append(ids, row.ID)
@@ -98,7 +115,13 @@ links: [{between: [A, B], protocol: light_client}]
 			if allIDs = append(allIDs, id); sequence%400 == 0 || sequence > 1380 {
 				rareIDs, channel = append(rareIDs, id), "rare"
 			}
-			fmt.Fprintf(&batch, `{"source":%q,"destination":%q,"payload":"","channel":%q}`+"\n", ends[0], ends[1], channel)
+			fmt.Fprintf(
+				&batch,
+				`{"source":%q,"destination":%q,"payload":"","channel":%q}`+"\n",
+				ends[0],
+				ends[1],
+				channel,
+			)
 		}
 	}
 	if result := network.RunWithInput(batch.String(), "send", "--batch", "-"); result.ExitCode != 0 {

@@ -17,7 +17,9 @@ import (
 const publicHost = "explorer.example"
 
 func startExplorer(t *testing.T, network *testnet.Network, flags ...string) *url.URL {
-	command := network.NewCommand(t.Context(), append([]string{"explorer", "--json", "--listen", "127.0.0.1:0"}, flags...)...)
+	command := network.NewCommand(
+		t.Context(),
+		append([]string{"explorer", "--json", "--listen", "127.0.0.1:0"}, flags...)...)
 	stdout, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
@@ -38,7 +40,13 @@ func startExplorer(t *testing.T, network *testnet.Network, flags ...string) *url
 }
 
 // expectResponse sends a request for publicHost to address, which is a proxy's. A body makes it a POST from origin.
-func expectResponse(t *testing.T, address *url.URL, origin, body string, expectedStatus int, expectedText string) string {
+func expectResponse(
+	t *testing.T,
+	address *url.URL,
+	origin, body string,
+	expectedStatus int,
+	expectedText string,
+) string {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address.String(), strings.NewReader(body))
 	if err != nil {
@@ -82,7 +90,8 @@ links: [{between: [A, B], protocol: light_client}]
 		defer proxy.Close()
 		root, _ := url.Parse(proxy.URL + test.prefix + "/")
 		for path, status := range map[string]int{
-			"": http.StatusOK, "ledger/A": http.StatusOK, "message/A/B/inbox/1": http.StatusOK, "no/page/": http.StatusNotFound,
+			"": http.StatusOK, "ledger/A": http.StatusOK, "message/A/B/inbox/1": http.StatusOK,
+			"no/page/": http.StatusNotFound,
 		} {
 			page, _ := root.Parse(path)
 			html := expectResponse(t, page, "", "", status, "assets/app.js")
@@ -93,7 +102,14 @@ links: [{between: [A, B], protocol: light_client}]
 		}
 		message, _ := root.Parse("api/message?id=A/B/inbox/1")
 		expectResponse(t, message, "", "", http.StatusOK, `"status":"executed"`)
-		expectResponse(t, root.JoinPath("api/verify"), "http://"+publicHost, proof, http.StatusOK, `"verdict":"executed"`)
+		expectResponse(
+			t,
+			root.JoinPath("api/verify"),
+			"http://"+publicHost,
+			proof,
+			http.StatusOK,
+			`"verdict":"executed"`,
+		)
 		expectResponse(t, root.JoinPath("api/verify"), "http://other.example", proof, http.StatusForbidden, "")
 	}
 }

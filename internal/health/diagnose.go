@@ -41,7 +41,12 @@ func Diagnose(observed Observation) []Finding {
 		evidence = append(evidence, d.diagnoseEvidence(&ledger)...)
 	}
 	for _, ledger := range records {
-		traffic = slices.Concat(traffic, d.diagnoseApplications(&ledger), d.diagnoseStreams(&ledger), d.diagnoseChannels(&ledger))
+		traffic = slices.Concat(
+			traffic,
+			d.diagnoseApplications(&ledger),
+			d.diagnoseStreams(&ledger),
+			d.diagnoseChannels(&ledger),
+		)
 	}
 	return slices.Concat(processes, ledgers, links, evidence, traffic)
 }

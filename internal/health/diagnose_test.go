@@ -91,7 +91,9 @@ func TestDiagnose(t *testing.T) {
 			o.silencePeer("A-r1", "relayer-1")
 		}, []string{"degraded process relayer-1: failed"}},
 		{"a peer that was stalled during the pings is no partition", func(o observation) {
-			o.editProcess("relayer-1", func(p *health.ProcessObservation) { p.StartedAt = o.Time.Add(-3 * time.Second) })
+			o.editProcess("relayer-1", func(p *health.ProcessObservation) {
+				p.StartedAt = o.Time.Add(-3 * time.Second)
+			})
 			o.silencePeer("A-r1", "relayer-1")
 		}, nil},
 		{"cuts belong to the process that has the most", func(o observation) {
@@ -106,7 +108,9 @@ func TestDiagnose(t *testing.T) {
 				p.Refusals = []probe.RefusalBurst{{Code: ir.CodeDuplicateBatch, Count: 5000, FirstAge: time.Second}}
 			})
 		}, nil},
-		{"evidence under revoked keys is no forgery", func(o observation) { o.addRefusal(ir.CodeInactiveProfile, 0) }, nil},
+		{"evidence under revoked keys is no forgery", func(o observation) {
+			o.addRefusal(ir.CodeInactiveProfile, 0)
+		}, nil},
 		{"an old forgery is over", func(o observation) { o.addRefusal(ir.CodeBrokenChain, time.Hour) }, nil},
 		{"a forged packet in a signed batch", func(o observation) {
 			o.addRefusal(ir.CodeBrokenChain, time.Minute)

@@ -53,7 +53,11 @@ func GetAdvice(status *client.Status) *Advice {
 	}
 	if parts := strings.Split(status.ID, "/"); status.State == client.StateFailed && status.Ordered {
 		advice.Messages = &MessageQuery{Failed: true, MessageFilter: client.MessageFilter{
-			Source: parts[0], Destination: parts[1], Application: parts[2], Sender: status.Sender, Channel: status.Channel,
+			Source:      parts[0],
+			Destination: parts[1],
+			Application: parts[2],
+			Sender:      status.Sender,
+			Channel:     status.Channel,
 		}}
 	}
 	return &advice

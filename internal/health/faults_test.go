@@ -69,7 +69,12 @@ func (n faultNetwork) waitForFindings(description string, isExpected func([]heal
 	})
 }
 
-func (n faultNetwork) waitForCause(kind health.Kind, cause health.Cause, reasonPart string, flags ...string) (found health.Finding) {
+func (n faultNetwork) waitForCause(
+	kind health.Kind,
+	cause health.Cause,
+	reasonPart string,
+	flags ...string,
+) (found health.Finding) {
 	n.t.Helper()
 	n.waitForFindings("health names "+string(cause)+" with "+reasonPart, func(findings []health.Finding) bool {
 		return slices.ContainsFunc(findings, func(finding health.Finding) bool {
@@ -332,7 +337,14 @@ func TestExpiredCertificates(t *testing.T) {
 	for _, name := range []string{"A-r4", "B-r1", relayer} {
 		n.applyRemedy(n.waitForCause(health.KindProcess, health.CauseCertificateExpired, name))
 	}
-	if result := n.Run("health", "--client", "expiring"); !strings.Contains(result.Stderr, "`hopgate certificate renew expiring`") {
+	if result := n.Run(
+		"health",
+		"--client",
+		"expiring",
+	); !strings.Contains(
+		result.Stderr,
+		"`hopgate certificate renew expiring`",
+	) {
 		t.Errorf("health with an expired client certificate printed %q", result.Stderr)
 	}
 	n.MustRun("certificate", "renew", "expiring")

@@ -30,7 +30,8 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if observed.Err != nil {
 		problem := d.explainUnavailability(record)
 		d.ledgerFaults[record.Name] = problem.addPrefix("ledger %s is unavailable: ", record.Name)
-		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem.addPrefix("no quorum serves reads: ")
+		finding.Condition, finding.Messages = Stuck, affected
+		finding.Problem = *problem.addPrefix("no quorum serves reads: ")
 		if answerCount == 0 {
 			finding.Problem = *problem.addPrefix("no replica answers: ")
 		}
@@ -46,7 +47,11 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		problems = append(problems, problem)
 	}
 	if record.Paused {
-		paused := newProblem(CausePaused, "ledger %s is paused", record.Name).setRemedy("run %s", "ledger resume "+record.Name)
+		paused := newProblem(
+			CausePaused,
+			"ledger %s is paused",
+			record.Name,
+		).setRemedy("run %s", "ledger resume "+record.Name)
 		d.ledgerFaults[record.Name], finding.Messages, problems = paused, affected, append(problems, paused)
 	}
 	if offset := d.Processes[leader].Replica.ClockOffset; offset != 0 {
@@ -86,7 +91,10 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	var outage, recovery *Problem
 	for _, name := range members {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
-			return newProblem(CauseDiskEmpty, "most replicas started on empty data directories, so final blocks may be lost").
+			return newProblem(
+				CauseDiskEmpty,
+				"most replicas started on empty data directories, so final blocks may be lost",
+			).
 				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s",
 					"down "+record.Name, "up --force-recovery "+record.Name)
 		}
@@ -99,6 +107,11 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	partition := d.findPartition(slices.MaxFunc(members, func(a, b string) int {
 		return cmp.Compare(len(d.listCutPeers(a, members)), len(d.listCutPeers(b, members)))
 	}), members)
-	return cmp.Or(outage, partition, recovery, newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
-		setRemedy("wait for the election; if it does not end, check the hosts' disks and CPU, and the replicas' logs"))
+	return cmp.Or(
+		outage,
+		partition,
+		recovery,
+		newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
+			setRemedy("wait for the election; if it does not end, check the replicas' disks, CPU and logs"),
+	)
 }

@@ -51,8 +51,12 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		problem = newProblem(CausePaused, "the link between %s and %s is paused", ends[0], ends[1]).
 			setRemedy("run %s", fmt.Sprint("link resume ", profile.Link.ID))
 	default:
-		problem = cmp.Or(d.ledgerFaults[ends[1]], d.ledgerFaults[ends[0]], d.findAgentFault(profile, outbound.GetStalled()),
-			d.findRelayerFailure(profile))
+		problem = cmp.Or(
+			d.ledgerFaults[ends[1]],
+			d.ledgerFaults[ends[0]],
+			d.findAgentFault(profile, outbound.GetStalled()),
+			d.findRelayerFailure(profile),
+		)
 	}
 	if outbound.GetStalled() {
 		problem = cmp.Or(problem, describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
@@ -106,7 +110,13 @@ func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *P
 		if first == nil || workingCount >= requiredCount {
 			return nil
 		}
-		return first.addPrefix("the link needs %d of its %d %ss and has %d: ", requiredCount, len(members), role, workingCount)
+		return first.addPrefix(
+			"the link needs %d of its %d %ss and has %d: ",
+			requiredCount,
+			len(members),
+			role,
+			workingCount,
+		)
 	}
 	problem := checkGroup(registry.RoleRelayer, profile.From.Relayers, 1)
 	for _, role := range slices.Sorted(maps.Keys(profile.KeySets)) {

@@ -1,6 +1,9 @@
 package health_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -38,7 +41,12 @@ func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
 			}
 			for _, status := range readStatuses() {
 				if !status.Late || status.BlockedBy == "" || !strings.Contains(status.Reason, test.reasonPart) {
-					t.Fatalf("after %q the status is %+v, expected a late one with %q", test.fault, status, test.reasonPart)
+					t.Fatalf(
+						"after %q the status is %+v, expected a late one with %q",
+						test.fault,
+						status,
+						test.reasonPart,
+					)
 				}
 			}
 		}
@@ -71,7 +79,11 @@ links:
 	sendOrdered("orders", "third", "A,B")
 	other := sendOrdered("other", "unrelated", "A,X,B")
 
-	if stalled := n.waitForCause(health.KindChannel, health.CauseChannelStalled, "2 messages"); stalled.MessageID != blocker {
+	if stalled := n.waitForCause(
+		health.KindChannel,
+		health.CauseChannelStalled,
+		"2 messages",
+	); stalled.MessageID != blocker {
 		t.Errorf("the stalled channel is %+v, expected the blocker %s", stalled, blocker)
 	}
 	if printed := n.runPrintedCommand("message: hopgate status"); !strings.Contains(printed, blocker) {
@@ -90,7 +102,12 @@ links:
 	n.waitForCause(health.KindChannel, health.CauseChannelClosed, blocker+" failed")
 	n.MustRun("chaos", "heal")
 	n.MustRun("status", other, "--wait")
-	batch := n.runPrintedCommand("hopgate messages --ledger A --to B --app inbox --sender", "--batch", "--new-channel", "again")
+	batch := n.runPrintedCommand(
+		"hopgate messages --ledger A --to B --app inbox --sender",
+		"--batch",
+		"--new-channel",
+		"again",
+	)
 	if result := n.RunWithInput(batch, "send", "--batch", "-"); result.ExitCode != 0 {
 		t.Fatalf("send --batch refused\n%s%s%s", batch, result.Stdout, result.Stderr)
 	}
@@ -106,5 +123,35 @@ links:
 	}
 	if expected := []string{"first", "", "third", "text"}; !slices.Equal(payloads, expected) {
 		t.Errorf("the payloads are %q, expected %q", payloads, expected)
+	}
+}
+
+func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
+	n := startNetwork(t, "protocol: light_client")
+	data, backup := n.Directory.GetDataDirectory(""), t.TempDir()
+	copySource := func(from, to string) {
+		n.MustRun("down", "A")
+		for _, name := range []string{"A-r1", "A-r2", "A-r3", "A-r4"} {
+			source, target := os.DirFS(filepath.Join(from, name)), filepath.Join(to, name)
+			if err := errors.Join(os.RemoveAll(target), os.CopyFS(target, source)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	listFailed := func() string { return n.MustRun("messages", "--failed", "--ledger", "A", "--to", "B", "--batch") }
+	copySource(data, backup)
+	n.MustRun("up")
+	n.MustRun("chaos", "halt", "A", "B")
+	n.Run("status", "--wait", n.sendMessage("--timeout", "2s"))
+	if batch := listFailed(); strings.Count(batch, "\n") != 1 {
+		t.Fatalf("the batch is %q, expected the expired message", batch)
+	}
+	n.MustRun("chaos", "heal")
+	copySource(backup, data)
+	n.MustRun("ledger", "restore", "A", "--sequencer", "B", "--timeout", "2s")
+	n.MustRun("up")
+	n.waitForOnlyCause("")
+	if batch := listFailed(); batch != "" {
+		t.Errorf("the batch is %q after the source has lost the message", batch)
 	}
 }

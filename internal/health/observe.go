@@ -130,7 +130,11 @@ func (o *Observer) observeProcesses(ctx context.Context) map[string]ProcessObser
 	})
 }
 
-func collectByName[Item, Value any](items []Item, concurrency int, observe func(Item) (string, Value)) map[string]Value {
+func collectByName[Item, Value any](
+	items []Item,
+	concurrency int,
+	observe func(Item) (string, Value),
+) map[string]Value {
 	values := make(map[string]Value, len(items))
 	var mutex sync.Mutex
 	var group errgroup.Group

@@ -20,7 +20,13 @@ func (d *diagnosis) diagnosePartitions() (findings []Finding) {
 	for name, observed := range d.Processes {
 		for _, peer := range observed.SilentPeers {
 			if canAnswer(observed) && canAnswer(d.Processes[peer]) && !slices.Contains(d.silentPeers[name], peer) {
-				d.silentPeers[name], d.silentPeers[peer] = append(d.silentPeers[name], peer), append(d.silentPeers[peer], name)
+				d.silentPeers[name], d.silentPeers[peer] = append(
+					d.silentPeers[name],
+					peer,
+				), append(
+					d.silentPeers[peer],
+					name,
+				)
 			}
 		}
 	}
@@ -30,12 +36,20 @@ func (d *diagnosis) diagnosePartitions() (findings []Finding) {
 		remaining[name] = slices.Clone(peers)
 	}
 	for names := slices.Sorted(maps.Keys(remaining)); len(names) > 0; {
-		name := slices.MaxFunc(names, func(a, b string) int { return cmp.Compare(len(remaining[a]), len(remaining[b])) })
+		name := slices.MaxFunc(
+			names,
+			func(a, b string) int { return cmp.Compare(len(remaining[a]), len(remaining[b])) },
+		)
 		peers := remaining[name]
 		if len(peers) == 0 {
 			break
 		}
-		finding := Finding{Kind: KindProcess, Name: name, Condition: Degraded, Problem: *d.describePartition(name, peers)}
+		finding := Finding{
+			Kind:      KindProcess,
+			Name:      name,
+			Condition: Degraded,
+			Problem:   *d.describePartition(name, peers),
+		}
 		if ledger := d.ledgersByReplica[name]; ledger != nil {
 			finding.Ledgers = []string{ledger.Name}
 		}

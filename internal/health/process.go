@@ -72,8 +72,11 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 	groups := map[groupKey][]string{}
 	canProbe := d.canProbeProcesses()
 	if !canProbe {
-		findings = append(findings, Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *newProblem(CauseUnreachable,
-			"this machine reaches no transport port, so agents, clocks and partitions are not checked")})
+		findings = append(
+			findings,
+			Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *newProblem(CauseUnreachable,
+				"this machine reaches no transport port, so agents, clocks and partitions are not checked")},
+		)
 	}
 	for _, process := range d.Registry.Records().Processes {
 		for _, symptom := range d.listSymptoms(process.Name, canProbe) {
@@ -110,7 +113,10 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 
 func (d *diagnosis) listRemoteHosts(names []string) (hosts []string) {
 	for _, name := range names {
-		if process := d.Registry.GetProcess(name); !netdir.IsLoopback(process.Address) && !slices.Contains(hosts, process.Host) {
+		if process := d.Registry.GetProcess(
+			name,
+		); !netdir.IsLoopback(process.Address) &&
+			!slices.Contains(hosts, process.Host) {
 			hosts = append(hosts, process.Host)
 		}
 	}
@@ -126,7 +132,8 @@ func (d *diagnosis) canProbeProcesses() bool {
 			return true
 		}
 		replica := d.findReplica(name)
-		hasAPIAnswer = hasAPIAnswer || replica != nil && (replica.Err == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized)
+		hasAPIAnswer = hasAPIAnswer ||
+			replica != nil && (replica.Err == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized)
 	}
 	return !hasAPIAnswer
 }
@@ -135,7 +142,10 @@ func (d *diagnosis) canProbeProcesses() bool {
 func (d *diagnosis) findReplica(name string) *client.ReplicaStatus {
 	if ledger := d.ledgersByReplica[name]; ledger != nil {
 		replicas := d.Ledgers[ledger.Name].Replicas
-		if index := slices.IndexFunc(replicas, func(r client.ReplicaStatus) bool { return r.Name == name }); index >= 0 {
+		if index := slices.IndexFunc(
+			replicas,
+			func(r client.ReplicaStatus) bool { return r.Name == name },
+		); index >= 0 {
 			return &replicas[index]
 		}
 	}
@@ -181,7 +191,10 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 	}
 	switch local := observed.Local; {
 	case observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded):
-		return newOutage(CauseUnresponsive, "it is running and its port is open, but it is paused, blocked or starved of CPU")
+		return newOutage(
+			CauseUnresponsive,
+			"it is running and its port is open, but it is paused, blocked or starved of CPU",
+		)
 	case !errors.Is(observed.Err, syscall.ECONNREFUSED):
 		return newOutage(CauseUnreachable, observed.Err.Error())
 	case local.PID != 0:
@@ -198,9 +211,10 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 
 // listDiskSymptoms reports a recovery, and for Window after a start what was wrong with the disk.
 func (d *diagnosis) listDiskSymptoms(replica *client.ReplicaStatus, observed *ProcessObservation) []processSymptom {
-	isOld := observed.Version > 0 && slices.ContainsFunc(d.listMembers(d.ledgersByReplica[replica.Name]), func(peer string) bool {
-		return d.Processes[peer].Replica.AcknowledgedIndices[replica.Name] > observed.Replica.StartIndex
-	})
+	isOld := observed.Version > 0 &&
+		slices.ContainsFunc(d.listMembers(d.ledgersByReplica[replica.Name]), func(peer string) bool {
+			return d.Processes[peer].Replica.AcknowledgedIndices[replica.Name] > observed.Replica.StartIndex
+		})
 	cause, event := CauseRecovering, "has restarted"
 	switch {
 	case observed.Replica.WasDiskCorrupt:
@@ -208,13 +222,16 @@ func (d *diagnosis) listDiskSymptoms(replica *client.ReplicaStatus, observed *Pr
 	case observed.Replica.WasDiskEmpty:
 		cause, event = CauseDiskEmpty, "started on an empty data directory"
 	case isOld:
-		cause, event = CauseDiskOld, "started without log entries that it had acknowledged (an old copy or a corrupt log)"
+		cause = CauseDiskOld
+		event = "started without log entries that it had acknowledged (an old copy or a corrupt log)"
 	}
 	switch {
 	case replica.Recovering:
 		return []processSymptom{{cause: cause, detail: event + ", and is recovering", isOutage: true}}
 	case cause != CauseRecovering && observed.Uptime < d.Window:
-		return []processSymptom{{cause: cause, detail: event + ", and has recovered from the other replicas", isPast: true}}
+		return []processSymptom{
+			{cause: cause, detail: event + ", and has recovered from the other replicas", isPast: true},
+		}
 	}
 	return nil
 }

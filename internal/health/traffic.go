@@ -37,7 +37,8 @@ func (d *diagnosis) diagnoseStreams(source *registry.Ledger) (findings []Finding
 		if stream.OverdueSince != nil || stream.NoPath != "" {
 			finding := newStreamFinding(KindStream, source.Name, stream.Destination, stream.Application)
 			finding.Since = cmp.Or(stream.OverdueSince, stream.OldestTime).AsTime()
-			finding.Problem = *d.explainStream(source, stream).addPrefix("%s unsettled: ", formatMessageCount(stream.Unsettled))
+			finding.Problem = *d.explainStream(source, stream).
+				addPrefix("%s unsettled: ", formatMessageCount(stream.Unsettled))
 			findings = append(findings, finding)
 		}
 	}
@@ -51,15 +52,19 @@ func (d *diagnosis) explainStream(source *registry.Ledger, stream *hopgatev1.Str
 	}
 	if stream.NoPath != "" {
 		return newProblem(CauseNoPath, "%s", stream.NoPath).
-			setRemedy("resume the paused links or ledgers, add a link, or relax the policy; otherwise the messages expire")
+			setRemedy("resume the paused links or ledgers, add a link, or relax the policy; " +
+				"otherwise the messages expire")
 	}
 	for _, state := range d.Ledgers[stream.Destination].Overview.GetApplications() {
 		if state.Name == stream.Application && state.DeferredCount > 0 {
 			return describeDeferral(stream.Destination, state)
 		}
 	}
-	return cmp.Or(d.findPathFault(source, stream), newProblem(CauseOverdue, "outcomes are overdue and the source retries").
-		setRemedy("list the messages, which shows where each one waits"))
+	return cmp.Or(
+		d.findPathFault(source, stream),
+		newProblem(CauseOverdue, "outcomes are overdue and the source retries").
+			setRemedy("list the messages, which shows where each one waits"),
+	)
 }
 
 // findPathFault returns the first fault on the stream's preferred path or on its way back, or nil.
@@ -85,7 +90,10 @@ func (d *diagnosis) diagnoseApplications(ledger *registry.Ledger) (findings []Fi
 	overview := d.Ledgers[ledger.Name].Overview
 	for _, state := range overview.GetApplications() {
 		finding := Finding{
-			Kind: KindApplication, Name: ledger.Name + "/" + state.Name, Condition: Stuck, Ledgers: []string{ledger.Name},
+			Kind:      KindApplication,
+			Name:      ledger.Name + "/" + state.Name,
+			Condition: Stuck,
+			Ledgers:   []string{ledger.Name},
 		}
 		switch {
 		case state.MigrationError != "" || state.DeferredCount+state.DeferredCallbackCount > 0:
@@ -122,10 +130,18 @@ func describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Pro
 	if state.DeferredCallbackCount > 0 {
 		deferred += " and " + formatCount(state.DeferredCallbackCount, "outcome callback", "outcome callbacks")
 	}
-	problem := newProblem(CauseDeferred, "%s on %s defers %s: %s", state.Name, ledgerName, deferred, state.DeferralReason)
+	problem := newProblem(
+		CauseDeferred,
+		"%s on %s defers %s: %s",
+		state.Name,
+		ledgerName,
+		deferred,
+		state.DeferralReason,
+	)
 	problem.Remedy = "remove the cause that the application names; the messages then execute"
 	if state.Name == inbox.Name {
-		problem.Remedy = "consume the entries, and release them with `hopgate inbox --ledger " + ledgerName + " --commit CURSOR`"
+		problem.Remedy = "consume the entries, and release them with " +
+			"`hopgate inbox --ledger " + ledgerName + " --commit CURSOR`"
 	}
 	return problem
 }
@@ -151,7 +167,8 @@ func (d *diagnosis) diagnoseChannels(ledger *registry.Ledger) (findings []Findin
 		finding := newStreamFinding(KindChannel, ledger.Name, channel.Destination, channel.Application)
 		setChannel(&finding, channel.Sender, channel.Channel, channel.FailedSequence)
 		finding.Condition, finding.Messages.Failed, finding.Messages.MinSequence = OK, true, channel.FailedSequence
-		finding.Problem = *newProblem(CauseChannelClosed, "closed because %s failed", cmp.Or(finding.MessageID, "a message")).
+		finding.Problem = *newProblem(CauseChannelClosed, "closed because %s failed",
+			cmp.Or(finding.MessageID, "a message")).
 			setRemedy("send the failed messages again, on a new channel or after `hopgate channel delete`")
 		findings = append(findings, finding)
 	}

@@ -66,7 +66,10 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 				r.monitor.MarkUsed(member)
 			}
 		}
-		report.SilentPeers = r.monitor.PingPeers(startedAt, func(name string) bool { return current.GetProcess(name) != nil })
+		report.SilentPeers = r.monitor.PingPeers(
+			startedAt,
+			func(name string) bool { return current.GetProcess(name) != nil },
+		)
 	})
 	if !isAdmitted {
 		return

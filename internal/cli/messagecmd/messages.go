@@ -51,7 +51,12 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 	})
 }
 
-func printUnsettled(ctx context.Context, c *command.Context, network *client.Client, filter client.MessageFilter) error {
+func printUnsettled(
+	ctx context.Context,
+	c *command.Context,
+	network *client.Client,
+	filter client.MessageFilter,
+) error {
 	header := []string{"ID", "CHANNEL", "SENT", "ATTEMPTS", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
 	list := newListPrinter(c, header, func(status *client.Status) []any {
 		first, last := status.Attempts[0], status.Attempts[len(status.Attempts)-1]
@@ -88,7 +93,10 @@ func printFailed(
 		return err
 	}
 	if !isComplete {
-		c.Logf("warning: %s has pruned its older history, so the list lacks any message that failed there before", filter.Destination)
+		c.Logf(
+			"warning: %s has pruned its older history, so the list lacks any message that failed there before",
+			filter.Destination,
+		)
 	}
 	if printsBatch {
 		for _, failure := range failures {
