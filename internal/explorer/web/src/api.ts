@@ -14,16 +14,24 @@ export class ApiError extends Error {
 }
 
 export function convertError(error: unknown): ApiError {
-  return error instanceof ApiError ? error : new ApiError("The explorer's server does not answer. Check that `hopgate explorer` is running.", 0);
+  return error instanceof ApiError
+    ? error
+    : new ApiError("The explorer's server does not answer. Check that `hopgate explorer` is running.", 0);
 }
 
 /** Sends a GET request, or a POST request with `body`. */
 export async function sendRequest(url: string, signal: AbortSignal, body?: BodyInit): Promise<Response> {
-  const response = await fetch(url, { method: body === undefined ? "GET" : "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) });
+  const response = await fetch(url, {
+    method: body === undefined ? "GET" : "POST",
+    body,
+    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+  });
   if (response.ok) return response;
   const isJson = response.headers.get("Content-Type") === "application/json";
   // Any other body is a reverse proxy's error page.
-  const detail = isJson ? ((await response.json()) as Failure).detail : `The request failed with HTTP status ${response.status}.`;
+  const detail = isJson
+    ? ((await response.json()) as Failure).detail
+    : `The request failed with HTTP status ${response.status}.`;
   throw new ApiError(detail, response.status);
 }
 

@@ -54,7 +54,8 @@ function showLocation(): void {
   const argument = decodePath(rest.join("/"));
   const [title, showPage] = ROUTES.get(section) ?? ["Not found", showNotFound];
   document.title = `${argument || title} · Hopgate`;
-  for (const link of document.querySelectorAll("nav a")) setAttributes(link, { "aria-current": link.getAttribute("href") === location.pathname && "page" });
+  for (const link of document.querySelectorAll("nav a"))
+    setAttributes(link, { "aria-current": link.getAttribute("href") === location.pathname && "page" });
   const root = createElement("div", "stack");
   main.replaceChildren(root);
   const redirect = (url: string) => {
@@ -80,7 +81,8 @@ document.addEventListener("click", (event) => {
 });
 
 document.addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target instanceof HTMLInputElement || event.target instanceof HTMLTextAreaElement) return;
+  if (event.key !== "/" || event.target instanceof HTMLInputElement || event.target instanceof HTMLTextAreaElement)
+    return;
   event.preventDefault();
   query.focus();
 });

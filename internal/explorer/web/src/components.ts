@@ -25,7 +25,13 @@ export function renderMessageLink(id: string): Child {
 }
 
 export function renderDirection({ from, to }: Pick<Direction, "from" | "to">): Child {
-  return createElement("span", "nowrap", renderLedgerLink(from), createElement("span", "muted", " → "), renderLedgerLink(to));
+  return createElement(
+    "span",
+    "nowrap",
+    renderLedgerLink(from),
+    createElement("span", "muted", " → "),
+    renderLedgerLink(to),
+  );
 }
 
 /** Renders text that a client chose, isolated from the surrounding text's direction. */
@@ -43,7 +49,11 @@ export function renderVerdict(verdict: string): Child {
 }
 
 export function renderProtocol({ protocol, settlement }: Pick<Direction, "protocol" | "settlement">): Child {
-  return createElement("span", { class: "protocol", "data-protocol": protocol }, settlement ? "settlement" : formatIdentifier(protocol));
+  return createElement(
+    "span",
+    { class: "protocol", "data-protocol": protocol },
+    settlement ? "settlement" : formatIdentifier(protocol),
+  );
 }
 
 export function renderHeading(title: Child, subtitle: Child, ...badges: Child[]): Child {
@@ -51,11 +61,21 @@ export function renderHeading(title: Child, subtitle: Child, ...badges: Child[])
 }
 
 export function renderCard(title: string, note: Child, ...content: Child[]): Child {
-  return createElement("section", { class: "card", "aria-label": title }, createElement("div", "card-title", createElement("h2", "", title), createElement("span", "muted", note)), content);
+  return createElement(
+    "section",
+    { class: "card", "aria-label": title },
+    createElement("div", "card-title", createElement("h2", "", title), createElement("span", "muted", note)),
+    content,
+  );
 }
 
 export function renderNotice(tone: Tone, title: string, ...content: Child[]): Child {
-  return createElement("div", { class: `notice ${tone}`, role: tone === "bad" && "alert" }, createElement("strong", "", title), createElement("span", "", content));
+  return createElement(
+    "div",
+    { class: `notice ${tone}`, role: tone === "bad" && "alert" },
+    createElement("strong", "", title),
+    createElement("span", "", content),
+  );
 }
 
 export function renderEmpty(text: string): Child {
@@ -67,22 +87,51 @@ export function renderLoading(): Child {
 }
 
 export function renderStatistics(...statistics: [label: string, value: string, tone?: Tone][]): Child {
-  return createElement("dl", "statistics", statistics.map(([label, value, tone]) => createElement("div", tone, createElement("dt", "", label), createElement("dd", "", value))));
+  return createElement(
+    "dl",
+    "statistics",
+    statistics.map(([label, value, tone]) =>
+      createElement("div", tone, createElement("dt", "", label), createElement("dd", "", value)),
+    ),
+  );
 }
 
 /** Renders the fields that have a value. */
 export function renderFields(...fields: [label: string, value: Child][]): Child {
-  return createElement("dl", "fields", fields.map(([label, value]) => value && [createElement("dt", "", label), createElement("dd", "", value)]));
+  return createElement(
+    "dl",
+    "fields",
+    fields.map(([label, value]) => value && [createElement("dt", "", label), createElement("dd", "", value)]),
+  );
 }
 
-export type Column<T> = [title: string, renderCell: (row: T) => Child, className?: "number" | "nowrap" | "wide" | "identifier"];
+export type Column<T> = [
+  title: string,
+  renderCell: (row: T) => Child,
+  className?: "number" | "nowrap" | "wide" | "identifier",
+];
 
 export function renderTable<T>(rows: T[], emptyText: string, ...columns: Column<T>[]): Child {
   if (rows.length === 0) return renderEmpty(emptyText);
-  const head = createElement("tr", "", columns.map(([title, , className]) => createElement("th", { scope: "col", class: className }, title)));
-  const body = rows.map((row) => createElement("tr", "", columns.map(([title, renderCell, className]) =>
-    createElement("td", { class: className, "data-label": title }, renderCell(row)))));
-  return createElement("div", "scroll", createElement("table", "", createElement("thead", "", head), createElement("tbody", "", body)));
+  const head = createElement(
+    "tr",
+    "",
+    columns.map(([title, , className]) => createElement("th", { scope: "col", class: className }, title)),
+  );
+  const body = rows.map((row) =>
+    createElement(
+      "tr",
+      "",
+      columns.map(([title, renderCell, className]) =>
+        createElement("td", { class: className, "data-label": title }, renderCell(row)),
+      ),
+    ),
+  );
+  return createElement(
+    "div",
+    "scroll",
+    createElement("table", "", createElement("thead", "", head), createElement("tbody", "", body)),
+  );
 }
 
 /** Renders base64 bytes, which are a prefix if `size` is larger than their length. */
@@ -96,6 +145,12 @@ export function renderBytes(title: string, base64: string, size = atob(base64).l
 /** Renders a resource's loading and error states. After an error the last value stays, under a notice. */
 export function renderResource<T>({ value, error }: Resource<T>, renderValue: (value: T) => Child): Child {
   const titles: Record<number, string> = { 400: "Invalid request", 404: "Not found" };
-  const notice = error && renderNotice("bad", value ? "This page is out of date" : (titles[error.status] ?? "Unavailable"), renderUserText(error.message));
+  const notice =
+    error &&
+    renderNotice(
+      "bad",
+      value ? "This page is out of date" : (titles[error.status] ?? "Unavailable"),
+      renderUserText(error.message),
+    );
   return [createElement("div", "notices", notice), value ? renderValue(value) : !error && renderLoading()];
 }

@@ -20,12 +20,20 @@ function populateElement<T extends Element>(element: T, attributes: Attributes |
 }
 
 /** Creates an HTML element. A string in `attributes` is the class. */
-export function createElement<K extends keyof HTMLElementTagNameMap>(tag: K, attributes: Attributes | string = "", ...children: Child[]) {
+export function createElement<K extends keyof HTMLElementTagNameMap>(
+  tag: K,
+  attributes: Attributes | string = "",
+  ...children: Child[]
+) {
   return populateElement(document.createElement(tag), attributes, children);
 }
 
 /** Is createElement for SVG. */
-export function createShape<K extends keyof SVGElementTagNameMap>(tag: K, attributes: Attributes | string = "", ...children: Child[]) {
+export function createShape<K extends keyof SVGElementTagNameMap>(
+  tag: K,
+  attributes: Attributes | string = "",
+  ...children: Child[]
+) {
   return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
@@ -36,7 +44,8 @@ export function patchContent(parent: Element, ...children: Child[]): void {
 
 function patchChildren(parent: Element, template: Element): void {
   // Rows must not move while the user is about to follow a message link in them.
-  if (parent.matches("tbody:has(a.code:is(:hover, :focus-visible)), .problems:has(a:is(:hover, :focus-visible))")) return;
+  if (parent.matches("tbody:has(a.code:is(:hover, :focus-visible)), .problems:has(a:is(:hover, :focus-visible))"))
+    return;
   const expectedNodes = [...template.childNodes];
   const currentNodes = [...parent.childNodes];
   for (const surplus of currentNodes.slice(expectedNodes.length)) surplus.remove();

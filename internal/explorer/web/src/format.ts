@@ -46,14 +46,22 @@ export function formatIdentifier(identifier: string): string {
 
 /** Replaces control and format characters, which could hide or reorder text, with their code points. */
 export function escapeControls(text: string): string {
-  return text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, (character) => `\\u{${(character.codePointAt(0) ?? 0).toString(16)}}`);
+  return text.replace(
+    /(?![\n\t])[\p{Cc}\p{Cf}]/gu,
+    (character) => `\\u{${(character.codePointAt(0) ?? 0).toString(16)}}`,
+  );
 }
 
 /** Decodes base64 to text if it is UTF-8, and otherwise to hexadecimal. With `isPrefix` the last character may be incomplete. */
 export function decodeBytes(base64: string, isPrefix: boolean): { text: string; encoding: string } {
   const bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
   try {
-    return { text: escapeControls(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes, { stream: isPrefix })), encoding: "UTF-8" };
+    return {
+      text: escapeControls(
+        new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes, { stream: isPrefix }),
+      ),
+      encoding: "UTF-8",
+    };
   } catch {
     return { text: Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(" "), encoding: "hexadecimal" };
   }

@@ -26,7 +26,14 @@ let cachedLayout: { revision: number; ledgerCount: number; layout: Layout } | un
 
 function getLayout({ revision, ledgers, links }: Network): Layout {
   if (cachedLayout?.revision !== revision || cachedLayout.ledgerCount !== ledgers.length) {
-    cachedLayout = { revision, ledgerCount: ledgers.length, layout: computeLayout(ledgers.map(({ name }) => name), links) };
+    cachedLayout = {
+      revision,
+      ledgerCount: ledgers.length,
+      layout: computeLayout(
+        ledgers.map(({ name }) => name),
+        links,
+      ),
+    };
   }
   return cachedLayout.layout;
 }
@@ -36,7 +43,12 @@ function mergeDirections(links: Link[]): Edge[] {
   for (const link of links) {
     const key = [...[link.from, link.to].sort(), link.protocol].join("/");
     const edge = edges.get(key) ?? { link, rate: 0, bytes: 0 };
-    edges.set(key, { link: edge.link, rate: edge.rate + (link.rate ?? 0), bytes: edge.bytes + link.bytes, problem: edge.problem ?? link.problem });
+    edges.set(key, {
+      link: edge.link,
+      rate: edge.rate + (link.rate ?? 0),
+      bytes: edge.bytes + link.bytes,
+      problem: edge.problem ?? link.problem,
+    });
   }
   return [...edges.values()];
 }
@@ -72,10 +84,17 @@ export function renderGraph(network: Network, focus: string | undefined, selecti
     return createShape(
       "path",
       {
-        class: problem ? "edge bad" : "edge", "data-protocol": link.protocol, d: `M${from.x} ${from.y}Q${control.x} ${control.y} ${to.x} ${to.y}`,
-        "stroke-width": ((problem ? 2.5 : isProminent ? 1.5 : 0.8) + 5 * weight ** 1.5).toFixed(1), "stroke-opacity": opacity.toFixed(2),
+        class: problem ? "edge bad" : "edge",
+        "data-protocol": link.protocol,
+        d: `M${from.x} ${from.y}Q${control.x} ${control.y} ${to.x} ${to.y}`,
+        "stroke-width": ((problem ? 2.5 : isProminent ? 1.5 : 0.8) + 5 * weight ** 1.5).toFixed(1),
+        "stroke-opacity": opacity.toFixed(2),
       },
-      createShape("title", "", `${link.from} ↔ ${link.to}, ${formatIdentifier(link.protocol)}: ${problem ?? formatRate(rate)}, ${formatBytes(bytes)} in the outboxes`),
+      createShape(
+        "title",
+        "",
+        `${link.from} ↔ ${link.to}, ${formatIdentifier(link.protocol)}: ${problem ?? formatRate(rate)}, ${formatBytes(bytes)} in the outboxes`,
+      ),
     );
   };
 
@@ -94,13 +113,26 @@ export function renderGraph(network: Network, focus: string | undefined, selecti
     return createShape(
       "g",
       {
-        class: `vertex ${tone}${isDimmed ? " dimmed" : ""}`, transform: `translate(${x} ${y})`, "data-ledger": name,
-        tabindex: 0, role: "button", "aria-pressed": String(name === selection), "aria-label": [name, ...labels].join(", "),
+        class: `vertex ${tone}${isDimmed ? " dimmed" : ""}`,
+        transform: `translate(${x} ${y})`,
+        "data-ledger": name,
+        tabindex: 0,
+        role: "button",
+        "aria-pressed": String(name === selection),
+        "aria-label": [name, ...labels].join(", "),
       },
       createShape("circle", { class: "halo", r: (radius + 6).toFixed(1) }),
       createShape("circle", { class: "disc", r: radius.toFixed(1) }),
-      createShape("text", { class: "name", y: (radius + 15).toFixed(1) }, name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH - 1)}…` : name),
-      createShape("text", { class: "backlog", x: (radius + 3).toFixed(1), y: (-radius / 2 - 2).toFixed(1) }, hasBacklogLabel && formatCount(unsettled)),
+      createShape(
+        "text",
+        { class: "name", y: (radius + 15).toFixed(1) },
+        name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH - 1)}…` : name,
+      ),
+      createShape(
+        "text",
+        { class: "backlog", x: (radius + 3).toFixed(1), y: (-radius / 2 - 2).toFixed(1) },
+        hasBacklogLabel && formatCount(unsettled),
+      ),
     );
   };
 
@@ -108,7 +140,11 @@ export function renderGraph(network: Network, focus: string | undefined, selecti
     "svg",
     { class: "graph", viewBox: `0 0 ${width} ${height}`, role: "group", "aria-label": "Ledgers and their links" },
     createShape("g", "", edges.map(renderEdge)),
-    createShape("g", "", edges.filter((edge) => isSparse && edge.rate > 0 && (!focus || isFocused(edge))).map(renderEdgeLabel)),
+    createShape(
+      "g",
+      "",
+      edges.filter((edge) => isSparse && edge.rate > 0 && (!focus || isFocused(edge))).map(renderEdgeLabel),
+    ),
     createShape("g", "", network.ledgers.map(renderVertex)),
   );
 }

@@ -26,14 +26,22 @@ const MAX_SWEEP_COUNT = 30;
 const MARGIN = 56;
 
 export function computeLayout(names: string[], edges: { from: string; to: string }[]): Layout {
-  const vertices = new Map(names.map((name): [string, Vertex] => [name, { name, neighbors: [], position: { x: 0, y: 0 } }]));
+  const vertices = new Map(
+    names.map((name): [string, Vertex] => [name, { name, neighbors: [], position: { x: 0, y: 0 } }]),
+  );
   for (const { from, to } of edges) {
     const neighbor = vertices.get(to);
     if (neighbor) vertices.get(from)?.neighbors.push(neighbor);
   }
   const remaining = [...vertices.values()].sort((a, b) => b.neighbors.length - a.neighbors.length);
   const medianDegree = Math.max(remaining[remaining.length >> 1]?.neighbors.length ?? 0, 2);
-  const hubs = remaining.splice(0, Math.min(remaining.filter(({ neighbors }) => neighbors.length >= HUB_DEGREE_FACTOR * medianDegree).length, MAX_HUB_COUNT));
+  const hubs = remaining.splice(
+    0,
+    Math.min(
+      remaining.filter(({ neighbors }) => neighbors.length >= HUB_DEGREE_FACTOR * medianDegree).length,
+      MAX_HUB_COUNT,
+    ),
+  );
   placeRing(hubs, hubs.length > 1 ? 0.15 : 0, 0);
 
   const ringCount = Math.ceil(remaining.length / MEAN_RING_SIZE);
@@ -50,8 +58,15 @@ export function computeLayout(names: string[], edges: { from: string; to: string
 
   const scale = Math.max(Math.sqrt(names.length / 60), 1);
   const [width, height] = names.length > MEAN_RING_SIZE ? [1000 * scale, 700 * scale] : [740, 400];
-  const project = ({ x, y }: Point) => ({ x: width / 2 + x * (width / 2 - MARGIN), y: height / 2 - 6 + y * (height / 2 - MARGIN * 0.7) });
-  return { width, height, positions: new Map([...vertices.values()].map(({ name, position }) => [name, project(position)])) };
+  const project = ({ x, y }: Point) => ({
+    x: width / 2 + x * (width / 2 - MARGIN),
+    y: height / 2 - 6 + y * (height / 2 - MARGIN * 0.7),
+  });
+  return {
+    width,
+    height,
+    positions: new Map([...vertices.values()].map(({ name, position }) => [name, project(position)])),
+  };
 }
 
 function placeRing(ring: Vertex[], radius: number, slotOffset: number): void {
@@ -62,7 +77,10 @@ function placeRing(ring: Vertex[], radius: number, slotOffset: number): void {
 }
 
 function getEdgeCost({ position, neighbors }: Vertex): number {
-  return neighbors.reduce((sum, other) => sum + (position.x - other.position.x) ** 2 + (position.y - other.position.y) ** 2, 0);
+  return neighbors.reduce(
+    (sum, other) => sum + (position.x - other.position.x) ** 2 + (position.y - other.position.y) ** 2,
+    0,
+  );
 }
 
 /** Swaps every pair of a ring's vertices whose edges that shortens, and reports whether there was one. */

@@ -1,6 +1,14 @@
 // The frame of every list page: its filter form, counts and paging. The URL holds all of its state.
 import { fetchJson, pollResource } from "./api";
-import { type Page, renderCard, renderEmpty, renderHeading, renderLoading, renderNotice, renderResource } from "./components";
+import {
+  type Page,
+  renderCard,
+  renderEmpty,
+  renderHeading,
+  renderLoading,
+  renderNotice,
+  renderResource,
+} from "./components";
 import { type Child, createElement, patchContent } from "./dom";
 import { formatCount, formatIdentifier } from "./format";
 import type { List } from "./types";
@@ -32,7 +40,12 @@ function createFilterForm({ parameters, navigate }: Page, path: string, fields: 
     return createElement("input", type ? { name, type, checked: value !== "" && "" } : { name, type: "search", value });
   });
   const labels = fields.map(([, label, type], index) => createElement("label", type, label, inputs[index]));
-  const form = createElement("form", { class: "filters", "aria-label": "Filter" }, labels, createElement("button", "", "Filter"));
+  const form = createElement(
+    "form",
+    { class: "filters", "aria-label": "Filter" },
+    labels,
+    createElement("button", "", "Filter"),
+  );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const values: Record<string, string> = { ...Object.fromEntries(parameters), cursor: "" };
@@ -55,23 +68,32 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
   const { path, countedParameter, pollIntervalMs } = definition;
   const parameters = Object.fromEntries(page.parameters);
   const renderLink = (changes: Record<string, string>, text: string, isCurrent = false) =>
-    createElement("a", { href: buildUrl(path, { ...parameters, cursor: "", ...changes }), "aria-current": isCurrent && "true" }, text);
-  const renderCounts = (name: string, counts: Record<string, number>) => createElement(
-    "div",
-    "chips",
-    renderLink({ [name]: "" }, "all", !parameters[name]),
-    Object.entries(counts).map(([value, count]) =>
-      renderLink({ [name]: value }, `${formatIdentifier(value)} ${formatCount(count)}`, parameters[name] === value)),
-  );
+    createElement(
+      "a",
+      { href: buildUrl(path, { ...parameters, cursor: "", ...changes }), "aria-current": isCurrent && "true" },
+      text,
+    );
+  const renderCounts = (name: string, counts: Record<string, number>) =>
+    createElement(
+      "div",
+      "chips",
+      renderLink({ [name]: "" }, "all", !parameters[name]),
+      Object.entries(counts).map(([value, count]) =>
+        renderLink({ [name]: value }, `${formatIdentifier(value)} ${formatCount(count)}`, parameters[name] === value),
+      ),
+    );
   const renderRows = ({ rows, next, loading }: List<T>) => {
     if (rows.length > 0) return createElement("div", "stacked", definition.renderRows(rows));
-    return loading ? renderLoading() : renderEmpty(next ? "No match so far. The next page searches further." : definition.emptyText);
+    return loading
+      ? renderLoading()
+      : renderEmpty(next ? "No match so far. The next page searches further." : definition.emptyText);
   };
   const renderList = (list: List<T>) => [
     createElement(
       "div",
       "notices",
-      list.missing.length > 0 && renderNotice("warning", "The list may be incomplete", `No answer from ${list.missing.join(", ")}.`),
+      list.missing.length > 0 &&
+        renderNotice("warning", "The list may be incomplete", `No answer from ${list.missing.join(", ")}.`),
       list.pruned && renderNotice("warning", "The list may be incomplete", "The ledger has pruned its older records."),
     ),
     renderCard(
@@ -92,7 +114,10 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
   patchContent(page.root, heading, createFilterForm(page, path, definition.fields), output);
   const absent = definition.fields.filter(([name]) => definition.required?.includes(name) && !parameters[name]);
   if (absent.length > 0) {
-    patchContent(output, renderNotice("active", "Fill in the filter", `This list needs: ${absent.map(([, label]) => label).join(", ")}.`));
+    patchContent(
+      output,
+      renderNotice("active", "Fill in the filter", `This list needs: ${absent.map(([, label]) => label).join(", ")}.`),
+    );
     return;
   }
   const [apiPath, fixed] = definition.source ?? [`api/${path}`, {}];

@@ -33,7 +33,11 @@ export function renderCondition(ledger: Ledger): Child {
 }
 
 export function renderMessagesLink(query: MessageQuery): Child {
-  return createElement("a", { href: getMessagesUrl(query) }, query.failed ? "List the failed messages" : "List the messages");
+  return createElement(
+    "a",
+    { href: getMessagesUrl(query) },
+    query.failed ? "List the failed messages" : "List the messages",
+  );
 }
 
 function renderFinding(finding: Finding): Child {

@@ -1,17 +1,35 @@
-import { renderCard, renderDirection, renderEmpty, renderLedgerLink, renderProtocol, renderUserText } from "./components";
+import {
+  renderCard,
+  renderDirection,
+  renderEmpty,
+  renderLedgerLink,
+  renderProtocol,
+  renderUserText,
+} from "./components";
 import { type Child, createElement } from "./dom";
 import { formatDuration, formatIdentifier, formatQuantity, formatTime } from "./format";
 import type { Hop, Status, ValidProof } from "./types";
 
 type StepState = "done" | "current" | "future" | "failed";
 
-function renderStep(state: StepState, title: Child, time: string | undefined, previousTime: string | undefined, ...details: Child[]): Child {
+function renderStep(
+  state: StepState,
+  title: Child,
+  time: string | undefined,
+  previousTime: string | undefined,
+  ...details: Child[]
+): Child {
   const elapsed = time && previousTime && `+${formatDuration(Date.parse(time) - Date.parse(previousTime))}`;
   return createElement(
     "li",
     { class: state, "aria-current": state === "current" && "step" },
     createElement("div", "step", createElement("div", "step-title", title), details),
-    createElement("div", "step-time", time && createElement("time", { datetime: time }, formatTime(time)), createElement("span", "muted", elapsed)),
+    createElement(
+      "div",
+      "step-time",
+      time && createElement("time", { datetime: time }, formatTime(time)),
+      createElement("span", "muted", elapsed),
+    ),
   );
 }
 
@@ -21,14 +39,28 @@ function renderCountdown({ window_ms: windowMs, window_end: windowEnd }: Hop, no
   return createElement(
     "div",
     "countdown",
-    createElement("progress", { max: windowMs, value: Math.max(windowMs - remainingMs, 0), "aria-label": "Challenge window" }),
-    createElement("span", { role: "timer" }, remainingMs > 0 ? `Window ends in about ${formatDuration(remainingMs)}` : "The window should have ended"),
+    createElement("progress", {
+      max: windowMs,
+      value: Math.max(windowMs - remainingMs, 0),
+      "aria-label": "Challenge window",
+    }),
+    createElement(
+      "span",
+      { role: "timer" },
+      remainingMs > 0 ? `Window ends in about ${formatDuration(remainingMs)}` : "The window should have ended",
+    ),
   );
 }
 
 function describeHop(hop: Hop, isCurrent: boolean, threshold: number | undefined): string {
   const state = hop.passed ? `Accepted by ${hop.to}` : isCurrent ? "In progress" : "Not started";
-  return [state, threshold && `threshold of ${formatQuantity(threshold, "signature")}`, hop.window_ms && `challenge window of ${formatDuration(hop.window_ms)}`].filter(Boolean).join(" · ");
+  return [
+    state,
+    threshold && `threshold of ${formatQuantity(threshold, "signature")}`,
+    hop.window_ms && `challenge window of ${formatDuration(hop.window_ms)}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /** Names the attempts that are requests about a message, and cannot execute it. */
@@ -47,32 +79,61 @@ export function renderJourney(status: Status, proof: ValidProof | undefined, now
   const summary = path
     ? `The message was sent over ${path}, and no delivery has led to an outcome.`
     : "No delivery led to an outcome. The ledgers do not keep the paths of those attempts.";
-  return [renderCard("Journey", "", renderEmpty(summary)), renderCard(requestName, "it cannot execute the message", timeline)];
+  return [
+    renderCard("Journey", "", renderEmpty(summary)),
+    renderCard(requestName, "it cannot execute the message", timeline),
+  ];
 }
 
 function renderTimeline(status: Status, proof: ValidProof | undefined, now: number): Child {
   const { hops, verdict } = status;
-  if (hops.length === 0) return renderEmpty("The path is not available: it was pruned, or the ledger that knows it does not answer.");
+  if (hops.length === 0)
+    return renderEmpty("The path is not available: it was pruned, or the ledger that knows it does not answer.");
   const [source = "", destination = ""] = status.id.split("/");
   const attempt = status.attempts?.at(-1);
   const sentAt = proof?.sent_at ? new Date(proof.sent_at).toISOString() : attempt?.time;
   const currentIndex = hops.findIndex(({ passed }) => !passed);
-  const renderHop = (hop: Hop, index: number) => renderStep(
-    hop.passed ? "done" : index === currentIndex ? "current" : "future",
-    [createElement("span", "muted", `Hop ${index + 1}`), renderDirection(hop), renderProtocol(hop)],
-    hop.time,
-    index > 0 ? hops[index - 1]?.time : sentAt,
-    createElement("div", "muted", describeHop(hop, index === currentIndex, proof?.hops?.[index]?.threshold)),
-    hop.receipt && createElement("div", "receipt", "Receipt ", createElement("code", "", hop.receipt)),
-    index === currentIndex && renderCountdown(hop, now),
-  );
-  const outcomeState = !verdict ? (currentIndex < 0 ? "current" : "future") : status.status === "failed" ? "failed" : "done";
-  const outcome = !verdict ? (getRequestName(status) ? "Decision" : "Execution") : status.status === "executed" ? "Executed" : `Failed (${formatIdentifier(verdict)})`;
+  const renderHop = (hop: Hop, index: number) =>
+    renderStep(
+      hop.passed ? "done" : index === currentIndex ? "current" : "future",
+      [createElement("span", "muted", `Hop ${index + 1}`), renderDirection(hop), renderProtocol(hop)],
+      hop.time,
+      index > 0 ? hops[index - 1]?.time : sentAt,
+      createElement("div", "muted", describeHop(hop, index === currentIndex, proof?.hops?.[index]?.threshold)),
+      hop.receipt && createElement("div", "receipt", "Receipt ", createElement("code", "", hop.receipt)),
+      index === currentIndex && renderCountdown(hop, now),
+    );
+  const outcomeState = !verdict
+    ? currentIndex < 0
+      ? "current"
+      : "future"
+    : status.status === "failed"
+      ? "failed"
+      : "done";
+  const outcome = !verdict
+    ? getRequestName(status)
+      ? "Decision"
+      : "Execution"
+    : status.status === "executed"
+      ? "Executed"
+      : `Failed (${formatIdentifier(verdict)})`;
   return createElement(
     "ol",
     "timeline",
-    renderStep("done", createElement("span", "", getRequestName(status) ? "Requested by " : "Sent from ", renderLedgerLink(source)), sentAt, undefined, attempt && createElement("div", "muted", `Attempt ${attempt.number}, ${attempt.kind}`)),
+    renderStep(
+      "done",
+      createElement("span", "", getRequestName(status) ? "Requested by " : "Sent from ", renderLedgerLink(source)),
+      sentAt,
+      undefined,
+      attempt && createElement("div", "muted", `Attempt ${attempt.number}, ${attempt.kind}`),
+    ),
     hops.map(renderHop),
-    renderStep(outcomeState, createElement("span", "", `${outcome} on `, renderLedgerLink(destination)), status.decided_at, undefined, verdict === "application_error" && createElement("div", "muted", renderUserText(status.reason))),
+    renderStep(
+      outcomeState,
+      createElement("span", "", `${outcome} on `, renderLedgerLink(destination)),
+      status.decided_at,
+      undefined,
+      verdict === "application_error" && createElement("div", "muted", renderUserText(status.reason)),
+    ),
   );
 }

@@ -16,7 +16,10 @@ const MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script>';
 const RIGHT_TO_LEFT_OVERRIDE = "\u202e";
 
 function runCommand(commandLine, ...commandArguments) {
-  return execFileSync(HOPGATE_BINARY, [...commandLine.split(" "), ...commandArguments], { encoding: "utf8", timeout: 120_000 });
+  return execFileSync(HOPGATE_BINARY, [...commandLine.split(" "), ...commandArguments], {
+    encoding: "utf8",
+    timeout: 120_000,
+  });
 }
 
 function sendMessage(flags, ...commandArguments) {
@@ -25,9 +28,18 @@ function sendMessage(flags, ...commandArguments) {
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
+  args: [
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+  ],
 });
-const server = spawn(HOPGATE_BINARY, ["explorer", "--json", "--listen", "127.0.0.1:0"], { stdio: ["ignore", "pipe", "inherit"] });
+const server = spawn(HOPGATE_BINARY, ["explorer", "--json", "--listen", "127.0.0.1:0"], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
 process.on("exit", () => server.kill());
 const [banner] = await once(createInterface(server.stdout), "line");
 const page = await browser.newPage({ baseURL: JSON.parse(banner).url, viewport: { width: 1200, height: 700 } });
@@ -40,7 +52,8 @@ page.on("dialog", (dialog) => {
   void dialog.dismiss();
 });
 page.on("console", (message) => {
-  if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) violations.push(message.text());
+  if (message.type() === "error" && !message.text().startsWith("Failed to load resource"))
+    violations.push(message.text());
 });
 
 afterEach(async () => {
@@ -59,8 +72,9 @@ const waitForText = (text, scope = page) => scope.getByText(text).first().waitFo
 async function saveScreenshot(name) {
   for (const width of [600, 1200]) {
     await page.setViewportSize({ width, height: 700 });
-    const overflows = await page.locator("html, .stacked .scroll").evaluateAll((elements) =>
-      elements.map(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth));
+    const overflows = await page
+      .locator("html, .stacked .scroll")
+      .evaluateAll((elements) => elements.map(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth));
     assert.equal(Math.max(...overflows), 0, `${name} overflows at ${width} px`);
     const path = SCREENSHOT_DIRECTORY && join(SCREENSHOT_DIRECTORY, `${name}-${width}.png`);
     if (path) await page.screenshot({ path, fullPage: true });
@@ -80,7 +94,8 @@ let journeyId;
 let proofText;
 
 test("the graph is stable, and the keyboard selects a ledger", async () => {
-  const getPositions = () => page.locator(".vertex").evaluateAll((vertices) => vertices.map((vertex) => vertex.getAttribute("transform")));
+  const getPositions = () =>
+    page.locator(".vertex").evaluateAll((vertices) => vertices.map((vertex) => vertex.getAttribute("transform")));
   await page.goto("/");
   await waitForText("6 of 6");
   const positions = await getPositions();
@@ -117,7 +132,10 @@ test("an unknown address has the explorer's frame and a way back", async () => {
 });
 
 test("a four-hop journey counts down its window and ends with a proof", async () => {
-  journeyId = sendMessage("--from alpha --to rollup --channel payments --payload", '{"invoice": 1042, "amount": "250.00"}');
+  journeyId = sendMessage(
+    "--from alpha --to rollup --channel payments --payload",
+    '{"invoice": 1042, "amount": "250.00"}',
+  );
   await submitSearch(` ${journeyId} `);
   await waitForText("Waiting for a challenge window");
   await waitForText("Expected by");
@@ -126,11 +144,22 @@ test("a four-hop journey counts down its window and ends with a proof", async ()
   await page.getByRole("timer").filter({ hasNotText: countdown }).waitFor();
   await saveScreenshot("pending");
   await waitForText("Valid proof");
-  assert.deepEqual(await page.locator(".timeline .protocol").allTextContents(), ["committee", "light client", "committee", "optimistic"]);
+  assert.deepEqual(await page.locator(".timeline .protocol").allTextContents(), [
+    "committee",
+    "light client",
+    "committee",
+    "optimistic",
+  ]);
   const { hops } = JSON.parse(runCommand("status --json", journeyId));
-  assert.deepEqual(await page.locator(".receipt code").allTextContents(), hops.map(({ receipt }) => receipt));
+  assert.deepEqual(
+    await page.locator(".receipt code").allTextContents(),
+    hops.map(({ receipt }) => receipt),
+  );
   await saveScreenshot("journey");
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download proof" }).click()]);
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Download proof" }).click(),
+  ]);
   assert.match(runCommand("verify", await download.path()), /^valid journey proof/);
   proofText = await readFile(await download.path(), "utf8");
 });
@@ -164,7 +193,9 @@ test("a changed file that is chosen again gets its own verdict", async (context)
   const session = await page.context().newCDPSession(page);
   const chooseFile = async (contents) => {
     await writeFile(path, contents);
-    const { result } = await session.send("Runtime.evaluate", { expression: 'document.querySelector("input[type=file]")' });
+    const { result } = await session.send("Runtime.evaluate", {
+      expression: 'document.querySelector("input[type=file]")',
+    });
     await session.send("DOM.setFileInputFiles", { objectId: result.objectId, files: [path] });
   };
   await page.goto("/verify");
@@ -187,7 +218,8 @@ test("the explorer works under a reverse proxy's path prefix", async (context) =
     }
     const target = JSON.parse(banner).url + request.url.slice(prefix.length);
     const forwarded = sendRequest(target, { method: request.method, headers: request.headers }, (answer) =>
-      answer.pipe(response.writeHead(answer.statusCode, answer.headers)));
+      answer.pipe(response.writeHead(answer.statusCode, answer.headers)),
+    );
     request.pipe(forwarded.on("error", () => response.destroy()));
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
@@ -211,7 +243,13 @@ test("the explorer works under a reverse proxy's path prefix", async (context) =
 });
 
 test("hostile payloads and channel names stay text", async () => {
-  const id = sendMessage("--wait --from alpha --to hub", "--channel", MARKUP, "--payload", `${MARKUP}${RIGHT_TO_LEFT_OVERRIDE}${"x".repeat(10_000)}`);
+  const id = sendMessage(
+    "--wait --from alpha --to hub",
+    "--channel",
+    MARKUP,
+    "--payload",
+    `${MARKUP}${RIGHT_TO_LEFT_OVERRIDE}${"x".repeat(10_000)}`,
+  );
   await submitSearch("HUB");
   await waitForText("leader", findCard("Replicas"));
   await waitForText(MARKUP, findCard("Recent executions"));
@@ -226,7 +264,8 @@ test("hostile payloads and channel names stay text", async () => {
 });
 
 test("the theme follows the system until it is switched", async () => {
-  const getBackground = () => page.locator("html").evaluate((html) => html.computedStyleMap().get("background-color").toString());
+  const getBackground = () =>
+    page.locator("html").evaluate((html) => html.computedStyleMap().get("background-color").toString());
   const lightBackground = await getBackground();
   await page.emulateMedia({ colorScheme: "dark" });
   assert.notEqual(await getBackground(), lightBackground);
@@ -238,11 +277,16 @@ test("the theme follows the system until it is switched", async () => {
 
 test("forgeries stay one step away under a storm of repeats, with readable details", async () => {
   runCommand("chaos forge --path alpha,hub");
-  const storm = spawn(HOPGATE_BINARY, "chaos storm --ledger hub --rate 300 --duration 3s".split(" "), { stdio: "ignore" });
-  for (const exited = once(storm, "exit"); !(await Promise.race([exited, page.waitForTimeout(100)])); ) {
+  const storm = spawn(HOPGATE_BINARY, "chaos storm --ledger hub --rate 300 --duration 3s".split(" "), {
+    stdio: "ignore",
+  });
+  for (const exited = once(storm, "exit"); !(await Promise.race([exited, page.waitForTimeout(100)]));) {
     sendMessage("--from alpha --to hub --payload text");
   }
-  const refusals = runCommand("refusals --json --ledger hub").trim().split("\n").map((line) => JSON.parse(line));
+  const refusals = runCommand("refusals --json --ledger hub")
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
   await page.goto("/problems");
   await clickLink("List the refusals", findProblem("forgery"));
   await waitForText(`50 of ${refusals.length},`, findCard("At hub"));

@@ -1,7 +1,18 @@
 import { fetchJson, pollResource } from "../api";
 import {
-  type Page, renderBadge, renderCard, renderEmpty, renderHeading, renderLedgerLink, renderLoading, renderNotice,
-  renderProtocol, renderResource, renderStatistics, renderTable, type Tone,
+  type Page,
+  renderBadge,
+  renderCard,
+  renderEmpty,
+  renderHeading,
+  renderLedgerLink,
+  renderLoading,
+  renderNotice,
+  renderProtocol,
+  renderResource,
+  renderStatistics,
+  renderTable,
+  type Tone,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import { formatAge, formatBytes, formatCount, formatDuration, formatIdentifier, formatRate, UNKNOWN } from "../format";
@@ -13,15 +24,19 @@ import { DECISION_COLUMNS, MESSAGE_COLUMNS, renderLateness } from "./lists";
 import { formatReported } from "./network";
 
 export function showLedger({ root, signal }: Page, name: string): void {
-  const load = () => Promise.all([
-    fetchJson<Network>(buildUrl("api/network"), signal),
-    fetchJson<LedgerDetails>(buildUrl("api/ledger", { name }), signal),
-  ]);
+  const load = () =>
+    Promise.all([
+      fetchJson<Network>(buildUrl("api/network"), signal),
+      fetchJson<LedgerDetails>(buildUrl("api/ledger", { name }), signal),
+    ]);
   const render = () => {
-    patchContent(root, renderResource(resource, ([{ ledgers, links }, details]) => {
-      const ledger = ledgers.find((candidate) => candidate.name === name);
-      return ledger ? renderLedger(ledger, links, details) : renderLoading();
-    }));
+    patchContent(
+      root,
+      renderResource(resource, ([{ ledgers, links }, details]) => {
+        const ledger = ledgers.find((candidate) => candidate.name === name);
+        return ledger ? renderLedger(ledger, links, details) : renderLoading();
+      }),
+    );
   };
   const resource = pollResource(load, signal, render);
   render();
@@ -34,7 +49,10 @@ function renderResult<T>({ value, error, loading }: Result<T>, renderValue: (val
 
 function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Child {
   const { name } = ledger;
-  const renderShortcut = (path: string, text: string) => [" · ", createElement("a", { href: buildUrl(path, { ledger: name }) }, text)];
+  const renderShortcut = (path: string, text: string) => [
+    " · ",
+    createElement("a", { href: buildUrl(path, { ledger: name }) }, text),
+  ];
   const subtitle = [
     `Final after ${formatDuration(ledger.finality_ms)} · height ${formatReported(ledger, formatCount(ledger.height))}`,
     renderShortcut("", "Show in the graph"),
@@ -44,7 +62,11 @@ function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Ch
   ];
   return [
     renderHeading(name, subtitle, renderCondition(ledger)),
-    createElement("div", "notices", ledger.error && renderNotice("bad", "The ledger does not answer", renderReason(ledger.error))),
+    createElement(
+      "div",
+      "notices",
+      ledger.error && renderNotice("bad", "The ledger does not answer", renderReason(ledger.error)),
+    ),
     renderStatistics(
       ["Sent", formatRate(ledger.saved_rate)],
       ["Forwarded", formatRate(ledger.forwarded_rate)],
@@ -64,33 +86,54 @@ function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Ch
 
 function renderReplicas({ replicas }: LedgerDetails): Child {
   const tones: Record<string, Tone> = { leader: "active", recovering: "warning", unreachable: "bad" };
-  return renderCard("Replicas", "", renderResult(replicas, (rows) => renderTable(
-    rows ?? [],
-    "No replicas.",
-    ["Replica", ({ name }) => name],
-    ["Host", ({ host }) => host],
-    ["Role", ({ role }) => renderBadge(tones[role] ?? "neutral", role)],
-    ["Height", ({ role, height }) => (role === "unreachable" ? UNKNOWN : formatCount(height)), "number"],
-    ["Apply lag", ({ role, apply_lag_ms }) => (role === "unreachable" ? UNKNOWN : formatDuration(apply_lag_ms)), "number"],
-  )));
+  return renderCard(
+    "Replicas",
+    "",
+    renderResult(replicas, (rows) =>
+      renderTable(
+        rows ?? [],
+        "No replicas.",
+        ["Replica", ({ name }) => name],
+        ["Host", ({ host }) => host],
+        ["Role", ({ role }) => renderBadge(tones[role] ?? "neutral", role)],
+        ["Height", ({ role, height }) => (role === "unreachable" ? UNKNOWN : formatCount(height)), "number"],
+        [
+          "Apply lag",
+          ({ role, apply_lag_ms }) => (role === "unreachable" ? UNKNOWN : formatDuration(apply_lag_ms)),
+          "number",
+        ],
+      ),
+    ),
+  );
 }
 
 function renderLinks(ledger: Ledger, links: Link[]): Child {
-  const findInbound = (outbound: Link) => links.find(({ from, to, protocol }) => from === outbound.to && to === outbound.from && protocol === outbound.protocol);
+  const findInbound = (outbound: Link) =>
+    links.find(
+      ({ from, to, protocol }) => from === outbound.to && to === outbound.from && protocol === outbound.protocol,
+    );
   const renderPeer = (link: Link) => {
     const inboundProblem = findInbound(link)?.problem;
-    return [renderLedgerLink(link.to), link.problem && [" ", renderBadge("bad", `out: ${formatIdentifier(link.problem)}`)], inboundProblem && [" ", renderBadge("bad", `in: ${formatIdentifier(inboundProblem)}`)]];
+    return [
+      renderLedgerLink(link.to),
+      link.problem && [" ", renderBadge("bad", `out: ${formatIdentifier(link.problem)}`)],
+      inboundProblem && [" ", renderBadge("bad", `in: ${formatIdentifier(inboundProblem)}`)],
+    ];
   };
-  return renderCard("Links", "packets include acknowledgements", renderTable(
-    links.filter(({ from }) => from === ledger.name),
-    "No links.",
-    ["Peer", renderPeer],
-    ["Protocol", renderProtocol],
-    ["Out", ({ rate }) => formatRate(rate), "number"],
-    ["In", (link) => formatRate(findInbound(link)?.rate ?? null), "number"],
-    ["Outbox", ({ bytes }) => formatReported(ledger, formatBytes(bytes)), "number"],
-    ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],
-  ));
+  return renderCard(
+    "Links",
+    "packets include acknowledgements",
+    renderTable(
+      links.filter(({ from }) => from === ledger.name),
+      "No links.",
+      ["Peer", renderPeer],
+      ["Protocol", renderProtocol],
+      ["Out", ({ rate }) => formatRate(rate), "number"],
+      ["In", (link) => formatRate(findInbound(link)?.rate ?? null), "number"],
+      ["Outbox", ({ bytes }) => formatReported(ledger, formatBytes(bytes)), "number"],
+      ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],
+    ),
+  );
 }
 
 function renderStreamState({ overdue, no_path: noPath, unknown_count: unknownCount, conflict }: Stream): Child {
@@ -103,36 +146,64 @@ function renderStreamState({ overdue, no_path: noPath, unknown_count: unknownCou
 }
 
 function renderStreams(ledger: string, { streams }: LedgerDetails): Child {
-  return renderCard("Streams", "with unsettled messages", renderResult(streams, (rows) => renderTable(
-    rows ?? [],
-    "Every stream is settled.",
-    ["Destination", ({ destination }) => renderLedgerLink(destination)],
-    ["Application", ({ application }) => application],
-    ["State", renderStreamState],
-    ["Unsettled", ({ unsettled, destination: to, application: app }) =>
-      createElement("a", { href: getMessagesUrl({ ledger, to, app }) }, formatCount(unsettled)), "number"],
-    ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],
-  )));
+  return renderCard(
+    "Streams",
+    "with unsettled messages",
+    renderResult(streams, (rows) =>
+      renderTable(
+        rows ?? [],
+        "Every stream is settled.",
+        ["Destination", ({ destination }) => renderLedgerLink(destination)],
+        ["Application", ({ application }) => application],
+        ["State", renderStreamState],
+        [
+          "Unsettled",
+          ({ unsettled, destination: to, application: app }) =>
+            createElement("a", { href: getMessagesUrl({ ledger, to, app }) }, formatCount(unsettled)),
+          "number",
+        ],
+        ["Oldest", ({ oldest_time }) => formatAge(oldest_time), "number"],
+      ),
+    ),
+  );
 }
 
 /** Renders the note of a card that shows the start of the list at `path`. */
 function renderListNote(order: string, path: string, ledger: string, total: number): Child {
-  return [order, total > 0 && createElement("a", { href: buildUrl(path, { ledger }) }, `Show all ${formatCount(total)}`)];
+  return [
+    order,
+    total > 0 && createElement("a", { href: buildUrl(path, { ledger }) }, `Show all ${formatCount(total)}`),
+  ];
 }
 
 function renderUnsettled(ledger: Ledger, { unsettled }: LedgerDetails): Child {
   const note = renderListNote("sent here, oldest first", "messages", ledger.name, ledger.unsettled);
-  return renderCard("Unsettled messages", note, renderResult(unsettled, (rows) => renderTable<Status>(
-    rows ?? [],
-    "The ledger knows the outcome of every message that it sent.",
-    ...MESSAGE_COLUMNS,
-    ["State", renderLateness, "nowrap"],
-    ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
-  )));
+  return renderCard(
+    "Unsettled messages",
+    note,
+    renderResult(unsettled, (rows) =>
+      renderTable<Status>(
+        rows ?? [],
+        "The ledger knows the outcome of every message that it sent.",
+        ...MESSAGE_COLUMNS,
+        ["State", renderLateness, "nowrap"],
+        ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
+      ),
+    ),
+  );
 }
 
 function renderExecutions(ledger: Ledger, { executions }: LedgerDetails): Child {
   const note = renderListNote("decided here, newest first", "decisions", ledger.name, ledger.executed + ledger.failed);
-  return renderCard("Recent executions", note, renderResult(executions, (log) =>
-    renderTable(log?.entries?.toReversed() ?? [], "No message was decided in the latest blocks.", ...DECISION_COLUMNS)));
+  return renderCard(
+    "Recent executions",
+    note,
+    renderResult(executions, (log) =>
+      renderTable(
+        log?.entries?.toReversed() ?? [],
+        "No message was decided in the latest blocks.",
+        ...DECISION_COLUMNS,
+      ),
+    ),
+  );
 }

@@ -1,5 +1,12 @@
 import {
-  type Column, type Page, renderBadge, renderDirection, renderLedgerLink, renderMessageLink, renderTable, renderUserText,
+  type Column,
+  type Page,
+  renderBadge,
+  renderDirection,
+  renderLedgerLink,
+  renderMessageLink,
+  renderTable,
+  renderUserText,
   renderVerdict,
 } from "../components";
 import { type Child, createElement } from "../dom";
@@ -12,9 +19,16 @@ import { buildUrl } from "../urls";
 
 /** Each update of an uncached list is a search on the ledgers. */
 const UNCACHED_POLL_INTERVAL_MS = 5000;
-const SEARCH_FIELDS: Field[] = [["ledger", "Ledger"], ["q", "Text"]];
+const SEARCH_FIELDS: Field[] = [
+  ["ledger", "Ledger"],
+  ["q", "Text"],
+];
 const MESSAGE_FIELDS: Field[] = [
-  ["ledger", "Source"], ["to", "Destination"], ["app", "Application"], ["sender", "Sender"], ["channel", "Channel"],
+  ["ledger", "Source"],
+  ["to", "Destination"],
+  ["app", "Application"],
+  ["sender", "Sender"],
+  ["channel", "Channel"],
 ];
 
 export const MESSAGE_COLUMNS: Column<{ id: string; channel?: string }>[] = [
@@ -70,17 +84,22 @@ export function showMessages(page: Page): void {
     ],
     order: "by source, oldest first",
     emptyText: "No unsettled message matches.",
-    fields: [...MESSAGE_FIELDS, ["via", "Via X or A,B"], ["overdue", "Overdue", "checkbox"],
-      ["unknown", "Outcome unknown", "checkbox"]],
+    fields: [
+      ...MESSAGE_FIELDS,
+      ["via", "Via X or A,B"],
+      ["overdue", "Overdue", "checkbox"],
+      ["unknown", "Outcome unknown", "checkbox"],
+    ],
     pollIntervalMs: UNCACHED_POLL_INTERVAL_MS,
-    renderRows: (rows) => renderTable<Status>(
-      rows,
-      "",
-      ...MESSAGE_COLUMNS,
-      ["State", renderLateness, "nowrap"],
-      ["Reason", ({ reason }) => renderReason(reason), "wide"],
-      ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
-    ),
+    renderRows: (rows) =>
+      renderTable<Status>(
+        rows,
+        "",
+        ...MESSAGE_COLUMNS,
+        ["State", renderLateness, "nowrap"],
+        ["Reason", ({ reason }) => renderReason(reason), "wide"],
+        ["Age", ({ attempts }) => formatAge(attempts?.[0]?.time), "number"],
+      ),
   });
 }
 
@@ -96,11 +115,12 @@ export function showFailed(page: Page): void {
     fields: [...MESSAGE_FIELDS, ["min_sequence", "From sequence"]],
     required: ["ledger", "to"],
     pollIntervalMs: Infinity,
-    renderRows: (rows) => renderTable(
-      rows.map(({ id, channel, verdict = "", decided_at: time = "" }) => ({ id, channel, verdict, time })),
-      "",
-      ...DECISION_COLUMNS,
-    ),
+    renderRows: (rows) =>
+      renderTable(
+        rows.map(({ id, channel, verdict = "", decided_at: time = "" }) => ({ id, channel, verdict, time })),
+        "",
+        ...DECISION_COLUMNS,
+      ),
   });
 }
 
@@ -127,20 +147,22 @@ export function showRefusals(page: Page): void {
   showList<Refusal>(page, {
     path: "refusals",
     title: "Refusals",
-    description: "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged.",
+    description:
+      "Evidence that a ledger refused. The link and the message are what the evidence claimed, and may be forged.",
     order: "newest first",
     emptyText: "No refusals.",
     fields: SEARCH_FIELDS,
     countedParameter: "code",
-    renderRows: (rows) => renderTable(
-      rows,
-      "",
-      ["Time", ({ time }) => formatTime(time), "nowrap"],
-      ["Ledger", ({ ledger }) => renderLedgerLink(ledger)],
-      ["Code", ({ code, forgery }) => renderBadge(forgery ? "bad" : "neutral", formatIdentifier(code)), "nowrap"],
-      ["Link", ({ link }) => (link ? renderDirection(link) : UNKNOWN)],
-      ["Detail", renderDetail, "wide"],
-      ["Count", ({ count }) => formatCount(count), "number"],
-    ),
+    renderRows: (rows) =>
+      renderTable(
+        rows,
+        "",
+        ["Time", ({ time }) => formatTime(time), "nowrap"],
+        ["Ledger", ({ ledger }) => renderLedgerLink(ledger)],
+        ["Code", ({ code, forgery }) => renderBadge(forgery ? "bad" : "neutral", formatIdentifier(code)), "nowrap"],
+        ["Link", ({ link }) => (link ? renderDirection(link) : UNKNOWN)],
+        ["Detail", renderDetail, "wide"],
+        ["Count", ({ count }) => formatCount(count), "number"],
+      ),
   });
 }

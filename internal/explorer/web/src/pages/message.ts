@@ -1,7 +1,20 @@
 import { convertError, fetchJson, pollResource, type Resource, sendRequest } from "../api";
 import {
-  type Page, renderBadge, renderBytes, renderCard, renderDirection, renderEmpty, renderFields, renderHeading, renderLoading,
-  renderMessageLink, renderNotice, renderResource, renderTable, renderUserText, renderVerdict,
+  type Page,
+  renderBadge,
+  renderBytes,
+  renderCard,
+  renderDirection,
+  renderEmpty,
+  renderFields,
+  renderHeading,
+  renderLoading,
+  renderMessageLink,
+  renderNotice,
+  renderResource,
+  renderTable,
+  renderUserText,
+  renderVerdict,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import { formatDuration, formatQuantity, formatTime } from "../format";
@@ -34,24 +47,41 @@ export function showMessage({ root, signal }: Page, id: string): void {
   let downloadError: string | undefined;
   const render = () => {
     if (status.value?.verdict && !status.value.resolved) {
-      evidence ??= pollResource(() => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal), signal, render, () => true);
+      evidence ??= pollResource(
+        () => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal),
+        signal,
+        render,
+        () => true,
+      );
     }
-    patchContent(root, renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)));
+    patchContent(
+      root,
+      renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)),
+    );
   };
   const loadStatus = async () => {
     const value = await fetchJson<Status & { now: string }>(buildUrl("api/message", { id }), signal);
     clockOffsetMs = Date.parse(value.now) - Date.now();
     return value;
   };
-  const status: Resource<Status> = pollResource<Status>(loadStatus, signal, render, (value) => value.status !== "pending" && !value.unreachable);
+  const status: Resource<Status> = pollResource<Status>(
+    loadStatus,
+    signal,
+    render,
+    (value) => value.status !== "pending" && !value.unreachable,
+  );
   const countdown = setInterval(() => {
     if (status.value?.status === "pending") render();
   }, COUNTDOWN_INTERVAL_MS);
-  signal.addEventListener("abort", () => { clearInterval(countdown); });
+  signal.addEventListener("abort", () => {
+    clearInterval(countdown);
+  });
   root.addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLButtonElement && target.name === "download")) return;
     downloadError = undefined;
-    void downloadProof(id, signal).catch((error: unknown) => (downloadError = convertError(error).message)).then(render);
+    void downloadProof(id, signal)
+      .catch((error: unknown) => (downloadError = convertError(error).message))
+      .then(render);
   });
   render();
 }
@@ -69,23 +99,35 @@ function formatRelativeTime(time: string, now: number): string {
 
 function renderWaitReason(status: Status, now: number): Child {
   const { late, blocked_by: blocker = "", blocker_id: blockerId, reason, expected_by: expectedBy } = status;
-  const expectation = !late && expectedBy && createElement("div", "", `${Date.parse(expectedBy) >= now ? "Expected" : "Was expected"} by ${formatRelativeTime(expectedBy, now)}`);
+  const expectation =
+    !late &&
+    expectedBy &&
+    createElement(
+      "div",
+      "",
+      `${Date.parse(expectedBy) >= now ? "Expected" : "Was expected"} by ${formatRelativeTime(expectedBy, now)}`,
+    );
   const title = BLOCKER_TITLES[blocker] ?? "Waiting";
-  const links = late && createElement(
-    "div",
-    "actions",
-    blockerId && createElement("span", "", "Waits for ", renderMessageLink(blockerId)),
-    createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
-  );
+  const links =
+    late &&
+    createElement(
+      "div",
+      "actions",
+      blockerId && createElement("span", "", "Waits for ", renderMessageLink(blockerId)),
+      createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
+    );
   return renderNotice(late ? "warning" : "active", title, renderReason(reason), expectation, links);
 }
 
 function renderAdvice({ advice, status }: Status): Child {
-  return advice && renderNotice(
-    status === "failed" ? "bad" : "warning",
-    advice.explanation,
-    renderReason(advice.remedy),
-    advice.messages && createElement("div", "", renderMessagesLink(advice.messages)),
+  return (
+    advice &&
+    renderNotice(
+      status === "failed" ? "bad" : "warning",
+      advice.explanation,
+      renderReason(advice.remedy),
+      advice.messages && createElement("div", "", renderMessagesLink(advice.messages)),
+    )
   );
 }
 
@@ -101,16 +143,27 @@ function renderEvidence(evidence: Resource<Verification> | undefined, downloadEr
   );
 }
 
-function renderMessage(status: Status, evidence: Resource<Verification> | undefined, downloadError: string | undefined, now: number): Child {
+function renderMessage(
+  status: Status,
+  evidence: Resource<Verification> | undefined,
+  downloadError: string | undefined,
+  now: number,
+): Child {
   const { id, verdict, hops, attempts = [], unreachable } = status;
   const [from = "", to = "", application = ""] = id.split("/");
   const verification = evidence?.value;
   const proof = verification && "id" in verification ? verification : undefined;
-  const latency = proof?.sent_at && proof.time ? ` · decided ${formatDuration(proof.time - proof.sent_at)} after the attempt was sent` : undefined;
+  const latency =
+    proof?.sent_at && proof.time
+      ? ` · decided ${formatDuration(proof.time - proof.sent_at)} after the attempt was sent`
+      : undefined;
   return [
     renderHeading(
       createElement("span", "code", id),
-      [renderDirection({ from, to }), !getRequestName(status) && [hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency]],
+      [
+        renderDirection({ from, to }),
+        !getRequestName(status) && [hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency],
+      ],
       verdict ? renderVerdict(verdict) : renderBadge("active", status.cancelling ? "cancelling" : "pending"),
       status.late && renderBadge("warning", "late"),
     ),
@@ -124,28 +177,46 @@ function renderMessage(status: Status, evidence: Resource<Verification> | undefi
     createElement(
       "div",
       "columns",
-      createElement("div", "stack", renderJourney(status, proof, now), proof && renderPayload(proof), status.result && renderBytes("Result", status.result)),
       createElement(
         "div",
         "stack",
-        renderCard("Message", "", renderFields(
-          ["Application", application],
-          ["Sender", status.sender && renderUserText(status.sender)],
-          ["Channel", status.channel && renderUserText(status.channel)],
-          ["Delivery", status.deadline && (status.ordered ? "ordered" : "unordered")],
-          ["Digest", status.digest && renderReason(status.digest)],
-          ["Deadline", status.deadline && formatTime(status.deadline)],
-        )),
-        renderCard("Attempts", verdict ? "the deciding one" : "the first and the latest", renderTable(
-          attempts,
-          "Not available.",
-          ["No.", ({ number }) => String(number), "nowrap"],
-          ["Kind", ({ kind }) => kind, "nowrap"],
-          ["Path", ({ path }) => path.join(" → ")],
-        )),
-        renderCard("Proof", "", status.resolved
-          ? renderEmpty("An administrator chose this outcome, so it has no proof.")
-          : renderEvidence(evidence, downloadError)),
+        renderJourney(status, proof, now),
+        proof && renderPayload(proof),
+        status.result && renderBytes("Result", status.result),
+      ),
+      createElement(
+        "div",
+        "stack",
+        renderCard(
+          "Message",
+          "",
+          renderFields(
+            ["Application", application],
+            ["Sender", status.sender && renderUserText(status.sender)],
+            ["Channel", status.channel && renderUserText(status.channel)],
+            ["Delivery", status.deadline && (status.ordered ? "ordered" : "unordered")],
+            ["Digest", status.digest && renderReason(status.digest)],
+            ["Deadline", status.deadline && formatTime(status.deadline)],
+          ),
+        ),
+        renderCard(
+          "Attempts",
+          verdict ? "the deciding one" : "the first and the latest",
+          renderTable(
+            attempts,
+            "Not available.",
+            ["No.", ({ number }) => String(number), "nowrap"],
+            ["Kind", ({ kind }) => kind, "nowrap"],
+            ["Path", ({ path }) => path.join(" → ")],
+          ),
+        ),
+        renderCard(
+          "Proof",
+          "",
+          status.resolved
+            ? renderEmpty("An administrator chose this outcome, so it has no proof.")
+            : renderEvidence(evidence, downloadError),
+        ),
       ),
     ),
   ];

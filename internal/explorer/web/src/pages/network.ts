@@ -1,10 +1,29 @@
 import { fetchJson, pollResource } from "../api";
 import {
-  type Page, renderBadge, renderCard, renderDirection, renderEmpty, renderFields, renderLedgerLink, renderNotice,
-  renderProtocol, renderResource, renderStatistics, renderTable,
+  type Page,
+  renderBadge,
+  renderCard,
+  renderDirection,
+  renderEmpty,
+  renderFields,
+  renderLedgerLink,
+  renderNotice,
+  renderProtocol,
+  renderResource,
+  renderStatistics,
+  renderTable,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
-import { formatBytes, formatCount, formatDuration, formatIdentifier, formatQuantity, formatRate, sumBy, UNKNOWN } from "../format";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatIdentifier,
+  formatQuantity,
+  formatRate,
+  sumBy,
+  UNKNOWN,
+} from "../format";
 import { renderGraph } from "../graph";
 import { renderCondition, renderFindings } from "../problems";
 import type { Ledger, Link, Network } from "../types";
@@ -13,14 +32,19 @@ import { buildUrl, getLedgerUrl } from "../urls";
 const RANKING_LENGTH = 7;
 
 function findLedgerName(target: EventTarget | null): string | undefined {
-  return (target instanceof Element ? target.closest("[data-ledger]")?.getAttribute("data-ledger") : undefined) ?? undefined;
+  return (
+    (target instanceof Element ? target.closest("[data-ledger]")?.getAttribute("data-ledger") : undefined) ?? undefined
+  );
 }
 
 export function showNetwork({ root, parameters, signal }: Page): void {
   let selection = parameters.get("ledger") ?? undefined;
   let hovered: string | undefined;
   const render = () => {
-    patchContent(root, renderResource(network, (value) => renderNetwork(value, hovered ?? selection, selection)));
+    patchContent(
+      root,
+      renderResource(network, (value) => renderNetwork(value, hovered ?? selection, selection)),
+    );
   };
   const network = pollResource(() => fetchJson<Network>(buildUrl("api/network"), signal), signal, render);
   const setHovered = (name: string | undefined) => {
@@ -35,7 +59,9 @@ export function showNetwork({ root, parameters, signal }: Page): void {
     render();
   };
   for (const type of ["pointerover", "focusin"]) {
-    root.addEventListener(type, ({ target }) => { setHovered(findLedgerName(target)); });
+    root.addEventListener(type, ({ target }) => {
+      setHovered(findLedgerName(target));
+    });
   }
   root.addEventListener("click", ({ target }) => {
     if (target instanceof SVGElement) toggleSelection(findLedgerName(target));
@@ -58,8 +84,11 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
   const liveCount = ledgers.length - silentNames.length;
   const markPartial = (total: string) => (silentNames.length > 0 && total !== UNKNOWN ? `≥ ${total}` : total);
   const omission = `They omit the messages of ${silentNames.join(", ")}, from which there is no answer.`;
-  const formatTotalRate = (getRate: (ledger: Ledger) => number | null) => formatRate(ledgers.some((ledger) => getRate(ledger) !== null) ? sumBy(ledgers, getRate) : null);
-  const legend = [...new Set(links.map(({ protocol }) => protocol))].sort().map((protocol) => renderProtocol({ protocol }));
+  const formatTotalRate = (getRate: (ledger: Ledger) => number | null) =>
+    formatRate(ledgers.some((ledger) => getRate(ledger) !== null) ? sumBy(ledgers, getRate) : null);
+  const legend = [...new Set(links.map(({ protocol }) => protocol))]
+    .sort()
+    .map((protocol) => renderProtocol({ protocol }));
   return [
     createElement("h1", "visually-hidden", "Network"),
     renderStatistics(
@@ -70,7 +99,11 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
       ["Unsettled", markPartial(formatCount(sumBy(ledgers, (ledger) => ledger.unsettled)))],
       ["Backlog", markPartial(formatBytes(sumBy(ledgers, (ledger) => ledger.backlog_bytes)))],
     ),
-    createElement("div", "notices", ledgers.some(({ error }) => error) && renderNotice("warning", "The totals are incomplete", omission)),
+    createElement(
+      "div",
+      "notices",
+      ledgers.some(({ error }) => error) && renderNotice("warning", "The totals are incomplete", omission),
+    ),
     createElement(
       "div",
       "columns front",
@@ -78,7 +111,11 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
         "Topology",
         legend,
         renderGraph(network, focus?.name, selection),
-        createElement("p", "footnote", "Size and width show the rate. Numbers beside ledgers are the largest counts of unsettled messages. Select a ledger to isolate its links."),
+        createElement(
+          "p",
+          "footnote",
+          "Size and width show the rate. Numbers beside ledgers are the largest counts of unsettled messages. Select a ledger to isolate its links.",
+        ),
       ),
       createElement("aside", "stack side-panel", focus ? renderFocus(focus, links) : renderSummary(network)),
     ),
@@ -87,19 +124,41 @@ function renderNetwork(network: Network, focusName: string | undefined, selectio
 }
 
 function rankLinks(links: Link[], getValue: (link: Link) => number): Link[] {
-  return links.filter((link) => getValue(link) > 0).sort((a, b) => getValue(b) - getValue(a)).slice(0, RANKING_LENGTH);
+  return links
+    .filter((link) => getValue(link) > 0)
+    .sort((a, b) => getValue(b) - getValue(a))
+    .slice(0, RANKING_LENGTH);
 }
 
 function renderSummary(network: Network): Child {
   const { problems, problem_count: problemCount } = network;
-  const allProblems = problemCount > 0 && createElement("a", { href: buildUrl("problems") }, `Show all ${formatCount(problemCount)}`);
+  const allProblems =
+    problemCount > 0 && createElement("a", { href: buildUrl("problems") }, `Show all ${formatCount(problemCount)}`);
   const emptyText = network.diagnosing ? "Checking…" : "No problems found.";
   const busiest = rankLinks(network.links, ({ rate }) => rate ?? 0);
   const fullest = rankLinks(network.links, ({ bytes }) => bytes);
   return [
     renderCard("Problems", allProblems, problemCount > 0 ? renderFindings(problems) : renderEmpty(emptyText)),
-    renderCard("Busiest links", "", renderTable(busiest, "No traffic.", ["Link", renderDirection], ["Packets", ({ rate }) => formatRate(rate), "number"])),
-    renderCard("Largest outboxes", "", renderTable(fullest, "All outboxes are empty.", ["Link", renderDirection], ["Size", ({ bytes }) => formatBytes(bytes), "number"])),
+    renderCard(
+      "Busiest links",
+      "",
+      renderTable(
+        busiest,
+        "No traffic.",
+        ["Link", renderDirection],
+        ["Packets", ({ rate }) => formatRate(rate), "number"],
+      ),
+    ),
+    renderCard(
+      "Largest outboxes",
+      "",
+      renderTable(
+        fullest,
+        "All outboxes are empty.",
+        ["Link", renderDirection],
+        ["Size", ({ bytes }) => formatBytes(bytes), "number"],
+      ),
+    ),
   ];
 }
 
@@ -117,14 +176,21 @@ function renderFocus(ledger: Ledger, links: Link[]): Child {
       ["Sent", formatRate(ledger.saved_rate)],
       ["Forwarded", formatRate(ledger.forwarded_rate)],
       ["Executed", formatRate(ledger.executed_rate)],
-      ["Unsettled", formatReported(ledger, `${formatQuantity(ledger.unsettled, "message")}, ${formatBytes(ledger.backlog_bytes)}`)],
+      [
+        "Unsettled",
+        formatReported(ledger, `${formatQuantity(ledger.unsettled, "message")}, ${formatBytes(ledger.backlog_bytes)}`),
+      ],
     ),
     renderTable(
       links.filter(({ from }) => from === ledger.name),
       "No links.",
       ["Link to", ({ to }) => renderLedgerLink(to)],
       ["Protocol", renderProtocol],
-      ["Out", ({ rate, problem }) => (problem ? renderBadge("bad", formatIdentifier(problem)) : formatRate(rate)), "number"],
+      [
+        "Out",
+        ({ rate, problem }) => (problem ? renderBadge("bad", formatIdentifier(problem)) : formatRate(rate)),
+        "number",
+      ],
     ),
   );
 }

@@ -21,7 +21,10 @@ export function showSearch({ root, parameters, signal, redirect }: Page): void {
     }
     patchContent(
       root,
-      renderHeading(["Search: ", renderUserText(query)], "Enter a ledger's name, or a message ID in the form source/destination/application/sequence."),
+      renderHeading(
+        ["Search: ", renderUserText(query)],
+        "Enter a ledger's name, or a message ID in the form source/destination/application/sequence.",
+      ),
       renderResource(network, () => renderCard("Ledgers", "", renderLedgerTable(matches))),
     );
   };

@@ -1,7 +1,18 @@
 import { convertError, fetchJson, type Resource } from "../api";
 import {
-  type Page, renderBytes, renderCard, renderDirection, renderFields, renderHeading, renderMessageLink, renderNotice, renderProtocol,
-  renderResource, renderTable, renderUserText, renderVerdict,
+  type Page,
+  renderBytes,
+  renderCard,
+  renderDirection,
+  renderFields,
+  renderHeading,
+  renderMessageLink,
+  renderNotice,
+  renderProtocol,
+  renderResource,
+  renderTable,
+  renderUserText,
+  renderVerdict,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
 import { formatBytes, formatTime } from "../format";
@@ -10,7 +21,13 @@ import type { ValidProof, Verification } from "../types";
 import { buildUrl } from "../urls";
 
 export function showVerify({ root, signal }: Page): void {
-  const text = createElement("textarea", { "aria-label": "Proof as JSON", placeholder: "Paste the output of hopgate proof", spellcheck: "false", required: "", rows: 9 });
+  const text = createElement("textarea", {
+    "aria-label": "Proof as JSON",
+    placeholder: "Paste the output of hopgate proof",
+    spellcheck: "false",
+    required: "",
+    rows: 9,
+  });
   const file = createElement("input", { type: "file", class: "visually-hidden" });
   const upload = createElement("label", "upload", "Upload a JSON or binary proof", file);
   const actions = createElement("div", "actions", createElement("button", "primary", "Verify"), upload);
@@ -48,9 +65,20 @@ export function showVerify({ root, signal }: Page): void {
     file.value = "";
     if (!chosen) return;
     text.value = "";
-    void verifyProof(chosen, [renderUserText(chosen.name), `, ${formatBytes(chosen.size)}, as read at ${formatTime(Date.now())}`]);
+    void verifyProof(chosen, [
+      renderUserText(chosen.name),
+      `, ${formatBytes(chosen.size)}, as read at ${formatTime(Date.now())}`,
+    ]);
   });
-  patchContent(root, renderHeading("Verify a proof", "The explorer's server checks every signature and receipt against this network's registry, as hopgate verify does."), renderCard("Proof", "", form), output);
+  patchContent(
+    root,
+    renderHeading(
+      "Verify a proof",
+      "The explorer's server checks every signature and receipt against this network's registry, as hopgate verify does.",
+    ),
+    renderCard("Proof", "", form),
+    output,
+  );
 }
 
 /** Renders whether a proof is valid, and its warnings. */
@@ -63,7 +91,10 @@ export function renderValidity(verification: Verification): Child {
   const scope = verification.hops
     ? "Every hop's evidence and the destination's certificate are verified."
     : `The ${certifier}'s validators certify the verdict. This kind of proof has no hops and no payload.`;
-  return [renderNotice("good", "Valid proof", scope), verification.warnings?.map((warning) => renderNotice("warning", "Warning", renderReason(warning)))];
+  return [
+    renderNotice("good", "Valid proof", scope),
+    verification.warnings?.map((warning) => renderNotice("warning", "Warning", renderReason(warning))),
+  ];
 }
 
 export function renderPayload({ hops, payload, payload_bytes }: ValidProof): Child {
@@ -78,15 +109,20 @@ function renderVerification(verification: Verification): Child {
     renderCard(
       "What it proves",
       "",
-      renderFields(["Message", renderMessageLink(id)], ["Verdict", renderVerdict(verdict)], ["Decided", time !== undefined && formatTime(time)]),
-      hops && renderTable(
-        hops,
-        "No hops.",
-        ["Hop", renderDirection],
-        ["Protocol", renderProtocol],
-        ["Threshold", ({ threshold }) => String(threshold), "number"],
-        ["Received", ({ received_at }) => formatTime(received_at), "number"],
+      renderFields(
+        ["Message", renderMessageLink(id)],
+        ["Verdict", renderVerdict(verdict)],
+        ["Decided", time !== undefined && formatTime(time)],
       ),
+      hops &&
+        renderTable(
+          hops,
+          "No hops.",
+          ["Hop", renderDirection],
+          ["Protocol", renderProtocol],
+          ["Threshold", ({ threshold }) => String(threshold), "number"],
+          ["Received", ({ received_at }) => formatTime(received_at), "number"],
+        ),
     ),
     renderPayload(verification),
   ];
