@@ -98,7 +98,7 @@ func TestDiagnose(t *testing.T) {
 		}, nil},
 		{"cuts belong to the process that has the most", func(o observation) {
 			o.silencePeer("A-r1", "relayer-1")
-			o.silencePeer("B-r1", "relayer-1")
+			o.silencePeer("relayer-1", "B-r1")
 		}, []string{"degraded process relayer-1: partition"}},
 		{"an API port alone is closed", func(o observation) {
 			o.Ledgers["A"].Replicas[3].Err = errors.New("connection refused")
