@@ -44,6 +44,7 @@ var pagePlans = map[string]pagePlan{
 	"api.md":          {requiredPrograms: []string{"jq", "curl"}, expectedOutput: []string{`"executed"`}},
 	"applications.md": {skipReason: "TestApplicationsThroughCommandLine runs its blocks"},
 	"benchmarking.md": {excludedLines: map[string]string{"hopgate bench --rate 30000": reasonOtherMachine, "hopgate bench merge": reasonOtherMachine}},
+	"budgets.md":      {excludedLines: map[string]string{"go test": reasonGoTest}},
 	"deployment.md": {
 		excludedLines: map[string]string{
 			"hopgate up --dir /var/lib/hopgate": reasonOtherMachine,
