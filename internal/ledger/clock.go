@@ -169,6 +169,9 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 	isLowerBound := false
 	if !c.isKnown {
 		clocks, isLowerBound = r.restoreClocks(clocks, corrections, toClockValue(lastBlockTime)-now)
+		if lastBlockTime > 0 { // The previous leader may have used the whole limit.
+			c.limit.gain, c.limit.updatedAt = maxClockStep, now
+		}
 	}
 	rank := r.getStartRank(clocks.count)
 	low, high := clocks.lows[rank], clocks.highs[rank]

@@ -80,6 +80,23 @@ func TestSmallClockStepsDoNotAccumulate(t *testing.T) {
 	})
 }
 
+// The leader's last block stores the refused step, so only a new allowance could make the ledger follow it.
+func TestRestartsAllowNoFurtherSmallSteps(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.commitNext()
+		const step = 200 * time.Millisecond
+		for offset := step; offset <= 5*step; offset += step {
+			g.setClocks(offset, g.replicas...)
+			g.world.RunFor(time.Second)
+			g.commitNext()
+			g.start(g.replicas...)
+			g.world.RunFor(time.Second)
+		}
+		g.checkOffsets(step, 4*step)
+	})
+}
+
 func TestOperatorAcceptsOnlyTheMeasuredOffset(t *testing.T) {
 	t.Parallel()
 	g := newTestGroup(t, 1, 5, nil)
