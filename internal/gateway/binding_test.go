@@ -311,12 +311,12 @@ func TestForgedWaitingMessagesDoNotOutliveRevocation(t *testing.T) {
 		}
 	}
 	f.deliverForged(link.ID, packets...)
-	f.RotateKeys(0, f.Registry.Records().KeySets...)
 	link.Filter = func(packet *ir.Packet) bool { return readHeader(packet).ID.Sequence > 1 }
 	results := f.alpha.Execute(repeatSend(3, newOrderedHubSend(""))...)
 	waiting := f.hub.GetDestinationStatus(results[1].Sent[0])
 	expectEqual(t, "the waiting digest", waiting.GetDigest(), packets[0].Digest)
 	expectEqual(t, "the genuine message's packet", waiting.Match(results[1].Digests[0]).Packet, nil)
+	f.RotateKeys(0, f.Registry.Records().KeySets...)
 	f.Run(20 * ir.Second)
 	link.Filter = nil
 	f.Settle(2 * ir.Minute)

@@ -93,6 +93,12 @@ func (g *Gateway) activateRegistry() {
 		application.MigrationError = ""
 	}
 	g.startIncarnations(before)
+	if countRevokedEpochs(g.registry) > countRevokedEpochs(before) {
+		// No attempt replaces a forged message, so it would keep its sender's share of the quota for good.
+		for _, stream := range g.state.InStreams {
+			stream.Waiting.recheckAll()
+		}
+	}
 	for _, link := range g.admission.links {
 		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys
 	}
@@ -102,4 +108,15 @@ func (g *Gateway) activateRegistry() {
 		}
 	}
 	g.refreshRoutes()
+}
+
+func countRevokedEpochs(current *registry.Registry) (count int) {
+	for _, keySet := range current.Records().KeySets {
+		for _, epoch := range keySet.Epochs {
+			if epoch.Revoked {
+				count++
+			}
+		}
+	}
+	return count
 }
