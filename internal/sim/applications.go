@@ -104,6 +104,10 @@ func (s *simulation) checkLending() {
 		}
 	}
 	for _, p := range s.workload.positions {
+		if s.rollback.hasLostKey(p.collateral, "/position/"+p.loan) || s.rollback.hasLostKey(p.lender, "/loan/"+p.loan) {
+			s.count("exempt/loan_in_lost_block")
+			continue
+		}
 		held, _ := queryApplication[lending.Position](s, p.collateral, lending.Name, lending.Request{Method: "position", Loan: p.loan})
 		loan, isGranted := queryApplication[lending.Loan](s, p.lender, lending.Name, lending.Request{Method: "loan", Loan: p.loan})
 		expected := lending.PositionReleased
@@ -154,6 +158,14 @@ func (s *simulation) callGovernance() {
 // actions that its home ledger has on record.
 func (s *simulation) checkGovernance() {
 	for _, p := range s.workload.proposals {
+		if slices.ContainsFunc(s.ledgers, func(l *ledgerState) bool {
+			return s.rollback.hasLostKey(p.home, fmt.Sprintf("/proposal/%d", p.number)) ||
+				s.rollback.hasLostKey(p.home, fmt.Sprintf("/progress/%d/%s", p.number, l.name)) ||
+				s.rollback.hasLostKey(l, fmt.Sprintf("/executed/%s/%d", p.home.name, p.number))
+		}) {
+			s.count("exempt/proposal_in_lost_block")
+			continue
+		}
 		report, _ := queryApplication[governance.Report](s, p.home, governance.Name, governance.Request{Method: "proposal", Proposal: p.number})
 		s.count("proposal/" + report.State)
 		expectedCounts := map[string]int{}
@@ -186,19 +198,20 @@ func (s *simulation) checkGovernance() {
 // checkInbox requires the application's own record of executions to equal the event log's.
 func (s *simulation) checkInbox(l *ledgerState) {
 	var expected, actual []string
-	for _, id := range l.decided {
-		if id.Application == inbox.Name && l.verdicts[id] == ir.VerdictExecuted {
-			expected = append(expected, s.Registry.FormatMessageID(id))
+	for _, d := range l.decided {
+		if d.message.id.Application == inbox.Name && d.verdict == ir.VerdictExecuted {
+			expected = append(expected, s.formatMessage(d.message))
 		}
 	}
+	var cursor uint64
 	for previousCount := -1; len(actual) > previousCount; {
 		previousCount = len(actual)
-		encoded, err := s.findGateway(l).QueryApplication(inbox.Name, inbox.EncodeRead(uint64(len(actual)), inboxPageSize))
+		encoded, err := s.findGateway(l).QueryApplication(inbox.Name, inbox.EncodeRead(cursor, inboxPageSize))
 		if err != nil {
 			panic(err)
 		}
 		for _, entry := range requireValue(inbox.DecodePage(encoded)).Entries {
-			actual = append(actual, entry.Message.ID.String())
+			actual, cursor = append(actual, entry.Message.ID.String()), entry.Cursor
 		}
 	}
 	if !slices.Equal(actual, expected) {

@@ -4,44 +4,97 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// getClockSkew returns the constant clock offset of the process name, and draws it at the first call.
-func (s *simulation) getClockSkew(name string) time.Duration {
-	if _, ok := s.clockSkews[name]; !ok && s.plan.maxClockSkew > 0 {
-		limit := s.plan.maxClockSkew.Std()
-		s.clockSkews[name] = s.drawDuration(2*limit) - limit
+// Block time may gain maxFollowedStep, plus one part in driftDivisor, in any interval (docs/ledger.md).
+const (
+	maxFollowedStep ir.Duration = 250
+	driftDivisor                = 5000
+)
+
+// ledgerClock compares a ledger's block time with true time.
+type ledgerClock struct {
+	// admissions has the true time of each transaction's first admission, by its hash.
+	admissions map[ir.Hash]time.Time
+	// claims has a true time that is not after the start of each claim's window.
+	claims map[event.Claim]time.Time
+	// minOffset is the least difference between a leader's block time and true time since steppedUntil.
+	minOffset ir.Duration
+	// hasJumped is set once one clock has changed, and hasStepped once most have.
+	hasJumped, hasStepped bool
+	// steppedUntil is the true time by which the last step that the operator accepted has taken effect.
+	steppedUntil time.Time
+	step         clockStep
+}
+
+func newLedgerClock() ledgerClock {
+	return ledgerClock{admissions: map[ir.Hash]time.Time{}, claims: map[event.Claim]time.Time{}, minOffset: ir.Hour}
+}
+
+// getMaxGain returns how much block time may gain on true time during interval.
+func (c *ledgerClock) getMaxGain(interval time.Duration) ir.Duration {
+	if !c.hasJumped && !c.hasStepped {
+		return clockTolerance
 	}
-	return s.clockSkews[name]
+	return clockTolerance + maxFollowedStep + ir.Duration((interval / driftDivisor).Milliseconds())
+}
+
+// getClientTime returns true time, plus the small steps of most clocks that the ledger with id may have followed.
+func (s *simulation) getClientTime(id ir.LedgerID) ir.Time {
+	if s.getLedger(id).clock.hasStepped {
+		return s.getTime().Add(maxFollowedStep)
+	}
+	return s.getTime()
 }
 
 // recordAdmission also checks that blockTime has not gained on true time, which would shorten
-// challenge windows. A clock that jumps can move the median, so the check ends with the first jump.
+// challenge windows and deadlines.
 func (s *simulation) recordAdmission(l *ledgerState, transaction []byte, blockTime ir.Time) {
-	if hash := sha256.Sum256(transaction); l.admissions[hash].IsZero() {
-		l.admissions[hash] = s.World.Now()
+	c := &l.clock
+	if hash := sha256.Sum256(transaction); c.admissions[hash].IsZero() {
+		c.admissions[hash] = s.World.Now()
 	}
 	offset := blockTime.Sub(s.getTime())
-	l.minTimeOffset = min(l.minTimeOffset, offset)
-	if gain := offset - l.minTimeOffset; gain > clockTolerance && !l.hasClockJumped {
+	if offset < c.minOffset || s.World.Now().Before(c.steppedUntil) {
+		c.minOffset = offset
+	}
+	if gain := offset - c.minOffset; gain > c.getMaxGain(s.World.Elapsed()) {
 		s.fail(CheckBlockTime, "the block time of %s has gained %d ms on true time", l.name, gain)
 	}
 }
 
-// checkBlockTime checks a block's time, and the true time of its first application.
-func (s *simulation) checkBlockTime(l *ledgerState, replica string, block statemachine.Block) {
+// checkBlockTime checks a block's time and the true time of its first application, and sets record.admittedAt.
+func (s *simulation) checkBlockTime(machine *monitoredMachine, block statemachine.Block, record *blockRecord) {
+	l := machine.ledger
 	finalityDelay := s.Registry.GetLedger(l.id).FinalityDelay
-	if early := block.Time.Add(finalityDelay).Sub(s.getTime()); early > clockTolerance+s.plan.maxClockSkew {
-		s.fail(CheckEarlyApply, "%s applied height %d %d ms before its finality", replica, block.Height, early)
+	if early := block.Time.Add(finalityDelay).Sub(s.getClientTime(l.id)); early > clockTolerance+s.plan.maxClockSkew {
+		s.fail(CheckEarlyApply, "%s applied height %d %d ms before its finality", machine.replica, block.Height, early)
 	}
 	for _, transaction := range block.Transactions {
-		if age := s.World.Now().Sub(l.admissions[sha256.Sum256(transaction)]); age < finalityDelay.Std() {
-			s.fail(CheckEarlyApply, "%s applied height %d %s after a transaction's admission; the finality delay is %d ms", replica, block.Height, age, finalityDelay)
+		if admittedAt := l.clock.admissions[sha256.Sum256(transaction)]; admittedAt.After(record.admittedAt) {
+			record.admittedAt = admittedAt
 		}
 	}
-	if block.Time < l.blockTime {
-		s.fail(CheckBlockTime, "height %d of %s has time %d, after time %d", block.Height, l.name, block.Time, l.blockTime)
+	if age := s.World.Now().Sub(record.admittedAt); age < finalityDelay.Std() {
+		s.fail(CheckEarlyApply, "%s applied height %d %s after a transaction's admission; the finality delay is %d ms",
+			machine.replica, block.Height, age, finalityDelay)
+	}
+	if previous := l.getLastBlock().time; block.Time < previous {
+		s.fail(CheckBlockTime, "height %d of %s has time %d, after time %d", block.Height, l.name, block.Time, previous)
+	}
+	s.trackClockStep(l, record)
+}
+
+// checkWindow requires a whole challenge window of true time between a claim and the block that accepts its batch.
+func (s *simulation) checkWindow(l *ledgerState, claim *event.Claim) {
+	window, claimedAt := s.operator.registry.GetProfile(claim.Link).Link.ChallengeWindow.Std(), l.clock.claims[*claim]
+	elapsed := s.World.Now().Sub(claimedAt) - s.Registry.GetLedger(l.id).FinalityDelay.Std()
+	s.count("run/checked_windows")
+	if claimedAt.After(l.clock.steppedUntil) && elapsed < window-l.clock.getMaxGain(window).Std() {
+		s.fail(CheckWindow, "%s accepted height %d %s after its claim; the challenge window is %s",
+			s.operator.registry.FormatLink(claim.Link), claim.Height, elapsed, window)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/virtualnet"
 )
 
 // failDiskWrite stops a replica at one of its next writes, which may or may not reach the disk.
@@ -28,7 +29,7 @@ func (s *simulation) cancelDiskFaults() {
 func (s *simulation) reserveDataLoss(l *ledgerState, name string) bool {
 	lossCount := 0
 	for _, other := range l.replicas {
-		if _, isServing := s.getServingStatus(other); isServing && !l.machines[other].isCorrupt {
+		if s.isServing(other) && !l.machines[other].isCorrupt {
 			l.hasLostData[other] = false
 		}
 		if l.hasLostData[other] || other == name {
@@ -77,7 +78,7 @@ func (s *simulation) rollBackDisk() bool {
 func (s *simulation) corruptDisk() bool {
 	l := s.drawLedger()
 	name := s.drawReplica(l)
-	if _, isServing := s.getServingStatus(name); !isServing || !s.reserveDataLoss(l, name) {
+	if !s.isServing(name) || !s.reserveDataLoss(l, name) {
 		return false
 	}
 	s.logger.Info("disk is corrupt", "process", name)
@@ -103,14 +104,37 @@ func (s *simulation) buildStaleMajority() bool {
 		s.blockFrames(left, right, duration)
 		s.blockFrames(right, left, duration)
 	}
-	backup := s.Disks[restored].Clone()
+	backup, wasRolledBack := s.Disks[restored].Clone(), s.rollback.hasHappened(l)
 	separate(stale, current, commitDuration+electionDuration)
 	separate(stale, []string{restored}, commitDuration)
 	s.World.After(commitDuration, func() {
 		separate([]string{restored}, current, electionDuration)
-		if s.replaceDisk(l, restored, backup, 0) {
+		if wasRolledBack == s.rollback.hasHappened(l) && s.replaceDisk(l, restored, backup, 0) {
 			s.count("run/rollbacks")
 		}
 	})
+	return true
+}
+
+// startOnForeignDisk starts a replica on the disk of any other replica, or of its namesake in another network. It
+// must refuse that disk without a write. The operator then returns its own disk, or gives it an empty one.
+func (s *simulation) startOnForeignDisk() bool {
+	l := s.drawLedger()
+	name, owner, disks := s.drawReplica(l), s.drawReplica(s.drawLedger()), s.Disks
+	if owner == name || !s.World.IsRunning(owner) || s.drawChance(20) {
+		options := virtualnet.Options{Seed: ^s.result.Seed, Applications: s.listApplications()}
+		owner, disks = name, requireValue(virtualnet.New(s.plan.topology, options)).Disks
+	}
+	ownDisk := s.Disks[name]
+	s.foreignDisk = disks[owner].Clone()
+	s.Disks[name] = s.foreignDisk
+	if s.Start(name); s.World.IsRunning(name) || s.foreignDisk.GetWriteCount() > 0 {
+		s.fail(CheckForeignDisk, "%s runs on a foreign disk of %s, or has written to it", name, owner)
+	}
+	s.World.PowerOff(name)
+	s.Disks[name] = ownDisk
+	if delay := s.drawFaultDuration(); s.drawChance(50) || !s.replaceDisk(l, name, storage.NewMemoryDisk(false), delay) {
+		s.scheduleRestart(name, delay)
+	}
 	return true
 }

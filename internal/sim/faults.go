@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
@@ -33,7 +35,11 @@ func listFaults() []fault {
 		{"partition_ledger_one_way", func(s *simulation) bool { return s.partition(s.drawLedger().replicas, true) }},
 		{"partition_network", func(s *simulation) bool { return s.partition(s.listProcesses(), false) }},
 		{"partition_network_one_way", func(s *simulation) bool { return s.partition(s.listProcesses(), true) }},
+		{"agent_cut", (*simulation).cutAgents},
 		{"clock_jump", (*simulation).shiftClock},
+		{"majority_clock_step", (*simulation).stepClocks},
+		{"full_application", (*simulation).fillApplication},
+		{"foreign_disk", (*simulation).startOnForeignDisk},
 		{"disk_wipe", (*simulation).wipeDisk},
 		{"disk_rollback", (*simulation).rollBackDisk},
 		{"disk_corruption", (*simulation).corruptDisk},
@@ -109,12 +115,19 @@ func (s *simulation) scheduleRestart(name string, delay time.Duration) {
 }
 
 func (s *simulation) handleProcessFailure(name string, err error) {
-	if !errors.Is(err, storage.ErrInjected) {
+	switch {
+	case errors.Is(err, storage.ErrInjected):
+		s.count("run/failed_writes")
+		s.scheduleRestart(name, s.drawDuration(time.Second))
+	case errors.Is(err, storage.ErrForeign) && s.Disks[name] == s.foreignDisk:
+	case s.rollback.mayHaveLostBlocks(name) && strings.Contains(err.Error(), "empty this replica's data directory"):
+		s.count("exempt/survivor_with_lost_blocks_emptied")
+		s.Disks[name], s.rollback.ledger.hasLostData[name] = storage.NewMemoryDisk(false), true
+		s.rollback.ledger.backups[name] = s.Disks[name].Clone()
+		s.scheduleRestart(name, s.drawDuration(time.Second))
+	default:
 		s.fail(CheckProcessFailure, "%s: %v", name, err)
-		return
 	}
-	s.count("run/failed_writes")
-	s.scheduleRestart(name, s.drawDuration(time.Second))
 }
 
 func (s *simulation) crashProcess() bool {
@@ -187,20 +200,20 @@ func (s *simulation) blockFrames(senders, receivers []string, duration time.Dura
 	})
 }
 
-// shiftClock makes the clock of an agent, or of the one replica per ledger that the seed selects,
-// jump and later jump back.
-func (s *simulation) shiftClock() bool {
+// cutAgents blocks the frames between one agent or all of them and a replica, which is mostly a leader.
+func (s *simulation) cutAgents() bool {
 	l := s.drawLedger()
-	name := l.replicas[s.getFaultyIndex(l.replicas)]
-	limit := drawElement(s, 100*time.Millisecond, 3*time.Second, 48*time.Hour)
-	if s.drawChance(25) {
-		name = s.drawAgent()
-	} else {
-		l.hasClockJumped = true
+	for _, direction := range s.drawAgentCut(l) {
+		s.blockFrames(direction[0], direction[1], drawElement(s, s.drawFaultDuration(), maxFaultDuration))
 	}
-	offset := s.drawDuration(2*limit) - limit
-	s.logger.Info("clock is wrong", "process", name, "offset", offset)
-	s.World.SetClockOffset(name, offset)
-	s.World.After(s.drawDuration(maxFaultDuration), func() { s.World.SetClockOffset(name, s.getClockSkew(name)) })
 	return true
+}
+
+// drawAgentCut returns the senders and the receivers of one or both directions between agents and one replica of l.
+func (s *simulation) drawAgentCut(l *ledgerState) [][2][]string {
+	agents := drawElement(s, []string{s.drawAgent()}, s.Registry.GetLedger(l.id).Relayers,
+		s.listProcesses(registry.RoleReplica))
+	replica := []string{cmp.Or(drawElement(s, "", s.GetLeader(l.id)), s.drawReplica(l))}
+	directions := [][2][]string{{agents, replica}, {replica, agents}}
+	return drawElement(s, directions, directions[:1], directions[1:])
 }

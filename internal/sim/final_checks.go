@@ -7,14 +7,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/verifier"
 )
 
-const (
-	convergenceTimeout = 2 * time.Minute
-	proofsPerLedger    = 3
-)
+const convergenceTimeout = 2 * time.Minute
 
 // describeUnsettled returns the source's status of each ledger's oldest unsettled messages.
 func (s *simulation) describeUnsettled() string {
@@ -43,13 +38,18 @@ func (s *simulation) waitForConvergence() bool {
 func (s *simulation) findDivergence() string {
 	for _, l := range s.ledgers {
 		for _, name := range l.replicas {
-			if status, ok := s.getServingStatus(name); !ok || status.AppliedHeight != uint64(len(l.digests)) {
-				return fmt.Sprintf("%s is %s at height %d of %d", name, status.Role, status.AppliedHeight, len(l.digests))
+			if status, ok := s.getServingStatus(name); !ok || status.AppliedHeight != l.getLastBlock().height {
+				return fmt.Sprintf("%s is %s at height %d of %d", name, status.Role, status.AppliedHeight, len(l.blocks)-1)
 			}
 		}
 		state := s.findGateway(l)
 		if revision := state.GetRegistry().Revision(); revision != s.operator.registry.Revision() {
 			return fmt.Sprintf("%s is at registry revision %d of %d", l.name, revision, s.operator.registry.Revision())
+		}
+		for _, application := range state.GetOverview(s.getTime()).Applications {
+			if application.DeferredCount+application.DeferredCallbackCount > 0 {
+				return fmt.Sprintf("%s has the deferrals %+v", l.name, application)
+			}
 		}
 		for _, outbox := range state.ListOutboxes() {
 			// Repeated attempts behind the real window would keep a run going for another hour.
@@ -61,27 +61,29 @@ func (s *simulation) findDivergence() string {
 	return ""
 }
 
-// checkFinalState runs once the network is at rest.
-func (s *simulation) checkFinalState() {
-	for _, l := range s.ledgers {
-		s.checkOverviews(l)
-		s.checkInbox(l)
-	}
-	s.checkLending()
-	s.checkGovernance()
-	for _, l := range s.ledgers {
-		for _, id := range drawPermutation(s, l.decided)[:min(len(l.decided), proofsPerLedger)] {
-			if err := s.verifyOutcome(l, id); err != nil {
-				s.fail(CheckProof, "%s: %v", s.Registry.FormatMessageID(id), err)
-			}
+// runFinalChecks checks the network at rest if every message has settled, and audits the run.
+func (s *simulation) runFinalChecks(hasSettled bool) {
+	if hasSettled && s.waitForConvergence() {
+		for _, l := range s.ledgers {
+			s.checkOverviews(l)
+			s.checkInbox(l)
 		}
+		s.checkLending()
+		s.checkGovernance()
+		s.checkCallbacks()
+		for _, l := range s.ledgers {
+			s.checkDecisionProofs(l)
+		}
+		s.checkFinalOutcomes()
 	}
+	s.runAudit()
 }
 
 // checkOverviews compares the replicas' state beyond the digest, and looks for leaked quota.
 func (s *simulation) checkOverviews(l *ledgerState) {
 	expected := s.findGateway(l).GetOverview(s.getTime())
-	if expected.BacklogBytes != 0 || len(expected.Streams) > 0 || len(expected.StalledChannels) > 0 || expected.Totals.CallbackErrors != 0 {
+	if expected.BacklogBytes != 0 || len(expected.Streams) > 0 || len(expected.StalledChannels) > 0 ||
+		expected.Totals.CallbackErrors != l.getLastBlock().refusedCallbackCount {
 		s.fail(CheckFinalState, "%s has a backlog, a stalled channel or a failed callback with every message settled: %+v", l.name, expected)
 	}
 	for _, name := range l.replicas {
@@ -89,35 +91,4 @@ func (s *simulation) checkOverviews(l *ledgerState) {
 			s.fail(CheckFinalState, "%s has the overview %+v, and another replica has %+v", name, actual, expected)
 		}
 	}
-}
-
-// verifyOutcome gets the proof of a message from a random replica, and verifies it from the manifest.
-func (s *simulation) verifyOutcome(l *ledgerState, id ir.MessageID) error {
-	name := drawElement(s, l.replicas...)
-	proof, refusal := l.machines[name].BuildProof(id)
-	if refusal != nil {
-		return refusal
-	}
-	isDone := false
-	s.World.Post(name, func() {
-		s.GetReplica(name).Certify(proof.GetStatement().Encode(), func(certificate ir.Quorum, err *ir.Error) {
-			proof.Certificate, refusal, isDone = certificate, err, true
-		})
-	})
-	if !s.World.RunUntil(func() bool { return isDone }, time.Minute) || refusal != nil {
-		return fmt.Errorf("%s did not certify the proof: %w", name, refusal)
-	}
-	if err := verifier.AttachRegistry(s.operator.registry, s.Protocols, proof); err != nil {
-		return err
-	}
-	report, err := verifier.VerifyProof(s.Registry, s.Protocols, proof)
-	if err != nil {
-		return err
-	}
-	s.count("proof/" + string(report.Kind))
-	if report.ID != id || report.Outcome.Verdict != l.verdicts[id] {
-		return fmt.Errorf("the proof shows %s as %s, and the event log has %s",
-			s.Registry.FormatMessageID(report.ID), report.Outcome.Verdict, l.verdicts[id])
-	}
-	return nil
 }

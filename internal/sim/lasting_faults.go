@@ -11,10 +11,7 @@ const recoveryTimeout = 30 * time.Second
 // startLastingFaults starts, in some seeds, faults that the network must tolerate without end:
 // every message has to settle before the returned function undoes them.
 func (s *simulation) startLastingFaults() (undo func()) {
-	isRecovering := func(name string) bool {
-		_, isServing := s.getServingStatus(name)
-		return !isServing
-	}
+	isRecovering := func(name string) bool { return !s.isServing(name) }
 	for _, l := range s.ledgers {
 		if !s.waitUntil(recoveryTimeout, func() bool { return !slices.ContainsFunc(l.replicas, isRecovering) }) {
 			s.fail(CheckRecovery, "a replica of %s has not recovered %s after the last fault", l.name, recoveryTimeout)
@@ -37,7 +34,17 @@ func (s *simulation) startLastingFaults() (undo func()) {
 		s.logger.Info("alternate links are halted until every message has settled")
 		s.adversary.areAlternatesHalted = true
 	}
+	if s.drawChance(25) {
+		s.count("fault/lasting_agent_cut")
+		for _, l := range s.ledgers {
+			for _, direction := range s.drawAgentCut(l) {
+				s.logger.Info("frames are blocked until every message has settled", "direction", direction)
+				s.World.PartitionOneWay(direction[0], direction[1])
+			}
+		}
+	}
 	return func() {
+		s.World.Heal()
 		s.adversary.areAlternatesHalted = false
 		for _, name := range stopped {
 			s.Start(name)

@@ -2,11 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"log/slog"
 	"math"
+	"slices"
 	"time"
 
-	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -14,7 +13,37 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
+
+// chainState is a ledger's state after a block, as far as the checks need it.
+type chainState struct {
+	lastEventIndex, revision uint64
+	unsettledCount           int
+	// refusedCallbackCount counts the callbacks that failed because a restored ledger refused their sends.
+	refusedCallbackCount uint64
+}
+
+// blockRecord is a block as its first application showed it.
+type blockRecord struct {
+	chainState
+	height uint64
+	time   ir.Time
+	digest ir.Hash
+	// admittedAt is the true time by which each of the block's transactions had been admitted.
+	admittedAt  time.Time
+	events      event.Block
+	writtenKeys []string
+	// isLost is set once a block from after a rollback has replaced this one or an earlier one.
+	isLost bool
+}
+
+// decision is a destination's verdict about an ID.
+type decision struct {
+	message *messageRecord
+	verdict ir.Verdict
+	block   *blockRecord
+}
 
 // ledgerState is the simulator's record of one ledger. It follows whichever replica applies a
 // block first.
@@ -24,20 +53,13 @@ type ledgerState struct {
 	replicas []string
 	// machines has each replica's latest machine.
 	machines map[string]*monitoredMachine
-	// digests has the digest of height i + 1 at index i.
-	digests        []ir.Hash
-	blockTime      ir.Time
-	lastEventIndex uint64
-	unsettledCount int
-	// verdicts and decided hold this ledger's decisions as a destination, decided in their order.
-	verdicts map[ir.MessageID]ir.Verdict
-	decided  []ir.MessageID
-
-	// admissions has the true time of each transaction's first admission, by its hash.
-	admissions map[ir.Hash]time.Time
-	// minTimeOffset is the least difference so far between a leader's block time and true time.
-	minTimeOffset  ir.Duration
-	hasClockJumped bool
+	// blocks is indexed by height, without the offset of an incarnation. It has no lost block.
+	blocks            []*blockRecord
+	auditedBlockCount uint64
+	// decisions has the last decision of each ID, which may be lost. decided lists those that are not, in their order.
+	decisions map[ir.MessageID]decision
+	decided   []decision
+	clock     ledgerClock
 
 	// backups are earlier copies of the replicas' disks.
 	backups map[string]*storage.MemoryDisk
@@ -47,10 +69,17 @@ type ledgerState struct {
 
 func newLedgerState(id ir.LedgerID, name string) *ledgerState {
 	return &ledgerState{
-		id: id, name: name, machines: map[string]*monitoredMachine{}, verdicts: map[ir.MessageID]ir.Verdict{},
+		id: id, name: name, machines: map[string]*monitoredMachine{}, blocks: []*blockRecord{{}},
+		decisions: map[ir.MessageID]decision{}, clock: newLedgerClock(),
 		backups: map[string]*storage.MemoryDisk{}, hasLostData: map[string]bool{},
-		admissions: map[ir.Hash]time.Time{}, minTimeOffset: ir.Hour,
 	}
+}
+
+func (l *ledgerState) getLastBlock() *blockRecord { return l.blocks[len(l.blocks)-1] }
+
+// hasRevision reports whether the revision with number is in force on l. A number of 0 is one that is not signed yet.
+func (l *ledgerState) hasRevision(number uint64) bool {
+	return number > 0 && l.getLastBlock().revision >= number
 }
 
 func (s *simulation) getLedger(id ir.LedgerID) *ledgerState { return s.ledgers[id-1] }
@@ -58,16 +87,19 @@ func (s *simulation) getLedger(id ir.LedgerID) *ledgerState { return s.ledgers[i
 // monitoredMachine is a gateway that shows the simulator every admission and every applied block.
 type monitoredMachine struct {
 	*gateway.Gateway
-	onAdmit func(included []byte, blockTime ir.Time)
-	onApply func(statemachine.Block, *statemachine.Result)
+	simulation *simulation
+	ledger     *ledgerState
+	replica    string
 	// isCorrupt makes the next Apply meet corrupt data.
 	isCorrupt bool
+	// hasLostBlock is set if the state includes a block that the ledger has lost.
+	hasLostBlock bool
 }
 
 func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
 	admission := m.Gateway.Admit(transaction, blockTime)
 	if admission.Include != nil {
-		m.onAdmit(admission.Include, blockTime)
+		m.simulation.recordAdmission(m.ledger, admission.Include, blockTime)
 	}
 	return admission
 }
@@ -76,9 +108,14 @@ func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statema
 	if m.isCorrupt {
 		panic(statemachine.Fault{Err: fmt.Errorf("injected: %w", storage.ErrCorrupt)})
 	}
+	m.simulation.effects = blockEffects{}
 	result := m.Gateway.Apply(block, prepared)
-	m.onApply(block, &result)
+	m.simulation.checkBlock(m, block, result.Digest)
 	return result
+}
+
+func (s *simulation) observeHistory(_ *registry.Registry, history *ir.History) {
+	s.effects.decisions = slices.Clone(history.Decisions)
 }
 
 func (s *simulation) configureReplica(name string, config *ledger.Config) {
@@ -89,14 +126,13 @@ func (s *simulation) configureReplica(name string, config *ledger.Config) {
 		config.SnapshotChunkBytes = 8 << 10
 	}
 	l, open := s.getLedger(config.Ledger), config.Open
+	s.handleReplicaStart(l, name)
 	config.Open = func(store statemachine.Store) (statemachine.Machine, error) {
 		opened, err := open(store)
 		if err != nil {
 			return nil, err
 		}
-		machine := &monitoredMachine{Gateway: opened.(*gateway.Gateway)}
-		machine.onAdmit = func(included []byte, blockTime ir.Time) { s.recordAdmission(l, included, blockTime) }
-		machine.onApply = func(block statemachine.Block, result *statemachine.Result) { s.checkBlock(l, name, block, result) }
+		machine := &monitoredMachine{Gateway: opened.(*gateway.Gateway), simulation: s, ledger: l, replica: name}
 		l.machines[name] = machine
 		return machine, nil
 	}
@@ -124,93 +160,60 @@ func (s *simulation) getServingStatus(name string) (ledger.Status, bool) {
 	return status, !status.Recovering
 }
 
-// checkBlock compares a block with its first application, or as the first records its events.
-func (s *simulation) checkBlock(l *ledgerState, replica string, block statemachine.Block, result *statemachine.Result) {
-	s.checkStop(l, replica)
-	s.rollback.followFork(l, block.Height, result.Digest)
-	if block.Height <= uint64(len(l.digests)) {
-		if result.Digest != l.digests[block.Height-1] {
-			s.fail(CheckDigest, "%s has another digest at height %d than the replica that applied it first", replica, block.Height)
-		}
+func (s *simulation) isServing(name string) bool {
+	_, isServing := s.getServingStatus(name)
+	return isServing
+}
+
+// checkBlock compares a block with its first application, or as the first records and checks its effects.
+func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Block, digest ir.Hash) {
+	l := machine.ledger
+	if machine.hasLostBlock = machine.hasLostBlock || s.followsLostBlocks(machine, digest); machine.hasLostBlock {
 		return
 	}
-	s.checkBlockTime(l, replica, block)
-	l.digests = append(l.digests, result.Digest)
-	l.blockTime = block.Time
+	if block.Height < uint64(len(l.blocks)) {
+		if digest == l.blocks[block.Height].digest {
+			return
+		}
+		if !s.followFork(l, block.Height) {
+			s.fail(CheckDigest, "%s has another digest at height %d than the replica that applied it first",
+				machine.replica, block.Height)
+			return
+		}
+	}
 	s.count("run/blocks")
-	for _, record := range l.machines[replica].ReadLog(inspect.LogEvents, l.lastEventIndex, math.MaxInt32).Records {
-		var events event.Block
-		if err := events.Decode(record); err != nil {
+	s.result.Coverage["run/deferrals"] += s.effects.deferralCount
+	record := &blockRecord{
+		chainState: l.getLastBlock().chainState, height: block.Height, time: block.Time, digest: digest,
+		writtenKeys: s.effects.writtenKeys,
+	}
+	s.checkBlockTime(machine, block, record)
+	l.blocks = append(l.blocks, record)
+	for _, encoded := range machine.ReadLog(inspect.LogEvents, record.lastEventIndex, math.MaxInt32).Records {
+		if err := record.events.Decode(encoded); err != nil {
 			panic(err)
 		}
-		l.lastEventIndex = events.Index
-		if s.rollback != nil {
-			for index := range events.Events {
-				s.checkRollbackEvent(l, &events.Events[index])
-			}
-			continue
-		}
-		s.auditor.RecordBlock(l.id, &events)
-		for index := range events.Events {
-			s.recordEvent(l, &events.Events[index])
+		record.lastEventIndex = record.events.Index
+		s.audit.addBlock(l, record.events)
+		for index := range record.events.Events {
+			s.recordEvent(machine, record, &record.events.Events[index])
 		}
 	}
-}
-
-func (s *simulation) recordEvent(l *ledgerState, e *event.Event) {
-	if s.logger.Handler() != slog.DiscardHandler {
-		s.logger.Debug("event", "ledger", l.name, "kind", e.Kind, "id", s.Registry.FormatMessageID(e.ID), "attempt", e.Attempt.Number,
-			"attempt_kind", e.Attempt.Kind, "path", e.Attempt.Path.Links(), "channel", e.Message.Channel, "channel_sequence", e.Message.ChannelSequence,
-			"verdict", e.Verdict, "refusal", e.Refusal)
+	for _, run := range s.effects.executions {
+		s.recordExecution(record, run)
 	}
-	switch e.Kind {
-	case event.Saved:
-		l.unsettledCount++
-		s.count("saved/" + e.ID.Application)
-	case event.Attempted:
-		s.count("retried/" + e.Attempt.Kind.String())
-	case event.Forwarded:
-		s.count("run/forwards")
-	case event.Decided:
-		s.recordDecision(l, e)
-	case event.Settled:
-		l.unsettledCount--
-	case event.Refused:
-		s.count("refused/" + string(e.Refusal.Err.Code))
+	for _, run := range s.effects.callbacks {
+		s.recordCallback(record, run)
 	}
-}
-
-func (s *simulation) recordDecision(l *ledgerState, e *event.Event) {
-	l.verdicts[e.ID] = e.Verdict
-	l.decided = append(l.decided, e.ID)
-	s.count("verdict/" + e.Verdict.String())
-	if e.Verdict == ir.VerdictCancelled && !s.workload.isCancelRequested[e.ID] {
-		s.fail(CheckCancellation, "%s is cancelled, and no client asked for that", s.Registry.FormatMessageID(e.ID))
-	}
-	if e.Attempt.Kind == ir.KindExpire {
-		return
-	}
-	links := e.Attempt.Path.Links()
-	s.count(fmt.Sprint("decided_hops/", len(links)))
-	var policy ir.Policy
-	if e.ID.Application == inbox.Name {
-		policy = s.workload.policies[e.Message.Payload]
-	}
-	for index, link := range links {
-		profile := s.operator.registry.GetProfile(link)
-		s.count("decided_over/" + profile.Link.Protocol)
-		if profile.Link.ChallengeWindow == realWindow {
-			s.count("decided_over/real_window")
-		}
-		if !policy.AcceptsHopCount(len(links)) || !policy.AcceptsProfile(profile.Link.Protocol, profile.GetThreshold()) || index > 0 && !policy.AcceptsTransit(profile.From.ID) {
-			s.fail(CheckPolicy, "%s was decided over %s in a path of %d hops, against the policy %+v", s.Registry.FormatMessageID(e.ID), s.operator.registry.FormatLink(link), len(links), policy)
-		}
-	}
+	s.checkEvidenceEpochs(l, record.revision)
+	record.revision = machine.GetRegistry().Revision()
+	s.checkStop(machine)
+	s.rollback.recordWitnessed(block.Transactions)
 }
 
 func (s *simulation) countUnsettled() (count int) {
 	for _, l := range s.ledgers {
-		count += l.unsettledCount
+		count += l.getLastBlock().unsettledCount
 	}
 	return count
 }

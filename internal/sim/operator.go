@@ -19,12 +19,15 @@ const revisionRetryInterval = time.Second
 type operator struct {
 	// registry has every signed revision.
 	registry *registry.Registry
+	// history has the registry at each revision.
+	history      []*registry.Registry
+	nextRepairAt time.Duration
 	// keys holds every process's keys of every epoch.
 	keys signature.Keyring
 }
 
 func (s *simulation) startOperator() {
-	s.operator = operator{registry: s.Registry, keys: signature.Keyring{}}
+	s.operator = operator{registry: s.Registry, history: []*registry.Registry{s.Registry}, keys: signature.Keyring{}}
 	for _, keyring := range s.ProcessKeys {
 		maps.Copy(s.operator.keys, keyring)
 	}
@@ -33,6 +36,7 @@ func (s *simulation) startOperator() {
 func (s *simulation) revise(description string, changes registry.Records) {
 	current := s.operator.registry
 	s.operator.registry = requireValue(current.Apply(requireValue(current.SignRevision(description, changes, s.OperatorKeys))))
+	s.operator.history = append(s.operator.history, s.operator.registry)
 	s.logger.Info("signed a revision", "revision", s.operator.registry.Revision(), "description", description)
 	s.count("run/revisions")
 	s.deliverRevisions(s.drawLedger(), s.operator.registry.Revisions())
@@ -54,14 +58,20 @@ func (s *simulation) deliverRevisions(l *ledgerState, revisions [][]byte) {
 
 // replaceKeys activates a new epoch of a random key set. It revokes the old one or gives it a grace period.
 func (s *simulation) replaceKeys(isRevocation bool) bool {
-	keySet := drawElement(s, s.operator.registry.Records().KeySets...)
-	keySet.Epochs = slices.Clone(keySet.Epochs)
-	previous := keySet.GetEpoch(keySet.Active)
+	keySet := s.addEpoch(drawElement(s, s.operator.registry.Records().KeySets...))
+	previous := keySet.GetEpoch(keySet.Active - 1)
 	previous.Revoked = isRevocation
 	if !isRevocation {
 		previous.ValidUntil = s.getTime().Add(drawElement(s, 2*ir.Second, ir.Minute, 24*ir.Hour))
 	}
-	added := registry.Epoch{Threshold: previous.Threshold}
+	s.revise("replace the keys of "+keySet.Name, registry.Records{KeySets: []registry.KeySet{keySet}})
+	return true
+}
+
+// addEpoch returns a copy of keySet with a new active epoch, whose keys it gives to the members.
+func (s *simulation) addEpoch(keySet registry.KeySet) registry.KeySet {
+	keySet.Epochs = slices.Clone(keySet.Epochs)
+	added := registry.Epoch{Threshold: keySet.GetEpoch(keySet.Active).Threshold}
 	for _, member := range keySet.Members {
 		var seed signature.Seed
 		binary.LittleEndian.PutUint64(seed[:], s.random.Uint64())
@@ -71,8 +81,7 @@ func (s *simulation) replaceKeys(isRevocation bool) bool {
 	}
 	keySet.Epochs = append(keySet.Epochs, added)
 	keySet.Active++
-	s.revise("replace the keys of "+keySet.Name, registry.Records{KeySets: []registry.KeySet{keySet}})
-	return true
+	return keySet
 }
 
 func (s *simulation) reviseLink(description string, id ir.LinkID, change func(*registry.Link)) {
@@ -116,12 +125,18 @@ func (s *simulation) pauseLink() bool {
 	return true
 }
 
+func (s *simulation) reviseLedger(description string, l *ledgerState, change func(*registry.Ledger)) {
+	record := *s.operator.registry.GetLedger(l.id)
+	change(&record)
+	s.revise(description+" "+l.name, registry.Records{Ledgers: []registry.Ledger{record}})
+}
+
 func (s *simulation) pauseLedger() bool {
-	record := *s.Registry.GetLedger(s.drawLedger().id)
-	paused := record
-	paused.Paused = true
-	s.revise("pause "+record.Name, registry.Records{Ledgers: []registry.Ledger{paused}})
-	s.World.After(s.drawFaultDuration(), func() { s.revise("resume "+record.Name, registry.Records{Ledgers: []registry.Ledger{record}}) })
+	l := s.drawLedger()
+	s.reviseLedger("pause", l, func(record *registry.Ledger) { record.Paused = true })
+	s.World.After(s.drawFaultDuration(), func() {
+		s.reviseLedger("resume", l, func(record *registry.Ledger) { record.Paused = false })
+	})
 	return true
 }
 
@@ -133,4 +148,5 @@ func (s *simulation) liftFreezes() {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(s.adversary.conflictingLinks))) {
 		s.reviseLink("unfreeze", id, func(link *registry.Link) { link.UnfreezeCount++ })
 	}
+	s.adversary.conflictingLinks = nil
 }

@@ -89,6 +89,7 @@ func (s *simulation) generateLedger(p *plan, index int) topology.Ledger {
 		generated.Limits = topology.Limits{
 			BacklogBytes: drawElement[uint64](s, 0, 4<<10), OutboxBytes: drawElement[uint64](s, 0, 4<<10),
 			EarlyBytes: drawElement[uint64](s, 0, 2<<10), HistoryBytes: drawElement[uint64](s, 0, 8<<10),
+			DeferredBytes: drawElement[uint64](s, 0, 2<<10),
 		}
 	}
 	return generated

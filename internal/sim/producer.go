@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -22,6 +23,9 @@ type producer struct {
 	requests     []*request
 	acknowledged uint64
 	isTimerSet   bool
+	// followsRollback is set if no lost block can have a transaction of the producer.
+	followsRollback bool
+	isReplaced      bool
 }
 
 type request struct {
@@ -38,12 +42,35 @@ type operation struct {
 	handleResult func(ir.OperationResult)
 }
 
+func (s *simulation) newProducer(l *ledgerState, sender string) *producer {
+	s.workload.producerCount++
+	return &producer{
+		ledger: l, sender: sender, number: s.workload.producerCount, followsRollback: s.rollback.hasHappened(l),
+	}
+}
+
+// replaceProducer gives up the unanswered transactions of p and starts a new producer, as the SDKs do.
+func (s *simulation) replaceProducer(p *producer) {
+	for _, abandoned := range p.requests {
+		if abandoned.response == nil {
+			s.workload.pendingCount--
+		}
+	}
+	p.isReplaced = true
+	producers := s.workload.administrators
+	if p.sender == userClient {
+		producers = s.workload.users
+	}
+	producers[p.ledger.id-1] = s.newProducer(p.ledger, p.sender)
+}
+
 // submitOperations signs the producer's next transaction and transmits it until it has a result.
 func (s *simulation) submitOperations(p *producer, operations ...operation) {
 	transaction := &ir.ClientTransaction{
-		Ledger: p.ledger.id, Sender: p.sender, Producer: ir.ProducerID{byte(p.number)}, Sequence: uint64(len(p.requests)) + 1,
+		Ledger: p.ledger.id, Sender: p.sender, Sequence: uint64(len(p.requests)) + 1,
 		Acknowledged: p.acknowledged, ValidUntil: s.getTime().Add(12 * ir.Hour),
 	}
+	binary.BigEndian.PutUint64(transaction.Producer[:], p.number)
 	added := &request{}
 	for _, listed := range operations {
 		transaction.Operations = append(transaction.Operations, listed.Operation)
@@ -59,14 +86,14 @@ func (s *simulation) submitOperations(p *producer, operations ...operation) {
 }
 
 func (s *simulation) scheduleRetransmission(p *producer) {
-	if p.isTimerSet || p.acknowledged == uint64(len(p.requests)) {
+	if p.isTimerSet || p.isReplaced || p.acknowledged == uint64(len(p.requests)) {
 		return
 	}
 	p.isTimerSet = true
 	overdue := p.requests[p.acknowledged:]
 	s.World.After(retransmitInterval, func() {
 		for _, pending := range overdue {
-			if pending.response == nil {
+			if pending.response == nil && !p.isReplaced {
 				s.count("client/retransmissions")
 				s.transmitRequest(p, pending)
 			}
@@ -78,8 +105,12 @@ func (s *simulation) scheduleRetransmission(p *producer) {
 
 func (s *simulation) transmitRequest(p *producer, pending *request) {
 	s.submitTransaction(p.ledger, pending.encoded, func(encoded []byte, refusal *ir.Error) {
-		if refusal == nil && (!s.isFaulty || !s.drawChance(responseLossPercent)) {
+		switch {
+		case p.isReplaced:
+		case refusal == nil && (!s.isFaulty || !s.drawChance(responseLossPercent)):
 			s.handleResponse(p, pending, encoded)
+		case refusal != nil && refusal.Code == ir.CodeRolledBack && s.rollback.hasHappened(p.ledger):
+			s.replaceProducer(p)
 		}
 	})
 }
@@ -88,10 +119,14 @@ func (s *simulation) handleResponse(p *producer, pending *request, encoded []byt
 	response := requireValue(ir.DecodeResponse(encoded))
 	switch err := response.Err; {
 	case err != nil && (err.Code == ir.CodeSequenceGap || err.Code == ir.CodePruned && pending.response != nil):
+	case err != nil && err.Code == ir.CodeRolledBack && s.rollback.hasHappened(p.ledger):
+		s.replaceProducer(p)
+	case err != nil && err.Code == ir.CodeRolledBack && s.theft.hasValidatorKeys(p.ledger):
 	case err != nil || len(response.Results) != len(pending.handlers):
 		s.fail(CheckResponse, "%s answered a valid transaction of %d operations with %d results and the error %v", p.ledger.name, len(pending.handlers), len(response.Results), err)
 	case pending.response != nil:
-		if !bytes.Equal(pending.response, encoded) {
+		mayBeLost := s.rollback.hasHappened(p.ledger) && !p.followsRollback
+		if !bytes.Equal(pending.response, encoded) && !mayBeLost {
 			s.fail(CheckResponse, "%s answered a repeated transaction of %s differently", p.ledger.name, p.sender)
 		}
 	default:

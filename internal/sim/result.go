@@ -34,6 +34,12 @@ const (
 	CheckFalseStop       Check = "false_stop"
 	CheckFalseOutcome    Check = "false_outcome"
 	CheckRollback        Check = "rollback"
+	CheckExecution       Check = "wrong_execution"
+	CheckCallback        Check = "callback_count"
+	CheckWindow          Check = "window_short_in_true_time"
+	CheckRevokedKeys     Check = "revoked_keys"
+	CheckForeignDisk     Check = "foreign_disk"
+	CheckRemedy          Check = "remedy_failed"
 	CheckAuditIncomplete Check = "audit_incomplete"
 )
 

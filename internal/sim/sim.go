@@ -14,15 +14,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fallowmere/hopgate/app"
-	"github.com/fallowmere/hopgate/apps/governance"
-	"github.com/fallowmere/hopgate/apps/inbox"
-	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
-	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -39,30 +34,35 @@ const (
 // simulation is the state of one run.
 type simulation struct {
 	*virtualnet.Network
-	plan    plan
-	random  *rand.Rand
-	logger  *slog.Logger
-	result  *Result
-	auditor *audit.Auditor
+	plan   plan
+	random *rand.Rand
+	logger *slog.Logger
+	result *Result
+	audit  auditLog
+	truth  groundTruth
+	// effects belongs to the block that is being applied.
+	effects blockEffects
 	// ledgers has the ledger with ID i + 1 at index i.
 	ledgers []*ledgerState
 	// isFaulty is set during a phase.
 	isFaulty bool
 	// clockSkews has the constant clock offset of each process.
 	clockSkews map[string]time.Duration
+	// foreignDisk is the last disk on which startOnForeignDisk started a replica.
+	foreignDisk *storage.MemoryDisk
 
 	workload  workload
 	operator  operator
 	adversary adversary
-	// rollback is nil until the audit has finished.
-	rollback *rollback
+	rollback  *rollback
+	theft     *theft
 }
 
 // Run simulates seed. If log is not nil, it receives the faults, the events and the processes' logs.
 func Run(seed uint64, log io.Writer) (result *Result) {
 	result = &Result{Seed: seed, Coverage: Coverage{}}
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 1)), result: result, clockSkews: map[string]time.Duration{}}
-	s.logger = s.newLogger(log)
+	s.logger, s.truth = s.newLogger(log), newGroundTruth()
 	defer func() {
 		if value := recover(); value != nil {
 			s.fail(CheckPanic, "%v\n%s", value, debug.Stack())
@@ -78,11 +78,9 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 		return result
 	}
 	s.runPhases()
-	if s.waitForSettlement() && s.waitForConvergence() {
-		s.checkFinalState()
-	}
-	s.finishAudit()
-	s.runRollback()
+	s.endFaults()
+	s.runFinalChecks(s.settleWithLastingFaults())
+	s.runIncident()
 	return result
 }
 
@@ -92,17 +90,14 @@ func (s *simulation) startNetwork() (err error) {
 		s.ledgers = append(s.ledgers, newLedgerState(ir.LedgerID(index+1), description.Name))
 	}
 	s.Network, err = virtualnet.New(s.plan.topology, virtualnet.Options{
-		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica, GetClockOffset: s.getClockSkew,
-		Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
+		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica,
+		GetClockOffset: s.getClockSkew, Applications: s.listApplications(), ObserveHistory: s.observeHistory,
 	})
 	if err != nil {
 		return err
 	}
-	s.auditor = audit.New(audit.Config{
-		Registry: s.Registry, ReloadRegistry: func() *registry.Registry { return s.operator.registry }, ClockTolerance: clockTolerance + s.plan.maxClockSkew,
-	})
 	s.World.OnFail = s.handleProcessFailure
-	s.World.Filter = s.filterFrame
+	s.World.Filter, s.adversary.prepared = s.filterFrame, map[ir.LinkID]*ir.Delivery{}
 	for _, l := range s.ledgers {
 		l.replicas = s.Registry.GetValidators(l.id).Members
 	}
@@ -127,7 +122,9 @@ func (s *simulation) runPhase() {
 	s.isFaulty = true
 	s.scheduleDuringPhase(s.plan.requestInterval, s.makeRequest)
 	s.scheduleDuringPhase(s.plan.requestInterval, s.readStatus)
-	s.scheduleDuringPhase(s.plan.faultInterval, s.injectFault)
+	if len(s.plan.faults) > 0 {
+		s.scheduleDuringPhase(s.plan.faultInterval, s.injectFault)
+	}
 	s.World.RunFor(phaseDuration)
 	s.isFaulty = false
 }
@@ -139,20 +136,36 @@ func (s *simulation) scheduleDuringPhase(meanInterval time.Duration, action func
 	}
 }
 
-// waitForSettlement ends the faults and reports whether every request and message ended in time.
-func (s *simulation) waitForSettlement() bool {
+// endFaults runs until the faults of the last phase are undone.
+func (s *simulation) endFaults() {
 	s.World.RunFor(maxFaultDuration)
 	s.cancelDiskFaults()
 	s.liftFreezes()
+}
+
+func (s *simulation) settleWithLastingFaults() bool {
 	defer s.startLastingFaults()()
-	start := s.World.Elapsed()
-	bound := settlementBound + settlementWindowCount*s.plan.window.Std()
-	if !s.waitUntil(bound, func() bool { return s.workload.pendingCount == 0 && s.countUnsettled() == 0 }) {
-		s.fail(CheckSettlement, "%s after the last fault, %d transactions have no result and %d messages are unsettled: %s",
+	return s.waitForSettlement()
+}
+
+func (s *simulation) getSettlementBound() time.Duration {
+	return settlementBound + settlementWindowCount*s.plan.window.Std()
+}
+
+// waitForSettlement reports whether every request and message ends in time.
+func (s *simulation) waitForSettlement() bool {
+	start, bound := s.World.Elapsed(), s.getSettlementBound()
+	if !s.waitUntil(bound, func() bool {
+		s.repairNetwork()
+		return s.workload.pendingCount == 0 && s.countUnsettled() == 0
+	}) {
+		s.fail(CheckSettlement,
+			"%s after the last fault, %d transactions have no result and %d messages are unsettled: %s",
 			bound, s.workload.pendingCount, s.countUnsettled(), s.describeUnsettled())
 		return false
 	}
-	s.result.SettlementTime, s.result.Window = s.World.Elapsed()-start, s.plan.window.Std()
+	s.result.SettlementTime = max(s.result.SettlementTime, s.World.Elapsed()-start)
+	s.result.Window = s.plan.window.Std()
 	return true
 }
 
@@ -164,16 +177,6 @@ func (s *simulation) waitUntil(timeout time.Duration, condition func() bool) boo
 		}
 	}
 	return true
-}
-
-func (s *simulation) finishAudit() {
-	report := s.auditor.Finish(audit.ExpectSettled)
-	for _, violation := range report.Examples {
-		s.fail(Check(violation.Name), "%s %s: %s", violation.Promise, violation.ID, violation.Detail)
-	}
-	if report.GetVerdict() == audit.VerdictIncomplete {
-		s.fail(CheckAuditIncomplete, "%s", report.FormatText())
-	}
 }
 
 // fail records the first failure of each check.

@@ -19,6 +19,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeeds and TestSeedsReplayExactly")
 	seedCount   = flag.Uint64("sim.count", 24, "number of seeds of TestSeeds; TestSeedsReplayExactly replays every eighth")
+	seedStride  = flag.Uint64("sim.stride", 1, "run only every n-th of the seeds of TestSeeds")
 	isLogged    = flag.Bool("sim.log", false, "print the faults, the events and the processes' logs; use it with -sim.count=1")
 	seedTimeout = flag.Duration("sim.timeout", 10*time.Minute, "wall time after which one seed of TestSeeds counts as hanging")
 	finalCheck  = flag.String("sim.until", "", "stop TestSeeds at the first seed that fails this check")
@@ -54,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	coverage, slowestByWindow := sim.Coverage{}, map[time.Duration]string{}
 	longestByWindow := map[time.Duration]time.Duration{}
-	runSeeds(1, func(seed uint64) bool {
+	runSeeds(*seedStride, func(seed uint64) bool {
 		timer := time.AfterFunc(*seedTimeout, func() { panic(fmt.Sprintf("seed %d has not ended after %v", seed, *seedTimeout)) })
 		result := sim.Run(seed, log)
 		timer.Stop()

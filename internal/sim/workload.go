@@ -8,24 +8,19 @@ import (
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
-	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/lightclient"
 )
 
-// listLimit is the page size of the reads of unsettled messages.
-const listLimit = 200
-
 // workload is the state of the simulated clients.
 type workload struct {
 	// administrators and users have the producer on the ledger with ID i + 1 at index i.
 	administrators, users []*producer
 	// pendingCount is the number of transactions without a result.
-	pendingCount int
-	sendCount    uint64
+	pendingCount             int
+	sendCount, producerCount uint64
 	// flows are the pairs of source and destination that carry most of the traffic.
 	flows [][2]ir.LedgerID
 	// saved lists the sends that were reported saved.
@@ -45,8 +40,8 @@ func (s *simulation) startWorkload() {
 	w.isCancelRequested = map[ir.MessageID]bool{}
 	w.flows = [][2]ir.LedgerID{{1, last}, {last, 1}, s.drawLedgerPair()}
 	for _, l := range s.ledgers {
-		w.administrators = append(w.administrators, &producer{ledger: l, sender: topology.AdministratorClient, number: 2 * uint64(l.id)})
-		w.users = append(w.users, &producer{ledger: l, sender: userClient, number: 2*uint64(l.id) + 1})
+		w.administrators = append(w.administrators, s.newProducer(l, topology.AdministratorClient))
+		w.users = append(w.users, s.newProducer(l, userClient))
 		s.fundLedger(l)
 	}
 }
@@ -177,14 +172,14 @@ func (s *simulation) newAuditedSend(p *producer, send *ir.Send) operation {
 	}
 	s.workload.policies[record.Payload] = send.Policy
 	return operation{Operation: send, handleResult: func(result ir.OperationResult) {
-		record.ReportedAt = s.getTime()
+		record.ReportedAt = s.getClientTime(p.ledger.id)
 		if result.Err == nil {
 			record.ID, record.Result = result.Sent[0], audit.SendSaved
 			s.workload.saved = append(s.workload.saved, record.ID)
 		} else if result.Err.Code == ir.CodeChannelClosed {
 			s.workload.closedChannelCount++
 		}
-		s.auditor.RecordSend(record)
+		s.audit.addInput(record.ID.Stream, func(auditor *audit.Auditor) { auditor.RecordSend(record) })
 	}}
 }
 
@@ -211,64 +206,4 @@ func (s *simulation) cancelOrRetry() {
 	}
 	source := s.getLedger(id.Source)
 	s.submitOperations(drawElement(s, s.getUser(source), s.getAdministrator(source)), operation{Operation: requested})
-}
-
-// readStatus reads a message's status at both ends. A read must see what any replica had applied
-// when it began.
-func (s *simulation) readStatus() {
-	id, ok := s.drawRecentMessage()
-	if !ok {
-		return
-	}
-	s.readLedger(s.getLedger(id.Source), func(replica string, state inspect.Gateway) {
-		status, err := state.GetSourceStatus(id)
-		if err != nil {
-			s.fail(CheckStaleRead, "%s does not know %s, which was reported saved: %v", replica, s.Registry.FormatMessageID(id), err)
-		}
-		s.recordObservation(id, status.Verdict)
-		if s.drawChance(10) {
-			s.checkBacklog(replica, state)
-		}
-	})
-	expected := s.getLedger(id.Destination).verdicts[id]
-	s.readLedger(s.getLedger(id.Destination), func(replica string, state inspect.Gateway) {
-		verdict := state.GetDestinationStatus(id).Outcome.Verdict
-		if expected != 0 && verdict != expected {
-			s.fail(CheckStaleRead, "%s has the verdict %d of %s, which was %s before the read began", replica, verdict, s.Registry.FormatMessageID(id), expected)
-		}
-		s.recordObservation(id, verdict)
-	})
-}
-
-// checkBacklog requires a source's counters, streams and list to agree on its unsettled messages.
-func (s *simulation) checkBacklog(replica string, state inspect.Gateway) {
-	overview := state.GetOverview(s.getTime())
-	streamTotal := uint64(0)
-	for _, stream := range overview.Streams {
-		streamTotal += stream.Unsettled
-	}
-	expected := overview.Totals.Saved - overview.Totals.Settled
-	listed := state.ListUnsettled(inspect.UnsettledCursor{}, listLimit, inspect.UnsettledFilter{}, s.getTime())
-	if streamTotal != expected || uint64(len(listed)) != min(expected, listLimit) {
-		s.fail(CheckBacklog, "%s counts %d unsettled messages, its streams have %d, and it lists %d", replica, expected, streamTotal, len(listed))
-	}
-}
-
-func (s *simulation) recordObservation(id ir.MessageID, verdict ir.Verdict) {
-	if verdict != 0 {
-		s.auditor.RecordObservation(audit.Observation{ID: id, Verdict: verdict, ObservedAt: s.getTime()})
-	}
-}
-
-// readLedger reads from a random replica of l, and calls visit if that succeeds.
-func (s *simulation) readLedger(l *ledgerState, visit func(replica string, state inspect.Gateway)) {
-	name := drawElement(s, l.replicas...)
-	s.World.Post(name, func() {
-		s.GetReplica(name).Read(func(machine statemachine.Machine, err *ir.Error) {
-			if err == nil {
-				s.count("client/reads")
-				visit(name, machine.(inspect.Gateway))
-			}
-		})
-	})
 }

@@ -41,6 +41,8 @@ type Options struct {
 	ConfigureReplica func(name string, config *ledger.Config)
 	// GetClockOffset, if set, gives the offset of a process's wall clock before its first start.
 	GetClockOffset func(name string) time.Duration
+	// ObserveHistory is that of every replica's gateway.Config.
+	ObserveHistory func(current *registry.Registry, history *ir.History)
 }
 
 // Network is a running virtual network. Faults are injected through World; Start restarts a process.
@@ -142,7 +144,8 @@ func (n *Network) newReplica(env actor.Environment) *ledger.Replica {
 	}
 	config.Open = func(store statemachine.Store) (statemachine.Machine, error) {
 		return gateway.Open(gateway.Config{
-			Ledger: config.Ledger, Genesis: current, Protocols: n.Protocols, Applications: n.options.Applications, Signatures: n.Signatures,
+			Ledger: config.Ledger, Genesis: current, Protocols: n.Protocols, Applications: n.options.Applications,
+			Signatures: n.Signatures, ObserveHistory: n.options.ObserveHistory,
 		}, store)
 	}
 	if n.options.ConfigureReplica != nil {
@@ -154,6 +157,9 @@ func (n *Network) newReplica(env actor.Environment) *ledger.Replica {
 
 // GetRegistry returns the registry with which a process would restart: for an agent, the newest that it knows.
 func (n *Network) GetRegistry(name string) *registry.Registry { return n.registries[name] }
+
+// SetRegistry sets the registry with which a process restarts, as the revisions in a network directory do.
+func (n *Network) SetRegistry(name string, current *registry.Registry) { n.registries[name] = current }
 
 // GetReplica returns the replica called name, or nil while it is down.
 func (n *Network) GetReplica(name string) *ledger.Replica {

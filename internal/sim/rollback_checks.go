@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// witnessTimeout is how long a ledger waits for its witnesses after a restart (docs/operations.md).
+const witnessTimeout = 5 * ir.Second
+
+type attemptKey struct {
+	id     ir.MessageID
+	number uint64
+}
+
+// hasHappened reports whether l has returned to its backup.
+func (r *rollback) hasHappened(l *ledgerState) bool { return r != nil && r.ledger == l && r.time != 0 }
+
+// isRestored reports whether the operator has signed the restore of the ledger with id.
+func (r *rollback) isRestored(id ir.LedgerID) bool {
+	return r != nil && r.ledger.id == id && r.restoreRevision > 0
+}
+
+// mayLack reports whether l may have lost block. That is known only once another block has replaced a lost one.
+func (r *rollback) mayLack(l *ledgerState, block *blockRecord) bool {
+	return block.isLost ||
+		r.hasHappened(l) && len(r.lostBlocks) == 0 && r.backupHeight < block.height && block.height <= r.lastHeight
+}
+
+// hasLostKey reports whether a lost block of l wrote an application's key that ends with suffix.
+func (r *rollback) hasLostKey(l *ledgerState, suffix string) bool {
+	return r.hasHappened(l) && slices.ContainsFunc(r.lostBlocks, func(block *blockRecord) bool {
+		return slices.ContainsFunc(block.writtenKeys, func(key string) bool { return strings.HasSuffix(key, suffix) })
+	})
+}
+
+// isAffectedBy reports whether the rollback explains an event of l that the audit would reject: an unknown outcome
+// at the restored ledger, or an attempt that a lost block has forwarded too.
+func (r *rollback) isAffectedBy(l *ledgerState, e *event.Event) bool {
+	if e.Kind != event.Forwarded {
+		return e.Kind == event.OutcomeUnknown && r.isRestored(e.ID.Destination)
+	}
+	return r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
+}
+
+func (r *rollback) recordWitnessed(transactions [][]byte) {
+	if r == nil || r.time != 0 {
+		return
+	}
+	for _, encoded := range transactions {
+		decoded, _ := ir.DecodeTransaction(encoded)
+		if certified, ok := decoded.(*ir.CheckpointTransaction); ok && certified.Checkpoint.Ledger == r.ledger.id {
+			r.witnessed = append(r.witnessed, certified)
+		}
+	}
+}
+
+// followFork drops the blocks of l from height on, and reports whether the rollback can have lost them.
+func (s *simulation) followFork(l *ledgerState, height uint64) bool {
+	r := s.rollback
+	if !r.mayLack(l, l.blocks[height]) {
+		return false
+	}
+	s.logger.Info("final blocks are lost", "ledger", l.name, "first_height", height, "last_height", len(l.blocks)-1)
+	s.count("rollback/with_lost_blocks")
+	r.lostBlocks, r.lostForwards, l.blocks = l.blocks[height:], map[attemptKey]bool{}, slices.Clip(l.blocks[:height])
+	for _, block := range r.lostBlocks {
+		block.isLost = true
+		for _, e := range block.events.Events {
+			switch e.Kind {
+			case event.Saved, event.Attempted, event.Decided, event.Settled:
+				s.audit.markAffected(e.ID.Stream)
+			case event.Forwarded:
+				r.lostForwards[attemptKey{e.ID, e.Attempt.Number}] = true
+			}
+		}
+	}
+	l.decided = slices.DeleteFunc(l.decided, func(d decision) bool { return d.block.isLost })
+	return true
+}
+
+// mayHaveLostBlocks reports whether the ledger may have started without the blocks on the disk of the replica called
+// name. Only a group of four starts while a member is silent.
+func (r *rollback) mayHaveLostBlocks(name string) bool {
+	return r != nil && len(r.lostBlocks) > 0 && len(r.ledger.replicas) == 4 && slices.Contains(r.survivors, name)
+}
+
+// followsLostBlocks reports whether the block with digest, which machine has just applied, or the one before is lost.
+func (s *simulation) followsLostBlocks(machine *monitoredMachine, digest ir.Hash) bool {
+	if !s.rollback.mayHaveLostBlocks(machine.replica) {
+		return false
+	}
+	status, _ := s.getServingStatus(machine.replica)
+	return slices.ContainsFunc(s.rollback.lostBlocks, func(lost *blockRecord) bool {
+		return lost.digest == digest || lost.height == status.AppliedHeight && lost.time == status.AppliedTime
+	})
+}
+
+// isProvable reports whether a witness had the checkpoint of a lost block, certified with keys that are still valid.
+func (s *simulation) isProvable() bool {
+	r := s.rollback
+	validators := s.operator.registry.GetValidators(r.ledger.id)
+	return len(r.lostBlocks) > 0 && slices.ContainsFunc(r.witnessed, func(certified *ir.CheckpointTransaction) bool {
+		epoch := validators.GetEpoch(certified.Certificate.Epoch)
+		return certified.Checkpoint.Height >= r.lostBlocks[0].height &&
+			!epoch.Revoked && (epoch.ValidUntil == 0 || epoch.ValidUntil > s.getClientTime(r.ledger.id))
+	})
+}
+
+// checkMissedDetection judges a ledger that has not stopped although every fault has ended.
+func (s *simulation) checkMissedDetection() {
+	switch r := s.rollback; {
+	case r.isOnlyFault || s.isProvable():
+		s.fail(CheckRollback, "%s lost %d blocks and has not stopped", r.ledger.name, len(r.lostBlocks))
+	case len(r.lostBlocks) > 0:
+		s.count("exempt/rollback_without_evidence")
+	}
+}
+
+// checkRepeat judges the last block of l, which has saved or decided id like the block earlier. It reports whether
+// the limits of detection allow that.
+func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID, earlier *blockRecord) bool {
+	r, block, reason := s.rollback, l.getLastBlock(), ""
+	switch {
+	case !earlier.isLost || l.hasRevision(r.restoreRevision):
+	case block.time <= r.maxBlockTime:
+		reason = "in_block_from_before_rollback" // a lagging replica proposed it, and the next election committed it
+	case r.isRestoredFirst:
+	case (r.isIsolated || !r.isOnlyFault) && s.getTime().Sub(r.time) > witnessTimeout:
+		reason = "after_witness_timeout"
+	case !r.isOnlyFault && !s.isProvable():
+		reason = "without_evidence"
+	}
+	if reason == "" {
+		s.fail(CheckRollback, "%s has %s the ID %s again", l.name, action, s.Registry.FormatMessageID(id))
+		return false
+	}
+	s.count("exempt/" + action + "_again_" + reason)
+	return true
+}
+
+// checkStop requires that a stopped ledger has lost blocks and is not restored, or that its validators' keys are
+// stolen and not revoked.
+func (s *simulation) checkStop(machine *monitoredMachine) {
+	l, r, t := machine.ledger, s.rollback, s.theft
+	switch err := machine.CheckRollback(); {
+	case err == nil:
+	case r.hasHappened(l) && len(r.lostBlocks) > 0 && !l.hasRevision(r.restoreRevision):
+	case t.hasValidatorKeys(l) && !l.hasRevision(t.revocationRevision):
+		s.count("theft/blocks_of_stopped_ledger")
+	default:
+		s.fail(CheckFalseStop, "%s lost no block of its incarnation, and has no stolen keys in force: %v", l.name, err)
+	}
+}
