@@ -11,7 +11,8 @@ import (
 
 // FindRevision returns the first revision from minNumber on that has the entries of all of keys, or
 // else the last revision. If that has format version 1, it prefers the first revision of version 2,
-// provided that those entries have not changed in between.
+// provided that those entries have not changed in between, and that the proof needs no other revision of
+// version 1: it would then carry all revisions up to the returned one.
 func (r *Registry) FindRevision(minNumber uint64, keys []EntryKey) uint64 {
 	searchFrom := func(start uint64, isFound func(*revisionHeader) bool) *revisionHeader {
 		offset := sort.Search(int(r.Revision()-start), func(offset int) bool {
@@ -25,9 +26,13 @@ func (r *Registry) FindRevision(minNumber uint64, keys []EntryKey) uint64 {
 		})
 	})
 	signed := searchFrom(first.number, (*revisionHeader).isRootSigned)
-	if first.number == 0 || !signed.isRootSigned() || slices.ContainsFunc(keys, func(key EntryKey) bool {
+	isChanged := slices.ContainsFunc(keys, func(key EntryKey) bool {
 		return first.tree.findNode(key) != signed.tree.findNode(key)
-	}) {
+	})
+	needsVersion1 := slices.ContainsFunc(r.headers[:signed.number], func(header *revisionHeader) bool {
+		return !header.isRootSigned() && (header == signed || header.number == minNumber || header.operators != nil)
+	})
+	if first.number == 0 || isChanged || needsVersion1 {
 		return first.number
 	}
 	return signed.number

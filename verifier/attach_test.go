@@ -127,3 +127,30 @@ func TestOutcomeUnderVersion1IsCertifiedUnderVersion2(t *testing.T) {
 		t.Errorf("got the report %v and the error %v, expected a certificate at revision 3", report, err)
 	}
 }
+
+func TestProofOfVersion1EndsAtTheRevisionThatItNeeds(t *testing.T) {
+	for name, prove := range map[string]func(*forgetest.Network) *ir.Proof{
+		"decided under version 1": func(n *forgetest.Network) *ir.Proof {
+			n.ReviseV1(n.NewClient("shop"))
+			return n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)
+		},
+		"certified after a handover of version 1": func(n *forgetest.Network) *ir.Proof {
+			proof := n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)
+			rotated, changes := *n, n.NewHandover()
+			rotated.Rotate(0, "b-validator")
+			changes.KeySets = []registry.KeySet{*rotated.Registry.GetKeySet("b-validator")}
+			n.ReviseV1(changes)
+			return proof
+		},
+	} {
+		n := forgetest.New(t)
+		proof := prove(n)
+		n.ReviseV1(n.NewClient("customer"))
+		n.Revise(registry.Records{})
+		_, err := n.CompleteProof(2, proof)
+		n.Check(err)
+		if _, err := verifyBinary(n.Registry.Genesis(), proof.Encode()); err != nil || len(proof.Revisions) != 1 {
+			t.Errorf("%s: the proof has %d revisions and the error %v, expected 1 and none", name, len(proof.Revisions), err)
+		}
+	}
+}

@@ -17,13 +17,27 @@ links:
   - {between: [a, b], protocol: light_client}
 `
 
-func TestProofsBecomeShortAfterTheUpgrade(t *testing.T) {
+// startPreviousNetwork starts two ledgers with the previous binary. upgrade restarts them with the current one.
+func startPreviousNetwork(t *testing.T) (n *testnet.Network, upgrade func()) {
 	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
 	if previous == "" {
 		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
 	}
 	basePort := testnet.ReservePorts(t, 64)
-	n := testnet.New(t, "")
+	n = testnet.New(t, "")
+	current := n.Executable
+	n.Executable = previous
+	topology := testnet.WriteFile(t, "topology.yaml", twoLedgerTopology)
+	n.MustRun("up", "--topology", topology, "--base-port", fmt.Sprint(basePort))
+	return n, func() {
+		n.MustRun("down")
+		n.Executable = current
+		n.MustRun("up")
+	}
+}
+
+func TestProofsBecomeShortAfterTheUpgrade(t *testing.T) {
+	n, upgrade := startPreviousNetwork(t)
 	send := func() { n.MustRun("send", "--from", "a", "--to", "b", "--payload", "x", "--wait") }
 	requireVersion := func(id string, expected byte) {
 		t.Helper()
@@ -34,17 +48,11 @@ func TestProofsBecomeShortAfterTheUpgrade(t *testing.T) {
 				id, proof[0], hasName, expected)
 		}
 	}
-	current := n.Executable
-	n.Executable = previous
-	topology := testnet.WriteFile(t, "topology.yaml", twoLedgerTopology)
-	n.MustRun("up", "--topology", topology, "--base-port", fmt.Sprint(basePort))
 	send()
 	n.MustRun("client", "add", "customer")
 	n.MustRun("profile", "rotate", "--ledger", "b")
-	n.MustRun("down")
 
-	n.Executable = current
-	n.MustRun("up")
+	upgrade()
 	send()
 	requireVersion("a/b/inbox/1", 1)
 	requireVersion("a/b/inbox/2", 1)
@@ -58,5 +66,25 @@ func TestProofsBecomeShortAfterTheUpgrade(t *testing.T) {
 	n.MustRun("profile", "revoke", "--ledger", "b")
 	for id, expected := range map[string]byte{"a/b/inbox/1": 2, "a/b/inbox/2": 1, "a/b/inbox/3": 2} {
 		requireVersion(id, expected)
+	}
+}
+
+func TestUpgradeDoesNotLengthenAnEarlierProof(t *testing.T) {
+	n, upgrade := startPreviousNetwork(t)
+	n.MustRun("client", "add", "shop")
+	n.MustRun("send", "--from", "a", "--to", "b", "--payload", "x", "--wait")
+	n.MustRun("client", "add", "customer")
+	getProof, archive := []string{"proof", "a/b/inbox/1", "--format", "binary"}, t.TempDir()
+	expectedSize := len(n.MustRun(getProof...))
+	n.MustRun("archive", "--output", archive)
+
+	upgrade()
+	n.MustRun("registry", "resume")
+	n.MustRun("send", "--from", "a", "--to", "b", "--payload", "x", "--wait")
+	n.MustRun("archive", "--output", archive)
+	for _, arguments := range [][]string{getProof, append(getProof, "--archive", archive)} {
+		if size := len(n.MustRun(arguments...)); size != expectedSize {
+			t.Errorf("%q gives %d B, expected %d B", arguments, size, expectedSize)
+		}
 	}
 }
