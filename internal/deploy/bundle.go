@@ -80,8 +80,14 @@ func (b *Bundler) ListHosts() (hosts []string) {
 
 // WriteClient writes a bundle with the keys of the client called name into output, which must not exist.
 func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
-	if _, err := b.source.LoadClient(name); err != nil {
+	secrets, err := b.source.LoadClient(name)
+	if err != nil {
 		return err
+	}
+	if record := b.current.GetClient(name); record != nil &&
+		(secrets.Key.Public() != record.Key || secrets.Credentials.Identity().Generation < record.Generation) {
+		return ir.Errorf(ir.CodeUnauthorized, "the keys in %s were replaced; `hopgate registry resume` finishes an "+
+			"interrupted rotation, and `hopgate client rotate %s` makes new ones", b.source.GetClientDirectory(name), name)
 	}
 	return b.writeBundle(output, func(staging netdir.Directory) error {
 		return copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name))

@@ -76,6 +76,10 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 		err = o.resumeProposal(ctx)
 	}
 	if err == nil {
+		// The ledgers may have a handover to keys that this directory lacks.
+		err = checkOperatorKeys(o.Directory, o.current)
+	}
+	if err == nil {
 		err = o.finishRotations()
 	}
 	if err != nil {
@@ -90,17 +94,30 @@ func CheckOperatorKeys(directory netdir.Directory) error {
 	if err != nil {
 		return err
 	}
+	return checkOperatorKeys(directory, current)
+}
+
+func checkOperatorKeys(directory netdir.Directory, current *registry.Registry) error {
 	operators, keyCount := current.Records().Operators, 0
 	for _, key := range operators.Keys {
 		if _, err := directory.GetOperatorKeyring().Load(key); err == nil {
 			keyCount++
 		}
 	}
-	if keyCount < operators.Threshold {
-		return ir.Errorf(ir.CodeUnauthorized, "a registry change needs %d operator keys, and %s has %d; run the command in the directory that `hopgate init` created",
-			operators.Threshold, directory.GetOperatorDirectory(), keyCount)
+	if keyCount >= operators.Threshold {
+		return nil
 	}
-	return nil
+	handovers, err := listHandovers(current)
+	if err != nil {
+		return err
+	}
+	remedy := "run the command in the directory that `hopgate init` created"
+	if len(handovers) > 0 {
+		remedy = fmt.Sprintf("revision %d replaced the keys, so use the directory that signed it, or a later backup",
+			handovers[len(handovers)-1].Number)
+	}
+	return ir.Errorf(ir.CodeUnauthorized, "a registry change needs %d operator keys, and %s has %d; %s",
+		operators.Threshold, directory.GetOperatorDirectory(), keyCount, remedy)
 }
 
 func (o *Operator) acquireLock(ctx context.Context) error {

@@ -30,7 +30,6 @@ func (o *Operator) RotateOperators(ctx context.Context) error {
 	if err := o.saveRotation(ctx, "rotate the operator keys", registry.Records{Operators: next}, saveKeys); err != nil {
 		return err
 	}
-	o.Logf("Back up %s now, and destroy the earlier backups and copies of it.", o.Directory.GetOperatorDirectory())
 	return o.install(ctx)
 }
 
@@ -68,7 +67,7 @@ func (o *Operator) saveRotation(
 }
 
 // finishRotations makes the key files agree with the committed revisions. It is idempotent, and must
-// not run while a proposal is pending.
+// not run while a proposal is pending, or in a directory without the current operator keys.
 func (o *Operator) finishRotations() error {
 	return errors.Join(o.installStagedClientKeys(), o.deleteReplacedOperatorKeys())
 }
@@ -93,17 +92,34 @@ func (o *Operator) installStagedClientKeys() error {
 // deleteReplacedOperatorKeys deletes the keys of earlier operators. The ledgers refuse them, but they
 // could still sign proofs for a verifier that knows only the manifest.
 func (o *Operator) deleteReplacedOperatorKeys() error {
-	replaced := slices.Clone(o.current.Genesis().Records().Operators.Keys)
-	for _, signed := range o.current.Revisions() {
+	handovers, err := listHandovers(o.current)
+	if err != nil {
+		return err
+	}
+	keyring, replaced := o.Directory.GetOperatorKeyring(), slices.Clone(o.current.Genesis().Records().Operators.Keys)
+	for _, handover := range handovers {
+		replaced = append(replaced, handover.Operators.Keys...)
+	}
+	replaced = slices.DeleteFunc(replaced, func(key ir.PublicKey) bool {
+		_, err := os.Stat(keyring.GetKeyPath(key))
+		return errors.Is(err, fs.ErrNotExist) || slices.Contains(o.current.Records().Operators.Keys, key)
+	})
+	if len(replaced) > 0 {
+		o.Logf("Back up %s now, and destroy the earlier backups and copies of it.", o.Directory.GetOperatorDirectory())
+	}
+	return keyring.Delete(replaced...)
+}
+
+// listHandovers returns the revisions of current that replace the operators.
+func listHandovers(current *registry.Registry) (handovers []*registry.Revision, err error) {
+	for _, signed := range current.Revisions() {
 		revision, err := registry.DecodeRevision(signed)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if revision.Operators != nil {
-			replaced = append(replaced, revision.Operators.Keys...)
+			handovers = append(handovers, revision)
 		}
 	}
-	return o.Directory.GetOperatorKeyring().Delete(slices.DeleteFunc(replaced, func(key ir.PublicKey) bool {
-		return slices.Contains(o.current.Records().Operators.Keys, key)
-	})...)
+	return handovers, nil
 }

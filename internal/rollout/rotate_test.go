@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // requireClientSecrets checks that the directory has the secrets of admin's record on ledger b.
@@ -99,4 +104,66 @@ func (n *fakeNetwork) rotateOperatorsWithTimeout(ctx context.Context, timeout ti
 	}
 	defer operator.Close()
 	return operator.RotateOperators(ctx)
+}
+
+// reviseElsewhere installs changes on both ledgers, as another copy of the directory would.
+func (n *fakeNetwork) reviseElsewhere(changes registry.Records) {
+	signed, err := n.registries["a"].SignRevision("elsewhere", changes, n.directory.GetOperatorKeyring())
+	requireNoError(n.t, err)
+	next, err := n.registries["a"].Apply(signed)
+	requireNoError(n.t, err)
+	n.registries["a"], n.registries["b"] = next, next
+}
+
+func TestOperatorKeyIsKeptWithoutItsSuccessor(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	oldKey := n.registries["a"].Records().Operators.Keys[0]
+	successor := &registry.Epoch{Keys: []ir.PublicKey{generateKey().Public()}, Threshold: 1}
+	n.reviseElsewhere(registry.Records{Operators: successor})
+	err := n.addClient("shop")
+	requireCode(t, err, ir.CodeUnauthorized)
+	if !strings.Contains(err.Error(), "revision 1 replaced") {
+		t.Errorf("the error is %v, expected that it names the handover", err)
+	}
+	_, err = n.directory.GetOperatorKeyring().Load(oldKey)
+	requireNoError(t, err)
+}
+
+func TestResumedHandoverRequestsOneBackup(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isReadOnly["a"] = true
+	_, err := n.runChange(func(o *Operator) error { return o.RotateOperators(t.Context()) })
+	requireCode(t, err, ir.CodeUnavailable)
+	n.isReadOnly["a"] = false
+	var output strings.Builder
+	for range 2 {
+		operator, err := Open(t.Context(), Config{
+			Directory: n.directory, Protocols: standard.NewSet(), Ledgers: n,
+			Logf: func(format string, _ ...any) { output.WriteString(format) },
+		})
+		requireNoError(t, err)
+		requireNoError(t, operator.Close())
+	}
+	if strings.Count(output.String(), "Back up") != 1 {
+		t.Errorf("two commands printed %q, expected one request for a backup", output.String())
+	}
+}
+
+func TestBundleRefusesReplacedClientSecrets(t *testing.T) {
+	for name, change := range map[string]func(*registry.Client){
+		"key":         func(record *registry.Client) { record.Key = generateKey().Public() },
+		"certificate": func(record *registry.Client) { record.Generation++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newFakeNetwork(t, 0)
+			record := *n.registries["a"].GetClient("admin")
+			change(&record)
+			n.reviseElsewhere(registry.Records{Clients: []registry.Client{record}})
+			n.resume(false)
+			bundler, err := deploy.NewBundler(n.directory)
+			requireNoError(t, err)
+			output := netdir.Directory(filepath.Join(t.TempDir(), "bundle"))
+			requireCode(t, bundler.WriteClient("admin", output), ir.CodeUnauthorized)
+		})
+	}
 }

@@ -38,8 +38,8 @@ func newRegistryCommand(c *command.Context) *cobra.Command {
 		})
 	activateRules.Flags().Uint32Var(&version, "version", registry.RulesVersion, "the rules version")
 
-	rotateOperator := newChangeCommand(c, "rotate-operator", "Replace the keys that sign revisions", cobra.NoArgs,
-		func(ctx context.Context, operator *rollout.Operator, _ []string) error {
+	rotateOperator := newChangeCommand(c, "rotate-operator", "Replace and delete the keys that sign revisions",
+		cobra.NoArgs, func(ctx context.Context, operator *rollout.Operator, _ []string) error {
 			return operator.RotateOperators(ctx)
 		})
 	return newGroup("registry", "Show the revisions, finish their rollout and rotate the operator keys",
