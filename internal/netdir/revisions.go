@@ -6,11 +6,36 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"regexp"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+var revisionFilePattern = regexp.MustCompile(`^\d+\.revision$`)
+
+// LoadCompleteRegistry is LoadRegistry, but fails if a revision's file follows a missing one. An offline
+// verifier cannot catch up, and would accept the keys that the later revisions replace.
+func (d Directory) LoadCompleteRegistry() (*registry.Registry, error) {
+	// Revisions are saved in order, so counting first tolerates a concurrent SaveRevision.
+	entries, err := os.ReadDir(d.GetRevisionsDirectory())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var fileCount uint64
+	for _, entry := range entries {
+		if revisionFilePattern.MatchString(entry.Name()) {
+			fileCount++
+		}
+	}
+	current, err := d.LoadRegistry()
+	if err == nil && current.Revision() < fileCount {
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "%s is missing, and later revisions exist; copy it from the operator",
+			d.getRevisionPath(current.Revision()+1))
+	}
+	return current, err
+}
 
 // SaveRevision saves a signed revision that the caller has checked. Saving it again does nothing.
 // It fails if another revision with the same number is saved, also when two processes race.

@@ -27,7 +27,8 @@ func NewCommands(c *command.Context) []*cobra.Command {
 		Use:   "verify FILE",
 		Short: "Check a proof offline",
 		Long: "Check a proof from `hopgate proof`, in the JSON or the binary form. FILE may be - for standard input.\n" +
-			"The root of trust is --manifest, or else the network directory's manifest and revisions.",
+			"The root of trust is --manifest, or else the network directory's manifest and revisions.\n" +
+			"Only the revisions show that keys were revoked or replaced, and --manifest reads none.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(running *cobra.Command, arguments []string) error {
 			if running.Flags().Changed("digest") && expectedDigest == (ir.Hash{}) {
@@ -95,7 +96,7 @@ func loadRegistry(c *command.Context, manifestPath string) (*registry.Registry, 
 		if !c.Directory.HasNetwork() {
 			return nil, ir.Errorf(ir.CodeInvalidArgument, "%s has no manifest; pass the network's manifest.json with --manifest, or its directory with --dir", c.Directory)
 		}
-		return c.Directory.LoadRegistry()
+		return c.Directory.LoadCompleteRegistry()
 	}
 	encoded, err := c.ReadInput(manifestPath, maxManifestSize)
 	if err != nil {

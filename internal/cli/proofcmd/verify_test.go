@@ -96,3 +96,23 @@ func TestVerifyRequiresTheExpectedDigest(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyRefusesADirectoryWithAMissingRevision(t *testing.T) {
+	n, fork, directory := forgetest.New(t), forgetest.New(t), netdir.Directory(t.TempDir())
+	n.Revise(n.NewClient("shop"))
+	n.Revise(n.NewHandover())
+	n.Check(directory.SaveManifest(n.Manifest))
+	n.Check(directory.SaveRevisions(n.Registry))
+	n.Check(os.Remove(filepath.Join(directory.GetRevisionsDirectory(), "000001.revision")))
+	fork.Rotate(0, "b-validator")
+	forged := fork.Prove(fork.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)
+
+	var output strings.Builder
+	context := command.Context{Directory: directory, Stdin: bytes.NewReader(forged.Encode()), Stdout: &output}
+	verify := proofcmd.NewCommands(&context)[0]
+	verify.SilenceErrors, verify.SilenceUsage = true, true
+	verify.SetArgs([]string{"-"})
+	if err := verify.Execute(); err == nil || !strings.Contains(err.Error(), "000001.revision is missing") {
+		t.Errorf("got the output %q and the error %v, expected the missing file's name", &output, err)
+	}
+}

@@ -1,6 +1,10 @@
 import assert from "node:assert/strict";
+import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { loadRegistry } from "../src/index.js";
 import { Registry, verifyProof } from "../src/verifier/index.js";
 import { decodeProof, openJourney } from "../src/verifier/proof.js";
 import { applyKnownRevisions, getVectorInput, getVectorProof, readVectorFile, readVectors } from "./fixtures.js";
@@ -51,9 +55,11 @@ test("intermediate hashes equal hashes.json", () => {
 
 test("known revisions add warnings and refuse a conflicting history", () => {
   const known = applyVectorRevisions("revoked_epoch");
-  assert.deepEqual(verifyProof(genesis, getVectorProof("executed_4_hops")).warnings, []);
-  assert.match(verifyProof(known, getVectorProof("executed_4_hops")).warnings.join(), /revoked/);
-  assert.throws(() => verifyProof(known, getVectorProof("certified_at_later_revision")), { code: "invalid_revision" });
+  for (const directory of [".", "version1"]) {
+    assert.deepEqual(verifyProof(genesis, getVectorProof("executed_4_hops", directory)).warnings, []);
+    assert.match(verifyProof(known, getVectorProof("executed_4_hops", directory)).warnings.join(), /revoked/);
+    assert.throws(() => verifyProof(known, getVectorProof("certified_at_later_revision", directory)), { code: "invalid_revision" });
+  }
 });
 
 test("oversized and deeply nested proofs are refused", () => {
@@ -69,4 +75,18 @@ test("a manifest with a repeated or differently cased key is refused", () => {
     /line \d+: key "threshold" is repeated/,
   );
   assert.throws(() => Registry.parseManifest(manifest.replace('"threshold"', '"Threshold"')), /unknown key "Threshold"/);
+});
+
+test("a directory with a missing revision is refused", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "hopgate-revisions-"));
+  context.after(() => rm(directory, { recursive: true }));
+  await writeFile(join(directory, "manifest.json"), readVectorFile("manifest.json"));
+  assert.equal((await loadRegistry(directory)).revision, 0);
+  await mkdir(join(directory, "revisions"));
+  for (const [index, signed] of decodeProof(getVectorProof("certified_at_later_revision", "version1")).revisions.entries()) {
+    await writeFile(join(directory, "revisions", `00000${index + 1}.revision`), signed);
+  }
+  assert.equal((await loadRegistry(directory)).revision, 2);
+  await rm(join(directory, "revisions", "000001.revision"));
+  await assert.rejects(loadRegistry(directory), /000001\.revision is missing/);
 });

@@ -17,13 +17,18 @@ export interface Credentials {
   tlsPem: Buffer;
 }
 
-/** Reads a network directory's manifest and applies its saved revisions. */
+/** Reads a network directory's manifest and applies its saved revisions. It throws if a revision follows a missing one. */
 export async function loadRegistry(directory: string): Promise<Registry> {
   const manifestPath = join(directory, "manifest.json");
   checkRule(existsSync(manifestPath), "invalid_argument", `${directory} has no manifest.json; create a network with \`hopgate init\``);
+  // Revisions are saved in order, so counting first tolerates a concurrent writer.
+  const revisionsDirectory = join(directory, "revisions");
+  const fileNames = existsSync(revisionsDirectory) ? await readdir(revisionsDirectory) : [];
+  const fileCount = fileNames.filter((name) => /^\d+\.revision$/.test(name)).length;
   for (let registry = Registry.parseManifest(await readFile(manifestPath)); ;) {
-    const path = join(directory, "revisions", `${String(registry.revision + 1).padStart(6, "0")}.revision`);
-    if (!existsSync(path)) return registry;
+    const path = join(revisionsDirectory, `${String(registry.revision + 1).padStart(6, "0")}.revision`);
+    if (registry.revision === fileCount) return registry;
+    checkRule(existsSync(path), "invalid_revision", `${path} is missing, and later revisions exist; copy it from the operator`);
     registry = registry.applyRevision(await readFile(path));
   }
 }
