@@ -25,6 +25,7 @@ func newClientTransaction() *ir.ClientTransaction {
 		&ir.Send{Destination: 2, Application: "inbox", Channel: "c", Ordered: true, Timeout: ir.Hour, Policy: samplePolicy, Via: []ir.LedgerID{1, 2}, Payload: []byte("p")},
 		&ir.Call{Application: "inbox", Input: []byte("i")}, &ir.Cancel{ID: sampleID}, &ir.Retry{ID: sampleID, Via: []ir.LedgerID{1, 3, 2}}, &ir.Archive{Index: 8}, &ir.DetachArchive{},
 		&ir.AdvanceStream{Destination: 2, Application: "inbox", Next: 9},
+		&ir.DeleteChannel{Destination: 2, Application: "inbox", Sender: "admin", Channel: "c"},
 		&ir.Resolve{ID: sampleID, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("r")}},
 	}}
 }

@@ -120,8 +120,12 @@ func visitAlterations(path string, parent any, check func(path string)) {
 }
 
 func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
+	names := []string{
+		"executed_4_hops", "application_error", "status_after_revision", "after_revision_of_version_1",
+		"over_added_records", "predecessor", "status_with_digest", "status_by_source",
+	}
 	for _, test := range forgetest.ListValidCases(t) {
-		if !slices.Contains([]string{"executed_4_hops", "application_error", "status_after_revision"}, test.Name) {
+		if !slices.Contains(names, test.Name) {
 			continue
 		}
 		t.Run(test.Name, func(t *testing.T) {
@@ -130,7 +134,12 @@ func TestEditingAnyValueFailsAndNamesItsHop(t *testing.T) {
 			document, editCount := decodeObject(n, encodeProof(n, test.Proof)), 0
 			visitAlterations("", document, func(path string) {
 				if path == `.version = "1"` && len(test.Proof.Revisions) == 0 {
-					return // The two versions differ only in their revisions.
+					// Without revisions, the same fields are a genuine proof of version 1.
+					proof, err := proofjson.Parse(n.Registry, encodeObject(n, document))
+					if err != nil || proof.Version != 1 || !slices.Equal(proof.Encode()[1:], test.Input[1:]) {
+						t.Errorf("%s: the proof differs in more than its version, or has the error %v", path, err)
+					}
+					return
 				}
 				editCount++
 				refusal, hopIndex := verifyText(n.Registry, encodeObject(n, document)), 0

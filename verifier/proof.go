@@ -65,7 +65,7 @@ func VerifyProof(trusted *registry.Registry, protocols protocol.Set, proof *ir.P
 
 func (b *Batch) checkContents(contents *Contents) *ir.Error {
 	if contents.Kind == KindJourney {
-		if _, err := b.CheckChain(contents.Packet, contents.Checkpoint.Ledger); err != nil {
+		if _, err := b.CheckChain(contents.Packet, contents.ID.Destination); err != nil {
 			return err
 		}
 		return checkOutcome(contents)
@@ -86,6 +86,9 @@ func checkOutcome(contents *Contents) *ir.Error {
 	hops := contents.Packet.Hops()
 	kind := contents.Packet.Attempt.Kind
 	switch last := len(hops) - 1; {
+	case checkpoint.Ledger != contents.ID.Destination:
+		return ir.Errorf(ir.CodeWrongEndpoint, "the outcome's checkpoint is of %s, which is not the destination",
+			contents.Registry.GetLedgerName(checkpoint.Ledger))
 	case checkpoint.Height == 0 || checkpoint.Time == 0:
 		return ir.Errorf(ir.CodeMalformed, "the height or time of the outcome's checkpoint is zero")
 	case hops[last].ReceivedAt > checkpoint.Time:

@@ -79,6 +79,8 @@ func TestInvalidProofsNameTheRuleAndTheHop(t *testing.T) {
 func TestEverySingleByteChangeFails(t *testing.T) {
 	genesis := forgetest.New(t).Registry
 	names := []string{"executed_1_hops", "executed_2_hops", "executed_3_hops", "executed_4_hops", "expired_by_settlement", "cancelled", "status", "certified_at_later_revision", "status_after_revision"}
+	names = append(names, "after_handovers", "over_added_records", "status_with_digest", "status_by_source",
+		"after_revision_of_version_1", "whole_revisions")
 	cases := forgetest.ListValidCases(t)
 	for _, name := range names {
 		encoded := cases[slices.IndexFunc(cases, func(c forgetest.Case) bool { return c.Name == name })].Proof.Encode()
@@ -132,9 +134,12 @@ func TestCertificateRevokedByAnEmbeddedRevisionFails(t *testing.T) {
 	n := forgetest.New(t)
 	proof := n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)
 	n.Rotate(0, "b-validator")
-	proof.Version, proof.Revisions = 1, n.Registry.Revisions()
-	if _, err := verifier.VerifyProof(n.Registry.Genesis(), protocols, proof); ir.GetCode(err) != ir.CodeInactiveProfile {
-		t.Fatalf("got %v", err)
+	excerpts, _ := n.Registry.BuildExcerpts(map[uint64][]registry.EntryKey{1: {registry.NewEpochKey("b-validator", 1)}})
+	for version, revisions := range map[byte][][]byte{1: n.Registry.Revisions(), 2: excerpts} {
+		proof.Version, proof.Revisions = version, revisions
+		if _, err := verifier.VerifyProof(n.Registry.Genesis(), protocols, proof); ir.GetCode(err) != ir.CodeInactiveProfile {
+			t.Errorf("format version %d gives %v", version, err)
+		}
 	}
 }
 

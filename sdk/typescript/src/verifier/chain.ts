@@ -86,7 +86,6 @@ export function checkChain(registry: RegistryView, journey: Journey): CheckedHop
     attempt: { number, kind, path },
   } = journey;
   const now = journey.checkpoint.time;
-  checkRule(journey.checkpoint.ledger === id.destination, "wrong_endpoint", "outcome's checkpoint is not of the destination");
   checkRule(
     path.length > 0 && path.length === journey.hops.length,
     "incomplete_chain",

@@ -113,6 +113,7 @@ function verifyJourney(proof: JourneyProof, deciding: RegistryView, last: Regist
   } = journey;
   const { verdict, result } = proof.outcome;
   const hops = checkChain(deciding, journey);
+  checkRule(checkpoint.ledger === id.destination, "wrong_endpoint", "outcome's checkpoint is not of the destination");
   checkRule(checkpoint.height !== 0n && checkpoint.time !== 0, "malformed", "outcome's checkpoint has a zero height or time");
   checkRule((hops.at(-1)?.receivedAt ?? 0) <= checkpoint.time, "invalid_outcome", "outcome precedes the message's arrival", hops.length);
   checkRule(
