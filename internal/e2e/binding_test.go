@@ -93,6 +93,7 @@ func TestForgedFutureIDsFailWithConflictUntilTheStreamIsAdvanced(t *testing.T) {
 	expectProvenVerdict(t, network, "a/b/inbox/1", `"id_conflict"`)
 	waitForCommandOutput(t, network, "health", "hopgate stream advance --from a --to b --app inbox")
 	expectCommandResult(t, network, "health --strict", 1, "id_conflict")
+	expectCommandResult(t, network, "messages --failed --ledger a --to b", 0, "a/b/inbox/1 ", "id_conflict")
 	expectCommandResult(t, network, "status a/b/inbox/1", 0, "failed", "id_conflict")
 	expectCommandResult(t, network, send+"first", 1, "channel_closed")
 
