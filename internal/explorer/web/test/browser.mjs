@@ -398,8 +398,9 @@ test("a rolled-back ledger, an unknown outcome and its resolution are named", as
   await page.getByRole("button", { name: "gamma, rolled back" }).waitFor();
   await page.goto("/messages?to=gamma");
   await waitForText("ledger restore gamma", page.getByRole("row").filter({ hasText: id }));
-  runCommand("chaos heal");
+  // Until the restore, a relayer could still deliver the genuine acknowledgement from its memory.
   runCommand("ledger restore gamma");
+  runCommand("chaos heal");
   await page.goto("/problems");
   await clickLink("List the messages", findProblem("outcome unknown"));
   await waitForText("late: operator");
