@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -141,4 +142,40 @@ func TestRestartAfterEveryFailedSyncReadsOnlyDurableData(t *testing.T) {
 			requireRecovered(t, afterPowerLoss, steps, descriptions, completedCount)
 		})
 	}
+}
+
+// copyUnsynced copies a directory tree like cp, which syncs nothing.
+func copyUnsynced(t *testing.T, source, target vfs.FS, directory string) {
+	t.Helper()
+	names, err := source.List(directory)
+	requireNoError(t, errors.Join(err, target.MkdirAll(directory, 0o755)))
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		info, err := source.Stat(path)
+		requireNoError(t, err)
+		if info.IsDir() {
+			copyUnsynced(t, source, target, path)
+			continue
+		}
+		input, err := source.Open(path)
+		requireNoError(t, err)
+		output, err := target.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = io.Copy(output, input)
+		requireNoError(t, errors.Join(err, input.Close(), output.Close()))
+	}
+}
+
+func TestOpenMakesAnUnsyncedCopyDurable(t *testing.T) {
+	t.Parallel()
+	backup, fs := vfs.NewMem(), vfs.NewCrashableMem()
+	original := openSmallDisk(t, backup)
+	_, err := runSteps(original, makeRounds(3))
+	requireNoError(t, errors.Join(err, original.Close(), createDirectory(fs, filepath.Dir(testDirectory))))
+	copyUnsynced(t, backup, fs, testDirectory)
+	restored := openSmallDisk(t, fs)
+	defer restored.Close()
+	afterPowerLoss := openSmallDisk(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	defer afterPowerLoss.Close()
+	requireEqual(t, "disk after a power loss", describeDisk(afterPowerLoss), describeDisk(restored))
 }

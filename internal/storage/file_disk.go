@@ -125,8 +125,11 @@ func (d *fileDisk) openGeneration() error {
 	if d.lastGeneration == 0 {
 		return d.switchToEmpty(d.manifest.isGenesis, HardState{})
 	}
-	var err error
 	path := d.generations.getPath(d.manifest.generation)
+	err := d.syncContents()
+	if err != nil {
+		return classifyReadError(path, err)
+	}
 	if d.log, err = openLog(path, d.options); err != nil {
 		return err
 	}
@@ -137,6 +140,17 @@ func (d *fileDisk) openGeneration() error {
 		return newCorruptionError("the state is at index %d, before the log's base %d", d.state.GetPosition().Index, base)
 	}
 	return nil
+}
+
+// syncContents makes the manifest and the current generation durable. They may be a copy that cp or tar has
+// just written, and the blocks that the replica acknowledges from now on are lost without them.
+func (d *fileDisk) syncContents() error {
+	fs, directory := d.options.fs, d.generations.directory
+	return errors.Join(
+		syncTree(fs, d.generations.getPath(d.manifest.generation)),
+		syncTree(fs, filepath.Join(directory, manifestName)),
+		syncDirectory(fs, filepath.Dir(filepath.Clean(directory))),
+	)
 }
 
 func (d *fileDisk) loadManifest() (exists bool, err error) {

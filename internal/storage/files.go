@@ -94,3 +94,23 @@ func createDirectory(fs vfs.FS, directory string) error {
 	}
 	return syncDirectory(fs, parent)
 }
+
+// syncTree makes path and everything below it durable.
+func syncTree(fs vfs.FS, path string) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		file, err := fs.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	names, err := fs.List(path)
+	for _, name := range names {
+		err = errors.Join(err, syncTree(fs, filepath.Join(path, name)))
+	}
+	return errors.Join(err, syncDirectory(fs, path))
+}
