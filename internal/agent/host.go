@@ -179,7 +179,7 @@ func (h *Host) notifyRegistryWatchers() {
 	}
 }
 
-// pollRevision asks the next ledger in turn that has not been heard from recently.
+// pollRevision asks the next ledger in turn that has answered no recent query.
 func (h *Host) pollRevision() {
 	if ledgers := h.Registry().Records().Ledgers; len(h.ledgers) == 0 && len(ledgers) > 0 {
 		h.Connect(ledgers[h.Env.Random().IntN(len(ledgers))].ID)
@@ -187,7 +187,7 @@ func (h *Host) pollRevision() {
 	for range h.ledgers {
 		h.pollIndex++
 		ledger := h.ledgers[h.pollIndex%len(h.ledgers)]
-		if ledger.lastFrameAt == 0 || h.Env.Elapsed()-ledger.lastFrameAt >= revisionPollInterval {
+		if !ledger.isConfirmedWithin(revisionPollInterval) {
 			ledger.FetchRevision()
 			return
 		}

@@ -19,10 +19,10 @@ type Ledger struct {
 	// Revision is the registry revision in the ledger's last response.
 	Revision uint64
 
-	host        *Host
-	connection  *ledgerclient.Client
-	lastFrameAt time.Duration
-	isFetching  bool
+	host       *Host
+	connection *ledgerclient.Client
+	confirmed  confirmation
+	isFetching bool
 }
 
 // Connect returns the connection to the ledger with id, which must be in the registry.
@@ -32,7 +32,7 @@ func (h *Host) Connect(id ir.LedgerID) *Ledger {
 	}
 	replicas := h.Registry().GetValidators(id).Members
 	ledger := &Ledger{ID: id, host: h, connection: ledgerclient.New(h.Env, id, replicas)}
-	ledger.Client = linkquery.Client{Querier: ledger.connection, OnRevision: ledger.observeRevision}
+	ledger.Client = linkquery.Client{Querier: confirmingQuerier{ledger}, OnRevision: ledger.observeRevision}
 	h.ledgers = append(h.ledgers, ledger)
 	h.ledgersByID[id] = ledger
 	for _, replica := range replicas {
@@ -99,7 +99,7 @@ func (l *Ledger) trimCertificate(certificate ir.Quorum) ir.Quorum {
 }
 
 func (l *Ledger) observeRevision(revision uint64) {
-	l.Revision, l.lastFrameAt = revision, l.host.Env.Elapsed()
+	l.Revision = revision
 	if revision > l.host.Registry().Revision() {
 		l.FetchRevision()
 	}

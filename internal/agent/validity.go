@@ -9,10 +9,6 @@ import (
 // again. Clearing the caches at a revision would not be enough: a grace period ends without one, and a request
 // in flight fills a cache afterwards.
 
-// registryLease is how long after a ledger last confirmed the agent's registry the agent signs checkpoints.
-// The registry is a cache too: an agent that was down or cut off may have missed a revocation.
-const registryLease = 5 * revisionPollInterval
-
 // isEpochValid reports whether keySet's signatures of epochNumber count now for checkpoints of ledger. A grace
 // period ends by the wall clock or by the ledger's time, whichever is later, so one wrong clock extends none.
 func (h *Host) isEpochValid(ledger ir.LedgerID, keySet *registry.KeySet, epochNumber uint32) bool {
@@ -37,14 +33,3 @@ func (h *Host) isQuorumValid(key quorumKey, quorum ir.Quorum) bool {
 }
 
 func (h *Host) getWallTime() ir.Time { return ir.Time(h.Env.Now().UnixMilli()) }
-
-// hasRegistryLease reports whether a ledger that answered within registryLease had no newer revision.
-func (h *Host) hasRegistryLease() bool {
-	minFrameAt := max(h.Env.Elapsed()-registryLease, 0)
-	for _, ledger := range h.ledgers {
-		if ledger.lastFrameAt > minFrameAt && ledger.Revision <= h.Registry().Revision() {
-			return true
-		}
-	}
-	return false
-}

@@ -83,6 +83,22 @@ func TestSignersRefuseCheckpointOfEndedValidatorEpoch(t *testing.T) {
 			f.replaceValidatorKeys(0)
 			f.World.RunFor(10 * time.Second)
 		},
+		"revocation during a pause with queued publications": func(f *fixture, signers []string) {
+			for _, name := range signers {
+				f.World.Pause(name)
+			}
+			f.send(2 * time.Second)
+			replicas := slices.Concat(f.profile.Validators.Members, f.Registry.GetValidators(destination).Members)
+			// A partition would also drop the queued frames.
+			f.World.Filter = func(from, to string, _ []byte) bool {
+				return !slices.Contains(replicas, from) || !slices.Contains(signers, to)
+			}
+			f.replaceValidatorKeys(0)
+			f.World.RunFor(10 * time.Second)
+			for _, name := range signers {
+				f.World.Resume(name)
+			}
+		},
 		"revocation during an outage": func(f *fixture, signers []string) {
 			for _, name := range signers {
 				f.World.Crash(name)
@@ -108,6 +124,7 @@ func TestSignersRefuseCheckpointOfEndedValidatorEpoch(t *testing.T) {
 					t.Fatal("the forged checkpoint is signed")
 				}
 				f.World.Heal()
+				f.World.Filter = nil
 				f.send(time.Second)
 				f.waitForExecution(10 * time.Second)
 			})
