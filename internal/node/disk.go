@@ -11,6 +11,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+var errUnknownOwner = errors.New("the log has only refusal reports, which name no ledger; " +
+	"run `up` and `down` for this ledger with the previous release, which then commits its state")
+
 // openDisk refuses a data directory of another replica, and erases a corrupt one. The replica then recovers
 // from its peers.
 func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) {
@@ -44,7 +47,8 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 //
 // A committed state names its network and ledger. Without one the log starts at the first block, and a leader
 // has admitted each of its transactions. Their signatures bind the network and the ledger, so no other ledger
-// admits any. A log without such a transaction proves nothing, and nothing is lost by discarding it.
+// admits any. A log without such a transaction proves nothing. It is discarded if its blocks are empty, and
+// refused if it has refusal reports, which an operator may need.
 func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.State) (keepsLog bool, err error) {
 	if state.GetPosition().Index > 0 {
 		_, err := open(state)
@@ -54,10 +58,11 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 	if err != nil {
 		return false, err
 	}
-	var isProved bool
+	var isProved, hasTransaction bool
 	var refusal *ir.Error
 	err = ledger.ScanBlocks(log, func(block statemachine.Block) bool {
 		for _, encoded := range block.Transactions {
+			hasTransaction = true
 			bindsNetwork, bindsLedger := classifyTransaction(encoded)
 			if !bindsNetwork {
 				continue
@@ -74,8 +79,12 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 		machine.Apply(block, machine.Prepare(block)[0])
 		return true
 	})
-	if err == nil && refusal != nil && !isProved {
+	switch {
+	case err != nil || isProved:
+	case refusal != nil:
 		err = fmt.Errorf("%w: this ledger refuses the transactions in its log: %w", storage.ErrForeign, refusal)
+	case hasTransaction && !keepsLog:
+		err = errUnknownOwner
 	}
 	return keepsLog, err
 }

@@ -40,6 +40,16 @@ func TestUnnamedDiskIsCheckedByItsContents(t *testing.T) {
 	if keepsLog, err := checkDisk("c-r1", own, 3); keepsLog || err != nil {
 		t.Errorf("a log without transactions gives %t and %v, expected false and no error", keepsLog, err)
 	}
+	var isRefused bool
+	leader := own.GetLeader(3)
+	forged := &ir.ProtocolTransaction{Link: 1 << 20, Body: []byte("forged")}
+	own.World.Post(leader, func() {
+		own.GetReplica(leader).Submit(forged.Encode(), func(_ []byte, err *ir.Error) { isRefused = err != nil })
+	})
+	own.World.RunFor(2 * time.Second)
+	if _, err := checkDisk("c-r1", own, 3); !isRefused || !errors.Is(err, errUnknownOwner) {
+		t.Errorf("a log with only a refusal report gives %v, expected errUnknownOwner", err)
+	}
 	for _, hasCommit := range []bool{false, true} {
 		for id, replica := range map[ir.LedgerID]string{1: "a-r1", 2: "b-r1"} {
 			if index := own.Disks[replica].State().GetPosition().Index; (index > 0) != hasCommit {
