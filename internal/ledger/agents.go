@@ -58,9 +58,9 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			reply(nil, refusal)
 		}
 	case request.Kind == clientwire.KindQuery:
-		r.answerWhenCurrent(from, reply, func() { reply(r.machine.Query(request.Payload)) })
+		r.answerWhenCurrent(from, request.Time, reply, func() { reply(r.machine.Query(request.Payload)) })
 	case request.Kind == clientwire.KindCertify:
-		r.answerWhenCurrent(from, reply, func() {
+		r.answerWhenCurrent(from, request.Time, reply, func() {
 			r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) {
 				reply(certificate.Append(nil), refusal)
 			})
@@ -73,8 +73,8 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 
 // answerWhenCurrent calls answer once this leader has applied every block that any replica has. An older state
 // would, for example, make a watcher challenge the claim of a checkpoint that it lacks.
-func (r *Replica) answerWhenCurrent(from agentRoute, reply func([]byte, *ir.Error), answer func()) {
-	r.readByLease(func(_ statemachine.Machine, err *ir.Error) {
+func (r *Replica) answerWhenCurrent(from agentRoute, callerTime ir.Time, reply func([]byte, *ir.Error), answer func()) {
+	r.readByLease(callerTime, func(_ statemachine.Machine, err *ir.Error) {
 		switch {
 		case !r.proposer.isActive:
 			r.sendToAgent(from, r.encodeStatus())

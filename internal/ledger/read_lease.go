@@ -23,13 +23,14 @@ func (r *Replica) hasReadLease() bool {
 }
 
 // readByLease is Read without the Raft round while this replica has a read lease. Unless a block is due, it
-// calls done before it returns.
-func (r *Replica) readByLease(done func(machine statemachine.Machine, err *ir.Error)) {
-	if !r.hasReadLease() || r.reads.count >= maxReadCount {
+// calls done before it returns. A lease does not expire while the monotonic clock is stopped, as in a suspended
+// virtual machine, so it does not count if callerTime, the time at the start of the request, is ahead.
+func (r *Replica) readByLease(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error)) {
+	readTime := r.getReadTime()
+	if !r.hasReadLease() || toClockValue(callerTime) > readTime || r.reads.count >= maxReadCount {
 		r.Read(done)
 		return
 	}
-	readTime := r.getReadTime()
 	if target := (applyTarget{index: r.getLastDueIndex(readTime), time: readTime}); r.hasReached(target) {
 		done(r.machine, nil)
 	} else {

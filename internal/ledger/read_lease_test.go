@@ -100,3 +100,31 @@ func TestAgentQueriesNeedNoRaftRound(t *testing.T) {
 		}
 	}
 }
+
+// Both clocks of the leader stop, as in a paused virtual machine, so it resumes with a lease that seems valid.
+func TestSuspendedLeaderAnswersNoQueryFromStaleState(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.commitNext()
+		agent := g.startAgent()
+		g.world.SetClockOffset(agent.env.Name(), -time.Duration(seed/5)*time.Hour)
+		queryLastConfirmed := func() *outcome {
+			result := &outcome{}
+			g.world.Post(agent.env.Name(), func() {
+				agent.Query([]byte(g.confirmed[len(g.confirmed)-1]), func(_ []byte, err *ir.Error) {
+					g.finishOutcome(result, err)
+				})
+			})
+			return result
+		}
+		g.expectCode(queryLastConfirmed(), "")
+		deposed, pausedAt := g.waitForLeader(), g.world.Elapsed()
+		g.world.Pause(deposed.name)
+		g.world.Partition([]string{deposed.name, agent.env.Name()}, getNames(g.getOthers(deposed)...))
+		g.waitUntil("new leader", 3*time.Second, func() bool { return g.findLeader() != deposed })
+		g.commitNext()
+		g.setClocks(pausedAt-g.world.Elapsed(), deposed)
+		g.resumeSuspended(deposed, pausedAt)
+		g.expectCode(queryLastConfirmed(), ir.CodeUnavailable)
+	})
+}

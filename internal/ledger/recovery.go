@@ -60,6 +60,7 @@ const genesisTerm = 1
 type pollAnswer struct {
 	round, incarnation, term uint64
 	last                     logPosition
+	isCurrent                bool
 }
 
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
@@ -158,7 +159,7 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 		return err
 	}
 	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, framePollReply, 0), round), r.hardState.Term)
-	r.env.Send(peer.name, r.log.last.append(frame))
+	r.env.Send(peer.name, wire.AppendBool(r.log.last.append(frame), r.recovery.isCurrent))
 	if isFenceAsked && r.node != nil && r.leader == r.self {
 		peer.follower.isFenceAsked = true
 		if peer.follower.fenceIndex == 0 {
@@ -175,6 +176,7 @@ func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
 		incarnation: peer.incarnation,
 		term:        reader.Bounded(maxLogValue),
 		last:        readLogPosition(reader),
+		isCurrent:   reader.Bool(),
 	}
 	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
 		return err

@@ -2,8 +2,9 @@ package ledger
 
 import "time"
 
-// The partial poll. Two majorities of four members share two, and only one member of four may have lost
-// data. So each committed entry and each election is remembered by two members, and a poll may miss one.
+// The partial poll. Every majority of four members includes one of any two. So two peers that are current
+// remember each committed entry and each election, and a poll may miss the third. A peer that is recovering
+// does not count: if its disk is old too, the silent member may have the only copy of an entry.
 //
 // The silent member can still use a vote or an acknowledgement that this replica has forgotten. That is
 // harmless while no second member loses data, and impossible once this replica holds a committed entry that
@@ -25,9 +26,10 @@ func (r *Replica) finishPartialRound() bool {
 		r.env.Elapsed()-state.startedAt < partialPollDelay {
 		return false
 	}
-	if _, _, _, emptyCount := r.summarizePoll(); emptyCount > 1 {
-		// More than a minority have lost data, so the silent member may have the only copy of an entry.
-		return false
+	for _, peer := range r.peers {
+		if answer := state.answers[peer.index]; answer.round == state.round && !answer.isCurrent {
+			return false
+		}
 	}
 	r.finishPollRound(true)
 	return true

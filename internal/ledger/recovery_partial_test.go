@@ -26,8 +26,10 @@ func TestOneOfFourRestartsWhileAnotherIsDown(t *testing.T) {
 		g.world.RunFor(2 * time.Second)
 		g.world.Heal()
 		g.checkConvergence()
-		g.start(g.getOthers(down)...)
-		g.checkConvergence()
+		for _, replica := range g.getOthers(down) {
+			g.start(replica)
+			g.checkConvergence()
+		}
 		g.start(down)
 		g.checkConvergence()
 	})
@@ -66,4 +68,30 @@ func TestStatusNamesWhatRecoveryWaitsFor(t *testing.T) {
 			t.Fatalf("with %d empty disks the status is %+v, expected a wait for %s", emptyCount, status, expected)
 		}
 	}
+}
+
+// More than a minority of the disks are old, and the only intact one starts last.
+func TestRestartedMembersWaitForTheOnlyIntactDisk(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, nil)
+		g.commitNext()
+		intact := g.waitForLeader()
+		others := g.getOthers(intact)
+		restored := others[seed%2:]
+		var backups []*storage.MemoryDisk
+		for _, replica := range restored {
+			backups = append(backups, replica.disk.Clone())
+		}
+		g.world.Partition(getNames(others[0]), getNames(g.getOthers(others[0])...))
+		g.commitNext()
+		g.world.PowerOff(intact.name)
+		for index, replica := range restored {
+			replica.disk = backups[index]
+		}
+		g.start(restored...)
+		g.world.Heal()
+		g.world.RunFor(time.Minute)
+		g.start(intact)
+		g.checkConvergence()
+	})
 }

@@ -51,21 +51,25 @@ func openFrame(frame []byte) (Kind, *wire.Reader) {
 
 // Request is a frame from an agent.
 type Request struct {
-	Kind    Kind
-	Ledger  ir.LedgerID
-	ID      uint64
+	Kind   Kind
+	Ledger ir.LedgerID
+	ID     uint64
+	// Time is 0, or a block time that by the sender's clocks had passed when a query or a certification began.
+	Time    ir.Time
 	Payload []byte
 }
 
 // Encode returns the frame.
 func (r Request) Encode() []byte {
-	return append(wire.AppendUint(wire.AppendUint(startFrame(r.Kind, len(r.Payload)), r.Ledger), r.ID), r.Payload...)
+	frame := wire.AppendUint(wire.AppendUint(startFrame(r.Kind, len(r.Payload)), r.Ledger), r.ID)
+	return append(wire.AppendUint(frame, r.Time), r.Payload...)
 }
 
 // DecodeRequest decodes a frame whose kind is a request.
 func DecodeRequest(frame []byte) (Request, error) {
 	kind, reader := openFrame(frame)
-	request := Request{Kind: kind, Ledger: ir.ReadLedgerID(reader), ID: reader.Uint(), Payload: reader.Rest()}
+	request := Request{Kind: kind, Ledger: ir.ReadLedgerID(reader), ID: reader.Uint(), Time: ir.ReadTime(reader)}
+	request.Payload = reader.Rest()
 	if !kind.IsRequest() {
 		reader.Fail("kind %#x is not that of a request", kind)
 	}

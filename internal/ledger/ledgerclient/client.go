@@ -179,7 +179,11 @@ func (c *Client) startRequest(kind clientwire.Kind, payload []byte, done func([]
 		c.nextID = 1 + c.env.Random().Uint64N(1<<48)
 	}
 	started := &request{id: c.nextID, kind: kind, deadline: c.env.Elapsed() + requestTimeout, done: done}
-	started.frame = clientwire.Request{Kind: kind, Ledger: c.ledger, ID: started.id, Payload: payload}.Encode()
+	message := clientwire.Request{Kind: kind, Ledger: c.ledger, ID: started.id, Payload: payload}
+	if kind != clientwire.KindSubmit {
+		message.Time = c.getRequestTime()
+	}
+	started.frame = message.Encode()
 	c.nextID++
 	c.queuedBytes += len(started.frame)
 	c.requests = append(c.requests, started)

@@ -1,6 +1,13 @@
 package ledgerclient
 
-import "time"
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxWallLead is how far the wall clock may be ahead of block time before queries need a Raft round.
+const maxWallLead = 250 * time.Millisecond
 
 // clockPeriod is the least time for which a sample of the ledger's time is used. The greatest is twice that,
 // unless no other sample arrives.
@@ -33,4 +40,14 @@ func (c *Client) GetTime() time.Time {
 		return c.env.Now()
 	}
 	return time.Unix(0, 0).Add(c.env.Elapsed() + c.clock.offset)
+}
+
+// getRequestTime returns clientwire.Request.Time. The wall clock counts too, because all samples may be from
+// a leader whose clock has stopped.
+func (c *Client) getRequestTime() ir.Time {
+	milliseconds := max(c.env.Now().Add(-maxWallLead).UnixMilli(), 0)
+	if c.clock.periodEnd != 0 {
+		milliseconds = max(milliseconds, c.GetTime().UnixMilli())
+	}
+	return ir.Time(milliseconds)
 }

@@ -22,7 +22,7 @@ type Ledger interface {
 	// refusal, if any, goes to refused, which may be nil.
 	Submit(transaction []byte, refused func(err *ir.Error))
 	// Query calls Machine.Query on the leader. The answer reflects every block that any replica had applied
-	// when the leader got the request.
+	// when Query was called.
 	Query(request []byte, done func(response []byte, err *ir.Error))
 	// Certify collects the validators' signatures of a statement that the machine endorses.
 	Certify(statement []byte, done func(certificate ir.Quorum, err *ir.Error))
