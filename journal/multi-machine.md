@@ -1,6 +1,6 @@
 # Runs on many machines
 
-docs/scaling.md has the method. Every figure is one run, and the code changed between runs, so none of the comparisons meets
+multi-machine-results.md has the method. Every figure is one run, and the code changed between runs, so none of the comparisons meets
 the rule of three alternating runs. Networks of different sizes ran at the same time on disjoint machines.
 
 ## Sizing runs
@@ -73,7 +73,7 @@ that was looked up had executed since.
 
 ## 1,000 machines
 
-docs/scaling.md has the result (build 56c4eca). The generators had 8 cores because of the rehearsal. A destruction took 11 to 29 s to carry out, so four of the
+multi-machine-results.md has the result (build 56c4eca). The generators had 8 cores because of the rehearsal. A destruction took 11 to 29 s to carry out, so four of the
 six fell into the drain. An open question:
 
 - The p99 was 7 to 10 s for the messages of the first seconds, and 1-hop medians were 102 to 142 ms. In the drain, the median machine was 11% busy, and three

@@ -40,7 +40,7 @@ The guess that a prompt read alone would expose the bug was wrong. One run with 
 not kept, and the cause is unknown. One more rehearsal is void: a mistake in its script deleted a machine's data and never restarted those replicas, so a ledger of
 four with one more rolled back stayed without a quorum. Its verdict was `violated`, and the rules were not recorded.
 
-**The 30-minute run of 19ba897** ([figures](../docs/scaling.md#faults)) had a clean audit and 160,169 retries. Sampled disk use reached 4.8 GB per machine. Its logs showed:
+**The 30-minute run of 19ba897** ([figures](multi-machine-results.md#faults)) had a clean audit and 160,169 retries. Sampled disk use reached 4.8 GB per machine. Its logs showed:
 
 | Observation | Cause | Change |
 |---|---|---|
