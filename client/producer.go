@@ -12,11 +12,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const (
-	// transactionValidity is above maxStallTimeout, so a transaction is never signed twice.
-	transactionValidity = time.Hour
-	maxStallTimeout     = 30 * time.Minute
-)
+// maxStallTimeout is below ir.DefaultValidity, so a transaction is never signed twice.
+const maxStallTimeout = 30 * time.Minute
 
 // ProducerOptions configure a Producer. The zero value is valid.
 type ProducerOptions struct {

@@ -28,7 +28,7 @@ func (p *Producer) hasFullBatch() bool {
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
-		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.Add(transactionValidity).UnixMilli()),
+		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
 		Operations: make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
 	}}
 	for _, queued := range p.queue[:cap(batch.Operations)] {

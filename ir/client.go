@@ -12,6 +12,9 @@ import (
 const (
 	// MaxValidity bounds how far ValidUntil may be after the block's time.
 	MaxValidity = 24 * Hour
+	// DefaultValidity is how long after its signing a transaction of an SDK is valid. A restored ledger
+	// takes a transaction that expires within this time after the restore for one that was signed before it.
+	DefaultValidity = Hour
 	// ProducerRetention is how long a ledger remembers a producer after its last ValidUntil. A
 	// client may sign a transaction again with a later ValidUntil only within this period.
 	ProducerRetention = 24 * Hour

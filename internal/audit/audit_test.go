@@ -138,6 +138,10 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleOutcomeUnknown, func(s *scenario) {
 			s.findEntry(event.Settled, alpha, 3).Kind = event.OutcomeUnknown
 		}},
+		{audit.RuleOutcomeWithoutDecision, func(s *scenario) {
+			s.removeEntries(s.findDecision(3))
+			s.repeatEntry(s.findEntry(event.Settled, alpha, 3)).Kind = event.OutcomeUnknown
+		}},
 		{audit.RuleOutcomeWithoutDecision, func(s *scenario) { s.removeEntries(s.findDecision(3)) }},
 		{audit.RuleExpiredBeforeDeadline, func(s *scenario) { s.setVerdict(3, ir.VerdictExpired) }},
 		{audit.RuleExecutedAfterDeadline, func(s *scenario) { s.findDecision(3).time += ir.Time(ir.DefaultTimeout) }},

@@ -150,7 +150,8 @@ func (f *finisher) finishOutcome(m message, savedAt ir.Time) {
 		expectation = ExpectNothing
 	}
 	switch {
-	case m.has(flagUnknown): // finishBinding has judged it, and a restored destination has no event of it
+	case m.has(flagUnknown) && (m.has(flagResolved) || !m.has(flagSettled)):
+		// finishBinding has judged it, and a restored destination has no event of it.
 	case m.has(flagDecided):
 		if f.mayBeMissing(m.id.Source, savedAt) {
 			return

@@ -42,6 +42,9 @@ type decisionGroup struct {
 
 // addDecision extends the last group's commitment, so that sending it reads no digest.
 func (p *pendingAcknowledgement) addDecision(record digestRecord) {
+	if !p.Deferred.IsEmpty() {
+		p.Deferred.Remove(record.sequence) // the source would apply the notice instead of the outcome
+	}
 	if len(p.Decisions) == 0 || !p.Decisions[len(p.Decisions)-1].canAppend(record.sequence) {
 		p.Decisions = append(p.Decisions, decisionGroup{})
 	}

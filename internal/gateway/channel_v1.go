@@ -13,7 +13,8 @@ import (
 // serves the blocks of that version, and the messages that were in flight when it ended.
 
 // maxChannelsV1 bounds the counters per source. A source opened no more, so only its stolen keys reach the limit.
-const maxChannelsV1 = 1 << 22
+// It is a variable for tests.
+var maxChannelsV1 uint64 = 1 << 22
 
 // isOrderedV1 reports whether header is that of an ordered message which names no predecessor.
 func isOrderedV1(header *ir.Header) bool {

@@ -25,3 +25,10 @@ func (g *Gateway) CountKeys(text string) (count int) {
 	})
 	return count
 }
+
+// SetMaxChannelsV1 sets the limit until the end of t, which must not be parallel.
+func SetMaxChannelsV1(t *testing.T, limit uint64) {
+	previous := maxChannelsV1
+	maxChannelsV1 = limit
+	t.Cleanup(func() { maxChannelsV1 = previous })
+}

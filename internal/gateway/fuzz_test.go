@@ -12,13 +12,17 @@ import (
 // body of a faulty hub's authentic batch. The harness fails on a panic and on shadows that differ.
 func FuzzTransactions(fuzz *testing.F) {
 	stream := ir.Stream{Source: hub, Destination: beta, Application: "script"}
-	acknowledgement := ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1,
-		Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}})
+	executed := []ir.OutcomeRange{{First: 1, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}}
+	acknowledgement := ir.EncodeAcknowledgementV1(executed)
 	for kind := ir.KindDeliver; kind <= ir.KindAcknowledge; kind++ {
 		for _, path := range []ir.Path{{}, {4}, {4, 6}, {4, 5}} {
 			header := ir.Header{ID: ir.MessageID{Stream: stream, Sequence: uint64(ir.KindAcknowledge - kind)}, ChannelSequence: uint64(kind), Deadline: ir.Never}
 			packet := ir.RawPacket{Header: header.Append(nil), Payload: acknowledgement, Attempt: ir.Attempt{Number: 1, Kind: kind, Path: path}}
 			fuzz.Add((&ir.RawBundle{Packets: []ir.RawPacket{packet, packet}}).Encode())
+			if kind == ir.KindAcknowledge {
+				packet.Payload = ir.EncodeAcknowledgement([]ir.OutcomeGroup{{Commitment: ir.Hash{1}, Ranges: executed}})
+				fuzz.Add((&ir.RawBundle{Packets: []ir.RawPacket{packet, packet}}).Encode())
+			}
 		}
 	}
 	id := ir.MessageID{Stream: ir.Stream{Source: beta, Destination: hub, Application: "script"}, Sequence: 1}

@@ -19,6 +19,10 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	p, incarnation := g.loadProducer(key, transaction), uint64(0)
 	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
+	if limit := g.state.Restore.Time.Add(ir.DefaultValidity); isFirst && transaction.ValidUntil <= limit {
+		return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
+			"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
+	}
 	if isFirst || isRepeat || incarnation == uint64(g.ledger.Incarnation) {
 		return nil
 	}
@@ -36,6 +40,19 @@ func (g *Gateway) deleteProducerIncarnation(key []byte) {
 	if g.ledger.Incarnation > 0 {
 		g.store.Delete(addPrefix(prefixProducerIncarnation, key))
 	}
+}
+
+// checkAttemptIncarnation refuses a verified attempt that source made before it was restored. The source
+// repeats the messages that it kept. A lost one must not execute after its sender has found no outcome and
+// sent it again, nor after a later message of its ordered channel.
+func (g *Gateway) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID) *ir.Error {
+	record, incarnation := g.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
+	if incarnation >= record.Incarnation {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack,
+		"the attempt is from incarnation %d of %s, which was restored and resends the messages that it has kept",
+		incarnation, record.Name)
 }
 
 // restrictCallback returns the context for the outcome callback of the message with sequence.

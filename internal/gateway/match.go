@@ -16,11 +16,18 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
 	}
-	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > stream.messages.Next() }
+	next := g.ledger.Incarnation.GetOffset() + 1
+	if stream != nil {
+		next = stream.messages.Next()
+	}
+	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > next }
 	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }
-	if stream == nil || slices.ContainsFunc(groups, hasUnsaved) {
+	if stream == nil && next == 1 || slices.ContainsFunc(groups, hasUnsaved) {
 		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
 			g.ledger.Name)
+	}
+	if stream == nil {
+		return nil, nil // only lost blocks had the stream
 	}
 	if g.hasRulesV1() {
 		return groups[0].Ranges, nil

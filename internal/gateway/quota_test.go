@@ -6,9 +6,27 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge"
+	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+func TestChannelOfRulesVersion1BeyondTheLimitFailsAndOthersContinue(t *testing.T) {
+	f := newSeededFixture(t, 1)
+	f.alpha.HasRulesV1, f.hub.HasRulesV1, f.beta.IsDown = true, true, true
+	executed := append(f.alpha.Send(2, newOrderedSend("first")), f.alpha.Send(2, newOrderedSend("second"))...)
+	refused := f.alpha.Send(1, newOrderedSend("third"))
+	executed = slices.Concat(executed, f.alpha.Send(1, newOrderedSend("first")), f.alpha.Send(1, newSend(beta)),
+		f.hub.Send(1, newOrderedSend("third")))
+	gateway.SetMaxChannelsV1(t, 2)
+	f.alpha.HasRulesV1, f.hub.HasRulesV1, f.beta.IsDown = false, false, false
+	f.Finish(ir.Minute) // The audit requires the same verdicts at the sources.
+	for _, id := range executed {
+		expectEqual(t, "the verdict", f.getVerdict(id), ir.VerdictExecuted)
+	}
+	expectEqual(t, "the third channel's verdict", f.getVerdict(refused[0]), ir.VerdictPolicyRefused)
+	expectEqual(t, "the refusal count", f.countRefusals(beta, ir.CodeBacklogFull), 1)
+}
 
 func TestFullResultQuotaDelaysMessagesAndLosesNone(t *testing.T) {
 	for name, send := range map[string]*ir.Send{"unordered": newSend(beta), "ordered": newOrderedSend("c")} {

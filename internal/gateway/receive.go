@@ -108,7 +108,9 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	if attempt.Kind == ir.KindAcknowledge {
 		return g.receiveAcknowledgement(packet, header)
 	}
-	if err := cmp.Or(g.checkSourceRestored(header.ID.Source), g.checkStreamLimits(header.ID)); err != nil {
+	source := header.ID.Source
+	err := cmp.Or(g.checkSourceRestored(source), g.checkAttemptIncarnation(packet, source))
+	if err = cmp.Or(err, g.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
 	stream := g.openInStream(header.ID.Stream)

@@ -23,13 +23,18 @@ func TestUnacceptedProfileNeitherExecutesNorFails(t *testing.T) {
 	inject(beta, 1, ir.Header{ID: id, Deadline: ir.Never}, nil, ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: path})
 	inject(beta, 2, ir.Header{ID: id, Deadline: ir.Never}, nil, ir.Attempt{Number: 2, Kind: ir.KindCancel, Path: path})
 	inject(beta, 3, ir.Header{ID: id, Deadline: 1}, nil, ir.Attempt{Number: 3, Kind: ir.KindDeliver, Path: path})
-	inject(alpha, 1, ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: beta, Destination: alpha, Application: "script"}}},
-		ir.EncodeAcknowledgementV1([]ir.OutcomeRange{{First: 1, Count: 1,
-			Outcome: ir.Outcome{Verdict: ir.VerdictExpired}}}),
-		ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path.Reverse()})
+	expired := []ir.OutcomeRange{{First: 1, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictExpired}}}
+	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{Source: beta, Destination: alpha, Application: "script"}}}
+	// These would make the message expired, conflicting and unknown.
+	for index, commitment := range []ir.Hash{f.getSourceStatus(id).Digest, {1}, {}} {
+		payload := ir.EncodeAcknowledgement([]ir.OutcomeGroup{{Commitment: commitment, Ranges: expired}})
+		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path.Reverse()}
+		inject(alpha, uint64(index+1), header, payload, attempt)
+	}
 	f.Run(ir.Second)
 	expectEqual(t, "the destination's refusal count", f.countRefusals(beta, ir.CodePolicyViolation), 3)
-	expectEqual(t, "the source's refusal count", f.countRefusals(alpha, ir.CodePolicyViolation), 1)
+	expectEqual(t, "the source's refusal count", f.countRefusals(alpha, ir.CodePolicyViolation), 3)
+	expectEqual(t, "NeedsResolution", f.getSourceStatus(id).NeedsResolution, false)
 	f.GetLedger("bypass").IsDown = false
 	f.Finish(ir.Minute)
 	f.expectVerdict(ir.VerdictExecuted, id)

@@ -55,7 +55,11 @@ func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *
 	header := message.decodeHeader()
 	stream.Resolved.Add(message.sequence)
 	g.emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
+	// The callback cannot be repeated, so earlier operations of the transaction must not reduce its budget.
+	transactionLimit := g.work.transactionLimit
+	g.work.transactionLimit = g.work.getUsed() + maxHandlerWork
 	g.finishMessage(stream, group, message, &header, resolve.Outcome)
+	g.work.transactionLimit = transactionLimit
 	g.releaseSettled(stream)
 	return nil
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -62,6 +64,11 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	}
 	status.RetainedDigest, _ = stream.Digests.get(id.Sequence)
 	status.IsUnbound = stream.Unbound.Contains(id.Sequence)
+	isLost := func(lost inspect.SequenceRange) bool {
+		return lost.Stream == id.Stream && lost.First <= id.Sequence && id.Sequence <= lost.Last
+	}
+	status.IsSkipped = status.Outcome.Verdict == ir.VerdictUnknown &&
+		!slices.ContainsFunc(g.state.Restore.UnknownRanges, isLost)
 	var historyIndex uint64
 	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
 		candidate.History = g.LocateLog(inspect.LogHistory, historyIndex-1, 0)

@@ -163,7 +163,10 @@ func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Er
 	g.block.batch.AddPacket(packet)
 	g.block.batch.Verify()
 	_, err := g.block.batch.CheckChain(packet, g.config.Ledger)
-	return cmp.Or(err, g.checkSourceRestored(header.ID.Source))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(g.checkSourceRestored(header.ID.Source), g.checkAttemptIncarnation(packet, header.ID.Source))
 }
 
 // resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.

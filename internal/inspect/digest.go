@@ -20,6 +20,7 @@ func (s *DestinationStatus) Match(digest ir.Hash) DestinationStatus {
 	own, isAny := s.GetDigest(), digest == ir.Hash{}
 	other := DestinationStatus{HighestDecided: s.HighestDecided}
 	switch {
+	case s.IsSkipped:
 	case own == ir.Hash{} && s.Outcome.Verdict != 0 && (!isAny || !s.IsUnbound):
 		other.Outcome.Verdict = ir.VerdictUnknown
 	case isAny || own == digest:

@@ -150,6 +150,9 @@ type DestinationStatus struct {
 	RetainedDigest ir.Hash
 	// IsUnbound marks a decision under rules version 1, which has no RetainedDigest.
 	IsUnbound bool
+	// IsSkipped marks an ir.VerdictUnknown that only closes a sequence which the source skipped or lost.
+	// No message with that ID has executed.
+	IsSkipped bool
 	// HighestDecided is the highest sequence of the stream that has a verdict.
 	HighestDecided uint64
 	// Packet led to the decision or waits for a predecessor. It is nil after pruning.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/forge"
@@ -65,7 +66,8 @@ ledgers: [{name: alpha, replicas: 5, finality_delay_ms: 200}, {name: beta, repli
 links: [{between: [alpha, beta], protocol: ` + protocol + `}]`))
 	n.requireNoError(err)
 	n.Network, err = virtualnet.New(description, virtualnet.Options{
-		Seed: 1, Applications: []app.Application{chainApplication{}}, ChallengeWindow: 2 * ir.Second,
+		Seed: 1, ChallengeWindow: 2 * ir.Second,
+		Applications:     []app.Application{chainApplication{}, lending.Application{}},
 		ConfigureReplica: func(_ string, config *ledger.Config) { config.ForceRecovery = n.isForced },
 	})
 	n.requireNoError(err)
@@ -354,6 +356,7 @@ func TestRestoreSignedBeforeTheStartPrecedesEverySend(t *testing.T) {
 	}
 	n.signRestore(beta)
 	n.restartFrom(disks)
+	n.waitForLeader(alpha)
 	if id := n.saveMessage(alpha, "outbound"); id.Sequence != ir.IncarnationSpan+1 {
 		t.Errorf("the first sequence after the start is %d, expected one of incarnation 1", id.Sequence)
 	}

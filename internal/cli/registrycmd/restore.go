@@ -67,6 +67,10 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		if pending := overview.Restore.GetPendingSources(); len(pending) > 0 {
 			c.Logf("The streams from %s are not known yet.", strings.Join(pending, ", "))
 		}
+		if overview.Restore.GetIncarnation() > 0 {
+			c.Logf("A stream out of %s without a row had no message in the backup; "+
+				"lost blocks may have saved its sequences from 1 on.", overview.Ledger)
+		}
 		var rows []lossRow
 		for _, lost := range overview.Restore.GetUnknownRanges() {
 			row := lossRow{

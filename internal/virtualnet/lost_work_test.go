@@ -1,0 +1,93 @@
+package virtualnet_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/lending"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// An operator who finds no outcome of a lost message sends it again, so it must not execute afterwards.
+func TestLostMessageDoesNotExecuteAfterTheRestore(t *testing.T) {
+	n := startPair(t, "light_client")
+	kept := n.saveMessage(alpha, "deferred")
+	disks := n.backUpAlpha()
+	lost := n.saveMessage(alpha, "deferred")
+	n.World.RunFor(time.Second)
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.waitUntil("beta has the revision", func() bool { return n.getOverview(beta).Revision == 1 })
+	if count := n.getOverview(beta).Totals.Executed; count != 0 {
+		t.Fatalf("beta has executed %d messages before the deferral ended", count)
+	}
+	n.waitForExecution(kept)
+	n.World.RunFor(time.Minute)
+	n.waitForExecution(n.saveMessage(alpha, "deferred"))
+	if count := n.getOverview(beta).Totals.Executed; count != 2 {
+		t.Errorf("beta has executed %d messages, expected the kept one and the repeat of the lost one", count)
+	}
+	status := n.GetGateway(beta).GetDestinationStatus(lost)
+	if verdict := status.Match(ir.Hash{}).Outcome.Verdict; verdict != 0 {
+		t.Errorf("beta reports %s for the lost message, expected no outcome", verdict)
+	}
+}
+
+func TestFirstTransactionOfALostProducerDoesNotRunAgain(t *testing.T) {
+	n := startPair(t, "light_client")
+	disks := n.backUpAlpha()
+	unanswered := n.signSend(alpha, "lost")
+	n.requireCode("", alpha, unanswered)
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.requireCode(ir.CodeRolledBack, alpha, unanswered)
+	n.saveMessage(alpha, "signed after the restore")
+}
+
+func (n *pair) callLending(id ir.LedgerID, request lending.Request) []ir.MessageID {
+	n.t.Helper()
+	call := &ir.Call{Application: lending.Name, Input: app.EncodeJSON(request)}
+	response := n.submitTransaction(id, n.SignOperations(id, call))
+	if response.Err != nil || response.Results[0].Err != nil {
+		n.t.Fatalf("the call %+v has the response %+v", request, response)
+	}
+	return response.Results[0].Sent
+}
+
+func TestReleaseOfALostLoanLeavesANewPositionWithItsName(t *testing.T) {
+	n := startPair(t, "optimistic")
+	n.callLending(alpha, lending.Request{Method: "mint", Account: topology.AdministratorClient, Amount: 5000})
+	n.callLending(beta, lending.Request{Method: "fund", Amount: 5000})
+	n.callLending(beta, lending.Request{Method: "set_price", Ledger: "alpha", Price: lending.PriceScale})
+	disks := n.backUpAlpha()
+	borrow := lending.Request{Method: "borrow", Ledger: "beta", Amount: 100, Collateral: 150}
+	n.waitForExecution(n.callLending(alpha, borrow)[0])
+	n.restartFrom(disks)
+	n.restoreAlpha()
+
+	borrow.Amount, borrow.Collateral = 3000, 4500
+	n.callLending(alpha, borrow)
+	n.callLending(beta, lending.Request{Method: "repay", Loan: "alpha/1"})
+	n.World.RunFor(time.Minute)
+	query := app.EncodeJSON(lending.Request{Method: "position", Loan: "alpha/1"})
+	encoded, refusal := n.GetGateway(alpha).QueryApplication(lending.Name, query)
+	position, err := app.DecodeJSON[lending.Position](encoded)
+	if refusal != nil || err != nil || position.State != lending.PositionRefunded {
+		t.Errorf("the position is %+v (%v, %v), expected a refund: its loan was never granted", position, refusal, err)
+	}
+}
+
+func TestAcknowledgementOfALostStreamIsNoForgery(t *testing.T) {
+	n := startPair(t, "optimistic")
+	disks := n.backUpAlpha()
+	n.saveMessage(alpha, "lost")
+	n.waitUntil("the message executes", func() bool { return n.getOverview(beta).Totals.Executed == 1 })
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	n.World.RunFor(20 * time.Second)
+	if overview := n.getOverview(alpha); overview.Inbound[0].Packets != 1 || len(overview.Refusals) > 0 {
+		t.Errorf("alpha has %+v and the refusals %v, expected 1 packet and none", overview.Inbound, overview.Refusals)
+	}
+}
