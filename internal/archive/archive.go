@@ -81,7 +81,12 @@ func (a *Archive) saveRevisions(current *registry.Registry) error {
 
 func getLedgersDirectory(directory string) string { return filepath.Join(directory, "ledgers") }
 
-// getLedgerDirectory includes the ID, because names may differ only in letter case.
-func getLedgerDirectory(directory string, ledger *registry.Ledger) string {
-	return filepath.Join(getLedgersDirectory(directory), fmt.Sprintf("%d-%s", ledger.ID, ledger.Name))
+// getLedgerDirectory includes the ID, because names may differ only in letter case. A restored ledger reuses
+// the indices of its lost records, so each later incarnation has a subdirectory.
+func getLedgerDirectory(directory string, ledger *registry.Ledger, incarnation ir.Incarnation) string {
+	directory = filepath.Join(getLedgersDirectory(directory), fmt.Sprintf("%d-%s", ledger.ID, ledger.Name))
+	if incarnation == 0 {
+		return directory
+	}
+	return filepath.Join(directory, fmt.Sprint("incarnation-", incarnation))
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,9 @@ const (
 // errComplete ends the stream of a run without Follow.
 var errComplete = errors.New("every record is fetched")
 
+// transientCodes are the errors that a run with Follow outlasts.
+var transientCodes = []ir.Code{ir.CodeUnavailable, ir.CodeOverloaded, ir.CodeRateLimited, ir.CodeRolledBack}
+
 // copier archives one ledger.
 type copier struct {
 	Options
@@ -38,6 +42,8 @@ type copier struct {
 	signatures *signature.Verifier
 	writer     *writer
 	result     Result
+	// incarnation is that of writer's directory.
+	incarnation ir.Incarnation
 
 	registryMutex sync.Mutex
 	registry      *registry.Registry
@@ -59,7 +65,10 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 	}()
 	for {
-		err := c.copyRecords(ctx)
+		incarnation, err := c.readIncarnation(ctx)
+		if err == nil {
+			err = c.copyRecords(ctx, incarnation)
+		}
 		switch code := ir.GetCode(err); {
 		case ctx.Err() != nil && c.Follow:
 			return nil
@@ -67,17 +76,47 @@ func (c *copier) run(ctx context.Context) (err error) {
 			return err
 		case code == ir.CodePruned:
 			continue // The next round reports the gap.
-		case !c.Follow || code != ir.CodeUnavailable && code != ir.CodeOverloaded && code != ir.CodeRateLimited && !errors.Is(err, client.ErrUnknownFate):
+		case !c.Follow:
 			return err
+		case !slices.Contains(transientCodes, code) && !errors.Is(err, client.ErrUnknownFate):
+			// A restore during the copy can make the cursor or a certificate invalid.
+			if current, readErr := c.readIncarnation(ctx); readErr != nil || current == incarnation {
+				return err
+			}
 		}
 		c.warn("retrying: %v", err)
 		timeutil.Sleep(ctx, retryInterval)
 	}
 }
 
+func (c *copier) readIncarnation(ctx context.Context) (ir.Incarnation, error) {
+	overview, err := c.Client.GetOverview(ctx, c.ledger.Name)
+	return ir.Incarnation(overview.GetRestore().GetIncarnation()), err
+}
+
+// selectIncarnation closes the writer if the ledger was restored, and saves the revision that tells
+// a reader of the new directory.
+func (c *copier) selectIncarnation(ctx context.Context, current ir.Incarnation) error {
+	known := c.Client.Registry()
+	if known.GetLedger(c.ledger.ID).Incarnation < current {
+		known = c.Client.RefreshRegistry(ctx, c.ledger.ID)
+	}
+	if expected := known.GetLedger(c.ledger.ID).Incarnation; current != expected {
+		return ir.Errorf(ir.CodeRolledBack, "the ledger runs incarnation %d, expected %d", current, expected)
+	}
+	if current != c.incarnation && c.writer != nil {
+		if err := c.writer.sealSegment(); err != nil {
+			return err
+		}
+		c.writer = nil
+	}
+	c.incarnation = current
+	return c.archive.saveRevisions(known)
+}
+
 // resumeWriter makes the writer's next record one that the ledger retains or will have.
 func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
-	directory := getLedgerDirectory(string(c.archive.directory), c.ledger)
+	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
 	if c.writer == nil {
 		if err := atomicfile.CreateDirectory(directory); err != nil {
 			return err
@@ -88,8 +127,11 @@ func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
 	}
 	switch next := c.writer.nextIndex; {
 	case next > bounds.Next:
-		return ir.Errorf(ir.CodeInvalidArgument, "%s has records up to %d, but the ledger's last is %d: the ledger has lost history; keep this archive and start another",
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"%s has records up to %d, but the ledger's last is %d: it has lost history; run `hopgate ledger restore`",
 			directory, next-1, bounds.Next-1)
+	case next == 1 && next < bounds.First && c.hasEarlierRecord(bounds.First-1):
+		return c.writer.skipTo(bounds.First)
 	case next < bounds.First:
 		c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs", next, bounds.First-1)
 		c.result.Gaps = append(c.result.Gaps, Gap{First: next, Last: bounds.First - 1})
@@ -98,9 +140,27 @@ func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
 	return nil
 }
 
+// hasEarlierRecord reports whether the directory of an earlier incarnation reaches the record at index.
+func (c *copier) hasEarlierRecord(index uint64) bool {
+	for incarnation := range c.incarnation {
+		segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
+		if err != nil || len(segments) == 0 {
+			continue
+		}
+		last := segments[len(segments)-1]
+		if scan, err := last.scanRecords(); err == nil && last.getNextIndex(scan.entries) > index {
+			return true
+		}
+	}
+	return false
+}
+
 // copyRecords fetches, writes and commits concurrently, until an error or, without Follow, the
 // record that is the last at its start.
-func (c *copier) copyRecords(ctx context.Context) error {
+func (c *copier) copyRecords(ctx context.Context, incarnation ir.Incarnation) error {
+	if err := c.selectIncarnation(ctx, incarnation); err != nil {
+		return err
+	}
 	bounds, err := c.Client.GetLogBounds(ctx, c.ledger.Name, client.LogHistory)
 	if err != nil {
 		return err
@@ -206,6 +266,13 @@ func (c *copier) writeRecord(certify pendingRecord) error {
 	next, err := certify()
 	if err != nil {
 		return err
+	}
+	checkpoint, err := ir.DecodeHistoryCheckpoint(next.history)
+	if err != nil {
+		return err
+	}
+	if checkpoint.GetIncarnation() > c.incarnation {
+		return ir.Errorf(ir.CodeRolledBack, "history record %d follows a restore", next.index)
 	}
 	if err := c.writer.appendRecord(next); err != nil {
 		return err

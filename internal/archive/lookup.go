@@ -38,7 +38,7 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	if destination == nil {
 		return nil, ir.Errorf(ir.CodeUnknownLedger, "the archive's registry lacks the destination of %s", name)
 	}
-	found, defects, err := findRecord(getLedgerDirectory(r.directory, destination), id)
+	found, defects, err := r.findFirstRecord(destination, id)
 	switch {
 	case err != nil:
 		return nil, err
@@ -71,6 +71,24 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 		return nil, fmt.Errorf("record %d of ledger %s gives an invalid proof: %w", found.index, destination.Name, err)
 	}
 	return proof, nil
+}
+
+// findFirstRecord is findRecord over the directories of all of the ledger's incarnations, oldest first.
+func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*record, []string, error) {
+	var allDefects []string
+	for incarnation := range ledger.Incarnation + 1 {
+		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), id)
+		if found != nil || err != nil {
+			return found, nil, err
+		}
+		for _, defect := range defects {
+			if incarnation > 0 {
+				defect += fmt.Sprint(" in the directory of incarnation ", incarnation)
+			}
+			allDefects = append(allDefects, defect)
+		}
+	}
+	return nil, allDefects, nil
 }
 
 // findRecord returns the record in directory that holds id. If there is none, it describes the
