@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks outcome.pml with Spin, and requires a counterexample from its unsafe variant.
+# Checks outcome.pml and binding.pml with Spin, and requires a counterexample from each unsafe variant.
 set -eu
 model=$(cd "$(dirname "$0")" && pwd)/outcome.pml
 work_directory=$(mktemp -d)
@@ -23,3 +23,9 @@ check_property DESTINATION_DECIDES safety 0
 check_property DESTINATION_DECIDES authority 0
 check_property DESTINATION_DECIDES liveness 0
 check_property SOURCE_FAILS safety 1
+
+model=$(dirname "$model")/binding.pml
+check_property ALL_RULES safety 0
+for variant in NO_DIGESTS PRUNED_CONFLICTS NO_STREAM_ENDS LOST_ATTEMPTS; do
+	check_property "$variant" safety 1
+done
