@@ -63,6 +63,17 @@ func (c *Client) readSource(ctx context.Context, query messageQuery) (*hopgatev1
 		return nil, ir.Errorf(ir.CodePruned,
 			"the source has pruned the digest of %s, and the destination does not confirm it; ask by ID, or an archive",
 			query.text)
+	case source.Digest == "" && query.digest != "":
+		// Only a rollback gives the ID to another message of the source, and a detected one ends in a restore.
+		isAmbiguous, err := c.precedesRestore(ctx, query.id)
+		if isAmbiguous {
+			err = ir.Errorf(ir.CodeOutcomeUnknown, "the source was restored and has pruned the digest of %s, "+
+				"so its verdict may be that of another message; ask an archive", query.text)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return source, nil
 	case source.Digest != "" && query.digest != "" && source.Digest != query.digest:
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "the source's message %s has the digest %s, expected %s",
 			query.text, source.Digest, query.digest)

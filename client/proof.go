@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -10,6 +11,8 @@ import (
 // GetProof returns the proof of the outcome of the message that GetStatus describes, or
 // ir.CodeUnknownMessage while there is no outcome. The proof is the destination's, or the source's once
 // the destination has pruned the message's digest. GetProof does not verify it.
+//
+// If the status has only Status.Unconfirmed, the proof is of that decision, and names its digest.
 func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
 	return c.GetProofByDigest(ctx, id, ir.Hash{})
 }
@@ -26,6 +29,9 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 		}
 	}
 	source, err := c.readSource(ctx, query)
+	if err != nil && query.digest == "" {
+		return c.readProofWithoutSource(ctx, query, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +44,19 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 		}
 	}
 	return c.readProof(ctx, id.Source, query)
+}
+
+// readProofWithoutSource returns the destination's proof under the ID if the source does not answer or
+// has lost the message, and otherwise sourceErr.
+func (c *Client) readProofWithoutSource(ctx context.Context, query messageQuery, sourceErr error) (*ir.Proof, error) {
+	if ir.GetCode(sourceErr) == ir.CodeUnknownMessage {
+		if isLost, err := c.precedesRestore(ctx, query.id); !isLost {
+			return nil, cmp.Or(err, sourceErr)
+		}
+	} else if !isUnreachable(sourceErr) {
+		return nil, sourceErr
+	}
+	return c.readProof(ctx, query.id.Destination, query)
 }
 
 func (c *Client) readProof(ctx context.Context, ledger ir.LedgerID, query messageQuery) (*ir.Proof, error) {

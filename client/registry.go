@@ -41,9 +41,14 @@ func (c *Client) RefreshRegistry(ctx context.Context, preferred ...ir.LedgerID) 
 // fetchRevisions applies the revisions that ledger has and the client lacks, as far as it can get
 // and verify them.
 func (c *Client) fetchRevisions(ctx context.Context, ledger ir.LedgerID) {
-	_ = c.applyRevisionPages(func(request *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
-		return read(ctx, c, ledger, service.ListRevisions, request)
-	}) // After an error the client keeps its registry.
+	_ = c.readRevisions(ctx, ledger) // After an error the client keeps its registry.
+}
+
+// readRevisions is fetchRevisions with its error.
+func (c *Client) readRevisions(ctx context.Context, ledger ir.LedgerID) error {
+	return c.applyRevisionPages(func(page *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
+		return read(ctx, c, ledger, service.ListRevisions, page)
+	})
 }
 
 func (c *Client) applyRevisionPages(fetchPage func(*hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error)) error {

@@ -37,8 +37,8 @@ func isUnreachable(err error) bool {
 // decision for that message's digest, or the source's settlement.
 //
 // It fails with ir.CodeUnknownMessage for an unsaved ID, and with ir.CodeUnavailable if the source does
-// not answer, unless the destination has the message that this Client saved. While the destination does not
-// answer, it returns a verdict that this Client has recently returned, or else a status with OutcomeUnknown.
+// not answer and the destination has no decision. While a ledger that it needs does not answer, it returns
+// a verdict that this Client has recently returned, or else a status with OutcomeUnknown.
 func (c *Client) GetStatus(ctx context.Context, id ir.MessageID) (*Status, error) {
 	return c.GetStatusByDigest(ctx, id, ir.Hash{})
 }
@@ -98,6 +98,12 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		return convertDecision(text, destination), nil
 	}
 	sourceErr := <-sourceDone
+	if sourceErr != nil {
+		status, err := c.describeWithoutSource(ctx, query, destination, sourceErr, destinationErr)
+		if status != nil || err != nil {
+			return status, err
+		}
+	}
 	for _, err := range []error{sourceErr, destinationErr} {
 		if err != nil && !isUnreachable(err) {
 			return nil, err

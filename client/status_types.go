@@ -76,9 +76,11 @@ type Attempt struct {
 type Status struct {
 	ID    string `json:"id"`
 	State State  `json:"status"`
-	// OutcomeUnknown marks a pending status that the destination has not confirmed: the source has
-	// learned no outcome, but the destination may have decided one.
+	// OutcomeUnknown marks a pending status that one end has not confirmed: the destination may have
+	// decided the message.
 	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
+	// Unconfirmed is set with OutcomeUnknown if the source does not answer, or has lost the message.
+	Unconfirmed *UnconfirmedOutcome `json:"unconfirmed,omitempty"`
 	// Reason says why the message waits or failed, or gives the application's error. For a failed
 	// message it is the verdict.
 	Reason string `json:"reason"`

@@ -135,6 +135,11 @@ func TestSourceProvesAnOutcomeAfterItsDigestIsPruned(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: bindingTopology})
 	first := testnet.RunJSON[client.Status](network, "send", "--from", "a", "--to", "b", "--payload", "x", "--wait")[0]
+	sender, err := client.Open(string(network.Directory), client.Options{})
+	requireNoError(t, err)
+	defer sender.Close()
+	sent, err := sender.Send(t.Context(), "a", client.Message{Destination: "b"})
+	requireNoError(t, err)
 	lines := strings.Repeat(`{"source":"a","destination":"b","payload":"x"}`+"\n", 18_000)
 	network.MustRun("send", "--batch", testnet.WriteFile(t, "messages.jsonl", lines))
 	testnet.WaitUntil(t, "both ledgers have pruned the first digest", func() bool {
@@ -145,6 +150,14 @@ func TestSourceProvesAnOutcomeAfterItsDigestIsPruned(t *testing.T) {
 	expectProvenVerdict(t, network, first.ID, `"executed"`, `"by_source":true`)
 	retained := testnet.RunJSON[client.Status](network, "status", "a/b/inbox/9000")[0]
 	expectProvenVerdict(t, network, retained.ID, `"executed"`, `"kind":"status"`, `"digest":"`+retained.Digest+`"`)
+
+	if status, err := sender.GetStatus(t.Context(), sent); err != nil || status.State != client.StateExecuted {
+		t.Errorf("the sender's status is %+v with the error %v, expected the source's verdict", status, err)
+	}
+	network.MustRun("ledger", "restore", "a") // The source may now have given the ID to two messages.
+	if status, err := sender.GetStatus(t.Context(), sent); ir.GetCode(err) != ir.CodeOutcomeUnknown {
+		t.Errorf("the sender's status is %+v with the error %v, expected outcome_unknown", status, err)
+	}
 }
 
 // copyReplicaData replaces the directory getTarget of each replica of a by its directory getSource.
@@ -193,8 +206,11 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	}
 
 	network.MustRun("down", "a")
-	expectCommandResult(t, network, "status "+lost.ID, 1, "unavailable", lost.Digest)
-	expectCommandResult(t, network, "proof "+lost.ID, 1, "unavailable")
+	expectCommandResult(t, network, "--json status "+lost.ID, 0, `"status":"pending","outcome_unknown":true`,
+		`"unconfirmed":{"verdict":"executed","digest":"`+lost.Digest+`"}`)
+	verify := "verify " + testnet.WriteFile(t, "proof.json", network.MustRun("proof", lost.ID)) + " --digest "
+	expectCommandResult(t, network, verify+lost.Digest, 0, "executed")
+	expectCommandResult(t, network, verify+reused.Digest, 1, reused.Digest)
 	expectCommandResult(t, network, "status "+lost.ID+" --digest "+lost.Digest, 0, "executed")
 	expectCommandResult(t, network, "status "+lost.ID+" --digest "+reused.Digest, 0, "id_conflict")
 	expectCommandResult(t, network, "proof "+lost.ID+" --digest "+reused.Digest, 0, "id_conflict")

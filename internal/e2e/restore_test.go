@@ -39,6 +39,8 @@ type restoreNetwork struct {
 	*testnet.Network
 	t      *testing.T
 	client *client.Client
+	// archiveDirectory is set by startArchiver.
+	archiveDirectory string
 
 	executed map[string]execution
 
@@ -135,6 +137,7 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 	n.KillProcesses(replicas[len(restored):]...)
 	n.MustRun("client", "add", "lost-revision")
 	lost = n.waitForTraffic()
+	n.waitForArchivedProof(lost)
 	n.waitForTraffic()
 	n.readExecutions()
 	n.KillProcesses(restored...)
@@ -170,6 +173,43 @@ func (n *restoreNetwork) requireReportedLoss(ledger string, lost ir.MessageID) {
 	}
 }
 
+// checkRepeatableIDs asks as an operator without digests, who sends each unknown_message again.
+func (n *restoreNetwork) checkRepeatableIDs() {
+	n.t.Helper()
+	operator, err := client.Open(string(n.Directory), client.Options{})
+	n.requireNoError(err)
+	defer operator.Close()
+	for id := range n.saved {
+		if _, hasExecuted := n.executed[n.client.FormatMessageID(id)]; !hasExecuted {
+			continue
+		}
+		if _, err := operator.GetStatus(n.t.Context(), id); ir.GetCode(err) == ir.CodeUnknownMessage {
+			n.t.Fatalf("sequence %d has executed, and its status is %v", id.Sequence, err)
+		}
+	}
+}
+
+// startArchiver runs `archive --follow` until the test ends.
+func (n *restoreNetwork) startArchiver() {
+	n.archiveDirectory = n.t.TempDir()
+	archiver := n.NewCommand(n.t.Context(), "archive", "--follow", "--output", n.archiveDirectory)
+	n.requireNoError(archiver.Start())
+	n.t.Cleanup(func() { _ = archiver.Wait() }) // The end of the context has killed it.
+}
+
+// waitForArchivedProof requires the archive to prove the message that the client sent as id, and no other.
+func (n *restoreNetwork) waitForArchivedProof(id ir.MessageID) {
+	n.t.Helper()
+	text, digest := n.client.FormatMessageID(id), n.client.GetSentDigest(id).String()
+	testnet.WaitUntil(n.t, "the archive has "+text, func() bool {
+		return n.Run("proof", text, "--archive", n.archiveDirectory, "--digest", digest).ExitCode == 0
+	})
+	other := n.Run("proof", text, "--archive", n.archiveDirectory, "--digest", ir.Hash{1}.String())
+	if other.ExitCode != 1 || !strings.Contains(other.Stderr, digest) {
+		n.t.Errorf("the proof for another digest gave %+v, expected exit status 1 and the archived digest", other)
+	}
+}
+
 // checkOutcomes requires that no payload ran twice, and that a message that did not run is not reported as executed.
 func (n *restoreNetwork) checkOutcomes() {
 	n.t.Helper()
@@ -185,6 +225,7 @@ func (n *restoreNetwork) checkOutcomes() {
 			n.t.Fatalf("sequence %d with %q is reported as executed, and %q ran", id.Sequence, n.saved[id], ran)
 		}
 	}
+	n.checkRepeatableIDs()
 	idsByPayload := map[string]string{}
 	for id, ran := range n.executed {
 		if other, isRepeated := idsByPayload[ran.payload]; isRepeated {
@@ -215,6 +256,7 @@ func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
 			n.client, err = client.Open(string(n.Directory), client.Options{RequestTimeout: time.Minute})
 			n.requireNoError(err)
 			t.Cleanup(n.client.Close)
+			n.startArchiver()
 			stopLoad := n.startLoad()
 			kept := n.waitForTraffic()
 			replicas := n.LoadRegistry().GetKeySet(n.LoadRegistry().GetLedgerByName(test.ledger).Validators).Members
@@ -224,7 +266,9 @@ func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
 			n.MustRun("ledger", "restore", test.ledger)
 			for _, id := range []ir.MessageID{kept, n.waitForTraffic()} {
 				n.MustRun("verify", testnet.WriteFile(t, "proof.json", n.MustRun("proof", n.client.FormatMessageID(id))))
+				n.waitForArchivedProof(id)
 			}
+			n.waitForArchivedProof(lost)
 			stopLoad()
 			n.requireReportedLoss(test.ledger, lost)
 			n.checkOutcomes()

@@ -125,6 +125,10 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 		return false, err
 	}
 	if err == nil {
+		if decision := status.Unconfirmed; decision != nil { // within the fault model it is this message's outcome
+			status.Verdict, status.Digest = decision.Verdict, decision.Digest
+			status.State = client.State(ir.ParseVerdict(decision.Verdict).GetStatus())
+		}
 		answer.State = string(status.State)
 		answer.Verdict = status.Verdict
 		var digest ir.Hash

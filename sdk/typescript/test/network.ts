@@ -83,7 +83,8 @@ test("an outcome is reported only for its own digest, and by ID only while the s
     assert.equal((await reader.waitForOutcome(id)).verdict, "executed");
     assert.equal((await client.getProof(id)).report.digest, digest);
     await runCommand("down", "bypass");
-    await assert.rejects(reader.getStatus(id), { code: "unavailable" });
+    const unconfirmed = await reader.getStatus(id);
+    assert.ok(unconfirmed.state === "pending" && unconfirmed.outcomeUnknown);
     assert.equal((await reader.waitForOutcome(id, { digest })).verdict, "executed");
     assert.equal((await client.getStatus(id)).state, "executed");
     const other = await client.waitForOutcome(id, { digest: otherDigest });

@@ -23,6 +23,7 @@ import {
   type Responses,
 } from "./responses.js";
 import { createProducer, encodeCall, encodeSend, type Message, type Producer, signTransaction } from "./transaction.js";
+import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
@@ -228,7 +229,32 @@ export class Client {
   async #readSource(query: MessageQuery): Promise<Responses["GetSourceStatus"]["status"]> {
     const { status } = await this.#read(parseEnds(query.id).source, "GetSourceStatus", { id: query.id });
     checkSourceDigest(query, status.digest);
+    checkRule(
+      status.digest !== undefined || query.digest === undefined || !(await this.#precedesRestore(query.id)),
+      "outcome_unknown",
+      `the source was restored and has pruned the digest of ${query.id}, so its verdict may be that of another message`,
+    );
     return status;
+  }
+
+  /** Whether `id` is from an earlier incarnation of its source, which must answer. */
+  async #precedesRestore(id: string): Promise<boolean> {
+    const { source } = parseEnds(id);
+    await this.refreshRegistry(source);
+    const offset = BigInt(this.#registry.resolveLedger(source).incarnation) * INCARNATION_SPAN;
+    return BigInt(id.slice(id.lastIndexOf("/") + 1)) <= offset;
+  }
+
+  /** Returns the source's status, or why a source that may have saved the message cannot confirm it. */
+  async #tryReadSource(query: MessageQuery): Promise<Responses["GetSourceStatus"]["status"] | SourceFailure> {
+    try {
+      return await this.#readSource(query);
+    } catch (error) {
+      const isUnknown = error instanceof HopgateError && error.code === "unknown_message";
+      const isLost = isUnknown && (await this.#precedesRestore(query.id));
+      if (!isLost) ignoreOutage(error);
+      return { error, isLost };
+    }
   }
 
   /**
@@ -244,7 +270,8 @@ export class Client {
     const { id } = query;
     const { destination } = parseEnds(id);
     const readArrival = () => this.#read(destination, "GetDestinationStatus", { id, digest: query.digest }).catch(ignoreOutage);
-    let status = query.digest === undefined ? await this.#readSource(query) : undefined;
+    let status = query.digest === undefined ? await this.#tryReadSource(query) : undefined;
+    if (status && "error" in status) return describeWithoutSource(status, await readArrival());
     query.digest ??= status?.digest;
     const arrival = await readArrival();
     // A source that has pruned the digest matched it when it settled.
@@ -252,7 +279,8 @@ export class Client {
     if (isMatched && arrival?.verdict && arrival.verdict !== "outcome_unknown") {
       return convertOutcome(arrival.verdict, arrival.result);
     }
-    status ??= await this.#readSource(query);
+    status ??= await this.#tryReadSource(query);
+    if ("error" in status) return describeWithoutSource(status, arrival);
     const { verdict, expectedBy, noPath, resolved } = status;
     if (verdict) return { ...convertOutcome(verdict), resolved };
     if (status.needsResolution) {
@@ -310,7 +338,8 @@ export class Client {
   /** Returns the destination's proof, or the source's once the destination has pruned the digest. */
   async #readProof(query: MessageQuery): Promise<Responses["GetProof"]> {
     const { source, destination } = parseEnds(query.id);
-    const status = query.digest === undefined ? await this.#readSource(query) : undefined;
+    const status = query.digest === undefined ? await this.#tryReadSource(query) : undefined;
+    if (status && "error" in status) return this.#read(destination, "GetProof", { id: query.id });
     query.digest ??= status?.digest;
     if (query.digest !== undefined || (!status?.resolved && status?.verdict !== "id_conflict")) {
       try {

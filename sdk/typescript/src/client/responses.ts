@@ -46,6 +46,7 @@ export interface Responses {
   FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string };
   GetDestinationStatus: {
     verdict?: Verdict | "outcome_unknown";
+    digest?: string;
     result?: string;
     waitsFor?: string;
     blockerSequence?: string;
@@ -99,8 +100,10 @@ export type Blocker =
 /** A message without a known outcome. */
 export interface Pending {
   state: "pending";
-  /** Set if the destination does not answer: the source has learned no outcome, but the destination may have decided one. */
+  /** Set if one end cannot confirm the status: the destination may have decided the message. */
   outcomeUnknown: boolean;
+  /** The destination's decision under the ID, if the source does not answer or has lost the message. */
+  unconfirmed?: { verdict: Verdict; digest?: string };
   /** Set if the message is overdue, or waits for more than its path's delays. A retry does not clear it. */
   late: boolean;
   blockedBy?: Blocker;
