@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// minHedgeDelay keeps scheduling noise on a fast network from causing hedges.
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 8 * time.Millisecond
 	// One read in hedgePeriod is hedged once the delay has converged.

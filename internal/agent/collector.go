@@ -14,6 +14,7 @@ import (
 
 const (
 	// hedgeDelay is how long the preferred signers have before the others are asked too.
+	// Asking all of them at once would cost more signatures than the threshold needs.
 	hedgeDelay        = 50 * time.Millisecond
 	collectionTimeout = time.Second
 	// verificationPeriod is how long replies are verified after a receiver found an invalid signature.

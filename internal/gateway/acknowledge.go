@@ -9,7 +9,8 @@ import (
 
 const (
 	// acknowledgementInterval is the least time between a stream's acknowledgements. Those of later
-	// attempts follow within timerInterval, because the source waits for them.
+	// attempts follow within timerInterval, because the source waits for them. Each acknowledgement costs
+	// signature checks on its whole path, and a longer interval delays outcome callbacks (journal/scheduling.md).
 	acknowledgementInterval = 2 * ir.Second
 	// maxAcknowledgementSize is the size at which an acknowledgement's payload is split.
 	maxAcknowledgementSize = 256 << 10
@@ -85,6 +86,7 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt)
 }
 
 // getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
+// On a slow path, that saves acknowledgements at a small relative delay.
 func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
 	return acknowledgementInterval * (1 + routing.GetFloor(g.registry, path)/(40*acknowledgementInterval))
 }

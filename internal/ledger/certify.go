@@ -14,6 +14,7 @@ import (
 
 const (
 	// preferredSignerTimeout is the wait for the preferred signers before all members are asked.
+	// Normally only a majority signs, which saves CPU. A slow signer delays one certificate by this much.
 	preferredSignerTimeout = 20 * time.Millisecond
 	signRetryInterval      = 250 * time.Millisecond
 	certifyTimeout         = 2 * time.Second

@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// Bounds of the time from the start of a block's Prepare to its finality.
+	// Bounds of the time from the start of a block's Prepare to its finality. The signature checks must end
+	// within it, and a longer lead lets more blocks share one batch of them (journal/cpu.md).
 	minPrepareLead = 170 * time.Millisecond
 	maxPrepareLead = time.Second
 	// A block is prepared at the first event within prepareSlack of its lead. A timer fires only if
 	// there is none, which saves that wake-up under load.
 	prepareSlack = 60 * time.Millisecond
 	// maxApplyDelay is how long after finality a replica may apply a block that nobody waits for.
+	// The replica then applies the block with its next event, which saves a wake-up.
 	maxApplyDelay = 300 * time.Millisecond
 	// One Prepare takes the committed blocks that follow its first one within these bounds.
 	maxGroupSpan  = 2500 * time.Millisecond

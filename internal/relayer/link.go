@@ -17,6 +17,8 @@ const (
 	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
 	pollThreshold = 48
 
+	// After a refusal a link waits between these bounds: briefly at first, because most refusals are
+	// transient, and longer if they repeat, so that a lasting one costs the receiver little.
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = time.Second
 )

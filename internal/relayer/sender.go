@@ -11,6 +11,7 @@ import (
 
 const (
 	// releaseInterval is the time between the rounds in which a sender's outboxes are released.
+	// A release costs a certificate and a transaction, and only frees disk space, so no message waits for it.
 	releaseInterval = 5 * time.Second
 	// revisionDelay is how long, after its finality delay, a ledger may lack a revision per preceding
 	// relayer before this one submits it. Normally the operator's command submits it first.

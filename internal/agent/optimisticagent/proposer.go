@@ -12,6 +12,7 @@ import (
 
 const (
 	// claimInterval is the least time between two claim transactions on a link.
+	// The checkpoints within it share one signature, and their windows start up to that much later.
 	claimInterval = 60 * time.Millisecond
 	// auditInterval is the time between the queries that confirm a link's claims.
 	auditInterval = 500 * time.Millisecond
