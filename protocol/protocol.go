@@ -62,6 +62,8 @@ type Link struct {
 	Profile *registry.Profile
 	// Now is the block time.
 	Now ir.Time
+	// ClockSteps lets a challenge window exclude the block time that the ledger has skipped.
+	ClockSteps ClockSteps
 	// Store is private to the link. On the leader, CheckDelivery and Query also see the
 	// transactions that are admitted but not final, executed at a time slightly after their admission.
 	Store Store

@@ -2,6 +2,9 @@ package e2e_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -72,4 +75,51 @@ func TestClockStepSurvivesRestartUntilOperatorAcceptsIt(t *testing.T) {
 	if !strings.Contains(result.Stdout, "expired") {
 		t.Errorf("a deadline before the time of beta gave %+v, expected an expiry", result)
 	}
+}
+
+func TestAcceptedClockStepShortensNoWindow(t *testing.T) {
+	t.Parallel()
+	const window = 15 * time.Second
+	network := testnet.Start(t, testnet.Options{
+		Topology: allAgentsTopology, InitFlags: []string{"--challenge-window", window.String()},
+	})
+	network.MustRun("chaos", "clock", "--ledger", "c", "--offset", "2m")
+	testnet.WaitUntil(t, "health reports the offset", func() bool {
+		return strings.Contains(network.Run("health").Stdout, "accept-clock c")
+	})
+	// A relayer that runs during the step has already timed its delivery.
+	relayers := network.LoadRegistry().GetLedgerByName("b").Relayers
+	network.KillProcesses(relayers...)
+	sentAt := time.Now()
+	id := testnet.RunJSON[client.Status](network, "send", "--from", "b", "--to", "c", "--payload", "x")[0].ID
+	time.Sleep(window / 8) // The step should follow the claim, but the check holds wherever it falls.
+	network.MustRun("ledger", "accept-clock", "c", "--offset", "2m")
+	network.MustRun("up")
+	status := testnet.RunJSON[client.Status](network, "status", id, "--wait")[0]
+	if latency := time.Since(sentAt); status.State != client.StateExecuted || latency < window {
+		t.Fatalf("the message is %s within %s, expected executed after at least %s", status.State, latency, window)
+	}
+}
+
+func TestClocksSetWhileLedgerIsDownExpireNoMessage(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux replicas save the ledger's time")
+	}
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: operationPairTopology})
+	testnet.WaitUntil(t, "a replica has saved the time", func() bool {
+		_, err := os.Stat(filepath.Join(network.Directory.GetDataDirectory("beta-r4"), "TIME"))
+		return err == nil
+	})
+	network.MustRun("chaos", "kill", "--ledger", "beta")
+	id := testnet.RunJSON[client.Status](network,
+		"send", "--from", "alpha", "--to", "beta", "--payload", "x", "--timeout", "1h")[0].ID
+	network.MustRun("chaos", "clock", "--ledger", "beta", "--offset", "48h")
+	network.MustRun("up")
+	if state := testnet.RunJSON[client.Status](network, "status", id, "--wait")[0].State; state != client.StateExecuted {
+		t.Fatalf("the message is %s, expected executed", state)
+	}
+	testnet.WaitUntil(t, "health reports the offset", func() bool {
+		return strings.Contains(network.Run("health").Stdout, "accept-clock beta")
+	})
 }

@@ -38,6 +38,9 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	}
 	heightOffset := g.ledger.Incarnation.GetOffset()
 	g.state.Height, g.state.Time = heightOffset+input.Height, input.Time
+	if input.ClockStep > 0 {
+		addClockStep(&g.state.ClockSteps, input, g.registry)
+	}
 	if g.hasRulesV1() && !input.HasRulesV1 {
 		g.migrateState()
 	}

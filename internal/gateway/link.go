@@ -245,7 +245,7 @@ func describeAttempt(packet *ir.Packet) event.Attempt {
 // newLinkState returns the final state of a known link into this ledger, for the current block.
 func (g *Gateway) newLinkState(link ir.LinkID) *protocol.Link {
 	return &protocol.Link{
-		Network: g.network, Profile: g.registry.GetProfile(link), Now: g.state.Time,
+		Network: g.network, Profile: g.registry.GetProfile(link), Now: g.state.Time, ClockSteps: g.state.ClockSteps,
 		Store:  prefixedStore{store: g.store, prefix: appendOrdered([]byte{prefixLinkState}, uint64(link))},
 		Report: func(err *ir.Error) { g.logRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
 		LogClaim: func(checkpoint ir.Checkpoint) {

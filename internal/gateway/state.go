@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 )
 
 // stateVersion is the format version of state and of every key, value and queue record.
@@ -23,6 +24,8 @@ type state struct {
 	Height uint64
 	Time   ir.Time
 	Digest ir.Hash
+
+	ClockSteps protocol.ClockSteps `json:",omitzero"`
 
 	Outbound   []*outboundLink
 	Inbound    []*inboundLink

@@ -33,17 +33,20 @@ func readFormatHeader(reader *wire.Reader) clockCorrections {
 }
 
 // encodeBlock returns the data of a block's log entry. An entry without data is not a block. The
-// height is not stored: it is the number of blocks in the log.
-func encodeBlock(blockTime ir.Time, corrections clockCorrections, transactions [][]byte, transactionBytes int) []byte {
+// height is not stored: it is the number of blocks in the log. A ClockStep of 0 is omitted.
+func encodeBlock(block statemachine.Block, corrections clockCorrections, transactionBytes int) []byte {
 	data := corrections.append(append(make([]byte, 0, transactionBytes+16+8*len(corrections)), formatVersion))
-	data = wire.AppendUint(wire.AppendUint(data, blockTime), len(transactions))
-	for _, transaction := range transactions {
+	data = wire.AppendUint(wire.AppendUint(data, block.Time), len(block.Transactions))
+	for _, transaction := range block.Transactions {
 		data = wire.AppendBytes(data, transaction)
+	}
+	if block.ClockStep > 0 {
+		data = wire.AppendUint(data, block.ClockStep)
 	}
 	return data
 }
 
-// scanBlock checks data and, unless block is nil, stores its time and transactions there.
+// scanBlock checks data and, unless block is nil, stores its contents there.
 func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error) {
 	reader := wire.NewReader(data)
 	corrections := readFormatHeader(reader)
@@ -55,6 +58,11 @@ func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error)
 	for index := range count {
 		if transaction := reader.Blob(); block != nil {
 			block.Transactions[index] = transaction
+		}
+	}
+	if reader.Err() == nil && reader.Remaining() > 0 && data[0] > lastRulesV1Format {
+		if step := ir.Duration(reader.Bounded(uint64(never.Milliseconds()))); block != nil {
+			block.ClockStep = step
 		}
 	}
 	return corrections, reader.Finish()

@@ -45,6 +45,7 @@ type quorumClock struct {
 	// hasUnsavedStep asks for a block, because a restart needs the current corrections to keep the time.
 	hasUnsavedStep bool
 	limit          stepLimit
+	skipped        skippedTime
 	// refusedStep is the distance to the median on a leader that does not follow it, or else 0.
 	refusedStep time.Duration
 	isKnown     bool
@@ -94,6 +95,7 @@ func (c *quorumClock) followLeader(leader *memberClock) {
 			startedAt: reading.elapsed - reading.nextOffsetAge - leader.monotonic.low,
 		},
 		limit:   stepLimit{gain: min(reading.gain, maxClockStep), updatedAt: reading.elapsed - leader.monotonic.low},
+		skipped: reading.skipped,
 		isKnown: true,
 	}
 }
@@ -128,10 +130,14 @@ func (r *Replica) updateLeaderClock() {
 	}
 	minSampledAt := now - maxSampleAge
 	if clocks := r.sortWallClocks(minSampledAt, r.findOutlier(minSampledAt), nil); clocks.count >= r.majority {
-		previousStep := c.refusedStep
+		previousStep, previousStampOffset, previousTime := c.refusedStep, c.stampOffset, r.getNextBlockTime()
 		low, high := r.getMedianBounds(&clocks)
 		c.followMedian(low, high, now)
+		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
 		r.logRefusedStep(previousStep)
+	}
+	if toClockValue(r.applied.time) > c.skipped.from {
+		c.skipped = skippedTime{}
 	}
 	r.updateClockCorrections(minSampledAt)
 	previousOffset := c.offset
@@ -202,6 +208,10 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 	c.maxOffset = max(c.maxOffset, c.stampOffset)
 	// A step within the error of the first estimate corrects a measurement, not a clock.
 	c.limit.allowStep(maxStampOffset-minStampOffset, now)
+	if latest, _ := r.findKnownTime(c.stampOffset); c.isKnown && latest.low > c.stampOffset+maxClockStep {
+		// A member has counted more time, so this replica's monotonic clock may have stopped.
+		c.limit.allowStep(latest.high-c.ledgerOffset, now)
+	}
 	c.isKnown, c.isMedian = true, true
 	c.nextMaxOffset = pendingOffset{c.stampOffset, now}
 	return true

@@ -83,3 +83,134 @@ func TestDriftOfAllClocksIsFollowed(t *testing.T) {
 		g.checkOffsets(offset, 0)
 	})
 }
+
+// runOutage stops replicas for duration. Those in keepingTime then have a saved time, as if their machines had
+// kept running.
+func (g *testGroup) runOutage(duration time.Duration, replicas, keepingTime []*testReplica) {
+	for _, replica := range keepingTime {
+		bounds, _ := replica.GetTimeBounds()
+		replica.savedTime = new(bounds.Advance(duration))
+	}
+	for _, replica := range replicas {
+		g.world.PowerOff(replica.name)
+	}
+	g.world.RunFor(duration)
+}
+
+func TestClocksSetDuringOutageAreNotFollowed(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		for _, test := range []struct{ beforeStop, afterStop time.Duration }{
+			{0, 4 * time.Second}, {0, 48 * time.Hour}, {0, -4 * time.Second}, {0, -48 * time.Hour},
+			{4 * time.Second, 0}, {-4 * time.Second, -4 * time.Second}, {-48 * time.Hour, -time.Hour}, {0, 0},
+		} {
+			g := newTestGroup(t, seed, 4+int(seed%4), nil)
+			g.commitNext()
+			g.setClocks(test.beforeStop, g.replicas...)
+			g.world.RunFor(2 * time.Second)
+			keepingTime := g.replicas
+			if seed > 4 {
+				keepingTime = keepingTime[len(keepingTime)-1:]
+			}
+			g.runOutage(5*time.Second, g.replicas, keepingTime)
+			g.setClocks(test.afterStop, g.replicas...)
+			g.start(g.replicas...)
+			g.world.RunFor(time.Second)
+			g.checkOffsets(0, test.afterStop)
+		}
+	})
+}
+
+func TestSmallStepsDuringOutagesDoNotAccumulate(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.commitNext()
+		const step = 200 * time.Millisecond
+		for offset := step; offset <= 10*step; offset += step {
+			g.runOutage(time.Second, g.replicas, g.replicas)
+			g.setClocks(offset, g.replicas...)
+			g.start(g.replicas...)
+			g.world.RunFor(time.Second)
+			g.commitNext()
+		}
+		last := g.blocks[len(g.blocks)-1]
+		if gain := last.time.Std().Sub(last.admission.admittedAt); gain.Abs() > maxClockStep {
+			t.Fatalf("block time has gained %s, expected at most %s", gain, maxClockStep)
+		}
+	})
+}
+
+func TestSuspendedMemberDoesNotSetTheTimeOfARestartedGroup(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.commitNext()
+		suspended, pausedAt := g.getOthers(g.waitForLeader())[seed%3], g.world.Elapsed()
+		others := g.getOthers(suspended)
+		g.world.Pause(suspended.name)
+		if seed > 8 {
+			g.runOutage(time.Hour, others, others[:1])
+		} else {
+			g.world.Partition(getNames(suspended), getNames(others...))
+			g.world.RunFor(3 * time.Second)
+			g.commitNext() // This block proves that the suspended member's time is outdated.
+			g.runOutage(time.Hour, others, nil)
+			g.world.Heal()
+		}
+		g.start(others...)
+		g.resumeSuspended(suspended, pausedAt)
+		g.world.RunFor(time.Second)
+		g.checkOffsets(0, 0)
+	})
+}
+
+// In even seeds the leader fails after its followers have its new time, and before they have its next block.
+func TestFirstBlockAfterAcceptedStepHasItsSize(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed/2%4), nil)
+		g.commitNext()
+		g.setClocks(time.Hour, g.replicas...)
+		g.checkOffsets(0, time.Hour)
+		leader, firstIndex := g.waitForLeader(), len(g.blocks)
+		if seed%2 == 0 {
+			leader.proposer.nextBlockAt = never
+			g.world.After(2*heartbeatInterval, func() { g.world.PowerOff(leader.name) })
+		}
+		g.acceptClockOffset()
+		g.world.RunFor(3 * time.Second)
+		g.checkOffsets(time.Hour, 0)
+		g.commitNext()
+		expected := time.Hour
+		for index, block := range g.blocks[firstIndex:] {
+			if excess := block.clockStep.Std() - expected; excess < 0 || excess > maxWindowShortening {
+				t.Fatalf("block %d after the step has a ClockStep of %s, expected %s",
+					index+1, block.clockStep.Std(), expected)
+			}
+			expected = 0
+		}
+	})
+}
+
+// The leader closes a block with its stopped clock before it hears from a peer, and then catches up.
+func TestStepAfterSuspensionShortensNoWindow(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, nil)
+		g.commitNext()
+		leader := g.waitForLeader()
+		g.world.PowerOff(g.getOthers(leader)[0].name) // The other two cannot elect a leader.
+		g.world.RunFor(time.Second)
+		pausedAt, firstIndex := g.world.Elapsed(), len(g.blocks)
+		g.world.Pause(leader.name)
+		queued := g.submitNext(leader)
+		g.world.RunFor(time.Minute)
+		g.resumeSuspended(leader, pausedAt)
+		g.expectCode(queued, "")
+		g.checkOffsets(0, 0)
+		first, last := g.blocks[firstIndex], g.blocks[len(g.blocks)-1]
+		gain := last.time.Sub(first.time).Std() - last.admission.admittedAt.Sub(first.admission.admittedAt)
+		for _, block := range g.blocks[firstIndex+1:] {
+			gain -= block.clockStep.Std()
+		}
+		if gain > maxWindowShortening {
+			t.Fatalf("a window that starts with the queued transaction is %s shorter in true time", gain)
+		}
+	})
+}

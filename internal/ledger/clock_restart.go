@@ -5,6 +5,27 @@ import (
 	"time"
 )
 
+// TimeBounds contains the ledger's time, as durations since the Unix epoch.
+type TimeBounds struct{ Low, High time.Duration }
+
+// Advance returns the bounds after a monotonic clock, which may drift, has counted elapsed.
+func (b TimeBounds) Advance(elapsed time.Duration) TimeBounds {
+	return TimeBounds{Low: b.Low + elapsed - elapsed/driftDivisor, High: b.High + elapsed + elapsed/driftDivisor}
+}
+
+func (b *TimeBounds) toOffsetBounds(now time.Duration) offsetBounds {
+	if b == nil {
+		return offsetBounds{}
+	}
+	return offsetBounds{low: b.Low - now, high: b.High - now, sampledAt: now, isKnown: true}
+}
+
+// GetTimeBounds returns the ledger's current time, once the replica has heard from a leader or a quorum.
+func (r *Replica) GetTimeBounds() (bounds TimeBounds, isKnown bool) {
+	now := r.env.Elapsed()
+	return TimeBounds{Low: now + r.clock.ledgerOffset, High: now + r.clock.stampOffset}, r.clock.isKnown
+}
+
 // restoreClocks returns the clocks from which a leader without an inherited time starts. walls are the
 // members' wall clocks, and corrections and lastBlockOffset come from the log's last block. isLowerBound
 // says that the ledger's time before the restart may have been ahead of the result.
@@ -27,10 +48,11 @@ func (r *Replica) restoreClocks(
 		}
 		isLowerBound = true
 	}
-	// A member that has not restarted has counted monotonic time, which no step affects.
-	low, high, isKnown := r.findPeerTime()
-	if isKnown && (isBefore(&clocks, low) || clocks.lows[rank] > high+maxClockStep) {
-		clocks.setAll(low, high)
+	// A member that has not restarted, or whose machine has not, has counted monotonic time, which no step affects.
+	// Its time may be outdated by a suspension or a backward step, so the clocks stand unless all contradict them.
+	latest, minLow := r.findKnownTime(lastBlockOffset)
+	if latest.isKnown && (isBefore(&clocks, minLow) || clocks.lows[rank] > latest.high+maxCorrectionError) {
+		clocks.setAll(latest.low, latest.high)
 		isLowerBound = true
 	}
 	if isBefore(&clocks, lastBlockOffset) {
@@ -40,14 +62,18 @@ func (r *Replica) restoreClocks(
 	return clocks, isLowerBound
 }
 
-// findPeerTime returns the bounds of the latest ledger time that a peer has reported.
-func (r *Replica) findPeerTime() (low, high time.Duration, isKnown bool) {
-	for _, peer := range r.peers {
-		if bounds := &peer.clock.ledger; bounds.isKnown && (!isKnown || bounds.low > low) {
-			low, high, isKnown = bounds.low, bounds.high, true
+// findKnownTime returns the latest of the ledger times that members know, and the least of their lower bounds.
+// A time before lastBlockOffset is outdated and does not count.
+func (r *Replica) findKnownTime(lastBlockOffset time.Duration) (latest offsetBounds, minLow time.Duration) {
+	minLow = never
+	for _, m := range r.members {
+		if bounds := m.clock.ledger; bounds.isKnown && bounds.high+maxClockStep >= lastBlockOffset {
+			if minLow = min(minLow, bounds.low); !latest.isKnown || bounds.low > latest.low {
+				latest = bounds
+			}
 		}
 	}
-	return low, high, isKnown
+	return latest, minLow
 }
 
 func (s *sortedBounds) setAll(low, high time.Duration) {

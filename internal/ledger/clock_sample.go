@@ -37,13 +37,15 @@ type clockReading struct {
 	// nextOffsetAge ago.
 	finalityLag, nextFinalityLag, nextOffsetAge, stampLead, readLead time.Duration
 	// gain is that of the sender's stepLimit.
-	gain time.Duration
+	gain    time.Duration
+	skipped skippedTime
 }
 
-func (c *clockReading) listFields() [12]*time.Duration {
+func (c *clockReading) listFields() [14]*time.Duration {
 	return [...]*time.Duration{
 		&c.elapsed, &c.echo, &c.wall, &c.knownTime, &c.knownTimeError, &c.ledgerTime,
 		&c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead, &c.gain,
+		&c.skipped.from, &c.skipped.size,
 	}
 }
 
@@ -83,7 +85,7 @@ func (b *offsetBounds) isSampledSince(minSampledAt time.Duration) bool {
 // memberClock is what a replica has measured of a member's clocks.
 type memberClock struct {
 	wall, monotonic offsetBounds
-	// ledger is the ledger's time as the member knew it in its last frame with a knownTime.
+	// ledger is the ledger's time as the member knew it in its last frame with a knownTime, or Config.SavedTime.
 	ledger offsetBounds
 	// minSentAt is a lower bound of the local monotonic time at which the member sent its last frame.
 	minSentAt time.Duration
@@ -152,9 +154,11 @@ func (r *Replica) readClock(peer *member) clockReading {
 		reading.nextOffsetAge = reading.elapsed - c.nextOffset.startedAt
 		reading.stampLead = c.stampOffset - c.ledgerOffset
 		reading.readLead = c.maxOffset - c.ledgerOffset
-		reading.gain = c.limit.gain
+		reading.gain, reading.skipped = c.limit.gain, c.skipped
 	} else if c.isKnown {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+c.ledgerOffset, c.stampOffset-c.ledgerOffset
+	} else if saved := &r.self.clock.ledger; saved.isKnown {
+		reading.knownTime, reading.knownTimeError = reading.elapsed+saved.low, saved.high-saved.low
 	}
 	return reading
 }

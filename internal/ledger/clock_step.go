@@ -52,6 +52,33 @@ func (l *stepLimit) takeStep(step, now time.Duration) bool {
 	return true
 }
 
+// skippedTime is the sum of the steps since a block. It passes to the next leader with the time, in case that
+// leader closes the first block after them.
+type skippedTime struct {
+	// from is the block time just before the first of these steps.
+	from, size time.Duration
+}
+
+// addStep records a step at the block time from. lastBlockTime is that of the last closed block.
+func (s *skippedTime) addStep(step time.Duration, from, lastBlockTime ir.Time) {
+	if step == 0 {
+		return
+	}
+	if s.size == 0 || toClockValue(lastBlockTime) > s.from {
+		*s = skippedTime{from: toClockValue(from)}
+	}
+	s.size = clampDuration(s.size+step, 0, maxClockValue)
+}
+
+// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only an operator's step, or the
+// steps after a suspension, exceed maxClockStep.
+func (s *skippedTime) getClockStep(lastBlockTime ir.Time) ir.Duration {
+	if s.size <= maxClockStep || toClockValue(lastBlockTime) > s.from {
+		return 0
+	}
+	return ir.Duration((s.size + maxCorrectionError).Milliseconds())
+}
+
 // followMedian steps the time into the median's bounds, low and high, if the limit permits the whole step.
 func (c *quorumClock) followMedian(low, high, now time.Duration) {
 	step := clampDuration(c.stampOffset, low, high) - c.stampOffset
@@ -77,7 +104,7 @@ func (r *Replica) logRefusedStep(previous time.Duration) {
 }
 
 // AcceptClockOffset makes a leader step the ledger's time to the median of the wall clocks, if that is
-// offset ahead of it. A forward step shortens the open windows and deadlines by its size, and a backward
+// offset ahead of it. The next block has a forward step as its ClockStep, and a backward
 // step stops finality for its size.
 func (r *Replica) AcceptClockOffset(offset time.Duration) (err *ir.Error) {
 	err = r.newUnavailableError("is stopping or reloading its state")

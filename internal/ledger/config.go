@@ -37,6 +37,10 @@ type Config struct {
 	// Verifier checks each peer's first signature of an epoch. It is optional.
 	Verifier *signature.Verifier
 
+	// SavedTime, if set, is a result of GetTimeBounds in an earlier process, advanced to the call of NewReplica
+	// by a monotonic clock. It reveals wall clocks that were set while the whole group was down.
+	SavedTime *TimeBounds
+
 	// ForceRecovery lets this start recover from a majority of the members instead of all. It
 	// restores a ledger that has no leader while a member is gone for good. It is off because it
 	// can lose final blocks if one of that majority has an old disk. See journal/recovery-rule.md.

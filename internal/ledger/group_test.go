@@ -29,13 +29,16 @@ type testReplica struct {
 	disk        *storage.MemoryDisk
 	isForced    bool
 	isDivergent bool
+	// savedTime is Config.SavedTime of the next start.
+	savedTime *TimeBounds
 	// applyFault is raised once, by the next Apply.
 	applyFault error
 }
 
 type blockRecord struct {
-	digest ir.Hash
-	time   ir.Time
+	digest    ir.Hash
+	time      ir.Time
+	clockStep ir.Duration
 	// appliedAt is the true time at which the first replica applied the block.
 	appliedAt time.Time
 	// admission is that of the block's last transaction, or zero for an empty block.
@@ -117,6 +120,7 @@ func (g *testGroup) start(replicas ...*testReplica) {
 func (g *testGroup) newFactory(replica *testReplica, disk storage.Disk) func(actor.Environment) actor.Actor {
 	config := g.config
 	config.Disk, config.ForceRecovery = disk, replica.isForced
+	config.SavedTime, replica.savedTime = replica.savedTime, nil
 	config.Open = func(store statemachine.Store) (statemachine.Machine, error) { return g.openMachine(replica, store) }
 	return func(env actor.Environment) actor.Actor {
 		replica.Replica = NewReplica(env, config)
@@ -136,7 +140,7 @@ func (g *testGroup) recordBlock(replica *testReplica, block statemachine.Block, 
 	if len(g.blocks) > 0 && block.Time < g.blocks[len(g.blocks)-1].time {
 		g.t.Fatalf("the time of block %d decreases", block.Height)
 	}
-	record := blockRecord{digest: digest, time: block.Time, appliedAt: g.getTime()}
+	record := blockRecord{digest: digest, time: block.Time, clockStep: block.ClockStep, appliedAt: g.getTime()}
 	if count := len(block.Transactions); count > 0 {
 		record.admission = g.admissions[string(block.Transactions[count-1])]
 		if early := g.config.FinalityDelay.Std() - record.appliedAt.Sub(record.admission.admittedAt); early > 0 {

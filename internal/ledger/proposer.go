@@ -268,8 +268,10 @@ func (r *Replica) startProposer() {
 // closeBlock gives the open block, which may be empty, its time.
 func (r *Replica) closeBlock() {
 	p := &r.proposer
-	p.lastBlockTime = r.getNextBlockTime()
-	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(p.lastBlockTime, r.clock.corrections, p.transactions, p.size)})
+	block := statemachine.Block{Time: r.getNextBlockTime(), Transactions: p.transactions}
+	block.ClockStep = r.clock.skipped.getClockStep(p.lastBlockTime)
+	p.lastBlockTime = block.Time
+	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(block, r.clock.corrections, p.size)})
 	p.proposals = append(p.proposals, proposal{
 		finalAt:          toClockValue(p.lastBlockTime.Add(r.config.FinalityDelay)),
 		uncommittedBytes: p.size,

@@ -77,6 +77,7 @@ func NewReplica(env actor.Environment, config Config) *Replica {
 		r.members = append(r.members, added)
 		if name == env.Name() {
 			r.self = added
+			added.clock.ledger = config.SavedTime.toOffsetBounds(env.Elapsed())
 		} else {
 			r.peers = append(r.peers, added)
 		}

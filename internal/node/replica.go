@@ -50,6 +50,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	}); err != nil {
 		return err
 	}
+	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })
 	server := n.newAPIServer(record.ID, replica)
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
@@ -83,7 +84,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	current := n.newest.Load()
 	return ledger.NewReplica(env, ledger.Config{
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
-		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
+		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, SavedTime: n.loadSavedTime(),
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)

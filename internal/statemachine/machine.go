@@ -12,6 +12,9 @@ type Block struct {
 	Height       uint64
 	Time         ir.Time
 	Transactions [][]byte
+	// ClockStep bounds how much of the time since the previous block has not passed, because block time
+	// stepped forward: at an operator's request, or after the leader's clock had stopped.
+	ClockStep ir.Duration
 	// HasRulesV1 is set for a block that a release with rules version 1 wrote. Another replica may have
 	// applied and signed it under those rules, so it must have exactly that effect. All such blocks
 	// precede the others in a log.

@@ -169,3 +169,19 @@ func TestSignedTransactionBindsNetworkLinkAndRole(t *testing.T) {
 		t.Errorf("the registry's watcher threshold changed to %d", threshold)
 	}
 }
+
+func TestAcceptedClockStepShortensNoWindow(t *testing.T) {
+	for _, size := range []ir.Duration{4 * ir.Second, 48 * ir.Hour} {
+		link, before, after := newLink(), newCheckpoint(5, 1), newCheckpoint(6, 1)
+		beforeErr := link.Run(claim(0, 0, "", before), advance(ir.Minute+size))
+		link.ClockSteps.Total, link.ClockSteps.LastAt = size, link.Now
+		afterErr := link.Run(
+			claim(0, 0, "", after),
+			advance(window-ir.Minute-1), deliver(before, ir.CodeWindowOpen), advance(1), deliver(before, ""),
+			advance(ir.Minute-1), deliver(after, ir.CodeWindowOpen), advance(1), deliver(after, ""),
+		)
+		if beforeErr != nil || afterErr != nil {
+			t.Errorf("step of %s: error %v before it and %v after it", size.Std(), beforeErr, afterErr)
+		}
+	}
+}

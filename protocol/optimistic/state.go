@@ -192,6 +192,7 @@ func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
 	if !ok || s.isVoid(stored) || checkpoint.Height <= s.staleHeight && stored.logIndex < s.staleIndex {
 		return Status{State: StateMissing}
 	}
+	stored.postedAt = s.link.ClockSteps.AdjustStart(stored.postedAt)
 	// The destination measures the window from checkpoint.Time. If the sender's clock is ahead, it
 	// would refuse the packets of a batch that was accepted one window after postedAt.
 	windowStart := max(stored.postedAt, checkpoint.Time)

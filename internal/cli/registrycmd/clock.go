@@ -13,7 +13,7 @@ func newAcceptClockCommand(c *command.Context) *cobra.Command {
 		Short: "Step a ledger's time to its replicas' clocks, after a correction of those clocks",
 		Long: `Step a ledger's time to its replicas' clocks. Do it only if the clocks are right: it cannot be undone.
 
-A forward step shortens the open challenge windows and deadlines by its size.
+A forward step shortens no challenge window, but messages whose deadlines it passes expire.
 A backward step stops the ledger for its size.`,
 		Args: cobra.ExactArgs(1),
 	}

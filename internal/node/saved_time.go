@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// The kernel's boot clock outlives a process and no step of the wall clock affects it. A replica saves the ledger's
+// time with it, so that a group that was down can tell wall clocks that were set from a longer outage.
+
+const (
+	savedTimeName    = "TIME"
+	savedTimeVersion = 1
+	// The saved time is compared with the ledger's at every savedTimeInterval, and replaced if a bound is more
+	// than maxSavedTimeError off. The allowance for drift alone causes that every 100 s.
+	savedTimeInterval = 500 * time.Millisecond
+	maxSavedTimeError = 20 * time.Millisecond
+)
+
+// bootTime is a reading of the boot clock. Only readings with the same id are comparable.
+type bootTime struct {
+	id      string
+	elapsed time.Duration
+}
+
+// savedTime is the ledger's time at a reading of the boot clock.
+type savedTime struct {
+	at     bootTime
+	bounds ledger.TimeBounds
+}
+
+func (s savedTime) encode() []byte {
+	encoded := wire.AppendUint(wire.AppendBytes([]byte{savedTimeVersion}, s.at.id), s.at.elapsed)
+	encoded = wire.AppendUint(wire.AppendUint(encoded, s.bounds.Low), s.bounds.High)
+	checksum := sha256.Sum256(encoded)
+	return append(encoded, checksum[:]...)
+}
+
+func decodeSavedTime(encoded []byte) (savedTime, error) {
+	reader := wire.NewReader(encoded)
+	reader.Version(savedTimeVersion)
+	readDuration := func() time.Duration { return time.Duration(reader.Bounded(math.MaxInt64 / 2)) }
+	saved := savedTime{
+		at:     bootTime{id: string(reader.Blob()), elapsed: readDuration()},
+		bounds: ledger.TimeBounds{Low: readDuration(), High: readDuration()},
+	}
+	if checksum := sha256.Sum256(reader.Since(0)); reader.Hash() != checksum {
+		reader.Fail("the checksum is wrong")
+	}
+	return saved, reader.Finish()
+}
+
+// getBounds returns the ledger's time at now, or nil if the machine has rebooted.
+func (s savedTime) getBounds(now bootTime) *ledger.TimeBounds {
+	if now.id != s.at.id || now.elapsed < s.at.elapsed {
+		return nil
+	}
+	return new(s.bounds.Advance(now.elapsed - s.at.elapsed))
+}
+
+func (n *node) getSavedTimePath() string {
+	return filepath.Join(n.Directory.GetDataDirectory(n.Name), savedTimeName)
+}
+
+// loadSavedTime returns ledger.Config.SavedTime.
+func (n *node) loadSavedTime() *ledger.TimeBounds {
+	encoded, readErr := os.ReadFile(n.getSavedTimePath())
+	if errors.Is(readErr, fs.ErrNotExist) {
+		return nil
+	}
+	saved, decodeErr := decodeSavedTime(encoded)
+	now, clockErr := readBootClock()
+	if err := errors.Join(readErr, decodeErr, clockErr); err != nil {
+		n.logger.Warn("ignoring the saved time", "file", n.getSavedTimePath(), "error", err)
+		return nil
+	}
+	return saved.getBounds(now)
+}
+
+// keepTimeSaved keeps the saved time up to date until ctx or the runtime ends.
+func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
+	var saved savedTime
+	for ticks := time.Tick(savedTimeInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		var current savedTime
+		var isKnown bool
+		var clockErr error
+		if n.runEvent(ctx, func() {
+			current.bounds, isKnown = replica.GetTimeBounds()
+			current.at, clockErr = readBootClock()
+		}) != nil || clockErr != nil {
+			return
+		}
+		if !isKnown || saved.agreesWith(current) {
+			continue
+		}
+		saved = current
+		if err := atomicfile.Write(n.getSavedTimePath(), saved.encode(), 0o600); err != nil {
+			n.logger.Warn("cannot save the ledger's time", "error", err)
+		}
+	}
+}
+
+func (s savedTime) agreesWith(current savedTime) bool {
+	bounds := s.getBounds(current.at)
+	return bounds != nil &&
+		max((bounds.Low-current.bounds.Low).Abs(), (bounds.High-current.bounds.High).Abs()) <= maxSavedTimeError
+}

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+)
+
+func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
+	saved := savedTime{
+		at: bootTime{id: "first", elapsed: time.Minute}, bounds: ledger.TimeBounds{Low: time.Hour, High: time.Hour},
+	}
+	encoded := saved.encode()
+	if decoded, err := decodeSavedTime(encoded); err != nil || decoded != saved {
+		t.Fatalf("decoded %v with error %v, expected %v", decoded, err, saved)
+	}
+	for index := range encoded {
+		damaged := slices.Clone(encoded)
+		damaged[index] ^= 1
+		for _, input := range [][]byte{damaged, encoded[:index]} {
+			if _, err := decodeSavedTime(input); err == nil {
+				t.Errorf("damage at byte %d is not detected", index)
+			}
+		}
+	}
+	for _, now := range []bootTime{{id: "second", elapsed: time.Hour}, {id: "first", elapsed: time.Second}} {
+		if bounds := saved.getBounds(now); bounds != nil {
+			t.Errorf("bounds at %v are %v, expected none", now, bounds)
+		}
+	}
+	expected := ledger.TimeBounds{Low: time.Hour + 4999*time.Millisecond, High: time.Hour + 5001*time.Millisecond}
+	bounds := saved.getBounds(bootTime{id: "first", elapsed: 65 * time.Second})
+	if bounds == nil || *bounds != expected {
+		t.Errorf("bounds after 5 s are %v, expected %v", bounds, expected)
+	}
+}
