@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
@@ -120,11 +119,6 @@ func (s *simulation) handleProcessFailure(name string, err error) {
 		s.count("run/failed_writes")
 		s.scheduleRestart(name, s.drawDuration(time.Second))
 	case errors.Is(err, storage.ErrForeign) && s.Disks[name] == s.foreignDisk:
-	case s.rollback.mayHaveLostBlocks(name) && strings.Contains(err.Error(), "empty this replica's data directory"):
-		s.count("exempt/survivor_with_lost_blocks_emptied")
-		s.Disks[name], s.rollback.ledger.hasLostData[name] = storage.NewMemoryDisk(false), true
-		s.rollback.ledger.backups[name] = s.Disks[name].Clone()
-		s.scheduleRestart(name, s.drawDuration(time.Second))
 	default:
 		s.fail(CheckProcessFailure, "%s: %v", name, err)
 	}

@@ -92,8 +92,6 @@ type monitoredMachine struct {
 	replica    string
 	// isCorrupt makes the next Apply meet corrupt data.
 	isCorrupt bool
-	// hasLostBlock is set if the state includes a block that the ledger has lost.
-	hasLostBlock bool
 }
 
 func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
@@ -168,9 +166,6 @@ func (s *simulation) isServing(name string) bool {
 // checkBlock compares a block with its first application, or as the first records and checks its effects.
 func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Block, digest ir.Hash) {
 	l := machine.ledger
-	if machine.hasLostBlock = machine.hasLostBlock || s.followsLostBlocks(machine, digest); machine.hasLostBlock {
-		return
-	}
 	if block.Height < uint64(len(l.blocks)) {
 		if digest == l.blocks[block.Height].digest {
 			return

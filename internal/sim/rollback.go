@@ -22,8 +22,6 @@ type rollback struct {
 	ledger *ledgerState
 	// isOnlyFault is set if the phase has no random faults, so that nothing excuses a late detection.
 	isOnlyFault, isIsolated bool
-	// survivors are the replicas that keep their disks.
-	survivors []string
 	// backupHeight is the last height that the backup certainly has.
 	backupHeight uint64
 	// time is the true time of the rollback and lastHeight the height then. Both are 0 before it.
@@ -91,7 +89,7 @@ func (s *simulation) scheduleRollback(backupDelay time.Duration) {
 		}
 	}
 	copyDisks()
-	r.survivors, r.backupHeight = others, l.getLastBlock().height
+	r.backupHeight = l.getLastBlock().height
 	s.World.After(backupDelay, copyDisks)
 	// The others lag, or else have every block and may be cut off while the majority starts.
 	cutDelay, cutDuration := backupDelay, lostDuration-backupDelay+time.Second

@@ -82,23 +82,6 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 	return true
 }
 
-// mayHaveLostBlocks reports whether the ledger may have started without the blocks on the disk of the replica called
-// name. Only a group of four starts while a member is silent.
-func (r *rollback) mayHaveLostBlocks(name string) bool {
-	return r != nil && len(r.lostBlocks) > 0 && len(r.ledger.replicas) == 4 && slices.Contains(r.survivors, name)
-}
-
-// followsLostBlocks reports whether the block with digest, which machine has just applied, or the one before is lost.
-func (s *simulation) followsLostBlocks(machine *monitoredMachine, digest ir.Hash) bool {
-	if !s.rollback.mayHaveLostBlocks(machine.replica) {
-		return false
-	}
-	status, _ := s.getServingStatus(machine.replica)
-	return slices.ContainsFunc(s.rollback.lostBlocks, func(lost *blockRecord) bool {
-		return lost.digest == digest || lost.height == status.AppliedHeight && lost.time == status.AppliedTime
-	})
-}
-
 // isProvable reports whether a witness had the checkpoint of a lost block, certified with keys that are still valid.
 func (s *simulation) isProvable() bool {
 	r := s.rollback

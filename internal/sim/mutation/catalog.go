@@ -17,7 +17,10 @@ func newMutation(name string, check sim.Check, edits ...Edit) Mutation {
 func getCheck(rule audit.Rule) sim.Check { return sim.Check(rule.Name) }
 
 // List returns the planted bugs.
-func List() []Mutation {
+func List() []Mutation { return append(listPromiseBugs(), listIncidentBugs()...) }
+
+// listPromiseBugs returns the bugs that faults of a minority, of relayers and of hubs reveal.
+func listPromiseBugs() []Mutation {
 	const (
 		link    = "internal/gateway/link.go"
 		receive = "internal/gateway/receive.go"

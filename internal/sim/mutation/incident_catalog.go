@@ -1,0 +1,59 @@
+package mutation
+
+import "github.com/fallowmere/hopgate/internal/sim"
+
+func editGateway(fileName, oldText, newText string) Edit {
+	return Edit{Path: "internal/gateway/" + fileName, Old: oldText, New: newText}
+}
+
+// listIncidentBugs returns the bugs that rollbacks, stolen keys, clock steps, foreign disks, full applications and
+// cuts of agents reveal.
+func listIncidentBugs() []Mutation {
+	followClockStep := disableCondition("internal/ledger/clock_step.go", "if", "!c.limit.takeStep(step, now)")
+	return []Mutation{
+		newMutation("settlement_ignores_digest", sim.CheckFalseOutcome,
+			editGateway("match.go", "case commitment == group.Commitment:", "case true:")),
+		newMutation("status_ignores_digest", sim.CheckFalseOutcome,
+			Edit{Path: "internal/inspect/digest.go", Old: "case isAny || own == digest:", New: "case true:"}),
+		newMutation("unknown_outcome_fails", sim.CheckFalseOutcome,
+			editGateway("settle.go", "g.suspendMessage(stream, group, sequence)",
+				"g.finishMessage(stream, group, message, &header, ir.Outcome{Verdict: ir.VerdictExpired})")),
+		newMutation("deferral_counts_as_execution", sim.CheckFalseOutcome,
+			editGateway("execute.go", "return waitApplication, nil",
+				"g.decide(stream, packet, header, outcome)\nreturn 0, nil")),
+		newMutation("deferred_callback_dropped", sim.CheckCallback,
+			editGateway("callback.go", "case err == nil:", "case err == nil || app.IsDeferral(err):")),
+		newMutation("forged_predecessor_accepted", sim.CheckExecution,
+			disableCondition("internal/gateway/order.go", "case",
+				"isRetained && digest != header.Extension.PredecessorDigest")),
+		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
+		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep),
+		newMutation("waiting_message_outlives_revocation", sim.CheckRevokedKeys,
+			editGateway("waiting.go", "_, err := g.block.batch.CheckChain(packet, g.config.Ledger)",
+				"var err *ir.Error")),
+		newMutation("attestor_cache_outlives_revocation", sim.CheckRevokedKeys,
+			Edit{
+				Path: "internal/agent/checker.go",
+				Old:  "isEqual && c.host.IsValidatorEpochValid(checkpoint.Ledger, found.epoch)",
+				New:  "isEqual",
+			},
+			disableCondition("internal/agent/checker.go", "for", "len(checked) > 1")),
+		newMutation("forged_message_keeps_quota", sim.CheckFinalState,
+			disableCondition("internal/gateway/registry.go", "if",
+				"countRevokedEpochs(g.registry) > countRevokedEpochs(before)")),
+		newMutation("stream_advance_ignored", sim.CheckRemedy,
+			editGateway("advance.go", "g.skipTo(g.openOutStream(id), advance.Next)", "g.skipTo(g.openOutStream(id), 0)")),
+		newMutation("own_checkpoint_stops_ledger", sim.CheckFalseStop,
+			editGateway("rollback.go", "err == nil && own == checkpoint", "err == nil && own == checkpoint && false")),
+		newMutation("stop_outlives_revocation", sim.CheckFalseStop,
+			editGateway("rollback.go", "validators.GetEpoch(known.Epoch).Revoked", "validators == nil")),
+		newMutation("no_wait_for_witnesses", sim.CheckRollback,
+			disableCondition("internal/ledger/witness.go", "if", "!r.hasRunningMajority()")),
+		newMutation("restore_executes_again", sim.CheckExecution,
+			editGateway("incarnation.go", "stream.markUnknown(end.Next)", "")),
+		newMutation("foreign_disk_accepted", sim.CheckForeignDisk,
+			disableCondition("internal/storage/identity.go", "if", "stored != expected")),
+		newMutation("no_proxy_for_agents", sim.CheckSettlement,
+			disableCondition("internal/ledger/ledgerclient/leader.go", "if", "isSearchLate")),
+	}
+}
