@@ -61,10 +61,10 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 // skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
 func (g *Gateway) skipLostBatches(offset uint64) {
 	for _, link := range g.state.Outbound {
-		if last := link.batches.Next() - 1; last < offset {
-			link.release(last + 1)
-			link.SkippedCount += offset - last
-		}
+		// The cursor of a receiver that learned of the restore first may have moved the outbox already.
+		last := link.batches.Next() - 1
+		link.release(last + 1)
+		link.SkippedCount += offset - min(offset, last)
 	}
 }
 
