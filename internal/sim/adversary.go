@@ -24,8 +24,6 @@ type adversary struct {
 	areAlternatesHalted bool
 	// captured holds earlier genuine deliveries, for replays and splices.
 	captured []*ir.Delivery
-	// prepared has, by link, a forged delivery that waits for its sequence.
-	prepared map[ir.LinkID]*ir.Delivery
 	// conflictingLinks got an authentic checkpoint that may contradict a genuine one, which freezes a light client.
 	conflictingLinks []ir.LinkID
 }
@@ -65,10 +63,6 @@ func (s *simulation) filterFrame(_, _ string, frame []byte) bool {
 	a, sender := &s.adversary, delivery.Checkpoint.Ledger
 	if s.isFaulty || len(a.lyingRelayers)+len(a.forgingHubs)+len(a.droppingHubs) > 0 {
 		a.captured = append(a.captured, delivery)
-	}
-	if forged := a.prepared[delivery.Link]; forged != nil && forged.Sequence == delivery.Sequence {
-		s.count("theft/prepared_batches_submitted")
-		s.submitOnLink(forged.Link, forged.Encode())
 	}
 	switch {
 	case slices.Contains(a.haltedLedgers, sender), a.areAlternatesHalted && s.isAlternate(delivery.Link):

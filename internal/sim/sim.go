@@ -97,7 +97,7 @@ func (s *simulation) startNetwork() (err error) {
 		return err
 	}
 	s.World.OnFail = s.handleProcessFailure
-	s.World.Filter, s.adversary.prepared = s.filterFrame, map[ir.LinkID]*ir.Delivery{}
+	s.World.Filter = s.filterFrame
 	for _, l := range s.ledgers {
 		l.replicas = s.Registry.GetValidators(l.id).Members
 	}

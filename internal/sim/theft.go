@@ -34,8 +34,8 @@ type theft struct {
 	exposedKeySets     []string
 	revocationRevision uint64
 	host               *agent.Host
-	// unsubmitted has forged deliveries without evidence, whose checkpoints the attestors were shown.
-	unsubmitted []*ir.Delivery
+	// shownDeliveries are the batches of the last far-future checkpoint that the attestors verified.
+	shownDeliveries []*ir.Delivery
 }
 
 func (t *theft) hasValidatorKeys(l *ledgerState) bool {

@@ -10,7 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/protocol/committee"
 )
 
-// farFuture is added to a height or a sequence to get one that no run reaches.
+// farFuture is added to a height, a time or a sequence to get one that no run reaches.
 const farFuture = 1 << 30
 
 // drawForgedPath returns a path that starts with one of the theft's links, and may go on through honest hubs.
@@ -87,24 +87,26 @@ func (s *simulation) markForgedStream(stream ir.Stream) {
 	}
 }
 
-// newForgedDelivery returns packets as the batch that is distance after the next one of their link, or nil.
-func (s *simulation) newForgedDelivery(packets []*ir.Packet, distance, heightLead uint64) *ir.Delivery {
+// newForgedDeliveries returns packets as each of the next count batches of their link, under one checkpoint without
+// evidence. Its height and time are lead times farFuture ahead. It returns nil while the receiver has no leader.
+func (s *simulation) newForgedDeliveries(packets []*ir.Packet, count, lead uint64) (deliveries []*ir.Delivery) {
 	l, link := s.theft.ledger, packets[0].GetNextLink()
 	receiver := s.getLedger(s.operator.registry.GetProfile(link).To.ID)
 	leader := receiver.machines[s.GetLeader(receiver.id)]
 	if leader == nil {
 		return nil
 	}
-	deliveries := ir.NewDeliveries(link, leader.GetInbound(link).Admitted+1+distance, packets)
-	checkpoint := ir.Checkpoint{Ledger: l.id, Height: l.getLastBlock().height + heightLead, Time: s.getTime()}
-	if heightLead == farFuture {
-		checkpoint.Time = checkpoint.Time.Add(1000 * ir.Hour)
+	for index := range count {
+		deliveries = append(deliveries, ir.NewDeliveries(link, leader.GetInbound(link).Admitted+1+index, packets)...)
 	}
-	ir.SealCheckpoint(&checkpoint, deliveries, nil)
+	ir.SealCheckpoint(&ir.Checkpoint{
+		Ledger: l.id, Height: l.getLastBlock().height + 1 + lead*farFuture,
+		Time: s.getTime().Add(ir.Duration(lead * farFuture)),
+	}, deliveries, nil)
 	if !link.IsSettlement() {
 		s.adversary.conflictingLinks = append(s.adversary.conflictingLinks, link&^1)
 	}
-	return deliveries[0]
+	return deliveries
 }
 
 // needsAttestors reports whether the stolen keys give evidence on link only through its honest committee.
@@ -123,6 +125,7 @@ func (s *simulation) askAttestors(delivery *ir.Delivery, hasCertificate bool, do
 		request.Certificate = requireValue(t.forge.Certify(t.ledger.id, request.Checkpoint))
 	}
 	s.World.Post(attackerProcess, func() {
+		t.host.DiscardEvidence(ir.CodeInactiveProfile) // its own cache would answer with the old signatures
 		t.host.CollectSignatures(request, func(quorum ir.Quorum, err *ir.Error) {
 			if err == nil {
 				delivery.Evidence = committee.EncodeEvidence(quorum)
@@ -133,10 +136,11 @@ func (s *simulation) askAttestors(delivery *ir.Delivery, hasCertificate bool, do
 }
 
 func (s *simulation) submitForgedPackets(packets []*ir.Packet) {
-	delivery := s.newForgedDelivery(packets, 0, drawElement[uint64](s, 1, 1, 1, farFuture))
-	if delivery == nil {
+	deliveries := s.newForgedDeliveries(packets, 1, drawElement[uint64](s, 0, 0, 0, 1))
+	if deliveries == nil {
 		return
 	}
+	delivery := deliveries[0]
 	s.logger.Info("forged a batch with stolen keys", "link", delivery.Link, "sequence", delivery.Sequence)
 	submit := func() { s.submitOnLink(delivery.Link, delivery.Encode()) }
 	if s.needsAttestors(delivery.Link) {
@@ -171,22 +175,24 @@ func (s *simulation) forgeWatermark() {
 	s.submitForgedPackets([]*ir.Packet{ir.NewPacket(s.Registry.Network(), packet.Header, packet.Payload, attempt)})
 }
 
-// showFutureCheckpoint shows the attestors a far-future checkpoint with a later batch of a link. Once the keys are
-// revoked, it asks them to sign that checkpoint with their new keys, and submits the batch until its turn has come.
+// showFutureCheckpoint shows the attestors a far-future checkpoint with many later batches of a link. Once the keys are
+// revoked, it asks them to sign that checkpoint with their new keys, and submits the batches.
 func (s *simulation) showFutureCheckpoint() {
+	const batchCount = 128
 	t := s.theft
-	if t.revocationRevision > 0 {
-		for _, delivery := range t.unsubmitted {
-			s.askAttestors(delivery, false, func() { s.adversary.prepared[delivery.Link] = delivery })
-		}
-		return
-	}
-	if path, destination := s.drawForgedPath(); s.needsAttestors(path[0]) {
-		distance := 10 + s.random.Uint64N(20)
-		if delivery := s.newForgedDelivery(s.newForgedPackets(path, destination), distance, farFuture); delivery != nil {
-			s.askAttestors(delivery, true, func() {
+	if shown := t.shownDeliveries; t.revocationRevision > 0 && shown != nil {
+		s.askAttestors(shown[0], false, func() {
+			s.count("theft/future_checkpoints_signed_from_cache")
+			for _, delivery := range slices.Backward(shown) { // only the link's next batch is admitted
+				delivery.Evidence = shown[0].Evidence
+				s.submitOnLink(delivery.Link, delivery.Encode())
+			}
+		})
+	} else if path, destination := s.drawForgedPath(); s.needsAttestors(path[0]) {
+		if deliveries := s.newForgedDeliveries(s.newForgedPackets(path, destination), batchCount, 2); deliveries != nil {
+			s.askAttestors(deliveries[0], true, func() {
 				s.count("theft/future_checkpoints_shown")
-				t.unsubmitted = append(t.unsubmitted, delivery)
+				t.shownDeliveries = deliveries
 			})
 		}
 	}
