@@ -11,8 +11,8 @@ import (
 
 // Block time may gain maxFollowedStep, plus one part in driftDivisor, in any interval (docs/ledger.md).
 const (
-	maxFollowedStep ir.Duration = 250
-	driftDivisor                = 5000
+	maxFollowedStep ir.Duration   = 250
+	driftDivisor    time.Duration = 5000
 )
 
 // ledgerClock compares a ledger's block time with true time.
