@@ -44,6 +44,11 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 		}
 		checkStored(reader.Finish())
 	}
+	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An
+	// application's channel has no such gap, because the sender's state was rolled back with it.
+	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.ledger.Incarnation.GetOffset() {
+		c.next, c.last = 0, 0
+	}
 	return c
 }
 
@@ -119,13 +124,15 @@ func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Head
 	case g.hasRulesV1():
 		return g.checkOutChannelV1(c, header.Channel)
 	case c.isClosed():
-		failed := "a message"
+		cause := "a message has failed"
 		if c.last > 0 {
-			failed = g.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last})
+			cause = g.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last}) + " has failed"
+		} else if g.ledger.Incarnation > 0 {
+			cause += " or the ledger was restored"
 		}
 		return ir.Errorf(ir.CodeChannelClosed,
-			"%s has failed, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
-			failed, header.Channel)
+			"%s, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
+			cause, header.Channel)
 	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
 			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -90,4 +91,30 @@ func TestAcknowledgementOfALostStreamIsNoForgery(t *testing.T) {
 	if overview := n.getOverview(alpha); overview.Inbound[0].Packets != 1 || len(overview.Refusals) > 0 {
 		t.Errorf("alpha has %+v and the refusals %v, expected 1 packet and none", overview.Inbound, overview.Refusals)
 	}
+}
+
+func TestRestoreClosesAClientsActiveChannelUntilItIsDeleted(t *testing.T) {
+	n := startPair(t, "light_client")
+	execute := func(operation ir.Operation) ir.OperationResult {
+		return n.submitTransaction(alpha, n.SignOperations(alpha, operation)).Results[0]
+	}
+	send := &ir.Send{Destination: beta, Application: inbox.Name, Channel: "orders", Ordered: true}
+	kept := execute(send).Sent[0]
+	disks := n.backUpAlpha()
+	execute(send)
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	for _, phase := range []string{"before", "after"} {
+		if err := execute(send).Err; err == nil || err.Code != ir.CodeChannelClosed {
+			t.Fatalf("the send %s the settlement has the error %v, expected channel_closed", phase, err)
+		}
+		n.waitForExecution(kept)
+	}
+	deletion := &ir.DeleteChannel{
+		Destination: beta, Application: inbox.Name, Sender: topology.AdministratorClient, Channel: send.Channel,
+	}
+	if err := execute(deletion).Err; err != nil {
+		t.Fatal(err)
+	}
+	n.waitForExecution(execute(send).Sent[0])
 }
