@@ -58,7 +58,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		responses[index] = g.applyTransaction(&prepared.transactions[index])
 		g.block.effects.Write(responses[index])
 	}
-	if !g.isStopped() {
+	if !g.isStopped() && !input.PrecedesService {
 		g.drainWaiting()
 		g.retryDeferredCallbacks()
 		g.continueSettlement()

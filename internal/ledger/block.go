@@ -33,15 +33,18 @@ func readFormatHeader(reader *wire.Reader) clockCorrections {
 }
 
 // encodeBlock returns the data of a block's log entry. An entry without data is not a block. The
-// height is not stored: it is the number of blocks in the log. A ClockStep of 0 is omitted.
+// height is not stored: it is the number of blocks in the log. Trailing zero fields are omitted.
 func encodeBlock(block statemachine.Block, corrections clockCorrections, transactionBytes int) []byte {
 	data := corrections.append(append(make([]byte, 0, transactionBytes+16+8*len(corrections)), formatVersion))
 	data = wire.AppendUint(wire.AppendUint(data, block.Time), len(block.Transactions))
 	for _, transaction := range block.Transactions {
 		data = wire.AppendBytes(data, transaction)
 	}
-	if block.ClockStep > 0 {
+	if block.ClockStep > 0 || block.PrecedesService {
 		data = wire.AppendUint(data, block.ClockStep)
+	}
+	if block.PrecedesService {
+		data = wire.AppendBool(data, true)
 	}
 	return data
 }
@@ -61,8 +64,9 @@ func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error)
 		}
 	}
 	if reader.Err() == nil && reader.Remaining() > 0 && data[0] > lastRulesV1Format {
-		if step := ir.Duration(reader.Bounded(uint64(never.Milliseconds()))); block != nil {
-			block.ClockStep = step
+		step := ir.Duration(reader.Bounded(uint64(never.Milliseconds())))
+		if precedesService := reader.Remaining() > 0 && reader.Bool(); block != nil {
+			block.ClockStep, block.PrecedesService = step, precedesService
 		}
 	}
 	return corrections, reader.Finish()

@@ -211,7 +211,7 @@ func (r *Replica) applyBlock() {
 		r.applied.corrections = pending.corrections
 		r.applied.digest = result.Digest
 		r.digests.add(r.applied.getHeightDigest())
-		if pending.position.term == r.hardState.Term {
+		if pending.position.term == r.hardState.Term && !pending.block.PrecedesService {
 			r.recordRunningMembers()
 		}
 		r.counters.BlocksApplied++

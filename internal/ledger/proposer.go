@@ -270,6 +270,7 @@ func (r *Replica) closeBlock() {
 	p := &r.proposer
 	block := statemachine.Block{Time: r.getNextBlockTime(), Transactions: p.transactions}
 	block.ClockStep = r.clock.skipped.getClockStep(p.lastBlockTime)
+	block.PrecedesService = p.witnesses.isWaiting()
 	p.lastBlockTime = block.Time
 	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(block, r.clock.corrections, p.size)})
 	p.proposals = append(p.proposals, proposal{

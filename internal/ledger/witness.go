@@ -47,9 +47,6 @@ type polledWitness struct {
 
 // recordRunningMembers notes the members' incarnations at a time when a leader has served.
 func (r *Replica) recordRunningMembers() {
-	if r.proposer.witnesses.isWaiting() {
-		return
-	}
 	for _, running := range r.members {
 		running.servingIncarnation = running.incarnation
 	}

@@ -15,6 +15,9 @@ type Block struct {
 	// ClockStep bounds how much of the time since the previous block has not passed, because block time
 	// stepped forward: at an operator's request, or after the leader's clock had stopped.
 	ClockStep ir.Duration
+	// PrecedesService marks a block of a leader that still waits for its witnesses. The state may be
+	// rolled back, so the machine applies only the block's transactions.
+	PrecedesService bool
 	// HasRulesV1 is set for a block that a release with rules version 1 wrote. Another replica may have
 	// applied and signed it under those rules, so it must have exactly that effect. All such blocks
 	// precede the others in a log.

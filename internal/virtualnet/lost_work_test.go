@@ -7,6 +7,8 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/apps/lending"
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -117,4 +119,36 @@ func TestRestoreClosesAClientsActiveChannelUntilItIsDeleted(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.waitForExecution(execute(send).Sent[0])
+}
+
+// The first leader's blocks hold only what its witnesses gave it, so they do not show that it has served.
+func TestLeaderChangeDuringTheWaitForWitnessesDoesNotEndIt(t *testing.T) {
+	n := startPair(t, "light_client")
+	witness := &askedWitness{stallingWitness: stallingWitness{pair: n}}
+	for _, name := range n.listReplicas(beta) {
+		n.World.PowerOff(name)
+	}
+	n.World.Start(n.listReplicas(beta)[0], func(env actor.Environment) actor.Actor {
+		witness.env = env
+		return witness
+	})
+	n.restartFrom(n.backUpAlpha())
+	n.World.RunFor(3 * time.Second)
+	n.Start(witness.askingLeader)
+	if n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, 4*time.Second) {
+		t.Error("the second leader serves before any witness has confirmed its state or timed out")
+	}
+}
+
+// askedWitness records which replica asks it.
+type askedWitness struct {
+	stallingWitness
+	askingLeader string
+}
+
+func (w *askedWitness) Receive(from string, frame []byte) {
+	if clientwire.IsWitnessFrame(frame) {
+		w.askingLeader = from
+	}
+	w.stallingWitness.Receive(from, frame)
 }
