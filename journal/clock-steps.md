@@ -33,7 +33,7 @@ begins, changes or ends, and the next start chooses among:
 
 Two cases cannot be told apart from inside. Clocks that are set forward while every replica is down look like a longer outage, and
 are followed. Clocks that were 4 s ahead and are corrected during an outage of 10 s look like clocks that are still ahead after 6 s:
-the ledger serves 4 s behind and reports it. The kernel's boot ID and boot time would decide both unless the machines rebooted. That was not built.
+the ledger serves 4 s behind and reports it. The kernel's boot ID and boot time would decide both unless the machines rebooted. [ledger-review.md](ledger-review.md) adds them.
 
 ## Agents
 

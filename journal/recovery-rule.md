@@ -95,6 +95,7 @@ might be safe, and was not built.
 
 The price: a group of four that starts with one member more than 2 s late no longer waits for it. If two or three of the other disks are old, which is outside the
 fault model, the late member's newer blocks can be lost. Two empty disks are visible, and still make the group wait.
+[ledger-review.md](ledger-review.md) removes that price: both answering peers must now be current.
 
 ## Tests
 

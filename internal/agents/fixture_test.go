@@ -33,7 +33,8 @@ type fixture struct {
 	current    *registry.Registry
 	payload    []byte
 	savedCount uint64
-	// submissions counts, per process, the transactions submitted to the destination.
+	// submissions counts, per process, the transactions submitted to the destination, except the primary
+	// relayer's checkpoints for rollback detection.
 	submissions map[string]int
 }
 
@@ -61,7 +62,8 @@ links: [{between: [a, b], protocol: %[2]s}]`, finalityDelay.Milliseconds(), prot
 		if clientwire.Kind(frame[0]) == clientwire.KindSubmit {
 			if request, err := clientwire.DecodeRequest(frame); err == nil && request.Ledger == destination {
 				transaction, _ := ir.DecodeTransaction(request.Payload)
-				if _, isForWitness := transaction.(*ir.CheckpointTransaction); !isForWitness {
+				_, isForWitness := transaction.(*ir.CheckpointTransaction)
+				if !isForWitness || from != f.profile.From.Relayers[0] {
 					f.submissions[from]++
 				}
 			}

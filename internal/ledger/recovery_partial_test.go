@@ -95,3 +95,20 @@ func TestRestartedMembersWaitForTheOnlyIntactDisk(t *testing.T) {
 		g.checkConvergence()
 	})
 }
+
+func TestGroupWithoutCurrentMajorityWaitsForAllMembers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.commitNext()
+		stopped := g.replicas[(len(g.replicas)-1)/2:]
+		for _, replica := range stopped {
+			g.world.PowerOff(replica.name)
+		}
+		g.start(stopped[1:]...)
+		if g.world.RunFor(time.Minute); g.findLeader() != nil {
+			t.Fatalf("%s leads without %s", g.findLeader().name, stopped[0].name)
+		}
+		g.start(stopped[0])
+		g.checkConvergence()
+	})
+}
