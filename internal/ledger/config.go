@@ -51,7 +51,7 @@ type Config struct {
 	// FinalityDelay leaves before Machine.Prepare, and at most 480 ms.
 	ReplicationInterval time.Duration
 	// CommitInterval is the mean time from an applied block to the state commit that includes it.
-	// The default is 20 s.
+	// A longer one writes less, and leaves more log to keep and to replay. The default is 20 s.
 	CommitInterval time.Duration
 	// CommitBytes is the amount of dirty state that starts a commit early. The default is 16 MiB.
 	CommitBytes uint64
