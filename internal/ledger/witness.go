@@ -155,8 +155,10 @@ func (p *witnessPoll) offerTransactions(transactions [][]byte) (isUpToDate bool)
 		if refusal == nil {
 			p.pendingCount++
 		}
-		// A transaction may be refused only because a pending one is not final yet.
-		isUpToDate = isUpToDate && p.pendingCount == 0 && refusal.Code != ir.CodeOverloaded
+		// A transaction may be refused only because a pending one is not final yet. The revision with a
+		// certificate's epoch may be pending from an earlier leader, so that pendingCount lacks it.
+		isUpToDate = isUpToDate && p.pendingCount == 0 &&
+			refusal.Code != ir.CodeOverloaded && refusal.Code != ir.CodeUnknownEpoch
 	}
 	return isUpToDate
 }
