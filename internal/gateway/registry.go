@@ -93,8 +93,8 @@ func (g *Gateway) activateRegistry() {
 		application.MigrationError = ""
 	}
 	g.startIncarnations(before)
-	if countRevokedEpochs(g.registry) > countRevokedEpochs(before) {
-		// No attempt replaces a forged message, so it would keep its sender's share of the quota for good.
+	if countInvalidations(g.registry) > countInvalidations(before) {
+		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.
 		for _, stream := range g.state.InStreams {
 			stream.Waiting.recheckAll()
 		}
@@ -110,7 +110,11 @@ func (g *Gateway) activateRegistry() {
 	g.refreshRoutes()
 }
 
-func countRevokedEpochs(current *registry.Registry) (count int) {
+// countInvalidations counts the restores and the revoked epochs. Each makes some verified attempts invalid.
+func countInvalidations(current *registry.Registry) (count int) {
+	for _, record := range current.Records().Ledgers {
+		count += int(record.Incarnation)
+	}
 	for _, keySet := range current.Records().KeySets {
 		for _, epoch := range keySet.Epochs {
 			if epoch.Revoked {
