@@ -104,7 +104,8 @@ func (s *simulation) checkLending() {
 		}
 	}
 	for _, p := range s.workload.positions {
-		if s.rollback.hasLostKey(p.collateral, "/position/"+p.loan) || s.rollback.hasLostKey(p.lender, "/loan/"+p.loan) {
+		if s.rollback.hasAffectedKey(p.collateral, "/position/"+p.loan) ||
+			s.rollback.hasAffectedKey(p.lender, "/loan/"+p.loan) {
 			s.count("exempt/loan_in_lost_block")
 			continue
 		}
@@ -159,9 +160,9 @@ func (s *simulation) callGovernance() {
 func (s *simulation) checkGovernance() {
 	for _, p := range s.workload.proposals {
 		if slices.ContainsFunc(s.ledgers, func(l *ledgerState) bool {
-			return s.rollback.hasLostKey(p.home, fmt.Sprintf("/proposal/%d", p.number)) ||
-				s.rollback.hasLostKey(p.home, fmt.Sprintf("/progress/%d/%s", p.number, l.name)) ||
-				s.rollback.hasLostKey(l, fmt.Sprintf("/executed/%s/%d", p.home.name, p.number))
+			return s.rollback.hasAffectedKey(p.home, fmt.Sprintf("/proposal/%d", p.number)) ||
+				s.rollback.hasAffectedKey(p.home, fmt.Sprintf("/progress/%d/%s", p.number, l.name)) ||
+				s.rollback.hasAffectedKey(l, fmt.Sprintf("/executed/%s/%d", p.home.name, p.number))
 		}) {
 			s.count("exempt/proposal_in_lost_block")
 			continue

@@ -133,7 +133,8 @@ func (s *simulation) startOnForeignDisk() bool {
 	}
 	s.World.PowerOff(name)
 	s.Disks[name] = ownDisk
-	if delay := s.drawFaultDuration(); s.drawChance(50) || !s.replaceDisk(l, name, storage.NewMemoryDisk(false), delay) {
+	delay := s.drawFaultDuration()
+	if s.drawChance(50) || !s.replaceDisk(l, name, storage.NewMemoryDisk(false), delay) {
 		s.scheduleRestart(name, delay)
 	}
 	return true

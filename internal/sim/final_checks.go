@@ -39,7 +39,8 @@ func (s *simulation) findDivergence() string {
 	for _, l := range s.ledgers {
 		for _, name := range l.replicas {
 			if status, ok := s.getServingStatus(name); !ok || status.AppliedHeight != l.getLastBlock().height {
-				return fmt.Sprintf("%s is %s at height %d of %d", name, status.Role, status.AppliedHeight, len(l.blocks)-1)
+				return fmt.Sprintf("%s is %s at height %d of %d",
+					name, status.Role, status.AppliedHeight, len(l.blocks)-1)
 			}
 		}
 		state := s.findGateway(l)

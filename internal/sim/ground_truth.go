@@ -98,6 +98,9 @@ func (s *simulation) recordExecution(block *blockRecord, run handlerRun) {
 	if m.failureReporter != "" && !m.isDecidedTwice {
 		s.fail(CheckFalseOutcome, "%s executed after %s said that it had failed", s.formatMessage(m), m.failureReporter)
 	}
+	if m.isDecidedTwice {
+		s.rollback.affectedKeys = append(s.rollback.affectedKeys, run.writtenKeys...)
+	}
 	m.executions, m.executedIn = append(m.executions, run.outcome), block
 }
 

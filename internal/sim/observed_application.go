@@ -23,6 +23,8 @@ var applicationNames = []string{inbox.Name, lending.Name, governance.Name}
 type handlerRun struct {
 	key     messageKey
 	outcome ir.Outcome
+	// writtenKeys is set for OnMessage.
+	writtenKeys []string
 	// err is the result of OnOutcome.
 	err error
 }
@@ -66,13 +68,15 @@ func (a observedApplication) OnCall(ctx app.Context, call app.Call) ([]byte, err
 
 func (a observedApplication) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 	effects, key := &a.simulation.effects, a.newMessageKey(message)
+	earlierKeyCount := len(effects.writtenKeys)
 	result, err := a.Application.OnMessage(observedContext{ctx, effects}, message)
 	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}
 	if err = a.takeCapacity(ctx, message, err); err != nil {
 		outcome = ir.Outcome{Verdict: ir.VerdictApplicationError, Result: []byte(err.Error())}
 	}
 	if !app.IsDeferral(err) {
-		effects.executions = append(effects.executions, handlerRun{key: key, outcome: outcome})
+		run := handlerRun{key: key, outcome: outcome, writtenKeys: effects.writtenKeys[earlierKeyCount:]}
+		effects.executions = append(effects.executions, run)
 	}
 	return result, err
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	proofsPerLedger = 3
-	// At rest, maxFinalStatusCount messages are asked about. Proofs are verified for maxFinalProofCount of them, and for
-	// as many whose ID the destination has decided for another message.
+	// At rest, maxFinalStatusCount messages are asked about. Proofs are verified for maxFinalProofCount of them,
+	// and for as many whose ID the destination has decided for another message.
 	maxFinalStatusCount, maxFinalProofCount = 200, 3
 )
 

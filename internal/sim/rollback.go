@@ -32,6 +32,8 @@ type rollback struct {
 	// lostBlocks is empty until another block has replaced the first of them.
 	lostBlocks   []*blockRecord
 	lostForwards map[attemptKey]bool
+	// affectedKeys are the applications' keys that a lost block wrote, or a message that was decided again.
+	affectedKeys []string
 	// witnessed lists the ledger's certified checkpoints that were in a final block of a witness at the rollback.
 	witnessed []*ir.CheckpointTransaction
 	// restoreRevision is 0 until the operator signs the restore, which isRestoredFirst puts before the replicas' start.

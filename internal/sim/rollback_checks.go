@@ -30,11 +30,10 @@ func (r *rollback) mayLack(l *ledgerState, block *blockRecord) bool {
 		r.hasHappened(l) && len(r.lostBlocks) == 0 && r.backupHeight < block.height && block.height <= r.lastHeight
 }
 
-// hasLostKey reports whether a lost block of l wrote an application's key that ends with suffix.
-func (r *rollback) hasLostKey(l *ledgerState, suffix string) bool {
-	return r.hasHappened(l) && slices.ContainsFunc(r.lostBlocks, func(block *blockRecord) bool {
-		return slices.ContainsFunc(block.writtenKeys, func(key string) bool { return strings.HasSuffix(key, suffix) })
-	})
+// hasAffectedKey reports whether l is rolled back and one of affectedKeys ends with suffix.
+func (r *rollback) hasAffectedKey(l *ledgerState, suffix string) bool {
+	hasSuffix := func(key string) bool { return strings.HasSuffix(key, suffix) }
+	return r.hasHappened(l) && slices.ContainsFunc(r.affectedKeys, hasSuffix)
 }
 
 // isAffectedBy reports whether the rollback explains an event of l that the audit would reject: an unknown outcome
@@ -68,7 +67,7 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 	s.count("rollback/with_lost_blocks")
 	r.lostBlocks, r.lostForwards, l.blocks = l.blocks[height:], map[attemptKey]bool{}, slices.Clip(l.blocks[:height])
 	for _, block := range r.lostBlocks {
-		block.isLost = true
+		block.isLost, r.affectedKeys = true, append(r.affectedKeys, block.writtenKeys...)
 		for _, e := range block.events.Events {
 			switch e.Kind {
 			case event.Saved, event.Attempted, event.Decided, event.Settled:

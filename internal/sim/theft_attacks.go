@@ -50,7 +50,9 @@ func (s *simulation) newForgedPackets(path ir.Path, destination ir.LedgerID) (pa
 	if path[0].IsSettlement() {
 		attempt.Kind, header.Deadline = ir.KindExpire, s.getTime().Add(-ir.Hour)
 	}
-	channelEnd := s.findLastSaved(stream, func(m *messageRecord) bool { return m.channel != "" && m.id.Sequence < first })
+	channelEnd := s.findLastSaved(stream, func(m *messageRecord) bool {
+		return m.channel != "" && m.id.Sequence < first
+	})
 	if channelEnd.channel != "" && s.drawChance(60) {
 		s.count("theft/forged_channel_state")
 		header.Sender, header.Channel, header.ChannelSequence = channelEnd.sender, channelEnd.channel, 2
@@ -189,7 +191,8 @@ func (s *simulation) showFutureCheckpoint() {
 			}
 		})
 	} else if path, destination := s.drawForgedPath(); s.needsAttestors(path[0]) {
-		if deliveries := s.newForgedDeliveries(s.newForgedPackets(path, destination), batchCount, 2); deliveries != nil {
+		deliveries := s.newForgedDeliveries(s.newForgedPackets(path, destination), batchCount, 2)
+		if deliveries != nil {
 			s.askAttestors(deliveries[0], true, func() {
 				s.count("theft/future_checkpoints_shown")
 				t.shownDeliveries = deliveries
