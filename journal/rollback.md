@@ -31,7 +31,7 @@ block, which nobody can certify.
 
 Callbacks of messages in the backup run again, since their writes were lost, but may not send. Skipping them would lose refunds, and letting
 them send would repeat messages under new IDs. A transaction does not say when it was signed, so the ledger refuses whole producers. It cannot
-recognise an idempotency key that only a lost block had.
+recognise an idempotency key that only a lost block had. [outcomes-review.md](outcomes-review.md) adds first transactions and lost attempts.
 
 Outbound channels keep their chain of predecessors. Closing them was considered: it would miss those that lost blocks opened, and would
 stop an application with a fixed channel name for good.
