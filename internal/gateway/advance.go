@@ -10,6 +10,9 @@ import (
 // maxAdvancedSequence bounds ir.AdvanceStream.Next, so that no later sequence overflows.
 const maxAdvancedSequence = 1 << 62
 
+// maxSkippedRanges bounds a stream's advances. Each stays in memory, and each read of a message passes over all.
+const maxSkippedRanges = 1024
+
 // messageQueue addresses a queue, whose indices are dense, by the sequences of a stream that skips some.
 type messageQueue struct {
 	records statemachine.Queue
@@ -65,6 +68,11 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 		return err
 	}
 	id := ir.Stream{Source: g.config.Ledger, Destination: advance.Destination, Application: advance.Application}
-	g.skipTo(g.openOutStream(id), advance.Next)
+	stream := g.openOutStream(id)
+	if advance.Next > stream.messages.Next() && len(stream.Settled.Unknown) >= maxSkippedRanges {
+		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
+	}
+	g.work.addWork(len(stream.Settled.Unknown))
+	g.skipTo(stream, advance.Next)
 	return nil
 }

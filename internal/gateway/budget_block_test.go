@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -177,4 +178,31 @@ func TestRevisionReroutesMoreGroupsThanOneBlockCan(t *testing.T) {
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.Removed = true })
 	f.Finish(ir.Minute)
 	f.expectVerdict(ir.VerdictExecuted, results[199].Sent[0])
+}
+
+func TestDigestsOfMessagesFromBeforeTheUpgradeAreComputedOverManyBlocks(t *testing.T) {
+	f, send := newBudgetFixture(t, 1), newSizedSend(hub, largePayloadSize)
+	f.alpha.HasRulesV1, f.hub.IsDown, send.Via = true, true, []ir.LedgerID{alpha, hub}
+	ids := f.sendHeavy(300, send)
+	f.alpha.HasRulesV1, f.hub.IsDown = false, false
+	f.alpha.OnBlock = func(_ statemachine.Block, result statemachine.Result) {
+		if result.Work > 30<<20 {
+			t.Errorf("a block did %d MiB of work, expected at most 30", result.Work>>20)
+		}
+	}
+	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, uint64(len(ids)))
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestAdvancesOfAStreamAreBounded(t *testing.T) {
+	f := newBudgetFixture(t, 1)
+	f.limitBlocks(f.alpha, 1, 16)
+	results := f.alpha.Execute(buildOperations(ir.MaxOperations, func(index int) *ir.AdvanceStream {
+		return &ir.AdvanceStream{Destination: hub, Application: "script", Next: uint64(2 + index)}
+	})...)
+	expectCode(t, results[1023].Err, "")
+	expectCode(t, results[1024].Err, ir.CodeTooLarge)
+	ids := f.alpha.Send(1, newSend(hub))
+	f.Finish(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
 }

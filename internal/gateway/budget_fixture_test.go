@@ -69,6 +69,13 @@ func runAmplifier(ctx app.Context, handler string, input []byte) (output []byte,
 			_, err = ctx.Send(app.Send{Destination: "hub", Payload: value})
 		case "return":
 			output = value
+		case "defer":
+			if ctx.Get("ready") == nil {
+				ctx.Set(fmt.Sprint(index), value)
+				err = app.Deferf("the key ready is not set")
+			}
+		case "resume":
+			ctx.Set("ready", value)
 		default:
 			err = fmt.Errorf("unknown action %q", action)
 		}

@@ -1,6 +1,9 @@
 package gateway
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 // SetProducerLimits sets the limits until the end of t, which must not be parallel.
 func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
@@ -9,12 +12,33 @@ func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
 	t.Cleanup(func() { maxProducers, maxResponseBytes = previousCount, previousBytes })
 }
 
-// CountHeldShares returns the number of owners that hold a part of the backlog or of the pool of groups.
+// CountHeldShares returns the number of shares that unsettled or waiting messages and deferred callbacks hold.
 func (g *Gateway) CountHeldShares() int {
 	shares := &g.state.Shares
 	count := len(shares.Backlog.Owners.Used) + len(shares.Groups.Used)
 	for _, quota := range shares.Backlog.Destinations {
 		count += len(quota.Used)
 	}
+	for _, quota := range g.state.EarlyBytes {
+		count += len(quota.Used)
+	}
+	for _, application := range g.applications {
+		count += len(application.state.Deferrals.Bytes.Used) + len(application.state.Deferrals.CallbackBytes.Used)
+	}
+	for _, link := range g.state.Outbound {
+		count += len(link.Reserve.Charges.Used)
+	}
+	// A closed channel counts until it is deleted.
+	if g.state.OwnedChannels.Total != uint64(len(g.listClosedChannels(math.MaxInt))) {
+		count++
+	}
 	return count
+}
+
+// EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
+func (g *Gateway) EarnRetryCredits(owner string) uint64 {
+	for range maxRetryTokens {
+		g.addRetryCredit(owner, &savedMessage{})
+	}
+	return g.state.Shares.RetryCredits.Used[owner]
 }

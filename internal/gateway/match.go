@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -143,14 +142,13 @@ func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, pack
 
 // findSentDigest returns the digest of an unsettled message, or of a settled one while it is retained.
 func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
-	if sequence > stream.UnboundThrough {
-		return stream.Digests.get(sequence)
+	if digest, isStored := stream.Digests.get(sequence); isStored || sequence > stream.UnboundThrough {
+		return digest, isStored
 	}
 	if stream.findGroup(sequence) == nil {
 		return ir.Hash{}, false
 	}
-	message := g.loadMessage(stream, sequence)
-	return ir.HashMessage(g.network, message.header, sha256.Sum256(message.payload)), true
+	return g.computeSentDigest(stream, sequence), true
 }
 
 // recordSent retains the digest of a message that was just saved.

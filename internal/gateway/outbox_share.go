@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"strings"
+
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // packetOverhead estimates a packet's bytes in a batch besides its header and payload.
 const packetOverhead = 32
@@ -22,7 +26,12 @@ func (g *Gateway) checkOutboundShare(id ir.LinkID, owner string, size uint64) *i
 	if link == nil || link.getSize() == 0 { // an empty outbox takes a packet of any size
 		return nil
 	}
-	if link.Reserve.Allows(owner, size, link.getSize(), limit) {
+	used := link.getSize()
+	if strings.HasPrefix(owner, "ledger/") {
+		// One client can send through every neighbour, so transit packets together leave room for local sends.
+		used += limit / 64
+	}
+	if link.Reserve.Allows(owner, size, used, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,

@@ -40,6 +40,8 @@ type inStream struct {
 	SourceSettled uint64
 	// Results holds the sequences whose result is stored, until the source has settled them.
 	Results sequenceSet
+	// SettledResults is the part of Results that a result release has named.
+	SettledResults sequenceSet
 	// ResultBytes is the size of those results, and ChannelCount the number of channelV1 records.
 	ResultBytes, ChannelCount uint64
 	// ResultShares has the senders' shares while ResultBytes is near its limit.
@@ -141,8 +143,8 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	return g.receiveUndecided(stream, packet, header)
 }
 
-// checkResultQuota says whether a message may execute and store a result. The source releases results
-// only up to its oldest unsettled message, so that one passes once every earlier result is released.
+// checkResultQuota says whether a message may execute and store a result. Results may be released
+// only up to the source's oldest unsettled message, so that one passes once every earlier result is released.
 func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
 	sequence, limit := header.ID.Sequence, g.limits.BacklogBytes
 	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
@@ -228,10 +230,12 @@ func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
 	if g.work.isSpent() {
 		maxCount = 2
 	}
-	for count := 0; count < maxCount && !stream.Results.IsEmpty() && stream.Results.Minimum() <= settled; count++ {
+	for range maxCount {
+		sequence := stream.takeSettledResult(settled)
+		if sequence == 0 {
+			return
+		}
 		g.work.addWork(2 * keyWork)
-		sequence := stream.Results.Minimum()
-		stream.Results.Remove(sequence)
 		key := getMessageKey(prefixResult, stream.Stream, sequence)
 		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
 		stream.ResultShares.Resize(stream.ResultBytes, g.limits.BacklogBytes)

@@ -44,7 +44,16 @@ func (g *Gateway) addRetryCredit(owner string, message *savedMessage) {
 	gain, credits := retryGain*message.getRetryCost(), &g.state.Shares.RetryCredits
 	if g.hasRulesV1() {
 		g.state.RetryBudget.add(gain)
-	} else if credits.Allows(owner, uint64(gain), maxRetryTokens*4/3) {
+		return
+	}
+	// An owner spends credits only in its next failure, so the largest holder yields to one that needs them now.
+	const limit = maxRetryTokens * 4 / 3
+	if !credits.Allows(owner, uint64(gain), limit) {
+		if largest := credits.FindLargestOwner(); credits.Used[largest] > credits.Used[owner] {
+			credits.Release(largest, uint64(2*gain))
+		}
+	}
+	if credits.Allows(owner, uint64(gain), limit) {
 		credits.Add(owner, uint64(gain))
 	}
 }

@@ -13,6 +13,9 @@ import (
 func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (isComplete bool, refusal *ir.Error) {
 	g.work.addWork(messageWork + len(packet.Payload))
 	if stream == nil || len(stream.Matched) == 0 {
+		if !g.storeUnboundDigests(stream, packet) {
+			return false, nil
+		}
 		var ranges []ir.OutcomeRange
 		if ranges, refusal = g.matchAcknowledgement(stream, packet); ranges == nil {
 			return true, refusal
@@ -36,6 +39,9 @@ func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (is
 func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *ir.Error) {
 	path := packet.Attempt.Path.Reverse()
 	groups, index := slices.Clone(stream.Groups), -1
+	releaseDistance := g.getResultReleaseDistance(stream)
+	var released []uint64
+	defer func() { g.sendResultRelease(stream, released, path) }()
 	for ; len(stream.Matched) > 0; stream.Matched = stream.Matched[1:] {
 		outcomes := &stream.Matched[0]
 		end := outcomes.First + outcomes.Count
@@ -56,6 +62,10 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 			group := groups[index]
 			if err := g.settleMessage(stream, group, sequence, outcomes.Outcome, packet); err != nil {
 				refusal, groups, index = err, slices.Delete(groups, index, index+1), -1
+			}
+			if len(outcomes.Result) > 0 && sequence > stream.Settled.Watermark+releaseDistance &&
+				stream.Settled.get(sequence) != 0 {
+				released = append(released, sequence)
 			}
 			if path == group.Route.Path {
 				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)

@@ -20,6 +20,9 @@ func (s *outStream) isSettling() bool { return s.DeferredCount > 0 }
 
 // receiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
+	if ir.IsResultRelease(packet.Payload) && !g.hasRulesV1() {
+		return g.receiveResultRelease(packet, header)
+	}
 	defer g.work.setClass(g.work.setClass(workSettlement))
 	id := ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}
 	stream := g.outStreams[id]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -247,4 +248,93 @@ func TestMessagesFromBeforeTheUpgradeCountAgainstNoShare(t *testing.T) {
 	f.hub.IsDown = false
 	f.Finish(ir.Minute)
 	expectEqual(t, "the held shares", f.alpha.CountHeldShares(), 0)
+}
+
+func TestStuckMessageDoesNotFillTheResultQuotaOfAnotherClient(t *testing.T) {
+	t.Parallel()
+	f, stuck := newBudgetFixture(t, 1), newSizedSend(hub, 0)
+	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
+	f.GetLedger("bypass").IsDown, stuck.Via = true, []ir.LedgerID{alpha, bypass, beta, hub}
+	ids := f.sendHeavy(1, stuck)
+	// The acknowledgement of this message is lost, so its result must outlast those of its successors.
+	unacknowledged := newAmplifierSend("message", "return", 1, 1)
+	unacknowledged.Via = []ir.LedgerID{alpha, hub}
+	f.GetLink("alpha", "hub").Filter = func(packet *ir.Packet) bool { return packet.Attempt.Number == 1 }
+	f.GetLink("hub", "alpha").Filter = func(*ir.Packet) bool { return false }
+	ids = append(ids, f.sendHeavy(100, unacknowledged)...)
+	f.Run(5 * ir.Second)
+	f.GetLink("hub", "alpha").Filter = nil
+	for range 10 {
+		light := f.alpha.Send(100, newAmplifierSend("message", "return", 1, ir.MaxResultSize))
+		f.Run(4 * ir.Second)
+		f.expectVerdict(ir.VerdictExecuted, light...)
+	}
+	expectEqual(t, "the unsettled count", f.alpha.GetOverview(f.Now).Streams[0].Unsettled, uint64(len(ids)))
+	f.GetLedger("bypass").IsDown, f.GetLink("alpha", "hub").Filter = false, nil
+	f.Finish(2 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestTransitFromManySourcesLeavesRoomForTheHubsClients(t *testing.T) {
+	t.Parallel()
+	const hubID, destinationID, ledgerCount = 1, 2, 10
+	ledgers, links := "ledgers:\n", "links:\n"
+	for id := hubID; id <= ledgerCount; id++ {
+		if ledgers += fmt.Sprintf("- {name: l%d, replicas: 4, finality_delay_ms: 100}\n", id); id != hubID {
+			links += fmt.Sprintf("- {between: [l1, l%d], protocol: light_client}\n", id)
+		}
+	}
+	network := gatewaytest.New(t, 1, ledgers+links+"clients: [{name: user}]", budgetApplications...)
+	f := &fixture{Network: network, t: t, hub: network.Ledgers[0]}
+	f.reviseLedger(hubID, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = 256 << 10 })
+	f.Ledgers[destinationID-1].IsDown = true
+	for _, f.alpha = range f.Ledgers[destinationID:] {
+		f.sendHeavy(600, newSizedSend(destinationID, 500))
+		f.Run(ir.Second)
+	}
+	f.hub.Send(1, newSizedSend(destinationID, 1000))
+}
+
+func TestRetryCreditsOfEarlierClientsPassToALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.alpha.Send(1, newSend(hub))
+	alone := f.alpha.EarnRetryCredits("client0")
+	for ownerCount := uint64(2); ownerCount <= 10; ownerCount++ {
+		if credits := f.alpha.EarnRetryCredits(fmt.Sprint("client", ownerCount)); credits < alone/ownerCount {
+			t.Fatalf("client %d has earned %d credits, expected at least %d", ownerCount, credits, alone/ownerCount)
+		}
+	}
+}
+
+func TestSharesAreGivenBackAfterARecovery(t *testing.T) {
+	for name, run := range map[string]func(*fixture){
+		"conflict": func(f *fixture) {
+			f.forgeHubMessages(1, 1, 0)
+			f.sendHeavy(3, newOrderedHubSend(""))
+		},
+		"resolution": func(f *fixture) {
+			f.forgeHubMessages(1, 1000+gateway.RetainedDigests, 0)
+			f.pruneHubDigests(1000)
+			id := f.sendHeavy(1, newOrderedHubSend(""))[0]
+			f.waitForUnknownOutcome(id)
+			f.alpha.Post(&ir.Resolve{ID: id, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})
+		},
+		"restore": func(f *fixture) {
+			f.dropFirstAttempts(1)
+			f.sendHeavy(3, newOrderedSend("c"))
+			f.Run(2 * ir.Second)
+			f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Incarnation++ })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			run(f)
+			expectEqual(t, "a share is held", f.alpha.CountHeldShares() > 0, true)
+			f.Settle(5 * ir.Minute)
+			for _, ledger := range f.Ledgers {
+				expectEqual(t, fmt.Sprint("the held shares of ledger ", ledger.ID), ledger.CountHeldShares(), 0)
+			}
+		})
+	}
 }

@@ -109,9 +109,11 @@ func (v *verdictSet) addUnknown(first, end uint64) {
 	if added.First >= end {
 		return
 	}
-	added.Except.Bitmap = *v.Above.Clone()
-	v.Above.RemoveRange(added.First, end)
-	added.Except.AndNot(&v.Above.Bitmap)
+	if !v.Above.IsEmpty() && v.Above.Maximum() >= added.First { // never at a source, where the copy has no budget
+		added.Except.Bitmap = *v.Above.Clone()
+		v.Above.RemoveRange(added.First, end)
+		added.Except.AndNot(&v.Above.Bitmap)
+	}
 	v.Unknown = append(v.Unknown, added)
 	v.advanceWatermark()
 }

@@ -59,3 +59,14 @@ func (q *Quota) Release(owner string, amount uint64) {
 	}
 	q.Total -= min(amount, used)
 }
+
+// FindLargestOwner returns the owner that holds most, and the lowest name among equals.
+func (q *Quota) FindLargestOwner() (largest string) {
+	var maxUsed uint64
+	for owner, used := range q.Used {
+		if used > maxUsed || used == maxUsed && owner < largest {
+			largest, maxUsed = owner, used
+		}
+	}
+	return largest
+}
