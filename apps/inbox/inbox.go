@@ -75,12 +75,18 @@ func EncodeRead(after uint64, limit int) []byte {
 	return wire.AppendUint(wire.AppendUint([]byte{version}, after), limit)
 }
 
-// Query answers EncodeRead with an encoded Page.
-func (Application) Query(view app.View, request []byte) ([]byte, error) {
+// DecodeRead is the inverse of EncodeRead.
+func DecodeRead(request []byte) (after, limit uint64, err error) {
 	reader := wire.NewReader(request)
 	reader.Version(version)
-	after, limit := reader.Uint(), reader.Uint()
-	if err := reader.Finish(); err != nil {
+	after, limit = reader.Uint(), reader.Uint()
+	return after, limit, reader.Finish()
+}
+
+// Query answers EncodeRead with an encoded Page.
+func (Application) Query(view app.View, request []byte) ([]byte, error) {
+	after, limit, err := DecodeRead(request)
+	if err != nil {
 		return nil, fmt.Errorf("the request is not an inbox read; use `hopgate inbox`: %w", err)
 	}
 	queue := view.Queue()
@@ -103,6 +109,8 @@ type Page struct {
 	Entries []Entry
 	// Last is the cursor of the newest entry that the inbox ever had, or 0.
 	Last uint64
+	// First is the cursor at which the page starts, even if it is empty.
+	First uint64
 }
 
 // DecodePage decodes a query's response. The payloads alias response.
@@ -110,8 +118,8 @@ func DecodePage(response []byte) (Page, error) {
 	reader := wire.NewReader(response)
 	reader.Version(version)
 	destination := ir.ReadName(reader)
-	page := Page{Last: reader.Uint()}
-	for cursor := reader.Uint(); reader.Remaining() > 0; cursor++ {
+	page := Page{Last: reader.Uint(), First: reader.Uint()}
+	for cursor := page.First; reader.Remaining() > 0; cursor++ {
 		reader.Version(version)
 		page.Entries = append(page.Entries, Entry{Cursor: cursor, Message: app.Message{
 			ID:     app.MessageID{Source: ir.ReadName(reader), Destination: destination, Application: Name, Sequence: reader.Uint()},

@@ -60,7 +60,7 @@ func TestAdmissionEnforcesRolesOnEveryPath(t *testing.T) {
 	for role, isAllowed := range map[registry.ClientRole]func(name string) bool{
 		registry.ClientMonitor:       func(name string) bool { return slices.Contains(monitorNames, name) },
 		registry.ClientReader:        func(name string) bool { return !slices.Contains(writerNames, name) },
-		registry.ClientWriter:        func(string) bool { return true },
+		registry.ClientWriter:        func(name string) bool { return name != "heap" },
 		registry.ClientAdministrator: func(string) bool { return true },
 	} {
 		record := registry.Client{Name: string(role), Key: f.network.Registry.GetClient("admin").Key}

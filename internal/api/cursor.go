@@ -35,11 +35,17 @@ func readInbox(gateway inspect.Gateway, after uint64, limit int) (inbox.Page, *i
 	if decodeErr != nil {
 		return inbox.Page{}, ir.AsError(decodeErr, ir.CodeInternal)
 	}
-	first := page.Last + 1
-	if len(page.Entries) > 0 {
-		first = page.Entries[0].Cursor
+	return page, checkCursor("inbox", after, page.First, page.Last)
+}
+
+// queryApplication answers a raw query. A read of the inbox has the cursor rules of readInbox.
+func queryApplication(gateway inspect.Gateway, application string, request []byte) ([]byte, *ir.Error) {
+	if after, _, err := inbox.DecodeRead(request); application == inbox.Name && err == nil {
+		if _, refusal := readInbox(gateway, after, 0); refusal != nil {
+			return nil, refusal
+		}
 	}
-	return page, checkCursor("inbox", after, first, page.Last)
+	return gateway.QueryApplication(application, request)
 }
 
 // locateLog returns the location of a page of log, from after + 1 on.

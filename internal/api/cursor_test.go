@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -61,6 +62,11 @@ func TestCursorThatWouldSkipEntriesIsRefused(t *testing.T) {
 	defer cancel()
 	if err := sdk.FollowInbox(ctx, "B", 4, func(client.InboxEntry) error { return nil }); ir.GetCode(err) != "pruned" {
 		t.Errorf("FollowInbox after 4 has the error %v, expected pruned", err)
+	}
+	for after, expected := range map[uint64]ir.Code{0: "", 4: ir.CodePruned, 5: "", 6: ir.CodeCursorAhead} {
+		if _, err := sdk.Query(ctx, "B", inbox.Name, inbox.EncodeRead(after, 1)); ir.GetCode(err) != expected {
+			t.Errorf("Query after %d has the error %v, expected the code %q", after, err, expected)
+		}
 	}
 	for _, log := range []client.Log{client.LogEvents, client.LogHistory} {
 		err := sdk.FollowLog(ctx, "B", log, 1<<40, func(uint64, []byte) error { return nil })

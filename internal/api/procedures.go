@@ -34,8 +34,8 @@ var procedures = map[string]procedure{
 	HealthPath:        {role: registry.ClientMonitor},
 	MetricsPath:       {role: registry.ClientMonitor},
 	netdir.StatusPath: {role: registry.ClientMonitor},
-	ProfilePath:       {role: registry.ClientWriter},
-	netdir.ClockPath:  {role: registry.ClientWriter}, // Its handler refuses all but netdir.OperatorTool.
+	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
+	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},

@@ -76,4 +76,6 @@ func TestRolesLimitClients(t *testing.T) {
 	}
 	network.MustRun("client", "role", "auditor", "Writer")
 	expectCommand(t, network, "--client auditor send --from A --to B --payload x", "")
+	reader.expect(t, api.ProfilePath+"goroutine", "", http.StatusForbidden, "needs the role administrator")
+	newCaller(t, network, "admin", leaderName).expect(t, api.ProfilePath+"goroutine", "", http.StatusOK, "")
 }

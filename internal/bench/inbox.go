@@ -24,6 +24,9 @@ func isForeignEntry(entry inbox.Entry) bool {
 
 func (r *run) readInbox(ctx context.Context, ledgerName string, after uint64, limit int) (inbox.Page, error) {
 	response, err := r.client.Query(ctx, ledgerName, inbox.Name, inbox.EncodeRead(after, limit))
+	if ir.GetCode(err) == ir.CodePruned && after > 0 { // another consumer has committed
+		return r.readInbox(ctx, ledgerName, 0, limit)
+	}
 	if err != nil {
 		return inbox.Page{}, err
 	}

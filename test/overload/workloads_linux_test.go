@@ -9,8 +9,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
+	"testing"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +29,8 @@ const (
 	transactionCount, roundBytes = 32, 16 << 20
 	// maxPayloadBytes bounds the large payloads of a run, each of which is on disk about 20 times.
 	maxPayloadBytes = 64 << 20
+	// destinationLink leads from A to B.
+	destinationLink = 2
 )
 
 // workload is a kind of load on the replicas of ledger.
@@ -46,6 +50,7 @@ func listWorkloads() []workload {
 		newWriteWorkload("new policies", ir.MaxOperations, drawSendWithPolicy),
 		newWriteWorkload("retries and cancellations", ir.MaxOperations, drawRetry),
 		newWriteWorkload("refused operations", ir.MaxOperations, drawRefusedOperation),
+		{"profiles", sourceID, requestProfiles},
 		{"unfinished bodies", sourceID, sendUnfinishedBodies},
 		{"compressed bodies", sourceID, sendCompressedBodies},
 		{"scrapes", sourceID, sendScrapes},
@@ -53,7 +58,28 @@ func listWorkloads() []workload {
 			return &hopgatev1.GetSourceStatusRequest{Id: fmt.Sprint("A/C/inbox/", 1+random.IntN(largeMessageCount))}
 		}),
 		newReadWorkload(sourceID, rpc.LedgerServiceListUnsettledProcedure, func(random *rand.Rand) proto.Message {
-			return &hopgatev1.ListUnsettledRequest{OverdueOnly: drawElement(random, false, true)}
+			return &hopgatev1.ListUnsettledRequest{
+				OverdueOnly: drawElement(random, false, true), NeedsResolutionOnly: random.IntN(8) == 0,
+				Destination: drawElement(random, "", "B", "C"), Application: drawElement(random, "", inbox.Name),
+			}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListRefusalsProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.ListRefusalsRequest{}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListRevisionsProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.ListRevisionsRequest{}
+		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceGetReplicaStatusProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.GetReplicaStatusRequest{}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceGetLogBoundsProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.GetLogBoundsRequest{Log: drawLog(random)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceFindArrivalProcedure, func(random *rand.Rand) proto.Message {
+			return &hopgatev1.FindArrivalRequest{Link: destinationLink, SenderHeight: random.Uint64N(1000)}
+		}),
+		newReadWorkload(destinationID, rpc.LedgerServiceListArrivalsProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.ListArrivalsRequest{Link: destinationLink}
 		}),
 		newReadWorkload(sourceID, rpc.LedgerServiceGetOverviewProcedure, func(*rand.Rand) proto.Message {
 			return &hopgatev1.GetOverviewRequest{}
@@ -81,10 +107,26 @@ func listWorkloads() []workload {
 			return &hopgatev1.FollowQueryRequest{Application: inbox.Name, Request: inboxQuery}
 		}),
 		newStreamWorkload(rpc.LedgerServiceFollowLogProcedure, func(random *rand.Rand) proto.Message {
-			log := drawElement(random, hopgatev1.Log_LOG_EVENTS, hopgatev1.Log_LOG_HISTORY)
-			return &hopgatev1.FollowLogRequest{Log: log}
+			return &hopgatev1.FollowLogRequest{Log: drawLog(random)}
 		}),
 	}
+}
+
+func TestEveryProcedureHasAWorkload(t *testing.T) {
+	// The write workloads use both.
+	names := []string{rpc.LedgerServiceSubmitProcedure, rpc.LedgerServiceSubmitStreamProcedure}
+	for _, listed := range listWorkloads() {
+		names = append(names, listed.name)
+	}
+	for method := range reflect.TypeFor[rpc.LedgerServiceClient]().Methods() {
+		if path := "/" + rpc.LedgerServiceName + "/" + method.Name; !slices.Contains(names, path) {
+			t.Errorf("%s has no workload", path)
+		}
+	}
+}
+
+func drawLog(random *rand.Rand) hopgatev1.Log {
+	return drawElement(random, hopgatev1.Log_LOG_EVENTS, hopgatev1.Log_LOG_HISTORY)
 }
 
 // drawExecutedID returns the ID of a large message, or of one in a large block.
@@ -190,7 +232,13 @@ func drawRetry(l *load) ir.Operation {
 func drawRefusedOperation(l *load) ir.Operation {
 	return drawElement[ir.Operation](l.random,
 		&ir.DetachArchive{}, &ir.Call{Application: inbox.Name}, &ir.Call{Application: "x"},
-		&ir.Send{Application: inbox.Name})
+		&ir.Send{Application: inbox.Name}, &ir.Archive{},
+		&ir.AdvanceStream{Destination: stoppedID, Application: inbox.Name, Next: 1 << 40},
+		&ir.Resolve{Outcome: ir.Outcome{Verdict: ir.VerdictCancelled}},
+		&ir.DeleteChannel{
+			Destination: stoppedID, Application: inbox.Name, Sender: l.clientName,
+			Channel: fmt.Sprint(l.random.Uint64()),
+		})
 }
 
 func sendUnfinishedBodies(ctx context.Context, l *load) {
@@ -220,5 +268,12 @@ func sendScrapes(ctx context.Context, l *load) {
 	l.repeatRequests(ctx, maxRequestCount, func(random *rand.Rand) *http.Request {
 		path := drawElement(random, api.MetricsPath, api.HealthPath, netdir.StatusPath)
 		return l.newRequest(http.MethodGet, path, "", nil)
+	})
+}
+
+func requestProfiles(ctx context.Context, l *load) {
+	l.repeatRequests(ctx, maxRequestCount, func(random *rand.Rand) *http.Request {
+		name := drawElement(random, "goroutine?debug=2", "heap?gc=1")
+		return l.newRequest(http.MethodGet, api.ProfilePath+name, "", nil)
 	})
 }
