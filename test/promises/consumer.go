@@ -93,8 +93,9 @@ func (c *consumer) commitCursor(ctx context.Context, cursor uint64) {
 func (c *consumer) rereadInbox(ctx context.Context) {
 	err := retryRead(ctx, func() error { return c.client.ReadInbox(ctx, c.ledger, c.cursor, c.addEntry) })
 	c.inbox.RereadAfter = max(c.committed, max(c.cursor, maxRereadCount)-maxRereadCount)
-	if len(c.inbox.Entries) > 0 { // the entries before the first were committed before this run
-		c.inbox.RereadAfter = max(c.inbox.RereadAfter, c.inbox.Entries[0].Cursor-1)
+	if len(c.inbox.Entries) > 0 && c.inbox.RereadAfter < c.inbox.Entries[0].Cursor {
+		// A cursor before the first entry may be committed. 0 also shows an entry that the first read skipped.
+		c.inbox.RereadAfter = 0
 	}
 	if err == nil {
 		err = retryRead(ctx, func() error {
