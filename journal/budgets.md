@@ -68,6 +68,8 @@ the same allocations. Hubs and destinations did not differ. Of that, 0.2 µs was
 
 ## Left open
 
+The [review](budgets-review.md) closed the last two.
+
 - A block of rules version 1 with thousands of retries still exhausts memory on replay, because its batches are signed history.
 - Matching an acknowledgement of messages from before the upgrade reads all of them in one block.
 - Results are released only up to the source's watermark. Releasing others needs the settled set in the attempt's format.
