@@ -9,6 +9,7 @@ const (
 )
 
 // retryRate is the tokens that a ledger may spend on resends without having earned them.
+// It is low because resending messages that are only delayed adds to the overload that delays them.
 var retryRate = rateLimit{perSecond: 250, burst: 1000}
 
 func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
