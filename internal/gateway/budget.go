@@ -43,6 +43,7 @@ const (
 
 // workLimits has each class's budget per block. An item starts while its class has budget left, so
 // every class makes progress, and exceeds its limit by at most one item.
+// The sum bounds the memory and the written bytes of one block (journal/budgets.md).
 var workLimits = [workClassCount]int{
 	workClients:          40 << 20,
 	workExecution:        24 << 20,

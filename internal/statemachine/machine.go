@@ -66,6 +66,7 @@ type Admission struct {
 }
 
 // MaxBlockWork bounds the sum of Admission.Work in a block of several transactions.
+// It is well below the gateway's budget for client transactions, because the estimates can be low.
 const MaxBlockWork = 12 << 20
 
 // Validators is the key epoch with which a ledger signs now. Keys[i] belongs to replica i.
