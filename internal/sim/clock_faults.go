@@ -71,7 +71,7 @@ func (s *simulation) stepClocks() bool {
 func (s *simulation) setClockStep(l *ledgerState, offset time.Duration) {
 	step := &l.clock.step
 	s.logger.Info("clocks are set", "processes", step.processes, "offset", offset)
-	step.offset = offset
+	step.offset, l.clock.hasSteppedBack = offset, l.clock.hasSteppedBack || offset < 0
 	for _, name := range step.processes {
 		s.World.SetClockOffset(name, s.getClockSkew(name)+offset)
 	}
@@ -105,8 +105,16 @@ func (s *simulation) trackClockStep(l *ledgerState, block *blockRecord) {
 // handleReplicaStart corrects a forward step that no block stores, if the group starts with the replica called name.
 // No process could tell that step from a longer outage, so the manual asks the operator to check the clocks.
 func (s *simulation) handleReplicaStart(l *ledgerState, name string) {
-	switch step := &l.clock.step; {
-	case step.offset == 0 || s.hasServingMajority(l, name):
+	c := &l.clock
+	if !c.hasStepped || s.hasServingMajority(l, name) {
+		return
+	}
+	if c.hasSteppedBack && c.minOffset < 0 {
+		s.count("exempt/start_behind_true_time")
+		c.startedAt, c.startLag, c.minOffset = s.World.Now(), max(c.startLag, -c.minOffset), 0
+	}
+	switch step := &c.step; {
+	case step.offset == 0:
 	case step.offset > 0 && !step.isStored:
 		s.count("exempt/clock_step_corrected_before_start")
 		s.setClockStep(l, 0)

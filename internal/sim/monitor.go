@@ -203,7 +203,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	s.checkEvidenceEpochs(l, record.revision)
 	record.revision = machine.GetRegistry().Revision()
 	s.checkStop(machine)
-	s.rollback.recordWitnessed(block.Transactions)
+	s.rollback.recordWitnessed(l.id, block.Transactions)
 }
 
 func (s *simulation) countUnsettled() (count int) {

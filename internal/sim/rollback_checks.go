@@ -45,14 +45,14 @@ func (r *rollback) isAffectedBy(l *ledgerState, e *event.Event) bool {
 	return r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
 }
 
-func (r *rollback) recordWitnessed(transactions [][]byte) {
+func (r *rollback) recordWitnessed(witness ir.LedgerID, transactions [][]byte) {
 	if r == nil || r.time != 0 {
 		return
 	}
 	for _, encoded := range transactions {
 		decoded, _ := ir.DecodeTransaction(encoded)
 		if certified, ok := decoded.(*ir.CheckpointTransaction); ok && certified.Checkpoint.Ledger == r.ledger.id {
-			r.witnessed = append(r.witnessed, certified)
+			r.witnessed[witness] = certified
 		}
 	}
 }
@@ -85,11 +85,14 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 func (s *simulation) isProvable() bool {
 	r := s.rollback
 	validators := s.operator.registry.GetValidators(r.ledger.id)
-	return len(r.lostBlocks) > 0 && slices.ContainsFunc(r.witnessed, func(certified *ir.CheckpointTransaction) bool {
+	for _, certified := range r.witnessed {
 		epoch := validators.GetEpoch(certified.Certificate.Epoch)
-		return certified.Checkpoint.Height >= r.lostBlocks[0].height &&
-			!epoch.Revoked && (epoch.ValidUntil == 0 || epoch.ValidUntil > s.getClientTime(r.ledger.id))
-	})
+		if len(r.lostBlocks) > 0 && certified.Checkpoint.Height >= r.lostBlocks[0].height &&
+			!epoch.Revoked && (epoch.ValidUntil == 0 || epoch.ValidUntil > s.getClientTime(r.ledger.id)) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkMissedDetection judges a ledger that has not stopped although every fault has ended.
