@@ -41,12 +41,38 @@ Both direct tests fail without their fix. No nondeterminism was found: replays m
 
 ## Limits
 
-One wrong clock per ledger, as docs/ledger.md promises. Two of five are a minority, but can be the median of the three replicas
-that a partitioned leader hears. No check bounds the traffic, so a busy loop shows only as a slow seed.
+No check bounds the traffic, so a busy loop shows only as a slow seed.
+
+## Faults outside the trust model
+
+Rollbacks and stolen keys give one ID to two messages and take blocks back. The audit assumes neither, so it cannot judge them.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is true | A wrapper of each application records its handlers' calls. A message is its ID, sender, channel, deadline and payload | `Decided` events: the planted bug that logs a deferral as an execution would pass |
+| When | A further phase with the same workload and faults, after all checks. Both audits replay the recorded inputs | In the first phase: its exemptions would weaken half of the seeds. A phase without faults, as at first: it found none of the bugs below |
+| When detection may miss | Derived from the run: what the witnesses' final blocks held, and the time since the rollback | Any miss amid faults: that would have excused both bugs in the wait for witnesses |
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A forged message that waited for a predecessor outlived the revocation, with its quota and a stalled channel | 19 of 800 | A revocation rechecks the waiting messages. `TestRevocationDropsForgedWaitingMessage` |
+| So did a message of a lost block after its source's restore | 1 of 2,000 | A restore does too. `TestRestoreDropsWaitingMessageOfLostBlock` |
+| Each restart refilled the bucket of small clock steps: five steps of 200 ms were all followed | 2 of 800 | A leader without an inherited time starts with an empty bucket. `TestRestartsAllowNoFurtherSmallSteps` |
+| A receiver that learned of a restore first moved the sender's outbox, which then kept an old batch. An optimistic link stalled for good | 2 of 600 majority rollbacks | A restore empties every outbox. `TestRestoreDropsBatchesThatFollowTheReceiversCursor` |
+| A leader that inherited an unapplied revision took a certificate of an unknown epoch for no evidence, and served | 1 of 2,000 | It keeps asking. `TestLeaderWaitsForInheritedRevisionOfWitness` |
+| Followers took a waiting leader's block for service, so its successor did not wait | 1 of 2,000 | See [ledger-review.md](ledger-review.md), which found it too |
+| Three of four replicas started from a backup without the current fourth. Terms were reused, chains mixed, and replicas never recovered | Dozens of 600 such rollbacks | The same review: a partial poll needs two current peers |
+
+Wrong guesses:
+
+- The last bug first looked like a limit, because the fourth replica stopped with a digest mismatch in all 8 cases of 300 seeds. A run with only that fault showed the rest, and the exemption was removed.
+- The planted bug in the attestors' cache was not caught at first. The attacker answered its own requests from its cache, and the attestors have a second defence.
+- Any valid checkpoint that a witness had seen was taken for evidence. A witness keeps the newest, whose epoch may be revoked later.
+- A backward step was taken to be harmless across a restart. Its correction during an outage is a forward step that rebooted machines cannot see: 3 of 1,800 seeds gained up to 3.3 s.
 
 ## Planted bugs
 
-All 14 were caught within the first 18 seeds; the test took 26 s of wall time and 158 s of CPU. docs/simulator.md has the checks.
+The first 14 were caught within the first 18 seeds; the test took 26 s of wall time and 158 s of CPU. docs/simulator.md has the checks.
 The slowest was the unchecked earlier hop, at seed 18. Forwarding in a separate block also breaks the destination's check that a
 hub's receipt and checkpoint have one time, so that mutation removes the check too, and only a restart reveals it.
 
