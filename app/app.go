@@ -44,6 +44,9 @@ type View interface {
 	Ledgers() []string
 	// Time returns the block time: in a query, that of the last final block.
 	Time() time.Time
+	// GetIncarnation returns how often the ledger was restored from a backup. A restore rewinds the
+	// application's state on this ledger only: see AllocateNumber.
+	GetIncarnation() ir.Incarnation
 	// Get returns the value of key, or nil. The caller must not modify it.
 	Get(key string) []byte
 	// Scan visits the keys that have prefix and are greater than after, in order, until visit

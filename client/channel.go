@@ -34,6 +34,6 @@ func (c *Client) DeleteChannel(ctx context.Context, source string, channel Chann
 	_, err = c.execute(ctx, ledger, &ir.DeleteChannel{
 		Destination: destination, Application: cmp.Or(channel.Application, DefaultApplication),
 		Sender: channel.Sender, Channel: channel.Name,
-	}, "")
+	})
 	return err
 }

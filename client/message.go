@@ -35,6 +35,9 @@ type Message struct {
 	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated
 	// within 24 hours. A Producer refuses a message that has one.
 	IdempotencyKey string
+	// KeyCreatedAt is optional: a time before which IdempotencyKey was never used. Store it with the key.
+	// A ledger that was restored in the last 25 hours needs it to tell a new key from one of its lost blocks.
+	KeyCreatedAt time.Time
 }
 
 // checkText fails unless the transaction's encoding can hold text.

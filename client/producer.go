@@ -31,6 +31,9 @@ type ProducerOptions struct {
 	// answers no transaction. It then fails all that it holds, and goes on with later messages.
 	// The default is 2 minutes, and the maximum 30 minutes.
 	StallTimeout time.Duration
+
+	// keyCreatedAt is as in ir.ClientTransaction.
+	keyCreatedAt ir.Time
 }
 
 // operation is an accepted write. done is called exactly once, unless it is withdrawn.

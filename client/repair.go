@@ -28,7 +28,7 @@ func (c *Client) AdvanceStream(ctx context.Context, source, destination, applica
 		return 0, err
 	}
 	advance := &ir.AdvanceStream{Destination: id.Destination, Application: application, Next: status.HighestDecided + 1}
-	_, err = c.execute(ctx, id.Source, advance, "")
+	_, err = c.execute(ctx, id.Source, advance)
 	return advance.Next, err
 }
 
@@ -45,6 +45,6 @@ func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcom
 	if len(outcome.Result) > ir.MaxResultSize {
 		return ir.Errorf(ir.CodeTooLarge, "result has %d bytes, the limit is %d", len(outcome.Result), ir.MaxResultSize)
 	}
-	_, err := c.execute(ctx, id.Source, &ir.Resolve{ID: id, Outcome: outcome}, "")
+	_, err := c.execute(ctx, id.Source, &ir.Resolve{ID: id, Outcome: outcome})
 	return err
 }

@@ -29,7 +29,8 @@ func (p *Producer) hasFullBatch() bool {
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
-		Operations: make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
+		KeyCreatedAt: p.options.keyCreatedAt,
+		Operations:   make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
 	}}
 	for _, queued := range p.queue[:cap(batch.Operations)] {
 		if batch.size > 0 && batch.size+queued.size > maxBatchBytes {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// maxKeyClockSkew is how far the clock of the machine that created an idempotency key may be ahead.
+const maxKeyClockSkew = time.Minute
 
 // Send saves message on the ledger called source and returns its ID once that is final. It needs
 // no other ledger. Concurrent calls share transactions.
@@ -21,15 +25,16 @@ func (c *Client) Send(ctx context.Context, source string, message Message) (ir.M
 	if err != nil {
 		return ir.MessageID{}, err
 	}
-	return getSentID(c.execute(ctx, ledger, send, message.IdempotencyKey))
+	return getSentID(c.executeWithKey(ctx, ledger, send, message.IdempotencyKey, message.KeyCreatedAt))
 }
 
 // Call describes a call of an application.
 type Call struct {
 	Application string
 	Input       []byte
-	// IdempotencyKey is as in Message.
+	// IdempotencyKey and KeyCreatedAt are as in Message.
 	IdempotencyKey string
+	KeyCreatedAt   time.Time
 }
 
 // CallResult is what a successful call did.
@@ -51,7 +56,8 @@ func (c *Client) Call(ctx context.Context, ledgerName string, call Call) (CallRe
 	if len(call.Input) > ir.MaxPayloadSize {
 		return CallResult{}, ir.Errorf(ir.CodeTooLarge, "input has %d bytes, the limit is %d", len(call.Input), ir.MaxPayloadSize)
 	}
-	result, err := c.execute(ctx, ledger, &ir.Call{Application: call.Application, Input: call.Input}, call.IdempotencyKey)
+	value := &ir.Call{Application: call.Application, Input: call.Input}
+	result, err := c.executeWithKey(ctx, ledger, value, call.IdempotencyKey, call.KeyCreatedAt)
 	return CallResult{Output: result.Output, Sent: result.Sent}, err
 }
 
@@ -60,7 +66,7 @@ func (c *Client) Cancel(ctx context.Context, id ir.MessageID) error {
 	if _, err := c.resolveMessageID(ctx, id); err != nil {
 		return err
 	}
-	_, err := c.execute(ctx, id.Source, &ir.Cancel{ID: id}, "")
+	_, err := c.execute(ctx, id.Source, &ir.Cancel{ID: id})
 	return err
 }
 
@@ -71,7 +77,7 @@ func (c *Client) Retry(ctx context.Context, id ir.MessageID, path []string) erro
 	}
 	via, err := resolve(ctx, c, func(current *registry.Registry) ([]ir.LedgerID, error) { return ResolvePath(current, path) }, id.Source)
 	if err == nil {
-		_, err = c.execute(ctx, id.Source, &ir.Retry{ID: id, Via: via}, "")
+		_, err = c.execute(ctx, id.Source, &ir.Retry{ID: id, Via: via})
 	}
 	return err
 }
@@ -80,7 +86,7 @@ func (c *Client) Retry(ctx context.Context, id ir.MessageID, path []string) erro
 func (c *Client) CommitArchive(ctx context.Context, ledgerName string, index uint64) error {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err == nil {
-		_, err = c.execute(ctx, ledger, &ir.Archive{Index: index}, "")
+		_, err = c.execute(ctx, ledger, &ir.Archive{Index: index})
 	}
 	return err
 }
@@ -89,18 +95,31 @@ func (c *Client) CommitArchive(ctx context.Context, ledgerName string, index uin
 func (c *Client) DetachArchive(ctx context.Context, ledgerName string) error {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err == nil {
-		_, err = c.execute(ctx, ledger, &ir.DetachArchive{}, "")
+		_, err = c.execute(ctx, ledger, &ir.DetachArchive{})
 	}
 	return err
 }
 
-// execute runs one operation and waits for its result. With an idempotencyKey it is sequence 1 of
+// execute runs one operation and waits for its result.
+func (c *Client) execute(ctx context.Context, ledger ir.LedgerID, value ir.Operation) (ir.OperationResult, error) {
+	return c.executeWithKey(ctx, ledger, value, "", time.Time{})
+}
+
+// executeWithKey is like execute. With an idempotencyKey the operation is sequence 1 of
 // the producer that the key names; otherwise it goes through the ledger's shared producer.
-func (c *Client) execute(ctx context.Context, ledger ir.LedgerID, value ir.Operation, idempotencyKey string) (ir.OperationResult, error) {
+func (c *Client) executeWithKey(
+	ctx context.Context, ledger ir.LedgerID, value ir.Operation, idempotencyKey string, keyCreatedAt time.Time,
+) (ir.OperationResult, error) {
+	if !keyCreatedAt.IsZero() && (idempotencyKey == "" || time.Until(keyCreatedAt) > maxKeyClockSkew) {
+		return ir.OperationResult{}, ir.Errorf(ir.CodeInvalidArgument,
+			"the key's creation time %s needs an idempotency key, and must not be in the future",
+			keyCreatedAt.Format(time.RFC3339))
+	}
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	var producer *Producer
 	if idempotencyKey != "" {
 		hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
+		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
 		producer = c.startProducer(ledger, ir.ProducerID(hash[:len(ir.ProducerID{})]), options)
 		defer producer.cancel()
 	} else {

@@ -18,6 +18,8 @@ const (
 	// ProducerRetention is how long a ledger remembers a producer after its last ValidUntil. A
 	// client may sign a transaction again with a later ValidUntil only within this period.
 	ProducerRetention = 24 * Hour
+	// UnknownKeyTime is the KeyCreatedAt of an idempotency key that may have been used at any time.
+	UnknownKeyTime Time = 1
 	// MaxUnacknowledged bounds Sequence minus Acknowledged.
 	MaxUnacknowledged = 1 << 14
 	// MaxCallOutputSize bounds the output of an application call.
@@ -44,6 +46,8 @@ type ClientTransaction struct {
 	// Acknowledged is the sequence up to which the client has the results, so the ledger drops them.
 	Acknowledged uint64
 	ValidUntil   Time
+	// KeyCreatedAt is 0 unless Producer is derived from an idempotency key. The key was not used before it.
+	KeyCreatedAt Time
 	Operations   []Operation
 	Signature    Signature
 
@@ -52,7 +56,11 @@ type ClientTransaction struct {
 
 func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
 	buffer = append(wire.AppendBytes(wire.AppendUint(buffer, t.Ledger), t.Sender), t.Producer[:]...)
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
+	if t.KeyCreatedAt != 0 {
+		buffer = wire.AppendUint(buffer, t.KeyCreatedAt)
+	}
+	return buffer
 }
 
 func (t *ClientTransaction) encodeOperations() []byte {
@@ -74,25 +82,34 @@ func (t *ClientTransaction) Hash(network Hash) (digest, operationsHash Hash) {
 
 // Encode implements Transaction.
 func (t *ClientTransaction) Encode() []byte {
-	operations := t.encodeOperations()
-	buffer := t.appendPrefix(startTransaction(transactionClient, 192+len(operations)))
+	operations, kind := t.encodeOperations(), transactionClient
+	if t.KeyCreatedAt != 0 {
+		kind = transactionKeyedClient
+	}
+	buffer := t.appendPrefix(startTransaction(kind, 192+len(operations)))
 	return append(append(buffer, operations...), t.Signature[:]...)
 }
 
 // ReadClaimedSender returns the unverified Sender of an encoded client transaction, or "" for any other input.
 func ReadClaimedSender(encoded []byte) string {
 	reader := wire.NewReader(encoded)
-	if reader.Version(Version); reader.Uint() != uint64(transactionClient) {
+	reader.Version(Version)
+	if kind := reader.Uint(); kind != uint64(transactionClient) && kind != uint64(transactionKeyedClient) {
 		return ""
 	}
 	ReadLedgerID(reader)
 	return ReadName(reader)
 }
 
-func readClientTransaction(reader *wire.Reader) *ClientTransaction {
+func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTransaction {
 	t := &ClientTransaction{Ledger: ReadLedgerID(reader), Sender: ReadName(reader)}
 	copy(t.Producer[:], reader.Fixed(len(t.Producer)))
 	t.Sequence, t.Acknowledged, t.ValidUntil = reader.Uint(), reader.Uint(), ReadTime(reader)
+	if kind == transactionKeyedClient {
+		if t.KeyCreatedAt = ReadTime(reader); t.KeyCreatedAt == 0 {
+			reader.Fail("key_created_at is 0, expected at least %d", UnknownKeyTime)
+		}
+	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))
 	for index := range t.Operations {

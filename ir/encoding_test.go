@@ -25,6 +25,7 @@ func newClientTransaction() *ir.ClientTransaction {
 		&ir.Send{Destination: 2, Application: "inbox", Channel: "c", Ordered: true, Timeout: ir.Hour, Policy: samplePolicy, Via: []ir.LedgerID{1, 2}, Payload: []byte("p")},
 		&ir.Call{Application: "inbox", Input: []byte("i")}, &ir.Cancel{ID: sampleID}, &ir.Retry{ID: sampleID, Via: []ir.LedgerID{1, 3, 2}}, &ir.Archive{Index: 8}, &ir.DetachArchive{},
 		&ir.AdvanceStream{Destination: 2, Application: "inbox", Next: 9},
+		&ir.Reconcile{Sender: "admin", Application: "inbox", Keys: true},
 		&ir.DeleteChannel{Destination: 2, Application: "inbox", Sender: "admin", Channel: "c"},
 		&ir.Resolve{ID: sampleID, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted, Result: []byte("r")}},
 	}}
@@ -39,6 +40,23 @@ func newTransactions() []ir.Transaction {
 		&ir.ProtocolTransaction{Link: 2, Body: []byte("claim")},
 		&ir.RevisionTransaction{Revision: []byte("revision")},
 		&ir.RefusalReport{Refusal: ir.Refusal{Err: sampleError, Link: 2, ID: sampleID, Count: 7}},
+	}
+}
+
+func TestKeyCreationTimeIsEncodedAndSigned(t *testing.T) {
+	plain := ir.ClientTransaction{Ledger: 1, Sender: "admin", Sequence: 1}
+	keyed := plain
+	keyed.KeyCreatedAt = 7
+	decoded, err := ir.DecodeTransaction(keyed.Encode())
+	if transaction, ok := decoded.(*ir.ClientTransaction); !ok || transaction.KeyCreatedAt != keyed.KeyCreatedAt {
+		t.Errorf("the decoded transaction is %+v (%v), expected %+v", decoded, err, keyed)
+	}
+	if sender := ir.ReadClaimedSender(keyed.Encode()); sender != keyed.Sender {
+		t.Errorf("the claimed sender is %q, expected %q", sender, keyed.Sender)
+	}
+	plainDigest, _ := plain.Hash(ir.Hash{})
+	if digest, _ := keyed.Hash(ir.Hash{}); digest == plainDigest {
+		t.Error("the digest does not cover KeyCreatedAt")
 	}
 }
 

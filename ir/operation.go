@@ -23,6 +23,7 @@ const (
 	operationAdvanceStream
 	operationResolve
 	operationDeleteChannel
+	operationReconcile
 )
 
 // Send saves a message for an application that accepts sends from clients.
@@ -126,6 +127,19 @@ func (d *DeleteChannel) appendOperation(buffer []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, d.Application), d.Sender), d.Channel)
 }
 
+// Reconcile tells a restored ledger that an owner has accounted for the writes of the lost blocks.
+type Reconcile struct {
+	// Sender or Application names the owner. If both are empty, the operation applies to every owner.
+	Sender, Application string
+	// Channels ends the refusal of ordered sends, and Keys that of unknown idempotency keys.
+	Channels, Keys bool
+}
+
+func (r *Reconcile) appendOperation(buffer []byte) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(append(buffer, byte(operationReconcile)), r.Sender), r.Application)
+	return wire.AppendBool(wire.AppendBool(buffer, r.Channels), r.Keys)
+}
+
 // AppendLedgers appends the ledgers of a path.
 func AppendLedgers(buffer []byte, ledgers []LedgerID) []byte {
 	buffer = wire.AppendUint(buffer, len(ledgers))
@@ -144,7 +158,7 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 }
 
 func readOperation(reader *wire.Reader) Operation {
-	switch readEnum(reader, operationDeleteChannel) {
+	switch readEnum(reader, operationReconcile) {
 	case operationSend:
 		return &Send{
 			Destination: ReadLedgerID(reader),
@@ -172,6 +186,10 @@ func readOperation(reader *wire.Reader) Operation {
 		return &DeleteChannel{
 			Destination: ReadLedgerID(reader), Application: ReadName(reader),
 			Sender: ReadName(reader), Channel: ReadName(reader),
+		}
+	case operationReconcile:
+		return &Reconcile{
+			Sender: ReadName(reader), Application: ReadName(reader), Channels: reader.Bool(), Keys: reader.Bool(),
 		}
 	default:
 		return &DetachArchive{}

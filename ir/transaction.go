@@ -25,6 +25,7 @@ const (
 	transactionSkip
 	transactionCheckpoint
 	transactionStreamEnds
+	transactionKeyedClient
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -38,9 +39,9 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch readEnum(reader, transactionStreamEnds) {
-	case transactionClient:
-		transaction = readClientTransaction(reader)
+	switch kind := readEnum(reader, transactionKeyedClient); kind {
+	case transactionClient, transactionKeyedClient:
+		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
 		transaction = readDelivery(reader)
 	case transactionCursor:

@@ -94,12 +94,6 @@ const (
 
 func getProposalKey(number uint64) string { return fmt.Sprintf("1/proposal/%d", number) }
 
-func incrementCounter(ctx app.Context, key string) uint64 {
-	count, _ := app.Load[uint64](ctx, key)
-	app.Store(ctx, key, count+1)
-	return count + 1
-}
-
 // loadProposal returns a proposal, which is rejected if its voting period ended without a decision.
 func loadProposal(view app.View, number uint64) (Proposal, error) {
 	proposal, ok := app.Load[Proposal](view, getProposalKey(number))
@@ -171,7 +165,8 @@ func propose(ctx app.Context, request Request) ([]byte, error) {
 		}
 	}
 	proposal := Proposal{
-		Number: incrementCounter(ctx, keyProposalCount), Title: request.Title, Actions: request.Actions, Threshold: request.Threshold,
+		Number: app.AllocateNumber(ctx, keyProposalCount),
+		Title:  request.Title, Actions: request.Actions, Threshold: request.Threshold,
 		ClosesAt:  ctx.Time().Add(cmp.Or(time.Duration(request.VotingPeriodMS)*time.Millisecond, DefaultVotingPeriod)),
 		TimeoutMS: request.TimeoutMS, State: StateVoting,
 	}
@@ -219,7 +214,7 @@ func (a Application) countVote(ctx app.Context, ledger string, cast vote) ([]byt
 	}
 	var sends fanOut
 	if proposal.Yes >= proposal.Threshold {
-		proposal.State, proposal.Rank = StatePassed, incrementCounter(ctx, keyPassedCount)
+		proposal.State, proposal.Rank = StatePassed, app.AllocateNumber(ctx, keyPassedCount)
 		sends.startProposal(ctx, proposal)
 	} else if proposal.No >= proposal.Threshold {
 		proposal.State = StateRejected

@@ -116,16 +116,15 @@ func borrow(ctx app.Context, borrower string, request Request) ([]byte, error) {
 	if err := debit(ctx, prefixBalance+borrower, "the balance of "+borrower, request.Collateral); err != nil {
 		return nil, err
 	}
-	credit(ctx, keyLoanCount, 1)
+	number := app.AllocateNumber(ctx, keyLoanCount)
 	position := Position{
-		Loan: fmt.Sprintf("%s/%d", ctx.Ledger(), getAmount(ctx, keyLoanCount)), Borrower: borrower, Lender: request.Ledger,
+		Loan: fmt.Sprintf("%s/%d", ctx.Ledger(), number), Borrower: borrower, Lender: request.Ledger,
 		Collateral: request.Collateral, Amount: request.Amount, State: PositionOpening,
 	}
-	id, err := ctx.Send(app.Send{
+	_, err := ctx.Send(app.Send{
 		Destination: request.Ledger, Timeout: time.Duration(request.TimeoutMS) * time.Millisecond,
 		Payload: app.EncodeJSON(payload{Loan: position.Loan, Borrower: borrower, Collateral: request.Collateral, Amount: request.Amount}),
 	})
-	position.FollowsRestore = id.Sequence > ir.IncarnationSpan
 	app.Store(ctx, prefixPosition+position.Loan, position)
 	return app.EncodeJSON(position), err
 }
@@ -203,9 +202,6 @@ func releaseCollateral(ctx app.Context, source string, request payload) error {
 		return err
 	case position.Lender != source || position.State == PositionRefunded:
 		return fmt.Errorf("%s has not granted loan %s", source, position.Loan)
-	case position.State == PositionOpening && position.FollowsRestore:
-		return app.Deferf("loan %s has no outcome yet, and a loan from before the restore may have its name",
-			position.Loan)
 	case position.State != PositionReleased:
 		position.State = PositionReleased
 		credit(ctx, prefixBalance+request.Recipient, position.Collateral)

@@ -36,9 +36,6 @@ type Position struct {
 	State      string `json:"state"`
 	// Reason says why the collateral was refunded.
 	Reason string `json:"reason,omitempty"`
-	// FollowsRestore is set if the ledger was restored from a backup before the position opened. The lender
-	// may then have another loan with this name, which a lost block requested.
-	FollowsRestore bool `json:"follows_restore,omitempty"`
 }
 
 // Loan is a granted loan, on the ledger that lent it.

@@ -166,6 +166,8 @@ func (g *Gateway) newMessage(header *ir.Header, payload []byte) app.Message {
 func (c *handlerContext) Ledger() string  { return c.gateway.ledger.Name }
 func (c *handlerContext) Time() time.Time { return c.gateway.state.Time.Std().UTC() }
 
+func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.gateway.ledger.Incarnation }
+
 func (c *handlerContext) Ledgers() []string {
 	ledgers := c.gateway.registry.Records().Ledgers
 	names := make([]string, len(ledgers))

@@ -45,7 +45,7 @@ func newApplication(newest app.Application, store statemachine.Store) (*applicat
 	versions, err := app.ListVersions(newest)
 	name := newest.Name()
 	return &application{
-		owner: "application/" + name,
+		owner: formatApplicationOwner(name),
 		name:  name, versions: versions,
 		queue: store.Queue("application/" + name), callbacks: store.Queue("callbacks/" + name),
 	}, err
@@ -160,3 +160,6 @@ func (g *Gateway) listApplications() (applications []inspect.Application) {
 	}
 	return applications
 }
+
+// formatApplicationOwner returns the name under which an application owns shares and channels.
+func formatApplicationOwner(name string) string { return "application/" + name }

@@ -18,6 +18,7 @@ type restoreState struct {
 	PendingSources []ir.LedgerID
 	// UnknownRanges includes those of earlier restores.
 	UnknownRanges []inspect.SequenceRange
+	Unreconciled  unreconciledOwners `json:",omitzero"`
 }
 
 // endIncarnation stops the rest of the block if next restores this ledger. The lost blocks cannot have
@@ -34,6 +35,7 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)
 		}
 	}
+	g.state.Restore.Unreconciled = newUnreconciledOwners(next)
 	g.skipLostMessages(next.GetLedger(id).Incarnation.GetOffset())
 }
 

@@ -19,6 +19,9 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	p, incarnation := g.loadProducer(key, transaction), uint64(0)
 	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
+	if err := g.checkUnknownKey(transaction, now); err != nil && isFirst {
+		return err
+	}
 	if limit := g.state.Restore.Time.Add(ir.DefaultValidity); isFirst && transaction.ValidUntil <= limit {
 		return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
 			"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
@@ -44,7 +47,8 @@ func (g *Gateway) deleteProducerIncarnation(key []byte) {
 
 // checkAttemptIncarnation refuses a verified attempt that source made before it was restored. The source
 // repeats the messages that it kept. A lost one must not execute after its sender has found no outcome and
-// sent it again, nor after a later message of its ordered channel.
+// sent it again, nor after a later message of its ordered channel. A ledger that lacks the restore's revision
+// still accepts lost messages, but checkStreamLimits refuses those of the new incarnation there.
 func (g *Gateway) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID) *ir.Error {
 	record, incarnation := g.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
 	if incarnation >= record.Incarnation {

@@ -65,6 +65,8 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 		result.Err = g.moveArchiveCursor(client, operation.Index)
 	case *ir.DeleteChannel:
 		result.Err = g.deleteChannel(client, operation)
+	case *ir.Reconcile:
+		result.Err = g.reconcileOwner(client, operation)
 	case *ir.DetachArchive:
 		result.Err = g.removeArchiveCursor(client)
 	case *ir.AdvanceStream:

@@ -34,7 +34,7 @@ func (c *outChannel) isClosed() bool { return c.next == 0 }
 func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
 	c := outChannel{name: encodeChannel(stream, sender, channel), owner: sender, next: 1}
 	if sender == "" {
-		c.owner = "application/" + stream.Application
+		c.owner = formatApplicationOwner(stream.Application)
 	}
 	if record := g.store.Get(addPrefix(prefixOutChannel, c.name)); record != nil {
 		reader := wire.NewReader(record)
@@ -44,8 +44,8 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 		}
 		checkStored(reader.Finish())
 	}
-	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An
-	// application's channel has no such gap, because the sender's state was rolled back with it.
+	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
+	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.ledger.Incarnation.GetOffset() {
 		c.next, c.last = 0, 0
 	}
@@ -133,6 +133,10 @@ func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Head
 		return ir.Errorf(ir.CodeChannelClosed,
 			"%s, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
 			cause, header.Channel)
+	case g.state.Restore.Unreconciled.Channels[c.owner]:
+		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and lost blocks may have sent on any ordered channel "+
+			"of %[2]s; find what is missing, then run `hopgate ledger reconcile %[1]s --channels`",
+			g.ledger.Name, c.owner)
 	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
 			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",
@@ -171,6 +175,8 @@ func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 		c.last = min(c.last, header.ID.Sequence)
 	default:
 		c.next, c.last = 0, header.ID.Sequence
+	}
+	if c.isClosed() && !g.hasRulesV1() { // a restore closes a channel without a failure
 		g.store.Set(addPrefix(prefixClosedChannel, c.name), []byte{1})
 	}
 	if c.isClosed() || c.unsettledCount > 0 {

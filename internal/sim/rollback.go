@@ -70,6 +70,7 @@ func (s *simulation) runRollback() bool {
 	}
 	s.replaceProducer(s.getUser(l))
 	s.replaceProducer(s.getAdministrator(l))
+	s.submitOperations(s.getAdministrator(l), operation{Operation: &ir.Reconcile{Channels: true}})
 	for _, application := range applicationNames { // the call that ended a fault may be lost
 		s.submitOperations(s.getAdministrator(l), newCapacityCall(application, ""))
 	}

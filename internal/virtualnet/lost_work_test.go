@@ -59,7 +59,7 @@ func (n *pair) callLending(id ir.LedgerID, request lending.Request) []ir.Message
 	return response.Results[0].Sent
 }
 
-func TestReleaseOfALostLoanLeavesANewPositionWithItsName(t *testing.T) {
+func TestReleaseOfALostLoanLeavesANewPosition(t *testing.T) {
 	n := startPair(t, "optimistic")
 	n.callLending(alpha, lending.Request{Method: "mint", Account: topology.AdministratorClient, Amount: 5000})
 	n.callLending(beta, lending.Request{Method: "fund", Amount: 5000})
@@ -74,11 +74,11 @@ func TestReleaseOfALostLoanLeavesANewPositionWithItsName(t *testing.T) {
 	n.callLending(alpha, borrow)
 	n.callLending(beta, lending.Request{Method: "repay", Loan: "alpha/1"})
 	n.World.RunFor(time.Minute)
-	query := app.EncodeJSON(lending.Request{Method: "position", Loan: "alpha/1"})
+	query := app.EncodeJSON(lending.Request{Method: "position", Loan: "alpha/10000000000001"})
 	encoded, refusal := n.GetGateway(alpha).QueryApplication(lending.Name, query)
 	position, err := app.DecodeJSON[lending.Position](encoded)
-	if refusal != nil || err != nil || position.State != lending.PositionRefunded {
-		t.Errorf("the position is %+v (%v, %v), expected a refund: its loan was never granted", position, refusal, err)
+	if refusal != nil || err != nil || position.State != lending.PositionLocked || position.Collateral != 4500 {
+		t.Errorf("the position is %+v (%v, %v), expected a locked collateral of 4500", position, refusal, err)
 	}
 }
 
@@ -118,6 +118,7 @@ func TestRestoreClosesAClientsActiveChannelUntilItIsDeleted(t *testing.T) {
 	if err := execute(deletion).Err; err != nil {
 		t.Fatal(err)
 	}
+	n.reconcileAlpha(&ir.Reconcile{Channels: true})
 	n.waitForExecution(execute(send).Sent[0])
 }
 

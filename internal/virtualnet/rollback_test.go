@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -67,7 +68,7 @@ links: [{between: [alpha, beta], protocol: ` + protocol + `}]`))
 	n.requireNoError(err)
 	n.Network, err = virtualnet.New(description, virtualnet.Options{
 		Seed: 1, ChallengeWindow: 2 * ir.Second,
-		Applications:     []app.Application{chainApplication{}, lending.Application{}},
+		Applications:     []app.Application{chainApplication{}, lending.Application{}, governance.Application{}},
 		ConfigureReplica: func(_ string, config *ledger.Config) { config.ForceRecovery = n.isForced },
 	})
 	n.requireNoError(err)
@@ -556,6 +557,12 @@ func TestOrderedChannelsAcrossRestore(t *testing.T) {
 	n.restartFrom(disks)
 	saveOrdered(beta) // Its outcome becomes unknown.
 	n.restoreAlpha()
+	send := &ir.Send{Destination: beta, Application: inbox.Name, Channel: "orders", Ordered: true}
+	err := n.submitTransaction(alpha, n.SignOperations(alpha, send)).Results[0].Err
+	if err == nil || err.Code != ir.CodeRolledBack {
+		t.Fatalf("the send on the backup's idle channel has the error %v, expected rolled_back", err)
+	}
+	n.reconcileAlpha(&ir.Reconcile{Channels: true})
 	requireVerdicts(map[ir.LedgerID]ir.Verdict{alpha: ir.VerdictExecuted, beta: ir.VerdictChannelClosed})
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -93,13 +94,17 @@ func newCallCommand(c *command.Context) *cobra.Command {
 	}
 	flags := addApplicationFlags(target)
 	key := target.Flags().String("idempotency-key", "", "run the call only once, however often the command is repeated within 24 hours")
+	var keyCreatedAt time.Time
+	addKeyTimeFlag(target.Flags(), &keyCreatedAt)
 	wait := target.Flags().Bool("wait", false, "wait for the call's messages; exit 1 unless all succeed")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
 		input, err := readInput(c, *flags.input, *flags.inputPath)
 		if err != nil {
 			return err
 		}
-		result, err := network.Call(ctx, *flags.ledger, client.Call{Application: *flags.application, Input: input, IdempotencyKey: *key})
+		result, err := network.Call(ctx, *flags.ledger, client.Call{
+			Application: *flags.application, Input: input, IdempotencyKey: *key, KeyCreatedAt: keyCreatedAt,
+		})
 		if err != nil {
 			return err
 		}

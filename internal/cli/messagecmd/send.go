@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -40,6 +41,7 @@ func newSendCommand(c *command.Context) *cobra.Command {
 	flags.BoolVar(&message.Ordered, "ordered", false, "execute in the order of the channel's sends")
 	flags.DurationVar(&message.Timeout, "timeout", 0, "time until the message's deadline (default 24h)")
 	flags.StringVar(&message.IdempotencyKey, "idempotency-key", "", "save the message only once, however often the command is repeated within 24 hours")
+	addKeyTimeFlag(flags, &message.KeyCreatedAt)
 	path, getPolicy := addPathFlag(flags), addPolicyFlags(flags)
 	wait := flags.Bool("wait", false, "print the message's outcome; exit 1 unless it executed without an error")
 	batchPath := flags.String("batch", "", "send the messages in this JSON Lines file; - is standard input")
@@ -65,6 +67,11 @@ func newSendCommand(c *command.Context) *cobra.Command {
 		}
 		return waitForSent(ctx, c, network, id)
 	})
+}
+
+func addKeyTimeFlag(flags *pflag.FlagSet, createdAt *time.Time) {
+	flags.TimeVar(createdAt, "key-created-at", time.Time{}, []string{time.RFC3339Nano},
+		"RFC 3339 time before which --idempotency-key was never used; a restored ledger needs it")
 }
 
 func checkSendFlags(send *cobra.Command) (err error) {

@@ -34,7 +34,7 @@ func newLedgerCommand(c *command.Context) *cobra.Command {
 		newLedgerSetCommand(c),
 		newAcceptClockCommand(c),
 		newLedgerRestoreCommand(c),
-		newLedgerLossesCommand(c),
+		newLedgerLossesCommand(c), newLedgerReconcileCommand(c),
 	)
 }
 

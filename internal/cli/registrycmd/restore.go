@@ -32,7 +32,8 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 		}
 		for _, restored := range changes.Ledgers {
 			c.Logf("Ledger %[1]s continues as incarnation %[2]d, with sequences above %[3]d. "+
-				"`hopgate ledger losses %[1]s` lists the messages to reconcile.",
+				"`hopgate ledger losses %[1]s` lists the messages to reconcile. It refuses ordered sends and "+
+				"unknown idempotency keys until `hopgate ledger reconcile %[1]s`.",
 				restored.Name, restored.Incarnation, restored.Incarnation.GetOffset())
 		}
 		return nil

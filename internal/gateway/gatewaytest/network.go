@@ -191,12 +191,11 @@ func (n *Network) Finish(timeout ir.Duration) *audit.Report {
 // Revise installs a revision with changes on every running ledger.
 func (n *Network) Revise(changes registry.Records) {
 	n.t.Helper()
-	signed, err := n.Registry.SignRevision("test", changes, n.built.OperatorKeys)
-	n.check(err)
-	next, err := n.Registry.Apply(signed)
+	transaction := n.SignRevision(changes)
+	next, err := n.Registry.Apply(transaction.Revision)
 	n.check(err)
 	for _, ledger := range n.Ledgers {
-		if err := ledger.Submit((&ir.RevisionTransaction{Revision: signed}).Encode(), nil); err != nil {
+		if err := ledger.Submit(transaction.Encode(), nil); err != nil {
 			n.t.Fatal(err)
 		}
 	}
@@ -204,6 +203,14 @@ func (n *Network) Revise(changes registry.Records) {
 		return !slices.ContainsFunc(n.Ledgers, func(l *Ledger) bool { return !l.IsDown && l.GetRegistry().Revision() < next.Revision() })
 	})
 	n.Registry = next
+}
+
+// SignRevision returns the next revision without installing it.
+func (n *Network) SignRevision(changes registry.Records) *ir.RevisionTransaction {
+	n.t.Helper()
+	signed, err := n.Registry.SignRevision("test", changes, n.built.OperatorKeys)
+	n.check(err)
+	return &ir.RevisionTransaction{Revision: signed}
 }
 
 // RotateKeys activates a new epoch of each key set. The previous epoch ends after gracePeriod, or

@@ -4,5 +4,5 @@ export type { MessageOptions } from "./client/digests.js";
 export { loadRegistry } from "./client/directory.js";
 export { UnknownFateError } from "./client/failover.js";
 export type { CallResult, InboxEntry, Outcome, Pending } from "./client/responses.js";
-export type { Message, Policy } from "./client/transaction.js";
+export type { Message, Policy, Reconciliation } from "./client/transaction.js";
 export * from "./verifier/index.js";

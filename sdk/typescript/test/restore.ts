@@ -35,7 +35,9 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
   });
   await copyData("a", "data", "backup");
   await runCommand("up");
-  const lostId = await sender.send("a", { destination: "b", payload: "lost" });
+  const lostKey = { idempotencyKey: "lost", keyCreatedAt: new Date() };
+  const lostMessage = { destination: "b", payload: "lost" };
+  const lostId = await sender.send("a", lostMessage, lostKey);
   await sender.waitForOutcome(lostId);
   const digest = sender.getSentDigest(lostId);
   const expectUnconfirmed = async (blockedBy: string) => {
@@ -50,6 +52,14 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
   await restoreLedger("a", "b");
   await assert.rejects(sender.getStatus("a/b/inbox/2"), { code: "unknown_message" });
   await expectUnconfirmed("operator");
+
+  const ordered = { destination: "b", payload: "ordered", channel: "orders", ordered: true };
+  await assert.rejects(sender.send("a", lostMessage, lostKey), { code: "rolled_back" });
+  await assert.rejects(sender.send("a", lostMessage, { idempotencyKey: "lost" }), { code: "rolled_back" });
+  await sender.waitForOutcome(await sender.send("a", lostMessage, { idempotencyKey: "new", keyCreatedAt: new Date() }));
+  await assert.rejects(reader.send("a", ordered), { code: "rolled_back", message: /ordered channel/ });
+  await reader.reconcileRestore("a", { channels: true });
+  await reader.waitForOutcome(await reader.send("a", ordered));
 
   await copyData("b", "data", "backup");
   const id = await reader.send("a", { destination: "b", payload: "sent during the outage" });

@@ -22,7 +22,16 @@ import {
   type Pending,
   type Responses,
 } from "./responses.js";
-import { createProducer, encodeCall, encodeSend, type Message, type Producer, signTransaction } from "./transaction.js";
+import {
+  createProducer,
+  encodeCall,
+  encodeReconcile,
+  encodeSend,
+  type Message,
+  type Producer,
+  type Reconciliation,
+  signTransaction,
+} from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
 
 const MIN_POLL_INTERVAL_MS = 25;
@@ -41,6 +50,11 @@ export interface ClientOptions extends Partial<Timeouts> {
 export interface WriteOptions {
   /** Makes a repeat of the same write return the first result, from any process of this client, for at least 24 hours. */
   idempotencyKey?: string;
+  /**
+   * A time before which `idempotencyKey` was never used. Store it with the key. A ledger that was restored in the last
+   * 25 hours needs it to tell a new key from one of its lost blocks.
+   */
+  keyCreatedAt?: Date;
 }
 
 /** A connection to a network. Refusals are HopgateErrors. */
@@ -180,15 +194,17 @@ export class Client {
   async #execute(
     ledgerName: string,
     encode: (registry: Registry) => Uint8Array[],
-    { idempotencyKey }: WriteOptions,
+    { idempotencyKey, keyCreatedAt }: WriteOptions,
   ): Promise<(CallResult | HopgateError)[]> {
+    checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
     const { ledger, operations } = await this.#resolve(ledgerName, (registry) => ({
       ledger: registry.resolveLedger(ledgerName),
       operations: encode(registry),
     }));
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
-    const producer = (idempotencyKey === undefined ? idle.pop() : undefined) ?? createProducer(this.credentials.name, idempotencyKey);
+    const reused = idempotencyKey === undefined ? idle.pop() : undefined;
+    const producer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
     const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
     const { results = [] } = (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
     // After an error the producer's next sequence is uncertain, so only a success returns it.
@@ -214,6 +230,11 @@ export class Client {
   /** Runs an application's call handler, and returns once that is final. */
   async call(ledger: string, application: string, input: Uint8Array | string, options: WriteOptions = {}): Promise<CallResult> {
     return getOnlyResult(await this.#execute(ledger, () => [encodeCall(application, input)], options));
+  }
+
+  /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */
+  async reconcileRestore(ledger: string, reconciliation: Reconciliation): Promise<void> {
+    getOnlyResult(await this.#execute(ledger, () => [encodeReconcile(this.credentials.name, reconciliation)], {}));
   }
 
   /** Runs an application's query handler. */

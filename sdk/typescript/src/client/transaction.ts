@@ -11,6 +11,8 @@ const MAX_OPERATIONS = 4096;
 const MAX_OPERATIONS_SIZE = 2 ** 21;
 const MAX_TIMEOUT_MS = 30 * 24 * 3_600_000;
 const VALIDITY_MS = 3_600_000;
+const UNKNOWN_KEY_TIME_MS = 1;
+const MAX_KEY_CLOCK_SKEW_MS = 60_000;
 const PRODUCER_ID_SIZE = 16;
 const OPERATION_KINDS = ["send", "call"];
 
@@ -43,6 +45,8 @@ export interface Message {
 export interface Producer {
   id: Uint8Array;
   sequence: bigint;
+  /** Set if `id` is derived from an idempotency key, which was not used before this time. */
+  keyCreatedAtMs?: number;
 }
 
 function hashParts(...parts: (Uint8Array | string)[]): Buffer {
@@ -50,14 +54,21 @@ function hashParts(...parts: (Uint8Array | string)[]): Buffer {
 }
 
 /** Returns the producer that `idempotencyKey` names, or a random one. */
-export function createProducer(clientName: string, idempotencyKey?: string): Producer {
+export function createProducer(clientName: string, idempotencyKey?: string, keyCreatedAt?: Date): Producer {
   checkRule(
     idempotencyKey === undefined || (idempotencyKey !== "" && isWellFormed(idempotencyKey)),
     "invalid_argument",
     "idempotencyKey must be non-empty, well-formed text",
   );
-  const id = idempotencyKey === undefined ? randomBytes(PRODUCER_ID_SIZE) : hashParts(`hopgate idempotency key\0${clientName}\0${idempotencyKey}`);
-  return { id: id.subarray(0, PRODUCER_ID_SIZE), sequence: 1n };
+  if (idempotencyKey === undefined) return { id: randomBytes(PRODUCER_ID_SIZE), sequence: 1n };
+  checkRule(
+    keyCreatedAt === undefined || (keyCreatedAt instanceof Date && +keyCreatedAt <= Date.now() + MAX_KEY_CLOCK_SKEW_MS),
+    "invalid_argument",
+    "keyCreatedAt must be a valid Date that is not in the future",
+  );
+  const keyCreatedAtMs = Math.max(keyCreatedAt?.getTime() ?? 0, UNKNOWN_KEY_TIME_MS);
+  const id = hashParts(`hopgate idempotency key\0${clientName}\0${idempotencyKey}`);
+  return { id: id.subarray(0, PRODUCER_ID_SIZE), sequence: 1n, keyCreatedAtMs };
 }
 
 function checkName(field: string, text: string): string {
@@ -115,6 +126,19 @@ export function encodeCall(application: string, input: Uint8Array | string): Uin
     .finish();
 }
 
+/** The refusals of a restored ledger that a client ends for itself. */
+export interface Reconciliation {
+  /** Accept its ordered sends again. */
+  channels?: boolean;
+  /** Treat each of its unknown idempotency keys as new. */
+  keys?: boolean;
+}
+
+export function encodeReconcile(sender: string, { channels, keys }: Reconciliation): Uint8Array {
+  const writer = new Writer().writeByte(0x0a).writeText(sender).writeText("");
+  return writer.writeRaw(Uint8Array.of(channels ? 1 : 0, keys ? 1 : 0)).finish();
+}
+
 /** Returns the producer's next transaction, which acknowledges all of its earlier ones. */
 export function signTransaction(
   network: Uint8Array,
@@ -130,11 +154,13 @@ export function signTransaction(
     `transaction has ${operations.length} operations in ${body.length} bytes, the limits are ${MAX_OPERATIONS} and ${MAX_OPERATIONS_SIZE}; split the batch`,
   );
   const writer = new Writer().writeUint(ledger).writeText(credentials.name).writeRaw(producer.id);
-  const prefix = writer
+  writer
     .writeUint(producer.sequence)
     .writeUint(producer.sequence - 1n)
-    .writeUint(Date.now() + VALIDITY_MS)
-    .finish();
+    .writeUint(Date.now() + VALIDITY_MS);
+  if (producer.keyCreatedAtMs !== undefined) writer.writeUint(producer.keyCreatedAtMs);
+  const prefix = writer.finish();
+  const kind = producer.keyCreatedAtMs === undefined ? 0x01 : 0x0a;
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
-  return Buffer.concat([Uint8Array.of(0x01, 0x01), prefix, body, sign(null, digest, credentials.signingKey)]);
+  return Buffer.concat([Uint8Array.of(0x01, kind), prefix, body, sign(null, digest, credentials.signingKey)]);
 }

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Reconciliation selects refusals of a restored ledger. By default they are this client's own.
+type Reconciliation struct {
+	// Channels accepts ordered sends again. Keys treats each unknown idempotency key as new.
+	Channels, Keys bool
+	// An administrator may set one of these: another client, an application, or all of both.
+	Sender, Application string
+	AllOwners           bool
+}
+
+// ReconcileRestore tells the ledger called ledgerName that the writes of its lost blocks are accounted for.
+func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope Reconciliation) error {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err := cmp.Or(err, checkText("sender", scope.Sender), checkText("application", scope.Application)); err != nil {
+		return err
+	}
+	switch hasOwner := scope.Sender != "" || scope.Application != ""; {
+	case hasOwner && scope.AllOwners:
+		return ir.Errorf(ir.CodeInvalidArgument, "AllOwners cannot be combined with Sender or Application")
+	case !hasOwner && !scope.AllOwners:
+		scope.Sender = c.Name()
+	}
+	_, err = c.execute(ctx, ledger, &ir.Reconcile{
+		Sender: scope.Sender, Application: scope.Application, Channels: scope.Channels, Keys: scope.Keys,
+	})
+	return err
+}

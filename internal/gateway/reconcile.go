@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// lostKeyRetention is how long after a restore a lost block's record of an SDK's idempotency key would have lasted.
+const lostKeyRetention = ir.DefaultValidity + ir.ProducerRetention
+
+// ownerSet holds names of clients and results of formatApplicationOwner.
+type ownerSet map[string]bool
+
+// removeOwner removes every owner if owner is empty.
+func (s ownerSet) removeOwner(owner string) {
+	if delete(s, owner); owner == "" {
+		clear(s)
+	}
+}
+
+// unreconciledOwners are those that have not confirmed the last restore with ir.Reconcile. A backup does not
+// show which channels and keys the lost blocks used, so the ledger can only refuse by owner.
+type unreconciledOwners struct {
+	// Channels has the owners whose ordered sends are refused.
+	Channels ownerSet
+	// Keys has the clients whose unknown idempotency keys are refused.
+	Keys ownerSet
+}
+
+// newUnreconciledOwners returns the owners of the restore's revision. No lost block knew a later one.
+func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
+	owners := unreconciledOwners{Channels: ownerSet{}, Keys: ownerSet{}}
+	for _, client := range restored.Records().Clients {
+		owners.Channels[client.Name], owners.Keys[client.Name] = true, true
+	}
+	for _, record := range restored.Records().Applications {
+		owners.Channels[formatApplicationOwner(record.Name)] = true
+	}
+	return owners
+}
+
+// checkUnknownKey refuses a transaction whose idempotency key, if the ledger lacks it, a lost block may have had.
+func (g *Gateway) checkUnknownKey(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
+	restore := &g.state.Restore
+	if transaction.KeyCreatedAt == 0 || transaction.KeyCreatedAt > restore.Time ||
+		now.Sub(restore.Time) > lostKeyRetention || !restore.Unreconciled.Keys[transaction.Sender] {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored at %[2]s, and a lost block may have applied this "+
+		"idempotency key; give a newer key's creation time, or reconcile and run "+
+		"`hopgate ledger reconcile %[1]s --keys`", g.ledger.Name, restore.Time.Std().UTC())
+}
+
+func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {
+	owner := operation.Sender
+	switch {
+	case owner != client.Name && !client.Administrator:
+		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may reconcile another client or an application")
+	case !operation.Channels && !operation.Keys:
+		return ir.Errorf(ir.CodeInvalidArgument, "a reconciliation needs channels, keys or both")
+	case operation.Application != "" && (owner != "" || operation.Keys):
+		return ir.Errorf(ir.CodeInvalidArgument, "the reconciliation of an application takes no sender and no keys")
+	case owner != "" && g.registry.GetClient(owner) == nil:
+		return ir.Errorf(ir.CodeInvalidArgument, "client %q is not in the registry", owner)
+	case operation.Application != "":
+		reconciled, err := g.getApplication(operation.Application)
+		if err != nil {
+			return err
+		}
+		owner = reconciled.owner
+	}
+	if g.ledger.Incarnation == 0 {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has not been restored", g.ledger.Name)
+	}
+	if operation.Channels {
+		g.state.Restore.Unreconciled.Channels.removeOwner(owner)
+	}
+	if operation.Keys {
+		g.state.Restore.Unreconciled.Keys.removeOwner(owner)
+	}
+	return nil
+}
