@@ -14,6 +14,9 @@ type Version struct {
 	Previous Application
 	// Migrate converts the state of Previous. If it is nil, this version continues with that state as it is.
 	Migrate MigrateFunc
+	// CorrectedMigrations replaces the Migrate of earlier versions, by their numbers, in the migrations that
+	// start after this version's activation. A Migrate that has run must not be edited, even if it failed.
+	CorrectedMigrations map[uint32]MigrateFunc
 }
 
 // MigrateFunc converts one key of the previous version: it calls set for each key that the new version
@@ -43,6 +46,14 @@ func ListVersions(newest Application) (map[uint32]Application, error) {
 				"and consecutive positive numbers", newest.Name(), version.Number, application.Name())
 		}
 		versions[expected], application = application, version.Previous
+	}
+	for number, application := range versions {
+		for corrected, migrate := range GetVersion(application).CorrectedMigrations {
+			if corrected >= number || migrate == nil || GetVersion(versions[corrected]).Migrate == nil {
+				return nil, fmt.Errorf("version %d of application %q has CorrectedMigrations[%d], expected a "+
+					"function for an earlier version that has a Migrate", number, newest.Name(), corrected)
+			}
+		}
 	}
 	return versions, nil
 }

@@ -80,12 +80,25 @@ func (a tracedApplication) GetVersion() app.Version {
 		version.Previous = traceApplication(version.Previous, a.report)
 	}
 	if version.Migrate != nil {
-		version.Migrate = a.migrateKey
+		version.Migrate = a.traceMigration(version.Migrate)
 	}
+	corrections := map[uint32]app.MigrateFunc{}
+	for number, migrate := range version.CorrectedMigrations {
+		corrections[number] = a.traceMigration(migrate)
+	}
+	version.CorrectedMigrations = corrections
 	return version
 }
 
-func (a tracedApplication) migrateKey(key string, value []byte, set func(string, []byte)) (err error) {
+func (a tracedApplication) traceMigration(migrate app.MigrateFunc) app.MigrateFunc {
+	return func(key string, value []byte, set func(string, []byte)) error {
+		return a.migrateKey(migrate, key, value, set)
+	}
+}
+
+func (a tracedApplication) migrateKey(
+	migrate app.MigrateFunc, key string, value []byte, set func(string, []byte),
+) (err error) {
 	run := handlerRun{subject: fmt.Sprintf("Migrate of %s for key %q", a.Name(), key)}
 	defer func() {
 		recovered := recover()
@@ -96,7 +109,7 @@ func (a tracedApplication) migrateKey(key string, value []byte, set func(string,
 		run.effects = append(run.effects, fmt.Sprintf("returns %v", err))
 		a.report(run)
 	}()
-	return app.GetVersion(a.Application).Migrate(key, value, func(newKey string, newValue []byte) {
+	return migrate(key, value, func(newKey string, newValue []byte) {
 		run.effects = append(run.effects, fmt.Sprintf("sets %q to %q", newKey, newValue))
 		set(newKey, newValue)
 	})

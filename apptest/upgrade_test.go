@@ -128,3 +128,36 @@ func TestFailedMigrationLosesNothingAndCanBeRepeated(t *testing.T) {
 		})
 	}
 }
+
+// correctedMigration is a version 3 that only corrects migrations.
+type correctedMigration struct {
+	countertest.Version2
+	previous    app.Application
+	corrections map[uint32]app.MigrateFunc
+}
+
+func (a correctedMigration) GetVersion() app.Version {
+	return app.Version{Number: 3, Previous: a.previous, CorrectedMigrations: a.corrections}
+}
+
+func TestLaterVersionCorrectsAMigration(t *testing.T) {
+	network := newCounterNetwork(t, correctedMigration{
+		previous: countertest.FaultyVersion2{}, corrections: map[uint32]app.MigrateFunc{2: countertest.MigrateCounter},
+	})
+	network.StartUpgrade(countertest.Name)
+	if err := network.WaitForUpgrade(countertest.Name); err != nil {
+		t.Fatal(err)
+	}
+	expected := countertest.Summary{Version: 2, KeyCount: counterCount, Sum: counterCount}
+	expectSummary(t, network.GetLedger("hub"), expected)
+}
+
+func TestCorrectionNeedsAnEarlierMigration(t *testing.T) {
+	migrate := countertest.MigrateCounter
+	for _, corrections := range []map[uint32]app.MigrateFunc{{0: migrate}, {1: migrate}, {2: nil}, {3: migrate}} {
+		_, err := app.ListVersions(correctedMigration{previous: countertest.Version2{}, corrections: corrections})
+		if !strings.Contains(fmt.Sprint(err), "CorrectedMigrations") {
+			t.Errorf("the corrections %v give the error %v", corrections, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -120,6 +121,32 @@ func TestApplicationUpgradeUnderLoad(t *testing.T) {
 	if after := n.listProcessIDs(); !slices.Equal(processIDs, after) {
 		t.Errorf("the processes changed from %v to %v", processIDs, after)
 	}
+}
+
+// The restarted replicas replay the failed migration, and stop if it now gives another digest.
+func TestFailedMigrationIsCorrectedByALaterVersion(t *testing.T) {
+	t.Parallel()
+	n := newAuditedNetwork(t, testnet.Start(t, counterOptions))
+	upgradeTo := func(version string) {
+		n.Executable = testnet.BuildBinary(t, counterPackage+version)
+		n.MustRun("restart", "--rolling")
+		n.MustRun("application", "upgrade", countertest.Name)
+	}
+	_, err := n.callCounter("beta", countertest.Request{FillCount: 10})
+	n.requireNoError(err)
+	upgradeTo("2faulty")
+	testnet.WaitUntil(t, "health advises a correction", func() bool {
+		return strings.Contains(n.Run("health").Stdout, "version 3 with CorrectedMigrations[2]")
+	})
+	deferred, err := n.callCounter("alpha", countertest.Request{To: "beta", Key: "0"}) // alpha had no key to refuse.
+	n.requireNoError(err)
+	upgradeTo("3")
+	n.requireVerdict(ir.VerdictExecuted, deferred.Sent...)
+	expected := countertest.Summary{Version: 2, KeyCount: 10, Sum: 11}
+	if beta := queryApplication[countertest.Summary](n.Network, "beta", countertest.Name, ""); beta != expected {
+		t.Errorf("beta has the state %+v, expected %+v", beta, expected)
+	}
+	testnet.WaitUntil(t, "every replica is healthy", func() bool { return n.Run("health", "--strict").ExitCode == 0 })
 }
 
 func TestHandlerPanicIsLoggedWithItsStack(t *testing.T) {

@@ -20,6 +20,8 @@ const migrationStepWork = 512 << 10
 // thus always holds exactly the conversion of the keys below Cursor, and a failure loses nothing.
 type stateMigration struct {
 	Keyspace uint64
+	// RegistryVersion is the registry's version at the start. It fixes the function for the whole migration.
+	RegistryVersion uint32
 	// Cursor is the lowest key that is not converted yet.
 	Cursor   []byte
 	KeyCount uint64
@@ -50,19 +52,28 @@ func readPairs(store prefixedStore, start []byte, limit int) (pairs []keyValue) 
 	return pairs
 }
 
+// getMigrateFunc returns the running migration's function: the newest activated correction, or else the original.
 func (a *application) getMigrateFunc() app.MigrateFunc {
-	return app.GetVersion(a.versions[a.state.Version+1]).Migrate
+	next := a.state.Version + 1
+	for number := a.state.Migration.RegistryVersion; number > next; number-- {
+		if corrected := app.GetVersion(a.versions[number]).CorrectedMigrations[next]; corrected != nil {
+			return corrected
+		}
+	}
+	return app.GetVersion(a.versions[next]).Migrate
 }
 
 // continueMigration does one block's step, and reports whether the state is now that of the next version.
 func (g *Gateway) continueMigration(a *application) bool {
 	state := a.state
-	if a.getMigrateFunc() == nil {
+	if app.GetVersion(a.versions[state.Version+1]).Migrate == nil {
 		return true
 	}
 	if state.Migration == nil {
 		state.LastKeyspace++
-		state.Migration = &stateMigration{Keyspace: state.LastKeyspace}
+		state.Migration = &stateMigration{
+			Keyspace: state.LastKeyspace, RegistryVersion: g.registry.GetApplication(a.name).GetVersion(),
+		}
 	}
 	migration := state.Migration
 	remaining := migrationStepWork

@@ -39,6 +39,9 @@ func (o *Operator) UpgradeApplication(ctx context.Context, name string, version 
 		return err
 	}
 	description := fmt.Sprintf("activate version %d of application %s", version, name)
+	if current.GetVersion() == version {
+		description = fmt.Sprintf("keep version %d of application %s, and repeat any failed migration", version, name)
+	}
 	return o.Revise(ctx, description, registry.Records{Applications: []registry.Application{upgraded}})
 }
 

@@ -134,7 +134,7 @@ func (Version2) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 
 // OnMessage implements app.Application.
 func (Version2) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
-	size := len(message.Payload) - len(formats[message.Version].payloadSuffix)
+	size := len(message.Payload) - len(formats[min(message.Version, 2)].payloadSuffix)
 	return nil, formats[2].handleMessage(ctx, message.Payload[:size])
 }
 
