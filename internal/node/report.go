@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
@@ -25,12 +26,14 @@ const (
 	pongPollInterval    = 20 * time.Millisecond
 )
 
-// reporter serves the process's probe.Report. Its state belongs to the actor's thread.
+// reporter serves the process's probe.Report. monitor and role belong to the actor's thread.
 type reporter struct {
 	node    *node
 	monitor *probe.Monitor
 	role    actor.Actor
-	// runningCounts maps a client's name to the number of its probes in progress.
+	// runningCounts maps a client's name to the number of its probes in progress. It has its own mutex, so that
+	// the limit holds while the actor is blocked too.
+	mutex         sync.Mutex
 	runningCounts map[string]int
 }
 
@@ -45,21 +48,29 @@ func (r *reporter) countRefusal(submitter keys.Identity, code ir.Code) {
 	r.monitor.CountRefusal(probe.Submitter{Name: submitter.Name, IsClient: submitter.Kind == keys.KindClient}, code)
 }
 
+// changeRunningCount adds delta to the client's count, unless that would exceed maxReportsPerClient.
+func (r *reporter) changeRunningCount(clientName string, delta int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.runningCounts[clientName]+delta > maxReportsPerClient {
+		return false
+	}
+	r.runningCounts[clientName] += delta
+	return true
+}
+
 // serveReport implements transport.Config.ServeClient. A refused client gets no report.
 func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func())) {
 	current := r.node.newest.Load()
-	if current.GetClient(client.Name) == nil || api.CheckRevocation(client, current) != nil {
+	if current.GetClient(client.Name) == nil || api.CheckRevocation(client, current) != nil ||
+		!r.changeRunningCount(client.Name, 1) {
 		return
 	}
+	defer r.changeRunningCount(client.Name, -1)
 	report := probe.Report{Version: probe.Version}
 	var startedAt time.Duration
-	isAdmitted := false
 	group := netdir.MapReplicasToLedgers(current)[r.node.Name]
 	runEvent(func() {
-		if isAdmitted = r.runningCounts[client.Name] < maxReportsPerClient; !isAdmitted {
-			return
-		}
-		r.runningCounts[client.Name]++
 		report.ReceivedAt, startedAt = r.monitor.Now(), r.monitor.Elapsed()
 		if group != nil { // Followers exchange no frames until they need each other in an election.
 			for _, member := range current.GetValidators(group.ID).Members {
@@ -71,10 +82,6 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 			func(name string) bool { return current.GetProcess(name) != nil },
 		)
 	})
-	if !isAdmitted {
-		return
-	}
-	defer runEvent(func() { r.runningCounts[client.Name]-- })
 	// A peer that comes into use later would have less than PingTimeout to answer.
 	wasPinged := func(name string) bool { return slices.Contains(report.SilentPeers, name) }
 	for start := time.Now(); len(report.SilentPeers) > 0 && time.Since(start) < probe.PingTimeout; {

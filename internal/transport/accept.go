@@ -12,14 +12,12 @@ import (
 )
 
 const (
-	// maxPendingHandshakes bounds unauthenticated connections. Others wait in the kernel's backlog.
-	maxPendingHandshakes = 256
-	acceptRetryDelay     = 100 * time.Millisecond
-	refusalLogInterval   = time.Second
+	acceptRetryDelay   = 100 * time.Millisecond
+	refusalLogInterval = time.Second
 )
 
 func (r *Runtime) acceptConnections() {
-	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	var pending pendingHandshakes
 	var nextLogTime atomic.Int64
 	reportRefusal := func(err error) {
 		r.counters.connectionsFailed.Add(1)
@@ -29,19 +27,18 @@ func (r *Runtime) acceptConnections() {
 		}
 	}
 	for {
-		pendingHandshakes <- struct{}{}
 		tcp, err := r.listener.Accept()
 		if err != nil {
-			<-pendingHandshakes
 			if !timeutil.Sleep(r.context, acceptRetryDelay) {
 				return
 			}
 			reportRefusal(err)
 			continue
 		}
+		pending.addConnection(tcp)
 		r.goroutines.Go(func() {
 			opened, err := r.authenticatePeer(tcp)
-			<-pendingHandshakes
+			pending.removeConnection(tcp)
 			if err != nil {
 				reportRefusal(err)
 				return

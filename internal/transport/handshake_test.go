@@ -112,6 +112,22 @@ func TestPendingHandshakeBlocksNeitherPeersNorClose(t *testing.T) {
 	}
 }
 
+func TestSilentConnectionsDoNotKeepAPeerOut(t *testing.T) {
+	network := newTestNetwork(t)
+	a, b := network.startProcess("a", ""), network.startProcess("b", loopbackAddress)
+	for range 2*maxPendingHandshakes + 1 { // Waiting for their timeouts would outlast the peer's own.
+		silent, err := net.Dial("tcp", b.Address())
+		requireSuccess(t, err)
+		defer silent.Close()
+	}
+	a.sendText("b", "frame")
+	select {
+	case <-b.frames:
+	case <-a.disconnects:
+		t.Fatal("the peer's dial failed")
+	}
+}
+
 func TestRevokedPeerNeitherSendsNorReceives(t *testing.T) {
 	for _, isRevokedFirst := range []bool{false, true} {
 		network := newTestNetwork(t)
