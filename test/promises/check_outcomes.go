@@ -18,6 +18,9 @@ func (c *checker) checkStatuses() {
 			c.failSend("outcome_unknown", status.Reference, "at %v it waited for an administrator", status.AnsweredAt)
 		case status.IsUnknown:
 			c.failSend("saved_yet_unknown", status.Reference, "a status at %v returned unknown_message", status.AnsweredAt)
+		case status.IsUnconfirmed && !status.IsSourceUnreachable:
+			c.failSend("status_malformed", status.Reference, "at %v it was unconfirmed without an unreachable source",
+				status.AnsweredAt)
 		case status.Verdict == "":
 			c.checkPending(status)
 		default:

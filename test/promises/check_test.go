@@ -93,6 +93,7 @@ var mutations = []struct {
 	{"other_message", func(r *Record, s []Send, _ []Entry) {
 		s[r.Proofs[0].SendIndex].Digest, r.Proofs[0].Digest = 1, 2
 	}},
+	{"status_malformed", func(r *Record, _ []Send, _ []Entry) { r.Statuses[1].IsUnconfirmed = true }},
 	{"not_settled", func(r *Record, _ []Send, _ []Entry) { r.Unsettled = []Reference{{}} }},
 	{"executed_twice", func(r *Record, _ []Send, _ []Entry) { addEntry(r, idempotent) }},
 	{"never_sent", func(r *Record, _ []Send, _ []Entry) { addEntry(r, 50) }},

@@ -126,6 +126,9 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 	}
 	if err == nil {
 		if decision := status.Unconfirmed; decision != nil { // within the fault model it is this message's outcome
+			answer.IsUnconfirmed = true
+			answer.IsSourceUnreachable = status.State == client.StatePending && status.OutcomeUnknown &&
+				slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Source)
 			status.Verdict, status.Digest = decision.Verdict, decision.Digest
 			status.State = client.State(ir.ParseVerdict(decision.Verdict).GetStatus())
 		}
@@ -138,6 +141,9 @@ func (r *recorder) appendStatus(ctx context.Context, reader *client.Client, answ
 		answer.IsDestinationUnreachable = status.OutcomeUnknown && slices.Contains(status.Unreachable, r.flows[reference.FlowIndex].Destination)
 	}
 	appendLocked(r, answers, answer)
+	if answer.IsUnconfirmed { // The error makes the final read wait for a confirmed outcome.
+		return true, ir.Errorf(ir.CodeUnavailable, "the source has not confirmed the outcome of %s", status.ID)
+	}
 	return answer.Verdict != "", nil
 }
 

@@ -126,6 +126,9 @@ type StatusAnswer struct {
 	Digest         DigestPrefix
 	// NeedsResolution is set if the message waits for an administrator, because its outcome is unknown.
 	NeedsResolution bool
+	// IsUnconfirmed is set if State, Verdict and Digest are from the status's unconfirmed decision.
+	// IsSourceUnreachable is set if that status is pending, has an unknown outcome and names the source as unreachable.
+	IsUnconfirmed, IsSourceUnreachable bool
 	// IsUnknown is set for the error unknown_message.
 	IsUnknown bool
 	// IsExplained is set if a pending status has a location, a blocker and a reason.

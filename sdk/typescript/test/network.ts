@@ -85,6 +85,7 @@ test("an outcome is reported only for its own digest, and by ID only while the s
     await runCommand("down", "bypass");
     const unconfirmed = await reader.getStatus(id);
     assert.ok(unconfirmed.state === "pending" && unconfirmed.outcomeUnknown);
+    assert.deepEqual([unconfirmed.blockedBy, unconfirmed.unconfirmed], ["ledger_unreachable", { verdict: "executed", digest }]);
     assert.equal((await reader.waitForOutcome(id, { digest })).verdict, "executed");
     assert.equal((await client.getStatus(id)).state, "executed");
     const other = await client.waitForOutcome(id, { digest: otherDigest });
