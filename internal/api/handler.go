@@ -47,7 +47,7 @@ type Config struct {
 	Protocols protocol.Set
 	// Post runs a callback as an event of the replica's actor, and returns false once that has stopped.
 	Post func(func()) bool
-	// OnRefusal, if set, runs on the actor for each refused submission.
+	// OnRefusal, if set, runs on the actor for each link transaction that the ledger refuses.
 	OnRefusal func(submitter keys.Identity, code ir.Code)
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
 	// also during recovery.
@@ -61,9 +61,10 @@ type Config struct {
 
 type server struct {
 	Config
-	limiter   *limiter
-	scheduler *scheduler
-	history   historyCache
+	limiter    *limiter
+	scheduler  *scheduler
+	history    historyCache
+	unarchived unarchivedRecord
 }
 
 func newServer(config Config) *server {

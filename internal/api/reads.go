@@ -171,10 +171,15 @@ func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopg
 }
 
 func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.GetOverviewRequest]) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
+	var archive *hopgatev1.ArchiveState
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Overview, *ir.Error) {
-		return gateway.GetOverview(s.getLedgerTime()), nil
+		overview := gateway.GetOverview(s.getLedgerTime())
+		archive = s.unarchived.describeArchive(gateway, overview.History)
+		return overview, nil
 	}, func(overview inspect.Overview, current *registry.Registry) *hopgatev1.GetOverviewResponse {
-		return converter{current}.convertOverview(s.Ledger, overview)
+		response := converter{current}.convertOverview(s.Ledger, overview)
+		response.Archive = archive
+		return response
 	})
 }
 

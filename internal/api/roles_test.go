@@ -50,6 +50,16 @@ func TestRolesLimitClients(t *testing.T) {
 	newCaller(t, network, "admin", leaderName).
 		expect(t, "Submit", encodeSubmission(transaction), http.StatusForbidden, "has the role monitor")
 
+	network.MustRun("client", "add", "shop")
+	writer, administrator := newCaller(t, network, "shop", leaderName), newCaller(t, network, "admin", leaderName)
+	for _, evidence := range []ir.Transaction{
+		&ir.Delivery{}, &ir.CursorTransaction{}, &ir.SkipTransaction{}, &ir.ProtocolTransaction{},
+		&ir.CheckpointTransaction{}, &ir.StreamEndsTransaction{},
+	} {
+		writer.expect(t, "Submit", encodeSubmission(evidence), http.StatusForbidden, "needs the role administrator")
+	}
+	administrator.expect(t, "Submit", encodeSubmission(&ir.Delivery{}), http.StatusBadRequest, "malformed")
+
 	// The agents' port serves batches with their payloads after a hello. A client gets only a health report.
 	address := current.GetProcess(leaderName).Address
 	connection, err := tls.Dial("tcp", address, monitor.Credentials.ClientConfig(leaderName))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
@@ -44,6 +45,7 @@ type submission struct {
 // submit runs on the actor.
 func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
+	isLinkTransaction := ir.IsLinkTransaction(transaction)
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
 		answer.reservedBytes = max(len(response)*c.response.expansion-submissionOverhead, 0)
@@ -53,13 +55,18 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		if err != nil {
 			answer.leader = s.Replica.GetStatus().LeaderName
 		}
-		if err != nil && s.OnRefusal != nil {
+		if err != nil && isLinkTransaction && s.OnRefusal != nil {
 			s.OnRefusal(c.Identity, err.Code)
 		}
 		done(answer)
 	}
 	var err *ir.Error
-	if current, err = s.checkLeader(c); err != nil {
+	current, err = s.checkLeader(c)
+	if err == nil && isLinkTransaction && c.Kind == keys.KindClient {
+		// Evidence needs no trusted submitter, but its verification and its refusal count against no client's share.
+		err = current.GetClient(c.Name).CheckRole(registry.ClientAdministrator)
+	}
+	if err != nil {
 		finish(nil, err)
 	} else {
 		s.Replica.Submit(transaction, finish)

@@ -30,14 +30,17 @@ type networkView struct {
 }
 
 func (v *networkView) setProblems(findings []health.Finding) {
-	v.Problems = []health.Finding{}
+	problems := []health.Finding{}
+	var closedChannels []health.Finding // They come last, so that they hide no fault of the network.
 	for _, finding := range findings {
 		if finding.Condition != health.OK {
-			if v.ProblemCount++; v.ProblemCount <= maxFrontPageProblems {
-				v.Problems = append(v.Problems, finding)
-			}
+			problems = append(problems, finding)
+		} else if finding.Cause == health.CauseChannelClosed {
+			closedChannels = append(closedChannels, finding)
 		}
 	}
+	problems = append(problems, closedChannels...)
+	v.Problems, v.ProblemCount = problems[:min(len(problems), maxFrontPageProblems)], len(problems)
 }
 
 type ledgerView struct {

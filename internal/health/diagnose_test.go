@@ -3,6 +3,7 @@ package health_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"syscall"
@@ -128,6 +129,32 @@ func TestDiagnose(t *testing.T) {
 				{Name: "governance", Version: 1, TargetVersion: 2, MigrationError: "key 7 is malformed"},
 			}
 		}, []string{"ok application A/lending: migrating", "stuck application A/governance: migration_failed"}},
+		{"a partition of all relayers explains a stream before the link stalls", func(o observation) {
+			o.addOverdueStream()
+			for _, relayer := range []string{"relayer-1", "relayer-2"} {
+				for _, replica := range current.GetValidators(2).Members {
+					o.silencePeer(relayer, replica)
+				}
+			}
+		}, []string{
+			"degraded process relayer-1: partition", "degraded process relayer-2: partition",
+			"stuck stream A/B/inbox: partition",
+		}},
+		{"relayers that refuse a report still relay", func(o observation) {
+			for _, name := range []string{"relayer-1", "relayer-2"} {
+				o.failProbe(name, io.EOF, health.LocalState{})
+				o.editProcess(name, func(p *health.ProcessObservation) {
+					p.CertificateExpiry = o.Time.AddDate(1, 0, 0)
+				})
+			}
+		}, []string{"degraded process relayers: unauthorized"}},
+		{"only an archive that is minutes behind lags", func(o observation) {
+			for name, lag := range map[string]time.Duration{"A": 5 * time.Second, "B": 5 * time.Minute} {
+				o.Ledgers[name].Overview.Archive = &hopgatev1.ArchiveState{
+					OldestTime: timestamppb.New(o.Time.Add(-lag)), LimitBytes: 1,
+				}
+			}
+		}, []string{"degraded archive B: archive_lagging"}},
 		{"an overdue stream gets no invented cause", observation.addOverdueStream,
 			[]string{"stuck stream A/B/inbox: overdue"}},
 	} {

@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m) }
@@ -291,9 +292,18 @@ func TestHalt(t *testing.T) {
 
 func TestForgery(t *testing.T) {
 	n := startNetwork(t, "protocol: committee")
-	n.MustRun("client", "add", "forger")
+	n.MustRun("client", "add", "forger", "--administrator")
 	forge := []string{"chaos", "forge", "--path", "A,B", "--client", "forger"}
 	n.MustRun(forge...)
+	// A later malformed transaction of another client must not make that client the suspect.
+	other, err := client.Open(string(n.Directory), client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	if _, err := other.SubmitTransaction(t.Context(), "B", nil); ir.GetCode(err) != ir.CodeMalformed {
+		t.Fatalf("an empty transaction gives %v, expected malformed", err)
+	}
 	n.applyRemedy(n.waitForCause(health.KindEvidence, health.CauseForgery, "submitted by forger"))
 	if result := n.Run(forge...); !strings.Contains(result.Stderr, "revoked") {
 		t.Errorf("after the remedy, forge gives %+v", result)

@@ -35,6 +35,7 @@ const (
 	KindLink        Kind = "link"
 	KindEvidence    Kind = "evidence"
 	KindApplication Kind = "application"
+	KindArchive     Kind = "archive"
 	KindStream      Kind = "stream"
 	KindChannel     Kind = "channel"
 )
@@ -73,6 +74,7 @@ const (
 	CauseDeferred            Cause = "deferred"
 	CauseMigrating           Cause = "migrating"
 	CauseMigrationFailed     Cause = "migration_failed"
+	CauseArchiveLagging      Cause = "archive_lagging"
 	CauseNoPath              Cause = "no_path"
 	CauseOverdue             Cause = "overdue"
 	CauseIDConflict          Cause = "id_conflict"

@@ -100,6 +100,9 @@ links:
 	n.MustRun("cancel", blocker)
 	n.MustRun("retry", blocker, "--path", "A,B")
 	n.waitForCause(health.KindChannel, health.CauseChannelClosed, blocker+" failed")
+	if summary := n.Run("health").Stderr; !strings.Contains(summary, "closed channels: 1;") {
+		t.Errorf("the summary %q omits the closed channel", summary)
+	}
 	n.MustRun("chaos", "heal")
 	n.MustRun("status", other, "--wait")
 	batch := n.runPrintedCommand(
@@ -142,7 +145,12 @@ func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
 	copySource(data, backup)
 	n.MustRun("up")
 	n.MustRun("chaos", "halt", "A", "B")
-	n.Run("status", "--wait", n.sendMessage("--timeout", "2s"))
+	expiredID := n.sendMessage("--timeout", "2s")
+	result := n.Run("status", "--wait", expiredID)
+	if result.ExitCode != 1 || !strings.Contains(result.Stdout, "expired") {
+		t.Errorf("status --wait gives %+v, expected exit status 1 for an expired message", result)
+	}
+	n.MustRun("status", expiredID)
 	if batch := listFailed(); strings.Count(batch, "\n") != 1 {
 		t.Fatalf("the batch is %q, expected the expired message", batch)
 	}
@@ -154,4 +162,21 @@ func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
 	if batch := listFailed(); batch != "" {
 		t.Errorf("the batch is %q after the source has lost the message", batch)
 	}
+}
+
+func TestStoppedArchiverLeadsToItsMessages(t *testing.T) {
+	n := startNetwork(t, "protocol: light_client")
+	output := filepath.Join(t.TempDir(), "archive")
+	n.MustRun("ledger", "set", "B", "--history-bytes", "1024")
+	n.MustRun("archive", "--output", output)
+	n.sendMessage("--payload", strings.Repeat("x", 100_000), "--wait") // It exceeds 64 times the quota.
+	refusedID := n.sendMessage()
+	n.waitForCause(health.KindArchive, health.CauseArchiveLagging, "B decides no messages")
+	n.waitForCause(health.KindStream, health.CauseArchiveLagging, "B decides no messages")
+	if listed := n.runPrintedCommand("hopgate messages --to B"); !strings.Contains(listed, refusedID) {
+		t.Errorf("the list lacks %s:\n%s", refusedID, listed)
+	}
+	n.MustRun("archive", "--output", output)
+	n.MustRun("status", refusedID, "--wait")
+	n.expectRecovery()
 }

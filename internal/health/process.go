@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ func (s processSymptom) describe(names []string) *Problem {
 		problem.setRemedy("send it SIGCONT if it was paused, or run %s and %s", "down "+arguments, "up "+arguments)
 	case CauseUnreachable:
 		problem.setRemedy("check its host, and the network and firewall between this machine and its address")
+	case CauseUnauthorized:
+		problem.setRemedy("run %s, or select another client with --client", "registry resume")
 	case CauseCertificateExpired:
 		problem.setRemedy("run %s and %s", "certificate renew "+arguments, "up "+arguments)
 	case CauseCertificateExpiring:
@@ -195,6 +198,9 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 			CauseUnresponsive,
 			"it is running and its port is open, but it is paused, blocked or starved of CPU",
 		)
+	case !observed.CertificateExpiry.IsZero() && errors.Is(observed.Err, io.EOF):
+		detail := "runs, but gives no report: this client is revoked, replaced or unknown to it"
+		return processSymptom{cause: CauseUnauthorized, detail: detail}
 	case !errors.Is(observed.Err, syscall.ECONNREFUSED):
 		return newOutage(CauseUnreachable, observed.Err.Error())
 	case local.PID != 0:

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
@@ -61,6 +62,7 @@ func (d *diagnosis) explainStream(source *registry.Ledger, stream *hopgatev1.Str
 		}
 	}
 	return cmp.Or(
+		describeFullHistory(d.Ledgers[stream.Destination].Overview),
 		d.findPathFault(source, stream),
 		newProblem(CauseOverdue, "outcomes are overdue and the source retries").
 			setRemedy("list the messages, which shows where each one waits"),
@@ -70,7 +72,7 @@ func (d *diagnosis) explainStream(source *registry.Ledger, stream *hopgatev1.Str
 // findPathFault returns the first fault on the stream's preferred path or on its way back, or nil.
 func (d *diagnosis) findPathFault(source *registry.Ledger, stream *hopgatev1.Stream) *Problem {
 	destination := d.Registry.GetLedgerByName(stream.Destination)
-	if destination == nil || len(d.linkFaults) == 0 {
+	if destination == nil || len(d.linkFaults)+len(d.silentPeers) == 0 {
 		return nil
 	}
 	request := routing.Request{Source: source.ID, Destination: destination.ID}
@@ -81,6 +83,12 @@ func (d *diagnosis) findPathFault(source *registry.Ledger, stream *hopgatev1.Str
 	for _, link := range route.Path.Links() {
 		if problem := cmp.Or(d.linkFaults[link], d.linkFaults[link.Reverse()]); problem != nil {
 			return problem.addPrefix("on the preferred path, ")
+		}
+	}
+	// A stream is overdue before its link counts as stalled, and only a stalled link reports a partition.
+	for _, link := range route.Path.Links() {
+		if problem := d.findAgentFault(d.Registry.GetProfile(link), true); problem != nil {
+			return problem.addPrefix("on the preferred path, at %s, ", d.Registry.FormatLink(link))
 		}
 	}
 	return nil
@@ -124,7 +132,9 @@ func describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Pro
 	if state.MigrationError != "" {
 		return newProblem(CauseMigrationFailed, "the migration of %s on %s from version %d to %d has stopped: %s",
 			state.Name, ledgerName, state.Version, state.TargetVersion, state.MigrationError).
-			setRemedy("install a binary with a corrected migration, then run %s", "application upgrade "+state.Name)
+			setRemedy(fmt.Sprintf("repair that key with a call, or install a version %d with CorrectedMigrations[%d] "+
+				"and the failed Migrate unchanged; then run %%s", state.TargetVersion+1, state.Version+1),
+				"application upgrade "+state.Name)
 	}
 	deferred := formatMessageCount(state.DeferredCount)
 	if state.DeferredCallbackCount > 0 {

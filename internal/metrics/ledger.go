@@ -44,22 +44,11 @@ func (c collector) takeSnapshot() snapshot {
 		overview := gateway.GetOverview(now)
 		taken.state = &ledgerState{
 			Overview: overview, registry: taken.registry, limits: taken.registry.GetLedger(c.Ledger).Limits.WithDefaults(), now: now,
-			unarchivedTime: findUnarchivedTime(gateway, overview.History.ArchiveCursor), overhead: c.Overhead.histograms,
+			unarchivedTime: inspect.FindUnarchivedTime(gateway, overview.History.ArchiveCursor),
+			overhead:       c.Overhead.histograms,
 		}
 	})
 	return taken
-}
-
-func findUnarchivedTime(gateway inspect.Gateway, archiveCursor uint64) ir.Time {
-	if archiveCursor == 0 {
-		return 0
-	}
-	page := gateway.ReadLog(inspect.LogHistory, archiveCursor-1, 0)
-	if len(page.Records) == 0 {
-		return 0
-	}
-	checkpoint, _ := ir.DecodeHistoryCheckpoint(page.Records[0]) // The gateway encoded it.
-	return checkpoint.Time
 }
 
 // getAge returns the seconds since a block time, or 0 for 0.

@@ -50,11 +50,18 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		counts := map[health.Condition]int{}
+		counts, closedCount := map[health.Condition]int{}, 0
 		for _, finding := range findings {
-			counts[finding.Condition]++
+			if finding.Cause == health.CauseChannelClosed {
+				closedCount++
+			} else {
+				counts[finding.Condition]++
+			}
 		}
 		c.Logf("%d ok, %d degraded, %d stuck", counts[health.OK], counts[health.Degraded], counts[health.Stuck])
+		if closedCount > 0 {
+			c.Logf("closed channels: %d; their senders must send the failed messages again", closedCount)
+		}
 		if counts[health.Stuck] > 0 || *strict && counts[health.Degraded] > 0 {
 			return command.ErrReported
 		}

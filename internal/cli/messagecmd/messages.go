@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -69,9 +70,23 @@ func printUnsettled(
 		return list.finish(network.FilterUnsettled(ctx, filter, list.add))
 	}
 	var unreachable []string
-	for _, ledger := range network.RefreshRegistry(ctx).Records().Ledgers {
+	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
+	// The sources are probed concurrently, so that any number of outages costs one request timeout.
+	probeErrors := make([]error, len(ledgers))
+	var probes sync.WaitGroup
+	for index, ledger := range ledgers {
+		probes.Go(func() { _, probeErrors[index] = network.GetOverview(ctx, ledger.Name) })
+	}
+	c.ShowProgress("waiting for the sources; --ledger selects one")
+	probes.Wait()
+	c.ShowProgress("")
+	for index, ledger := range ledgers {
 		filter.Source = ledger.Name
-		if err := network.FilterUnsettled(ctx, filter, list.add); health.IsOutage(err) {
+		err := probeErrors[index]
+		if err == nil {
+			err = network.FilterUnsettled(ctx, filter, list.add)
+		}
+		if health.IsOutage(err) {
 			unreachable = append(unreachable, ledger.Name)
 		} else if err != nil {
 			return list.finish(err)

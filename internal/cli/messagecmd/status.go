@@ -16,7 +16,7 @@ import (
 
 func newStatusCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{Use: "status ID", Short: "Show a message's outcome, or where it is and what it waits for"}
-	wait := target.Flags().Bool("wait", false, "wait for the outcome")
+	wait := target.Flags().Bool("wait", false, "wait for the outcome; exit 1 unless it executed without an error")
 	digest := addDigestFlag(target.Flags())
 	return runWithMessage(c, target, func(ctx context.Context, network *client.Client, id ir.MessageID) (err error) {
 		var status *client.Status
@@ -28,7 +28,10 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printStatus(c, status)
+		if err := printStatus(c, status); err != nil || !*wait {
+			return err
+		}
+		return checkOutcome(status)
 	})
 }
 

@@ -1964,7 +1964,9 @@ type GetOverviewResponse struct {
 	// Set while the ledger is stopped because it has lost final blocks.
 	Rollback *Error `protobuf:"bytes,15,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	// Absent unless the ledger was ever restored.
-	Restore       *Restore `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Absent unless the ledger has an archive cursor.
+	Archive       *ArchiveState `protobuf:"bytes,17,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2111,6 +2113,75 @@ func (x *GetOverviewResponse) GetRestore() *Restore {
 	return nil
 }
 
+func (x *GetOverviewResponse) GetArchive() *ArchiveState {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The block time of the oldest retained record that the archive lacks. Absent if it lacks none.
+	OldestTime   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=oldest_time,json=oldestTime,proto3" json:"oldest_time,omitempty"`
+	HistoryBytes uint64                 `protobuf:"varint,2,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// The history_bytes at which the ledger refuses undecided messages.
+	LimitBytes    uint64 `protobuf:"varint,3,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveState) Reset() {
+	*x = ArchiveState{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveState) ProtoMessage() {}
+
+func (x *ArchiveState) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
+func (*ArchiveState) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OldestTime
+	}
+	return nil
+}
+
+func (x *ArchiveState) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *ArchiveState) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
 type Restore struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -2125,7 +2196,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2208,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2221,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -2195,7 +2266,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2278,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2291,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -2267,7 +2338,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2350,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2363,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -2314,7 +2385,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2397,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2410,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -2364,7 +2435,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2447,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2460,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2409,7 +2480,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2492,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2505,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2589,7 +2660,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\xf3\x06\n" +
+	"\x12GetOverviewRequest\"\xa7\a\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -2607,10 +2678,17 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\fapplications\x18\r \x03(\v2\x1c.hopgate.v1.ApplicationStateR\fapplications\x12E\n" +
 	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x12-\n" +
 	"\brollback\x18\x0f \x01(\v2\x11.hopgate.v1.ErrorR\brollback\x12-\n" +
-	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x1a;\n" +
+	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x122\n" +
+	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\fArchiveState\x12;\n" +
+	"\voldest_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"oldestTime\x12#\n" +
+	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
+	"limitBytes\"\xc6\x01\n" +
 	"\aRestore\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
@@ -2676,7 +2754,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                             // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
@@ -2714,105 +2792,108 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
 	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
-	(*Restore)(nil),                      // 36: hopgate.v1.Restore
-	(*SequenceRange)(nil),                // 37: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),         // 38: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 39: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 40: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 41: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 42: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 43: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 44: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 45: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 46: google.protobuf.Timestamp
-	(*Header)(nil),                       // 47: hopgate.v1.Header
-	(*Attempt)(nil),                      // 48: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 49: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 50: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 51: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 52: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 53: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 54: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 55: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 56: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                // 57: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),             // 58: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),               // 59: hopgate.v1.DeferredStream
+	(*ArchiveState)(nil),                 // 36: hopgate.v1.ArchiveState
+	(*Restore)(nil),                      // 37: hopgate.v1.Restore
+	(*SequenceRange)(nil),                // 38: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),         // 39: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),        // 40: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),      // 41: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),     // 42: hopgate.v1.GetReplicaStatusResponse
+	nil,                                  // 43: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),              // 44: hopgate.v1.OperationResult
+	(*Error)(nil),                        // 45: hopgate.v1.Error
+	(*SourceStatus)(nil),                 // 46: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),        // 47: google.protobuf.Timestamp
+	(*Header)(nil),                       // 48: hopgate.v1.Header
+	(*Attempt)(nil),                      // 49: hopgate.v1.Attempt
+	(*Hop)(nil),                          // 50: hopgate.v1.Hop
+	(*Refusal)(nil),                      // 51: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                   // 52: hopgate.v1.InboxEntry
+	(*Totals)(nil),                       // 53: hopgate.v1.Totals
+	(*OutboundLink)(nil),                 // 54: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                  // 55: hopgate.v1.InboundLink
+	(*Stream)(nil),                       // 56: hopgate.v1.Stream
+	(*StalledChannel)(nil),               // 57: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                // 58: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),             // 59: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),               // 60: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	43, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	44, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	45, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	46, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	47, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	48, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	49, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	46, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	46, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	44, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	45, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	46, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	47, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	48, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	49, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	50, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	47, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	47, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
 	12, // 9: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	45, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	50, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	51, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	51, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	46, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	51, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	52, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	52, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
 	0,  // 14: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
 	0,  // 15: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	46, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	52, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	42, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	53, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	54, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	55, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	56, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	57, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	58, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	59, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	44, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	36, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	46, // 28: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	37, // 29: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 30: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 31: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 32: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 33: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 34: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 35: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 36: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 37: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 38: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 39: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 40: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 41: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 42: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 43: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 44: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 45: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 46: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	38, // 47: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	40, // 48: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 49: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 50: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 51: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 52: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 53: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 54: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 55: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 56: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 57: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 58: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 59: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 60: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 61: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 62: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 63: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 64: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 65: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	39, // 66: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	41, // 67: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	47, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	53, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	43, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	54, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	55, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	56, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	57, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	58, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	59, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	60, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	45, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	37, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	36, // 28: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	47, // 29: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	47, // 30: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	38, // 31: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 32: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 33: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 34: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 35: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 36: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 37: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 38: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 39: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 40: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 41: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 42: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 43: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 44: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 45: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 46: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 47: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 48: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	39, // 49: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	41, // 50: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 51: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 52: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 53: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 54: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 55: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 56: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 57: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 58: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 59: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 60: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 61: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 62: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 63: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 64: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 65: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 66: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 67: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	40, // 68: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	42, // 69: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -2828,7 +2909,7 @@ func file_hopgate_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
