@@ -38,7 +38,8 @@ func isUnreachable(err error) bool {
 //
 // It fails with ir.CodeUnknownMessage for an unsaved ID, and with ir.CodeUnavailable if the source does
 // not answer and the destination has no decision. While a ledger that it needs does not answer, it returns
-// a verdict that this Client has recently returned, or else a status with OutcomeUnknown.
+// a verdict that this Client has recently returned, or else a status with OutcomeUnknown. If it needs a
+// source that has stopped after a rollback, it fails with ir.CodeRolledBack.
 func (c *Client) GetStatus(ctx context.Context, id ir.MessageID) (*Status, error) {
 	return c.GetStatusByDigest(ctx, id, ir.Hash{})
 }
@@ -125,7 +126,7 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 	destinationName := c.Registry().GetLedgerName(id.Destination)
 	hasArrived := isSameMessage && (destination.GetWaitsFor() > 0 || destination.GetDeferralReason() != "")
 	if sourceErr != nil && !hasArrived {
-		if destinationErr != nil {
+		if destinationErr != nil || ir.GetCode(sourceErr) == ir.CodeRolledBack {
 			return nil, sourceErr
 		}
 		return nil, c.newUnconfirmedError(query, destination)

@@ -45,6 +45,10 @@ func (c *Client) describeWithoutSource(
 		if confirmed := c.verdicts.getValue(query.id).digest; confirmed != "" && confirmed == destination.Digest {
 			return convertDecision(query.text, destination), nil
 		}
+		if ir.GetCode(sourceErr) == ir.CodeRolledBack {
+			// Unlike an outage, this does not end by itself, and the source may have given the ID to two messages.
+			return nil, fmt.Errorf("%w; %s", sourceErr, finding)
+		}
 		status.BlockedBy, status.Unreachable = BlockedByUnreachable, []string{sourceName}
 		status.Reason = fmt.Sprintf("the source %s does not answer, and %s", sourceName, finding)
 		return status, nil

@@ -204,6 +204,11 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 		!strings.Contains(status.Stdout, "id_conflict") {
 		t.Errorf("the status by ID alone is:\n%s", status.Stdout)
 	}
+	testnet.WaitUntil(t, "a has learned of its rollback from b", func() bool {
+		return strings.Contains(network.Run("health").Stdout, "ledger restore a")
+	})
+	expectCommandResult(t, network, "status "+lost.ID, 1, "rolled_back", "ledger restore a", lost.Digest)
+	expectCommandResult(t, network, "status a/b/inbox/2", 1, "rolled_back")
 
 	network.MustRun("down", "a")
 	expectCommandResult(t, network, "--json status "+lost.ID, 0, `"status":"pending","outcome_unknown":true`,
