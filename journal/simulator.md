@@ -60,8 +60,8 @@ Rollbacks and stolen keys give one ID to two messages and take blocks back. The 
 | Each restart refilled the bucket of small clock steps: five steps of 200 ms were all followed | 2 of 800 | A leader without an inherited time starts with an empty bucket. `TestRestartsAllowNoFurtherSmallSteps` |
 | A receiver that learned of a restore first moved the sender's outbox, which then kept an old batch. An optimistic link stalled for good | 2 of 600 majority rollbacks | A restore empties every outbox. `TestRestoreDropsBatchesThatFollowTheReceiversCursor` |
 | A leader that inherited an unapplied revision took a certificate of an unknown epoch for no evidence, and served | 1 of 2,000 | It keeps asking. `TestLeaderWaitsForInheritedRevisionOfWitness` |
-| Followers took a waiting leader's block for service, so its successor did not wait | 1 of 2,000 | See [ledger-review.md](ledger-review.md), which found it too |
-| Three of four replicas started from a backup without the current fourth. Terms were reused, chains mixed, and replicas never recovered | Dozens of 600 such rollbacks | The same review: a partial poll needs two current peers |
+| Followers took a waiting leader's block for service, so its successor did not wait | 1 of 2,000 | Such a block is marked `PrecedesService`. A review found it at the same time |
+| Three of four replicas started from a backup without the current fourth. Terms were reused, chains mixed, and replicas never recovered | Dozens of 600 such rollbacks | A partial poll needs two current peers. [ledger-review.md](ledger-review.md) found it too |
 
 Wrong guesses:
 

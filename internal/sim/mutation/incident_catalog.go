@@ -27,7 +27,9 @@ func listIncidentBugs() []Mutation {
 			disableCondition("internal/gateway/order.go", "case",
 				"isRetained && digest != header.Extension.PredecessorDigest")),
 		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
-		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep),
+		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, Edit{
+			Path: "internal/ledger/clock_step.go", Old: "if s.size <= maxClockStep ||", New: "if true ||",
+		}),
 		newMutation("waiting_message_outlives_revocation", sim.CheckRevokedKeys,
 			editGateway("waiting.go", "_, err := g.block.batch.CheckChain(packet, g.config.Ledger)",
 				"var err *ir.Error")),
