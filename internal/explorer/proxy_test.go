@@ -113,3 +113,16 @@ links: [{between: [A, B], protocol: light_client}]
 		expectResponse(t, root.JoinPath("api/verify"), "http://other.example", proof, http.StatusForbidden, "")
 	}
 }
+
+func TestAddressOtherThanLoopbackIsRefused(t *testing.T) {
+	network := testnet.Init(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 0}, {name: B, replicas: 4, finality_delay_ms: 0}]
+links: [{between: [A, B], protocol: light_client}]
+`})
+	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+		result := network.Run("explorer", "--listen", address, "--allow-other-users")
+		if result.ExitCode != 2 || !strings.Contains(result.Stderr, "expected a loopback address") {
+			t.Errorf("--listen %s gave %+v, expected a usage error", address, result)
+		}
+	}
+}

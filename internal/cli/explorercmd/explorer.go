@@ -22,10 +22,10 @@ func NewCommands(c *command.Context) []*cobra.Command {
 	target := &cobra.Command{
 		Use:   "explorer",
 		Short: "Serve the web explorer",
-		Long:  "Serve the read-only web explorer until interrupted. It has no login. On a loopback address it serves only your user.",
+		Long:  "Serve the read-only web explorer on a loopback address, to your user only, until interrupted.",
 		Args:  cobra.NoArgs,
 	}
-	address := target.Flags().String("listen", defaultAddress, "`address` to listen on; port 0 selects a free port")
+	address := target.Flags().String("listen", defaultAddress, "loopback `address`; port 0 selects a free port")
 	allowedHosts := target.Flags().StringSlice("allow-host", nil, "host `name` to accept in requests, besides localhost and IP addresses")
 	allowsOtherUsers := target.Flags().Bool("allow-other-users", false, "let this machine's other users, such as a reverse proxy's, read payloads")
 	target.RunE = func(running *cobra.Command, _ []string) error {
@@ -39,6 +39,14 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 	if err != nil {
 		return command.UsageErrorf("--listen is %q, expected HOST:PORT such as %s", address, defaultAddress)
 	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return command.UsageErrorf("--listen is %q: %v", address, err)
+	}
+	if !resolved.IP.IsLoopback() {
+		return command.UsageErrorf("--listen is %q, expected a loopback address, because the explorer shows payloads; "+
+			"share it through an SSH tunnel or a reverse proxy that authenticates", address)
+	}
 	network, err := client.Open(string(c.Directory), client.Options{Name: c.Client, PreferFollowers: true})
 	if err != nil {
 		return err
@@ -48,15 +56,19 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := net.Listen("tcp", resolved.String())
 	if err != nil {
 		return fmt.Errorf("%w; select another address with --listen", err)
 	}
 	defer listener.Close()
-	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		c.Logf("warning: %s is not a loopback address, and whoever can connect to it can read payloads", listener.Addr())
-	} else if !allowsOtherUsers {
-		listener = restrictToOwnUser(c, listener)
+	if !allowsOtherUsers {
+		listener, err = explorer.RestrictToUser(listener, os.Geteuid(), func() {
+			c.Logf("Refused a connection of another user; --allow-other-users accepts them.")
+		})
+		if err != nil {
+			return fmt.Errorf("this system does not identify the user of a connection: %w; "+
+				"pass --allow-other-users if all of its users may read payloads", err)
+		}
 	}
 	if host != "" {
 		allowedHosts = append(allowedHosts, host)
@@ -66,15 +78,4 @@ func runExplorer(ctx context.Context, c *command.Context, address string, allowe
 		return err
 	}
 	return explorer.Serve(ctx, listener, explorer.NewHandler(ctx, observer, allowedHosts))
-}
-
-func restrictToOwnUser(c *command.Context, listener net.Listener) net.Listener {
-	restricted, err := explorer.RestrictToUser(listener, os.Geteuid(), func() {
-		c.Logf("Refused a connection of another user; --allow-other-users accepts them.")
-	})
-	if err != nil {
-		c.Logf("warning: this machine's other users can read payloads, because their connections cannot be identified: %v", err)
-		return listener
-	}
-	return restricted
 }
