@@ -84,9 +84,14 @@ func (c *Client) Retry(ctx context.Context, id ir.MessageID, path []string) erro
 
 // CommitArchive reports that an archive holds the ledger's history up to the record at index.
 func (c *Client) CommitArchive(ctx context.Context, ledgerName string, index uint64) error {
+	return c.MoveArchiveCursor(ctx, ledgerName, ir.Archive{Index: index})
+}
+
+// MoveArchiveCursor is CommitArchive for an archive with an ID, which keeps other archives from moving the cursor.
+func (c *Client) MoveArchiveCursor(ctx context.Context, ledgerName string, archive ir.Archive) error {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err == nil {
-		_, err = c.execute(ctx, ledger, &ir.Archive{Index: index})
+		_, err = c.execute(ctx, ledger, &archive)
 	}
 	return err
 }

@@ -24,6 +24,7 @@ func newClientTransaction() *ir.ClientTransaction {
 	return &ir.ClientTransaction{Ledger: 1, Sender: "admin", Producer: ir.ProducerID{1}, Sequence: 5, Acknowledged: 4, ValidUntil: ir.MaxTime, Signature: ir.Signature{9}, Operations: []ir.Operation{
 		&ir.Send{Destination: 2, Application: "inbox", Channel: "c", Ordered: true, Timeout: ir.Hour, Policy: samplePolicy, Via: []ir.LedgerID{1, 2}, Payload: []byte("p")},
 		&ir.Call{Application: "inbox", Input: []byte("i")}, &ir.Cancel{ID: sampleID}, &ir.Retry{ID: sampleID, Via: []ir.LedgerID{1, 3, 2}}, &ir.Archive{Index: 8}, &ir.DetachArchive{},
+		&ir.Archive{Index: 8, ID: "first", ReplacesOwner: true},
 		&ir.AdvanceStream{Destination: 2, Application: "inbox", Next: 9},
 		&ir.Reconcile{Sender: "admin", Application: "inbox", Keys: true},
 		&ir.DeleteChannel{Destination: 2, Application: "inbox", Sender: "admin", Channel: "c"},

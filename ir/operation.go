@@ -24,6 +24,7 @@ const (
 	operationResolve
 	operationDeleteChannel
 	operationReconcile
+	operationIdentifiedArchive
 )
 
 // Send saves a message for an application that accepts sends from clients.
@@ -76,10 +77,21 @@ func (r *Retry) appendOperation(buffer []byte) []byte {
 
 // Archive reports that an archive holds the ledger's history up to the record at Index. From then
 // on pruning stays behind it. Only an administrator may send it.
-type Archive struct{ Index uint64 }
+type Archive struct {
+	Index uint64
+	// ID names the archive, and may be empty. The first archive with an ID owns the ledger's cursor,
+	// and the ledger refuses every other one.
+	ID string
+	// ReplacesOwner makes ID the owner although the cursor has another one. It needs an ID.
+	ReplacesOwner bool
+}
 
 func (a *Archive) appendOperation(buffer []byte) []byte {
-	return wire.AppendUint(append(buffer, byte(operationArchive)), a.Index)
+	if a.ID == "" {
+		return wire.AppendUint(append(buffer, byte(operationArchive)), a.Index)
+	}
+	buffer = wire.AppendUint(append(buffer, byte(operationIdentifiedArchive)), a.Index)
+	return wire.AppendBool(wire.AppendBytes(buffer, a.ID), a.ReplacesOwner)
 }
 
 // DetachArchive removes the archive cursor, so that pruning follows the history quota alone until
@@ -158,7 +170,7 @@ func ReadLedgers(reader *wire.Reader) (ledgers []LedgerID) {
 }
 
 func readOperation(reader *wire.Reader) Operation {
-	switch readEnum(reader, operationReconcile) {
+	switch readEnum(reader, operationIdentifiedArchive) {
 	case operationSend:
 		return &Send{
 			Destination: ReadLedgerID(reader),
@@ -178,6 +190,12 @@ func readOperation(reader *wire.Reader) Operation {
 		return &Retry{ID: ReadMessageID(reader), Via: ReadLedgers(reader)}
 	case operationArchive:
 		return &Archive{Index: reader.Uint()}
+	case operationIdentifiedArchive:
+		archive := &Archive{Index: reader.Uint(), ID: ReadName(reader), ReplacesOwner: reader.Bool()}
+		if archive.ID == "" {
+			reader.Fail("the archive ID is empty")
+		}
+		return archive
 	case operationAdvanceStream:
 		return &AdvanceStream{Destination: ReadLedgerID(reader), Application: ReadName(reader), Next: reader.Uint()}
 	case operationResolve:

@@ -23,6 +23,8 @@ import (
 type Archive struct {
 	directory netdir.Directory
 	lock      *os.File
+	// id names the archive to the ledgers.
+	id string
 	// messageCount is the number of messages copied since Open.
 	messageCount atomic.Uint64
 
@@ -46,6 +48,9 @@ func Open(directory string, manifest *registry.Manifest) (*Archive, error) {
 	}
 	if err == nil {
 		err = a.saveManifest(manifest)
+	}
+	if err == nil {
+		a.id, err = loadID(directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -190,9 +190,11 @@ func (c *copier) copyRecords(ctx context.Context, incarnation ir.Incarnation) er
 	// A commit waits for the ledger's finality, which must not delay the writes.
 	group.Go(func() error {
 		for range synced {
-			if err := c.Client.CommitArchive(ctx, c.ledger.Name, syncedIndex.Load()); err != nil {
+			commit := ir.Archive{Index: syncedIndex.Load(), ID: c.archive.id, ReplacesOwner: c.ReplacesOwner}
+			if err := c.Client.MoveArchiveCursor(ctx, c.ledger.Name, commit); err != nil {
 				return err
 			}
+			c.ReplacesOwner = false // Two running archivers must not take the cursor in turns.
 		}
 		return nil
 	})

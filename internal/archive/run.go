@@ -26,6 +26,8 @@ type Options struct {
 	Ledgers []string
 	// Follow keeps copying, across outages, until the context ends.
 	Follow bool
+	// ReplacesOwner takes the ledgers' archive cursors from the archive that owns them.
+	ReplacesOwner bool
 	// Logf gets warnings, concurrently.
 	Logf func(format string, arguments ...any)
 	// OnProgress gets the number of messages copied so far.

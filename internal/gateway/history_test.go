@@ -139,3 +139,27 @@ func TestProducersAreForgotten(t *testing.T) {
 	expectCode(t, f.alpha.Submit(signed, nil), ir.CodeTransactionExpired)
 	expectEqual(t, "the saved count", f.Finish(ir.Minute).Saved, 1)
 }
+
+func TestOnlyItsOwnerMovesTheArchiveCursor(t *testing.T) {
+	f := newFixture(t)
+	f.runLoad(2*ir.Second, 1, newSend(beta))
+	f.Settle(ir.Minute)
+	for _, step := range []struct {
+		operation      ir.Operation
+		expectedCode   ir.Code
+		expectedCursor uint64
+	}{
+		{&ir.Archive{Index: 3}, "", 4},
+		{&ir.Archive{Index: 2, ID: "first"}, "", 3},
+		{&ir.Archive{Index: 1, ID: "first"}, "", 3},
+		{&ir.Archive{Index: 4, ID: "second"}, ir.CodeInvalidArgument, 3},
+		{&ir.Archive{Index: 4}, ir.CodeInvalidArgument, 3},
+		{&ir.Archive{Index: 1, ID: "second", ReplacesOwner: true}, "", 2},
+		{&ir.Archive{Index: 4, ID: "first"}, ir.CodeInvalidArgument, 2},
+		{&ir.DetachArchive{}, "", 0},
+		{&ir.Archive{Index: 4, ID: "first"}, "", 5},
+	} {
+		expectCode(t, f.beta.Execute(step.operation)[0].Err, step.expectedCode)
+		expectEqual(t, "the archive cursor", f.beta.GetOverview(f.Now).History.ArchiveCursor, step.expectedCursor)
+	}
+}

@@ -62,7 +62,7 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 	case *ir.Retry:
 		result.Err = g.retryMessage(client, operation)
 	case *ir.Archive:
-		result.Err = g.moveArchiveCursor(client, operation.Index)
+		result.Err = g.moveArchiveCursor(client, operation)
 	case *ir.DeleteChannel:
 		result.Err = g.deleteChannel(client, operation)
 	case *ir.Reconcile:

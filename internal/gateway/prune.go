@@ -80,12 +80,19 @@ func (g *Gateway) checkHistoryLimit() *ir.Error {
 		g.history.Size(), g.getHistoryLimit())
 }
 
-func (g *Gateway) moveArchiveCursor(client *registry.Client, index uint64) *ir.Error {
+func (g *Gateway) moveArchiveCursor(client *registry.Client, archive *ir.Archive) *ir.Error {
+	index, owner := archive.Index, g.state.ArchiveOwner
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may move the archive cursor")
+	case owner != "" && archive.ID != owner && !archive.ReplacesOwner:
+		return ir.Errorf(ir.CodeInvalidArgument, "the archive cursor belongs to archive %q, which would lose history; "+
+			"continue that archive, or replace it with `hopgate archive --take-over`", owner)
 	case index >= g.history.Next():
 		return ir.Errorf(ir.CodeInvalidArgument, "history record %d does not exist; the last is %d", index, g.history.Next()-1)
+	}
+	if archive.ID != owner { // The new owner may lack records that the previous one has.
+		g.state.ArchiveOwner, g.state.ArchiveCursor = archive.ID, 0
 	}
 	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index+1)
 	return nil
@@ -95,6 +102,6 @@ func (g *Gateway) removeArchiveCursor(client *registry.Client) *ir.Error {
 	if !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may remove the archive cursor")
 	}
-	g.state.ArchiveCursor = 0
+	g.state.ArchiveOwner, g.state.ArchiveCursor = "", 0
 	return nil
 }

@@ -45,7 +45,9 @@ type state struct {
 	Shares                  shares `json:",omitzero"`
 	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
 	ArchiveCursor uint64
-	PrunedAt      ir.Time
+	// ArchiveOwner is the ID of the only archive that may move ArchiveCursor, or empty if any may.
+	ArchiveOwner string `json:",omitzero"`
+	PrunedAt     ir.Time
 
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time

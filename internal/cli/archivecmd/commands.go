@@ -34,6 +34,7 @@ func NewCommands(c *command.Context) []*cobra.Command {
 	}
 	target.Flags().StringVar(&outputDirectory, "output", defaultOutput, "the archive's directory, which is created or continued")
 	target.Flags().BoolVar(&options.Follow, "follow", false, "keep copying until interrupted")
+	target.Flags().BoolVar(&options.ReplacesOwner, "take-over", false, "replace the ledgers' current archive")
 	target.Flags().StringSliceVar(&options.Ledgers, "ledger", nil, "copy only these ledgers, such as A,B; a message's history is on its destination")
 	target.AddCommand(&cobra.Command{
 		Use:   "detach LEDGER...",

@@ -109,6 +109,11 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 	pruned := f.sendMessage(payloadSize)
 	f.MustRun(runArchive...)
 	retained := f.sendMessage(payloadSize)
+	copied := t.TempDir()
+	f.requireNoError(os.CopyFS(copied, os.DirFS(f.output)))
+	for _, other := range []string{t.TempDir(), copied} {
+		f.expectResult(f.Run("archive", "--output", other, "--ledger", "B"), 1, "--take-over")
+	}
 	f.waitForPruning(3)
 	f.expectProof("status", pruned)
 	f.expectProof("journey", retained)
@@ -132,6 +137,9 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 	}
 	f.expectResult(f.Run(append(runArchive, "--client", "shop", "--follow")...), 1, "administrator")
 	f.expectResult(f.Run("archive", "--output", f.output, "--ledger", "Z"), 1, "unknown_ledger")
+
+	f.MustRun("archive", "--output", copied, "--ledger", "B", "--take-over")
+	f.expectResult(f.Run(runArchive...), 1, "--take-over")
 
 	// Record 6 is not archived, so B prunes it only once the cursor is removed.
 	f.sendMessage(payloadSize)
