@@ -26,6 +26,8 @@ type Result struct {
 	Profile *registry.Profile
 
 	checks []signature.Check // until Batch.Verify
+	// isSkipped is set for a hop whose checks were dropped.
+	isSkipped bool
 }
 
 // Batch collects checks at one time, so that their signatures are verified together.
@@ -34,6 +36,8 @@ type Batch struct {
 	now     ir.Time
 	pending []*Result
 	hops    map[*ir.Hop]*Result
+	// hasInactiveHop is set once a hop has a revoked or ended epoch, or a removed link.
+	hasInactiveHop bool
 }
 
 // NewBatch returns an empty batch that judges epochs and windows at now.

@@ -48,6 +48,7 @@ func (b *Batch) AddHop(hop *ir.Hop) *Result {
 	if result == nil {
 		result = b.addEvidence(hop.Link, hop.Checkpoint, hop.CheckpointDigest, hop.Evidence)
 		b.hops[hop] = result
+		b.hasInactiveHop = b.hasInactiveHop || result.isInactive()
 	}
 	return result
 }
@@ -118,7 +119,7 @@ func (b *Batch) checkHops(packet *ir.Packet, header *ir.Header) *ir.Error {
 		return ir.Errorf(ir.CodeWrongEndpoint, "the path ends at %s, not at the destination",
 			b.Registry.GetLedgerName(last)).AtHop(len(hops) - 1)
 	}
-	return nil
+	return b.checkSkippedHops(hops)
 }
 
 func (b *Batch) checkHop(packet *ir.Packet, index int, visited []ir.LedgerID) *ir.Error {

@@ -66,6 +66,10 @@ func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *
 		*transaction = g.decodeTransaction(batch, encoded)
 		if delivery, ok := transaction.decoded.(*ir.Delivery); ok && transaction.check.Err == nil {
 			g.openDelivery(batch, transaction, delivery, block.Time)
+			// A revocation makes the forgeries that hubs have queued free to refuse, so they do not slow their link.
+			if batch.HasInactiveHop() && !block.HasRulesV1 {
+				batch.SkipInactivePackets(transaction.listTerminalPackets())
+			}
 		} else if client, ok := transaction.decoded.(*ir.ClientTransaction); ok {
 			transaction.payloadHashes = hashPayloads(client.Operations)
 		}
@@ -94,6 +98,15 @@ func (g *Gateway) checkChains(prepared *preparedBlock) {
 		}
 		transaction.countForgedSignatures(prepared.batch)
 	}
+}
+
+func (t *preparedTransaction) listTerminalPackets() (packets []*ir.Packet) {
+	for index := range t.packets {
+		if t.packets[index].isTerminal {
+			packets = append(packets, t.arrival.Packets[index])
+		}
+	}
+	return packets
 }
 
 func (t *preparedTransaction) countForgedSignatures(batch *verifier.Batch) {

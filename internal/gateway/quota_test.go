@@ -107,3 +107,44 @@ func TestForgedTransitPacketsFillABoundedOutboxAndLoseNoMessage(t *testing.T) {
 	f.expectKeys(gamma, "forged", "")
 	expectCode(t, f.beta.Execute(newSend(gamma))[0].Err, "")
 }
+
+// The keys of the link from hub to beta sign packets whose first hops are forged, and beta has forwarded them.
+func TestQueuedForgeriesDoNotSlowTheirLinkAfterRevocation(t *testing.T) {
+	const forgedHopCount, batchCount = 6000, 2
+	f := newFixture(t)
+	first, stolen, last := f.GetLink("alpha", "hub").ID, f.GetLink("hub", "beta").ID, f.GetLink("beta", "gamma").ID
+	stream := ir.Stream{Source: alpha, Destination: gamma, Application: "script"}
+	header := ir.Header{ID: ir.MessageID{Stream: stream, Sequence: 1}, Deadline: ir.Never}
+	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(first, stolen, last)}
+	position := forge.Position{Sequence: 1, Height: 1, Time: f.Now}
+	altered, err := f.Deliver(first, position, ir.NewPacket(f.Registry.Network(), header.Append(nil), nil, attempt))
+	expectEqual(t, "the signing error", err, nil)
+	openDelivery := func(delivery *ir.Delivery) []*ir.Packet {
+		arrival, err := delivery.Open(f.Registry.Network(), f.Now)
+		expectEqual(t, "the decoding error", err, nil)
+		return arrival.Packets
+	}
+	var queued [][]*ir.Packet
+	for range batchCount {
+		var packets []*ir.Packet
+		for range forgedHopCount / batchCount {
+			altered.Checkpoint.Height++
+			packets = append(packets, openDelivery(altered)...)
+		}
+		delivery, err := f.Deliver(stolen, position, packets...)
+		expectEqual(t, "the signing error", err, nil)
+		queued = append(queued, openDelivery(delivery))
+	}
+	profile := f.Registry.GetProfile(stolen)
+	keySets := []registry.KeySet{*profile.Validators}
+	for _, keySet := range profile.KeySets {
+		keySets = append(keySets, *keySet)
+	}
+	f.RotateKeys(0, keySets...)
+	f.Run(5 * ir.Second)
+	for _, packets := range append(queued, queued[0][:1]) {
+		f.deliverForged(last, packets...) // It fails on ir.CodeRateLimited.
+	}
+	expectEqual(t, "the refusal count", f.countRefusals(gamma, ir.CodeInactiveProfile), forgedHopCount+1)
+	expectEqual(t, "the executed count", f.GetLedger("gamma").GetOverview(f.Now).Totals.Executed, 0)
+}
