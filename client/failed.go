@@ -22,8 +22,9 @@ var errEndOfLog = errors.New("the end of the log is reached")
 // FailedMessage is a message that will never execute.
 type FailedMessage struct {
 	*Status
-	// Message sends it again, without the original's timeout and pinned path. It is nil unless payloads were
-	// requested, and for an ID conflict, whose payload no ledger keeps.
+	// Message sends it again, at most once while its IdempotencyKey is kept. Its Timeout is 0 if the source has
+	// pruned the event of the send. Its Path is empty: no ledger records whether a settled message was pinned.
+	// It is nil unless payloads were requested, and for an ID conflict, whose payload no ledger keeps.
 	Message *Message `json:"-"`
 
 	id ir.MessageID
@@ -60,9 +61,12 @@ func (c *Client) ListFailed(
 	if err := scan.confirmAtSource(ctx); err != nil {
 		return nil, false, err
 	}
+	if err := scan.readTimeouts(ctx); err != nil {
+		return nil, false, err
+	}
 	overview, err := c.GetOverview(ctx, filter.Source)
 	if overview.GetTotals().GetIdConflicts() > 0 {
-		err = scan.readLog(ctx, filter.Source, LogEvents, scan.addConflicts)
+		err = scan.readEvents(ctx, scan.addConflicts)
 	}
 	if err != nil {
 		return nil, false, err
@@ -138,6 +142,7 @@ func (s *failureScan) addDecisions(record []byte) error {
 		failure := FailedMessage{Status: status, id: header.ID}
 		if s.includesPayloads {
 			failure.Message = s.rebuildMessage(&header, decision.Packet.Payload)
+			failure.Message.IdempotencyKey, failure.Message.KeyCreatedAt = "resend-"+status.Digest, status.DecidedAt
 		}
 		s.failures = append(s.failures, failure)
 	}
@@ -183,12 +188,39 @@ func (s *failureScan) confirmAtSource(ctx context.Context) error {
 	return err
 }
 
-// addConflicts adds the failures that only the source records.
-func (s *failureScan) addConflicts(record []byte) error {
-	var block event.Block
-	if err := block.Decode(record); err != nil {
-		return ir.Errorf(ir.CodeMalformed, "an event record of ledger %s: %v", s.filter.Source, err)
+// readTimeouts sets the timeouts of the rebuilt messages. A header has only the deadline, and the source's
+// event log has the time of the send.
+func (s *failureScan) readTimeouts(ctx context.Context) error {
+	if !s.includesPayloads || len(s.failures) == 0 {
+		return nil
 	}
+	messages := map[ir.MessageID]*Message{}
+	for _, failure := range s.failures {
+		messages[failure.id] = failure.Message
+	}
+	defer func(wasPruned bool) { s.isPruned = wasPruned }(s.isPruned) // Pruned events hide no decision.
+	return s.readEvents(ctx, func(block *event.Block) {
+		for index := range block.Events {
+			if e := &block.Events[index]; e.Kind == event.Saved && messages[e.ID] != nil {
+				messages[e.ID].Timeout = e.Message.Deadline.Sub(block.Time).Std()
+			}
+		}
+	})
+}
+
+func (s *failureScan) readEvents(ctx context.Context, visit func(*event.Block)) error {
+	return s.readLog(ctx, s.filter.Source, LogEvents, func(record []byte) error {
+		var block event.Block
+		if err := block.Decode(record); err != nil {
+			return ir.Errorf(ir.CodeMalformed, "an event record of ledger %s: %v", s.filter.Source, err)
+		}
+		visit(&block)
+		return nil
+	})
+}
+
+// addConflicts adds the failures that only the source records.
+func (s *failureScan) addConflicts(block *event.Block) {
 	for index := range block.Events {
 		if e := &block.Events[index]; e.Kind == event.Settled && e.Verdict == ir.VerdictIDConflict {
 			if status := s.matchFailure(&ir.Header{ID: e.ID}, e.Verdict, block.Time); status != nil {
@@ -196,5 +228,4 @@ func (s *failureScan) addConflicts(record []byte) error {
 			}
 		}
 	}
-	return nil
 }

@@ -49,6 +49,7 @@ type batch struct {
 	stallTimeout time.Duration
 	producers    map[string]*client.Producer
 	pending      chan *pendingLine
+	keyed        *keyedSender
 }
 
 func sendBatch(ctx context.Context, c *command.Context, network *client.Client, path string, stallTimeout time.Duration) error {
@@ -65,6 +66,7 @@ func sendBatch(ctx context.Context, c *command.Context, network *client.Client, 
 		stallTimeout: stallTimeout,
 		producers:    map[string]*client.Producer{},
 		pending:      make(chan *pendingLine, maxPendingLines),
+		keyed:        newKeyedSender(network),
 	}
 	readDone := make(chan error, 1)
 	go func() {
@@ -109,10 +111,19 @@ func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error)
 }
 
 func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) error {
-	source, message, err := parseLine(text)
+	source, message, err := parseLine(text, b.network.Name())
 	// A line that was queued after the interruption may never be reported, so it is not sent.
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
+	}
+	if message.IdempotencyKey != "" {
+		if producer := b.producers[source]; producer != nil && message.Ordered {
+			if err := producer.Flush(ctx); err != nil { // The line must not overtake earlier ones without a key.
+				return err
+			}
+		}
+		b.keyed.sendMessage(ctx, source, message, line)
+		return nil
 	}
 	producer := b.producers[source]
 	if producer == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/client"
@@ -33,6 +34,10 @@ type batchLine struct {
 		MaxHops         uint8    `json:"max_hops,omitzero"`
 		ExcludedLedgers []string `json:"excluded_ledgers,omitzero"`
 	} `json:"policy,omitzero"`
+	IdempotencyKey string    `json:"idempotency_key,omitzero"`
+	KeyCreatedAt   time.Time `json:"key_created_at,omitzero"`
+	// Sender is the only client that may send the line, unless it is empty. Each client has its own idempotency keys.
+	Sender string `json:"sender,omitzero"`
 }
 
 // newBatchLine returns the line for which parseLine returns source and message.
@@ -42,6 +47,7 @@ func newBatchLine(source string, message client.Message) batchLine {
 		PayloadBase64: append([]byte{}, message.Payload...), // An empty payload needs its key too.
 		Channel:       message.Channel, Ordered: message.Ordered,
 		Path: message.Path, Timeout: ir.Duration(message.Timeout.Milliseconds()),
+		IdempotencyKey: message.IdempotencyKey, KeyCreatedAt: message.KeyCreatedAt,
 	}
 	line.Policy.Protocols, line.Policy.ExcludedLedgers = message.Policy.Protocols, message.Policy.ExcludedLedgers
 	line.Policy.MinThreshold, line.Policy.MaxHops = message.Policy.MinThreshold, message.Policy.MaxHops
@@ -75,15 +81,20 @@ func readLine(reader *bufio.Reader, buffer []byte) ([]byte, error) {
 	}
 }
 
-// parseLine returns the source ledger and the message that a line describes.
-func parseLine(text []byte) (string, client.Message, error) {
+// parseLine returns the source ledger and the message that a line describes for the client called sender.
+func parseLine(text []byte, sender string) (string, client.Message, error) {
 	var line batchLine
 	if err := line.decode(text); err != nil {
 		return "", client.Message{}, ir.AsError(err, ir.CodeInvalidArgument)
 	}
+	if line.Sender != "" && line.Sender != sender {
+		return "", client.Message{}, ir.Errorf(ir.CodeInvalidArgument,
+			"the line's sender is %q, and this client is %q; select it with --client", line.Sender, sender)
+	}
 	message := client.Message{
 		Destination: line.Destination, Application: line.Application, Channel: line.Channel, Ordered: line.Ordered,
 		Timeout: line.Timeout.Std(), Path: line.Path, Policy: client.Policy(line.Policy), Payload: line.PayloadBase64,
+		IdempotencyKey: line.IdempotencyKey, KeyCreatedAt: line.KeyCreatedAt,
 	}
 	if line.Payload != nil {
 		message.Payload = []byte(*line.Payload)
@@ -106,7 +117,8 @@ func (l *batchLine) decode(text []byte) error {
 	case errors.Is(err, jsontree.ErrTrailingData):
 		return errors.New("there is more after the JSON object; put each message on its own line, ended by LF or CRLF")
 	case err != nil:
-		return fmt.Errorf("%s; expected one JSON object with source, destination, payload and optionally app, channel, ordered, path, timeout_ms, policy",
+		return fmt.Errorf("%s; expected one JSON object with source, destination, payload and optionally app, "+
+			"channel, ordered, path, timeout_ms, policy, idempotency_key, key_created_at, sender",
 			strings.TrimPrefix(err.Error(), "json: "))
 	case l.Source == "" || l.Destination == "":
 		return errors.New(`the keys "source" and "destination" are required`)
