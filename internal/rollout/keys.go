@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -87,52 +86,6 @@ func (o *Operator) Rotate(ctx context.Context, keySets []*registry.KeySet, thres
 		return nil
 	}
 	return o.activate(ctx, nil, change.keySets, activation)
-}
-
-// Revoke revokes the epoch with epochNumber in each of keySets, or with 0 every epoch that has not
-// ended. The same revision replaces a revoked active epoch, so that no ledger ever has a revoked
-// active epoch; threshold is as in Rotate.
-func (o *Operator) Revoke(ctx context.Context, keySets []*registry.KeySet, epochNumber uint32, threshold int) error {
-	gracePeriod, err := Activation{}.resolveGracePeriod(o.current)
-	if err != nil {
-		return err
-	}
-	var change keyChange
-	var names []string
-	for _, keySet := range keySets {
-		keySet = change.addKeySet(keySet)
-		numbers := revokeEpochs(keySet, epochNumber)
-		if len(numbers) == 0 {
-			return ir.Errorf(ir.CodeInvalidArgument, "epoch %d of key set %s does not exist or is revoked already; `hopgate profile list` shows the epochs",
-				epochNumber, keySet.Name)
-		}
-		names = append(names, fmt.Sprintf("%s epochs %v", keySet.Name, numbers))
-		if keySet.GetEpoch(keySet.Active).Revoked {
-			change.appendEpoch(o.current, keySet, keySet.Members, threshold)
-			activateNewestEpoch(keySet, gracePeriod)
-		} else if threshold != 0 {
-			return ir.Errorf(ir.CodeInvalidArgument, "epoch %d of key set %s is not active, so no new epoch takes the threshold; use `hopgate profile rotate`",
-				epochNumber, keySet.Name)
-		}
-	}
-	err = o.reviseKeys(ctx, "revoke "+strings.Join(names, ", "), &change)
-	if err == nil && o.reportNewKeys(change.owners) {
-		o.Logf("The key sets sign nothing until then. Messages wait, and none is lost.")
-	}
-	return err
-}
-
-// revokeEpochs revokes the epochs that Revoke describes, and returns their numbers.
-func revokeEpochs(keySet *registry.KeySet, epochNumber uint32) (numbers []uint32) {
-	now := time.Now()
-	for index := range keySet.Epochs {
-		epoch, number := &keySet.Epochs[index], uint32(index+1)
-		hasEnded := epoch.ValidUntil != 0 && now.After(epoch.ValidUntil.Std())
-		if !epoch.Revoked && (number == epochNumber || epochNumber == 0 && (!hasEnded || number == keySet.Active)) {
-			epoch.Revoked, numbers = true, append(numbers, number)
-		}
-	}
-	return numbers
 }
 
 // AddClient creates the keys of a new client and registers it.

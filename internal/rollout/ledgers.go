@@ -22,6 +22,8 @@ type Ledgers interface {
 	ListRevisions(ctx context.Context, current *registry.Registry, ledgerName string, after uint64) (uint64, [][]byte, error)
 	// SubmitRevision returns once signed is final on the ledger, also if it was installed before.
 	SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error
+	// CheckRollback fails with ir.CodeRolledBack if the ledger is stopped.
+	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
 }
 
 type apiLedgers struct {
@@ -66,6 +68,16 @@ func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Regist
 		}
 		time.Sleep(pollInterval)
 	}
+}
+
+func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error {
+	connection := l.newClient(current)
+	defer connection.Close()
+	overview, err := connection.GetOverview(ctx, ledgerName)
+	if stop := overview.GetRollback(); stop != nil {
+		return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
+	}
+	return err
 }
 
 // LedgerState is a ledger's part in a rollout.

@@ -34,6 +34,8 @@ type Config struct {
 	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
 	// Copies of the directory that use different sequencers can fork the registry.
 	Sequencer string
+	// RestoredLedgers names the ledgers that the change restores. They stay down until it is committed.
+	RestoredLedgers []string
 	// Timeout is the time after which a ledger that does not answer counts as unreachable. Only
 	// the sequencer is also waited for while it refuses connections.
 	Timeout time.Duration

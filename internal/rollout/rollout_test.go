@@ -33,6 +33,8 @@ type fakeNetwork struct {
 	registries map[string]*registry.Registry
 	// A ledger that is down answers nothing, and a read-only one takes no revision.
 	isDown, isReadOnly map[string]bool
+	// stoppedLedger has evidence of a rollback.
+	stoppedLedger string
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -96,6 +98,13 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, na
 		n.t.Errorf("revision %d was sent to %s before it was saved", next.Revision(), name)
 	}
 	n.registries[name] = next
+	return nil
+}
+
+func (n *fakeNetwork) CheckRollback(_ context.Context, _ *registry.Registry, name string) error {
+	if name == n.stoppedLedger {
+		return ir.Errorf(ir.CodeRolledBack, "%s is stopped", name)
+	}
 	return nil
 }
 
@@ -323,7 +332,9 @@ func TestActivationWaitsForOtherHosts(t *testing.T) {
 func TestRevocationLeavesValidActiveEpoch(t *testing.T) {
 	n := newFakeNetwork(t, 0)
 	revoke := func(epochNumber uint32) error {
-		_, err := n.runChange(func(o *Operator) error { return o.Revoke(t.Context(), selectValidators(o), epochNumber, 0) })
+		_, err := n.runChange(func(o *Operator) error {
+			return o.Revoke(t.Context(), selectValidators(o), Revocation{Epoch: epochNumber})
+		})
 		return err
 	}
 	for _, activation := range []Activation{{}, {}, {Deferred: true}} {
@@ -340,6 +351,25 @@ func TestRevocationLeavesValidActiveEpoch(t *testing.T) {
 	n.requireEpochs("revoked grace revoked revoked active")
 	requireNoError(t, revoke(0))
 	n.requireEpochs("revoked revoked revoked revoked revoked active")
+}
+
+func TestRevocationDoesNotEndARollbackStopUnconfirmed(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	revoke := func(name string, revocation Revocation) error {
+		_, err := n.runChange(func(o *Operator) error {
+			return o.Revoke(t.Context(), []*registry.KeySet{o.Registry().GetKeySet(name)}, revocation)
+		})
+		return err
+	}
+	n.stoppedLedger = "b"
+	requireCode(t, revoke("b-validators", Revocation{}), ir.CodeRolledBack)
+	n.isDown["b"] = true
+	requireCode(t, revoke("b-validators", Revocation{}), ir.CodeUnavailable)
+	if revision := n.registries["a"].Revision(); revision != 0 {
+		t.Fatalf("the revision is %d after refused revocations, expected 0", revision)
+	}
+	requireNoError(t, revoke("a-validators", Revocation{}))
+	requireNoError(t, revoke("b-validators", Revocation{SkipsRollbackCheck: true}))
 }
 
 func TestMoveReplica(t *testing.T) {

@@ -47,6 +47,10 @@ func (o *Operator) surveyWithSequencer(
 	if err != nil || index < 0 || states[index].isReachable() {
 		return current, states, err
 	}
+	if o.Sequencer == "" && slices.Contains(o.RestoredLedgers, name) {
+		o.Sequencer, err = selectSubstituteSequencer(states, o.RestoredLedgers)
+		return current, states, err
+	}
 	sequencer := states[index]
 	err = o.retrySequencer(ctx, sequencer, startedAt, func(ctx context.Context) error {
 		if _, _, err := o.Ledgers.ListRevisions(ctx, current, name, current.Revision()); err != nil {
@@ -58,6 +62,20 @@ func (o *Operator) surveyWithSequencer(
 		return current, states, cmp.Or(err, ctx.Err())
 	}
 	return Survey(ctx, o.Ledgers, current)
+}
+
+// selectSubstituteSequencer returns the ledger that orders the restore of the sequencer: the first that answers.
+// Every ledger that is not restored must answer, because any of them may have a revision that the others lack.
+func selectSubstituteSequencer(states []*LedgerState, restoredLedgers []string) (name string, err error) {
+	for _, state := range states {
+		if state.isReachable() {
+			name = cmp.Or(name, state.Ledger)
+		} else if !slices.Contains(restoredLedgers, state.Ledger) {
+			return "", ir.Errorf(ir.CodeUnavailable, "the restore of the sequencer needs the revisions of every other "+
+				"ledger, and %s is unreachable (%s); start it", state.Ledger, state.Error)
+		}
+	}
+	return name, nil
 }
 
 // getSequencer returns the state of the ledger that orders revisions, and fails if it is unreachable.

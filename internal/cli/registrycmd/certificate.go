@@ -30,5 +30,25 @@ func newCertificateCommand(c *command.Context) *cobra.Command {
 			return operator.RevokeCertificates(ctx, names)
 		})
 	revoke.ValidArgsFunction = c.CompleteProcessNames
-	return newGroup("certificate", "Renew and revoke TLS certificates", renew, revoke)
+	return newGroup("certificate", "Renew and revoke TLS certificates, and replace their authority",
+		renew, revoke, newRotateAuthorityCommand(c))
+}
+
+func newRotateAuthorityCommand(c *command.Context) *cobra.Command {
+	return &cobra.Command{
+		Use:   "rotate-authority",
+		Short: "Replace the TLS authority and every certificate of a stopped network",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if err := rollout.CheckOperatorKeys(c.Directory); err != nil {
+				return err
+			}
+			renewedCount, err := deploy.RotateAuthority(c.Directory)
+			if err != nil {
+				return err
+			}
+			return c.Print(map[string]int{"renewed": renewedCount},
+				"Replaced the authority and %d certificates. Every host and client needs a new bundle.", renewedCount)
+		},
+	}
 }

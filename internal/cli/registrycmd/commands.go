@@ -56,13 +56,17 @@ func newChangeCommand(c *command.Context, use, summary string, checkArguments co
 		if err := checkTimeout(*timeout); err != nil {
 			return err
 		}
-		operator, err := rollout.Open(running.Context(), rollout.Config{
+		config := rollout.Config{
 			Directory: c.Directory,
 			Protocols: standard.NewSet(),
 			Sequencer: *sequencer,
 			Timeout:   *timeout,
 			Logf:      c.Logf,
-		})
+		}
+		if running.Name() == restoreCommandName {
+			config.RestoredLedgers = arguments
+		}
+		operator, err := rollout.Open(running.Context(), config)
 		if err != nil {
 			return err
 		}

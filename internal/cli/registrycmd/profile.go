@@ -177,11 +177,15 @@ func newProfileCommand(c *command.Context) *cobra.Command {
 	addDeferFlag(rotate, &activation)
 	addGraceFlag(rotate, &activation)
 
-	var epochNumber uint32
+	var revocation rollout.Revocation
 	revoke := newKeyCommand(c, "revoke", "Invalidate key sets' epochs at once, and replace the active one",
 		func(ctx context.Context, operator *rollout.Operator, keySets []*registry.KeySet, threshold int) error {
-			return operator.Revoke(ctx, keySets, epochNumber, threshold)
+			revocation.Threshold = threshold
+			return operator.Revoke(ctx, keySets, revocation)
 		})
-	revoke.Flags().Uint32Var(&epochNumber, "epoch", 0, "revoke only this epoch (default every epoch that has not ended)")
+	revoke.Flags().BoolVar(&revocation.SkipsRollbackCheck, "no-rollback", false,
+		"confirm that a stopped or unreachable ledger, whose validators are revoked, needs no restore")
+	revoke.Flags().Uint32Var(&revocation.Epoch, "epoch", 0,
+		"revoke only this epoch (default every epoch that has not ended)")
 	return newGroup("profile", "List, rotate and revoke the keys that sign evidence", list, rotate, revoke)
 }

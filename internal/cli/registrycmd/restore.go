@@ -14,6 +14,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+const restoreCommandName = "restore"
+
 func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 	restore := func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
 		var changes registry.Records
@@ -38,8 +40,8 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 		}
 		return nil
 	}
-	return newChangeCommand(c, "restore LEDGER...", "Start a new incarnation of ledgers that lost final blocks",
-		cobra.MinimumNArgs(1), restore)
+	return newChangeCommand(c, restoreCommandName+" LEDGER...",
+		"Start a new incarnation of ledgers that lost final blocks", cobra.MinimumNArgs(1), restore)
 }
 
 // lossRow is a range of a stream that the lost blocks of a restored ledger may have saved or executed.
