@@ -49,6 +49,9 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
   };
   await runCommand("down a");
   await expectUnconfirmed("ledger_unreachable");
+  await copyData("a", "backup", "data");
+  await runCommand("up a --timeout 8s").catch(() => undefined); // It can fail for a ledger that stops as rolled back.
+  await assert.rejects(reader.getStatus(lostId), { code: "rolled_back" });
   await restoreLedger("a", "b");
   await assert.rejects(sender.getStatus("a/b/inbox/2"), { code: "unknown_message" });
   await expectUnconfirmed("operator");

@@ -350,7 +350,7 @@ export class Client {
         checkRule(status.blockedBy !== "operator", "outcome_unknown", `${id}: ${status.reason ?? ""}`);
         onPending?.(status);
       } catch (error) {
-        if (!isRetryable(error)) throw error;
+        ignoreOutage(error);
       }
       await sleep(intervalMs, undefined, { signal });
     }

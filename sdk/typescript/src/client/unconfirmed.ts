@@ -1,5 +1,5 @@
 // The status of a message whose source cannot say which message it saved under the ID.
-import { checkRule } from "../verifier/errors.js";
+import { checkRule, HopgateError } from "../verifier/errors.js";
 import type { Pending, Responses } from "./responses.js";
 
 /** The size of the range from which one incarnation of a ledger takes its sequences. */
@@ -13,6 +13,8 @@ export interface SourceFailure {
 
 /** Throws unless the destination, whose answer is `arrival`, may have decided the message. */
 export function describeWithoutSource(source: SourceFailure, arrival?: Responses["GetDestinationStatus"]): Pending {
+  // Unlike an outage, a rollback does not end by itself, and the source may have given the ID to two messages.
+  if (source.error instanceof HopgateError && source.error.code === "rolled_back") throw source.error;
   const cause = source.isLost ? "the source was restored without this message" : "the source does not answer";
   // unknown_message would make the sender of a lost message send it again.
   checkRule(arrival !== undefined || !source.isLost, "unavailable", `${cause}, and the destination does not answer`);
