@@ -154,6 +154,7 @@ func (n *restoreNetwork) requireStop(ledger string) {
 	for _, arguments := range [][]string{
 		{"send", "--from", ledger, "--to", "transit", "--payload", "refused"},
 		{"inbox", "--ledger", ledger},
+		{"profile", "revoke", "--ledger", ledger},
 		{"ledger", "losses", ledger},
 		{"health"},
 	} {

@@ -148,3 +148,26 @@ func TestQueuedForgeriesDoNotSlowTheirLinkAfterRevocation(t *testing.T) {
 	expectEqual(t, "the refusal count", f.countRefusals(gamma, ir.CodeInactiveProfile), forgedHopCount+1)
 	expectEqual(t, "the executed count", f.GetLedger("gamma").GetOverview(f.Now).Totals.Executed, 0)
 }
+
+func TestHopThatARevokedPacketSharesIsStillVerified(t *testing.T) {
+	f := newFixture(t)
+	first, shared, last := f.GetLink("alpha", "hub").ID, f.GetLink("hub", "beta").ID, f.GetLink("beta", "gamma").ID
+	carryPackets := func(link ir.LinkID, heightChange uint64, packets ...*ir.Packet) []*ir.Packet {
+		delivery, err := f.Deliver(link, forge.Position{Sequence: 1, Height: 1, Time: f.Now}, packets...)
+		expectEqual(t, "the signing error", err, nil)
+		delivery.Checkpoint.Height += heightChange
+		arrival, err := delivery.Open(f.Registry.Network(), f.Now)
+		expectEqual(t, "the decoding error", err, nil)
+		return arrival.Packets
+	}
+	stream := ir.Stream{Source: alpha, Destination: gamma, Application: "script"}
+	header := ir.Header{ID: ir.MessageID{Stream: stream, Sequence: 1}, Deadline: ir.Never}
+	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(first, shared, last)}
+	packet := ir.NewPacket(f.Registry.Network(), header.Append(nil), nil, attempt)
+	revoked := carryPackets(first, 0, packet)[0]
+	f.RotateKeys(0, f.Registry.Records().KeySets...)
+	f.Run(5 * ir.Second)
+	f.deliverForged(last, carryPackets(shared, 1, carryPackets(first, 0, packet)[0], revoked)...)
+	expectEqual(t, "the count of revoked packets", f.countRefusals(gamma, ir.CodeInactiveProfile), 1)
+	expectEqual(t, "the count of invalid signatures", f.countRefusals(gamma, ir.CodeInvalidSignature), 1)
+}

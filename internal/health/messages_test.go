@@ -70,7 +70,7 @@ links:
   - {between: [X, B], protocol: light_client}
 `})}
 	sendOrdered := func(channel, payload, path string) string {
-		return n.sendMessage("--ordered", "--channel", channel, "--payload", payload, "--path", path)
+		return n.sendMessage("--ordered", "--channel", channel, "--payload", payload, "--path", path, "--timeout", "1h")
 	}
 	n.sendMessage("--wait") // The IDs' sequences now differ from the positions on the channel.
 	n.MustRun("chaos", "halt", "A", "X")
@@ -111,8 +111,18 @@ links:
 		"--new-channel",
 		"again",
 	)
-	if result := n.RunWithInput(batch, "send", "--batch", "-"); result.ExitCode != 0 {
-		t.Fatalf("send --batch refused\n%s%s%s", batch, result.Stdout, result.Stderr)
+	if strings.Count(batch, `"timeout_ms":3600000`) != 3 || strings.Count(batch, `"sender":"admin"`) != 3 {
+		t.Errorf("the batch lacks the original timeouts or senders:\n%s", batch)
+	}
+	firstLine, _, _ := strings.Cut(batch, "\n")
+	for _, input := range []string{firstLine, batch, batch} { // An interrupted run, its repeat, and one too many.
+		if result := n.RunWithInput(input, "send", "--batch", "-"); result.ExitCode != 0 {
+			t.Fatalf("send --batch refused\n%s%s%s", input, result.Stdout, result.Stderr)
+		}
+	}
+	renamed := n.RunWithInput(strings.ReplaceAll(batch, `"again"`, `"again-2"`), "send", "--batch", "-")
+	if !strings.Contains(renamed.Stdout, "idempotency_conflict") || strings.Count(renamed.Stdout, "not sent") != 2 {
+		t.Errorf("the batch on another channel gave %+v, expected a conflict and 2 lines that are not sent", renamed)
 	}
 	n.sendMessage("--ordered", "--channel", "again", "--wait")
 	var payloads []string

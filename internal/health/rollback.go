@@ -9,7 +9,8 @@ func diagnoseRollback(overview *client.Overview) *Problem {
 	}
 	return newProblem(CauseRolledBack, "ledger %s has stopped, because it lacks a block that its validators certified",
 		overview.Ledger).setRemedy("if its disks were restored or its recovery was forced, run %s; otherwise its "+
-		"validator keys are stolen, and revoking them ends the stop", "ledger restore "+overview.Ledger)
+		"validator keys are stolen, and revoking them with --no-rollback ends the stop",
+		"ledger restore "+overview.Ledger)
 }
 
 // diagnoseRestore returns the problem of a restored ledger that still refuses some sources' messages, or nil.

@@ -120,9 +120,18 @@ func printFailed(
 				continue
 			}
 			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
-			if err := c.PrintJSON(newBatchLine(filter.Source, *failure.Message)); err != nil {
+			if failure.Message.Timeout == 0 {
+				c.Logf("warning: %s has pruned the timeout of %s; set its timeout_ms, or the default applies",
+					filter.Source, failure.ID)
+			}
+			line := newBatchLine(filter.Source, *failure.Message)
+			line.Sender = failure.Sender
+			if err := c.PrintJSON(line); err != nil {
 				return err
 			}
+		}
+		if len(failures) > 0 {
+			c.Logf(`The source routes these messages anew within their policies; add "path" to a line to pin it.`)
 		}
 		return nil
 	}
