@@ -11,7 +11,8 @@ import (
 )
 
 func TestParseLine(t *testing.T) {
-	source, message, err := parseLine([]byte(`{"source":"A","destination":"B","payload_base64":"/w==","app":"x","channel":"c","ordered":true,`+
+	source, message, err := parseLine([]byte(`{"source":"A","destination":"B",`+
+		`"payload_base64":"/w==","app":"x","channel":"c","ordered":true,`+
 		`"path":"A, B","timeout_ms":1500,"policy":{"max_hops":2}}`+"\r\n"), "admin")
 	expected := client.Message{
 		Destination: "B", Application: "x", Channel: "c", Ordered: true, Path: []string{"A", "B"},
@@ -43,7 +44,8 @@ func TestParseLine(t *testing.T) {
 func TestOversizedLineIsSkippedInBoundedMemory(t *testing.T) {
 	reader := bufio.NewReader(strings.NewReader(strings.Repeat("x", 3*maxLineSize) + "\nnext\n"))
 	line, _ := readLine(reader, nil)
-	if _, _, err := parseLine(line, "admin"); len(line) > maxLineSize+reader.Size() || err == nil || !strings.Contains(err.Error(), "too_large") {
+	if _, _, err := parseLine(line, "admin"); len(line) > maxLineSize+reader.Size() || err == nil ||
+		!strings.Contains(err.Error(), "too_large") {
 		t.Errorf("the line has %d bytes and the error %v", len(line), err)
 	}
 	if line, err := readLine(reader, nil); string(line) != "next\n" || err != nil {
