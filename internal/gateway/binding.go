@@ -23,16 +23,24 @@ func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcom
 	return outcome, record.digest
 }
 
+// releaseDigests does not count the sequences that a restored source skipped as settled messages. They would
+// release the digests of the lost blocks' messages, which the operator is about to reconcile.
+func (g *Gateway) releaseDigests(digests *digestLog, settled uint64) {
+	if settled%ir.IncarnationSpan >= retainedDigests || g.getSequenceOffset(digests.stream.Source, settled) == 0 {
+		digests.release(settled)
+	}
+}
+
 // pruneDigests releases the digests of messages that settled long ago.
 func (g *Gateway) pruneDigests() {
 	if g.hasRulesV1() {
 		return
 	}
 	for _, stream := range g.state.OutStreams {
-		stream.Digests.release(stream.Settled.Watermark)
+		g.releaseDigests(&stream.Digests, stream.Settled.Watermark)
 	}
 	for _, stream := range g.state.InStreams {
-		stream.Digests.release(stream.SourceSettled)
+		g.releaseDigests(&stream.Digests, stream.SourceSettled)
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			checkStored(err)

@@ -60,6 +60,14 @@ func (g *Gateway) applyCursor(cursor ir.Cursor) *ir.Error {
 	link.release(cursor.Sequence + 1)
 	if last := link.batches.Next() - 1; cursor.Sequence > last {
 		link.SkippedCount += cursor.Sequence - last
+		// A receiver that has the revision of this ledger's restore moves its cursor to the incarnation's offset.
+		if cursor.Sequence%ir.IncarnationSpan == 0 && !g.hasRulesV1() {
+			g.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeRolledBack,
+				"the receiver expects incarnation %d of %s; no action is needed after `hopgate ledger restore`, "+
+					"and without it the link's or the validators' keys are stolen",
+				cursor.Sequence/ir.IncarnationSpan, g.ledger.Name)})
+			return nil
+		}
 		g.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
 			"the receiver has consumed batch %d, but the last one sent is %d; revoke the link's keys and both ledgers' validator keys", cursor.Sequence, last)})
 	}

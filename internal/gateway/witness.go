@@ -19,7 +19,8 @@ const (
 	// A ledger that could not reach a witness may pass its lost heights, and must still find the conflict
 	// later. Its wait has left a gap in its block times, so a witness keeps the checkpoints before the last gaps.
 	minGapDuration = 4 * ir.Second
-	maxGapCount    = 4
+	// maxEarlierCount bounds BeforeGaps and BeforeRotations.
+	maxEarlierCount = 4
 )
 
 // witnessedCheckpoints are a neighbour's certified checkpoints, for which this ledger is a witness.
@@ -30,6 +31,13 @@ type witnessedCheckpoints struct {
 	Epoch      uint32
 	Height     uint64
 	Time       ir.Time
+	// BeforeRotations has the last checkpoints of earlier epochs, which remain evidence if a later epoch is revoked.
+	BeforeRotations [][]byte `json:",omitzero"`
+}
+
+// appendCheckpoint returns a new list of the last maxEarlierCount checkpoints of earlier and encoded.
+func appendCheckpoint(earlier [][]byte, encoded []byte) [][]byte {
+	return slices.Concat(earlier[max(len(earlier)+1-maxEarlierCount, 0):], [][]byte{encoded})
 }
 
 // witnessState maps neighbours to their retained checkpoints.
@@ -54,8 +62,10 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 	}
 	retained := (*w)[certified.Checkpoint.Ledger]
 	if retained.Newest != nil && certified.Checkpoint.Time.Sub(retained.Time) >= minGapDuration {
-		kept := retained.BeforeGaps[max(len(retained.BeforeGaps)+1-maxGapCount, 0):]
-		retained.BeforeGaps = slices.Concat(kept, [][]byte{retained.Newest})
+		retained.BeforeGaps = appendCheckpoint(retained.BeforeGaps, retained.Newest)
+	}
+	if retained.Newest != nil && certified.Certificate.Epoch > retained.Epoch {
+		retained.BeforeRotations = appendCheckpoint(retained.BeforeRotations, retained.Newest)
 	}
 	retained.Newest, retained.Time = certified.Encode(), certified.Checkpoint.Time
 	retained.Epoch, retained.Height = certified.Certificate.Epoch, certified.Checkpoint.Height
@@ -131,7 +141,8 @@ func (g *Gateway) AnswerWitnessQuery(query []byte) (transactions [][]byte) {
 		}
 	}
 	retained := g.state.Witness[id]
-	checkpoints := append([][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps...)
+	checkpoints := slices.Concat(
+		[][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
 	return append(transactions, slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })...)
 }
 

@@ -208,7 +208,9 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 	c.maxOffset = max(c.maxOffset, c.stampOffset)
 	// A step within the error of the first estimate corrects a measurement, not a clock.
 	c.limit.allowStep(maxStampOffset-minStampOffset, now)
-	if latest, _ := r.findKnownTime(c.stampOffset); c.isKnown && latest.low > c.stampOffset+maxClockStep {
+	if !c.isKnown {
+		r.skipUnmeasuredTime(lastBlockTime, now)
+	} else if latest, _ := r.findKnownTime(c.stampOffset); latest.low > c.stampOffset+maxClockStep {
 		// A member has counted more time, so this replica's monotonic clock may have stopped.
 		c.limit.allowStep(latest.high-c.ledgerOffset, now)
 	}

@@ -120,6 +120,33 @@ func TestClocksSetDuringOutageAreNotFollowed(t *testing.T) {
 	})
 }
 
+func TestOnlyAMeasuredOutageCountsForWindows(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed/2%4), nil)
+		g.commitNext()
+		last, nextIndex := g.blocks[len(g.blocks)-1], len(g.blocks)
+		keepingTime := g.replicas[:seed%2]
+		g.runOutage(5*time.Second, g.replicas, keepingTime)
+		g.setClocks(time.Hour, g.replicas...)
+		g.start(g.replicas...)
+		g.world.RunFor(time.Second)
+		g.commitNext()
+		next, expectedStep := g.blocks[nextIndex], time.Duration(0)
+		if len(keepingTime) == 0 {
+			expectedStep = time.Hour
+		}
+		counted := (next.time.Sub(last.time) - next.clockStep).Std()
+		elapsed := g.blocks[len(g.blocks)-1].admission.admittedAt.Sub(last.admission.admittedAt)
+		if counted > elapsed+maxWindowShortening || next.clockStep.Std().Round(time.Minute) != expectedStep {
+			t.Fatalf("a window counts %s within %s; the ClockStep is %s, expected about %s",
+				counted, elapsed, next.clockStep.Std(), expectedStep)
+		}
+		if expectedStep == 0 && next.clockStep != 0 {
+			t.Fatalf("a measured outage has a ClockStep of %s, expected 0", next.clockStep.Std())
+		}
+	})
+}
+
 func TestSmallStepsDuringOutagesDoNotAccumulate(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), nil)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // TimeBounds contains the ledger's time, as durations since the Unix epoch.
@@ -60,6 +62,15 @@ func (r *Replica) restoreClocks(
 		isLowerBound = true
 	}
 	return clocks, isLowerBound
+}
+
+// skipUnmeasuredTime makes the time since the log's last block a step, unless a member's monotonic clock has
+// measured it. Wall clocks that were set forward look like a longer outage, so no challenge window may count it.
+func (r *Replica) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
+	lastBlockOffset := toClockValue(lastBlockTime) - now
+	if latest, _ := r.findKnownTime(lastBlockOffset); lastBlockTime > 0 && !latest.isKnown {
+		r.clock.skipped.addStep(r.clock.stampOffset-lastBlockOffset, lastBlockTime, lastBlockTime)
+	}
 }
 
 // findKnownTime returns the latest of the ledger times that members know, and the least of their lower bounds.

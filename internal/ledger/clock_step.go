@@ -70,8 +70,8 @@ func (s *skippedTime) addStep(step time.Duration, from, lastBlockTime ir.Time) {
 	s.size = clampDuration(s.size+step, 0, maxClockValue)
 }
 
-// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only an operator's step, or the
-// steps after a suspension, exceed maxClockStep.
+// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only an operator's step, the
+// steps after a suspension, and an unmeasured outage exceed maxClockStep.
 func (s *skippedTime) getClockStep(lastBlockTime ir.Time) ir.Duration {
 	if s.size <= maxClockStep || toClockValue(lastBlockTime) > s.from {
 		return 0

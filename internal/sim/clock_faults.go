@@ -103,15 +103,19 @@ func (s *simulation) trackClockStep(l *ledgerState, block *blockRecord) {
 }
 
 // handleReplicaStart corrects a forward step that no block stores, if the group starts with the replica called name.
-// No process could tell that step from a longer outage, so the manual asks the operator to check the clocks.
+// No rebooted machine could tell that step from a longer outage, so the manual asks for a check of the clocks.
 func (s *simulation) handleReplicaStart(l *ledgerState, name string) {
 	c := &l.clock
 	if !c.hasStepped || s.hasServingMajority(l, name) {
 		return
 	}
+	if s.plan.hasSavedTime {
+		s.count("run/group_starts_with_saved_time")
+		return
+	}
 	if c.hasSteppedBack && c.minOffset < 0 {
 		s.count("exempt/start_behind_true_time")
-		c.startedAt, c.startLag, c.minOffset = s.World.Now(), max(c.startLag, -c.minOffset), 0
+		c.minOffset = 0
 	}
 	switch step := &c.step; {
 	case step.offset == 0:

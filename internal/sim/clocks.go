@@ -27,11 +27,9 @@ type ledgerClock struct {
 	hasJumped, hasStepped bool
 	// steppedUntil is the true time by which the last step that the operator accepted has taken effect.
 	steppedUntil time.Time
-	// hasSteppedBack is set once most clocks were set back. A group that starts after their correction cannot tell
-	// it from a longer outage, and may gain its lag behind true time. startLag is the largest such lag.
+	// hasSteppedBack is set once most clocks were set back. Rebooted machines cannot tell their correction from a
+	// longer outage, so block time may gain its lag behind true time. No challenge window may count that gain.
 	hasSteppedBack bool
-	startedAt      time.Time
-	startLag       ir.Duration
 	step           clockStep
 }
 
@@ -98,11 +96,7 @@ func (s *simulation) checkWindow(l *ledgerState, claim *event.Claim) {
 	window, claimedAt := s.operator.registry.GetProfile(claim.Link).Link.ChallengeWindow.Std(), l.clock.claims[*claim]
 	elapsed := s.World.Now().Sub(claimedAt) - s.Registry.GetLedger(l.id).FinalityDelay.Std()
 	s.count("run/checked_windows")
-	maxGain := l.clock.getMaxGain(window)
-	if claimedAt.Before(l.clock.startedAt) {
-		maxGain += l.clock.startLag
-	}
-	if elapsed < window-maxGain.Std() {
+	if elapsed < window-l.clock.getMaxGain(window).Std() {
 		s.fail(CheckWindow, "%s accepted height %d %s after its claim; the challenge window is %s",
 			s.operator.registry.FormatLink(claim.Link), claim.Height, elapsed, window)
 	}

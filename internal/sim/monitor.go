@@ -125,6 +125,7 @@ func (s *simulation) configureReplica(name string, config *ledger.Config) {
 	}
 	l, open := s.getLedger(config.Ledger), config.Open
 	s.handleReplicaStart(l, name)
+	config.SavedTime = s.loadSavedTime(name)
 	config.Open = func(store statemachine.Store) (statemachine.Machine, error) {
 		opened, err := open(store)
 		if err != nil {
@@ -203,7 +204,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	s.checkEvidenceEpochs(l, record.revision)
 	record.revision = machine.GetRegistry().Revision()
 	s.checkStop(machine)
-	s.rollback.recordWitnessed(l.id, block.Transactions)
+	s.rollback.recordWitnessed(block.Transactions)
 }
 
 func (s *simulation) countUnsettled() (count int) {

@@ -40,6 +40,8 @@ type plan struct {
 	hasSmallLogs bool
 	// hasBursts adds transactions with enough sends or bytes to exceed the bounds of one block or batch.
 	hasBursts bool
+	// hasSavedTime means that no machine reboots. Without it, every restart is a reboot.
+	hasSavedTime bool
 	// maxClockSkew bounds the constant offsets of the processes' clocks from true time.
 	maxClockSkew ir.Duration
 }
@@ -50,6 +52,7 @@ func (s *simulation) generatePlan() plan {
 		faultInterval:   drawElement[time.Duration](s, 250, 500, 1000) * time.Millisecond,
 		hasSmallLogs:    s.drawChance(60),
 		hasBursts:       s.drawChance(5),
+		hasSavedTime:    s.result.Seed%8 >= 4, // independent of the incident and the skew
 	}
 	if s.result.Seed%skewedSeedInterval == 1 {
 		p.maxClockSkew = maxClockSkew

@@ -74,13 +74,12 @@ func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.
 }
 
 // checkProof judges the result of verifyProof. On an affected stream, a forged watermark may have released the
-// digest, or the operator may have resolved the message. The watermark of a restored source releases digests too.
+// digest, or the operator may have resolved the message.
 func (s *simulation) checkProof(m *messageRecord, report *verifier.Report, err error) {
 	switch code := ir.GetCode(err); {
 	case err == nil:
 		s.checkOutcome("a proof", m, report.Outcome.Verdict)
-	case s.audit.isAffected(m.id.Stream) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown),
-		s.rollback.isRestored(m.id.Source) && code == ir.CodePruned:
+	case s.audit.isAffected(m.id.Stream) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown):
 		s.count("exempt/proof_" + string(code))
 	default:
 		s.fail(CheckProof, "%s: %v", s.formatMessage(m), err)

@@ -34,8 +34,8 @@ type rollback struct {
 	lostForwards map[attemptKey]bool
 	// affectedKeys are the applications' keys that a lost block wrote, or a message that was decided again.
 	affectedKeys []string
-	// witnessed has the ledger's last checkpoint in a final block of each witness at the rollback.
-	witnessed map[ir.LedgerID]*ir.CheckpointTransaction
+	// witnessed lists the ledger's certified checkpoints that were in a final block of a witness at the rollback.
+	witnessed []*ir.CheckpointTransaction
 	// restoreRevision is 0 until the operator signs the restore, which isRestoredFirst puts before the replicas' start.
 	restoreRevision uint64
 	isRestoredFirst bool
@@ -44,7 +44,7 @@ type rollback struct {
 // runRollback rolls back a ledger during a phase, restores it, and reports whether it carries traffic again.
 func (s *simulation) runRollback() bool {
 	r := &rollback{ledger: s.drawLedger(), isOnlyFault: s.drawChance(30), isIsolated: s.drawChance(35)}
-	s.rollback, r.isRestoredFirst, r.witnessed = r, s.drawChance(20), map[ir.LedgerID]*ir.CheckpointTransaction{}
+	s.rollback, r.isRestoredFirst = r, s.drawChance(20)
 	backupDelay := drawElement(s, 0, s.drawDuration(lostDuration))
 	if r.isOnlyFault {
 		s.plan.faults, backupDelay = nil, 0

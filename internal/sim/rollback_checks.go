@@ -45,14 +45,14 @@ func (r *rollback) isAffectedBy(l *ledgerState, e *event.Event) bool {
 	return r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
 }
 
-func (r *rollback) recordWitnessed(witness ir.LedgerID, transactions [][]byte) {
+func (r *rollback) recordWitnessed(transactions [][]byte) {
 	if r == nil || r.time != 0 {
 		return
 	}
 	for _, encoded := range transactions {
 		decoded, _ := ir.DecodeTransaction(encoded)
 		if certified, ok := decoded.(*ir.CheckpointTransaction); ok && certified.Checkpoint.Ledger == r.ledger.id {
-			r.witnessed[witness] = certified
+			r.witnessed = append(r.witnessed, certified)
 		}
 	}
 }
@@ -85,14 +85,11 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 func (s *simulation) isProvable() bool {
 	r := s.rollback
 	validators := s.operator.registry.GetValidators(r.ledger.id)
-	for _, certified := range r.witnessed {
+	return len(r.lostBlocks) > 0 && slices.ContainsFunc(r.witnessed, func(certified *ir.CheckpointTransaction) bool {
 		epoch := validators.GetEpoch(certified.Certificate.Epoch)
-		if len(r.lostBlocks) > 0 && certified.Checkpoint.Height >= r.lostBlocks[0].height &&
-			!epoch.Revoked && (epoch.ValidUntil == 0 || epoch.ValidUntil > s.getClientTime(r.ledger.id)) {
-			return true
-		}
-	}
-	return false
+		return certified.Checkpoint.Height >= r.lostBlocks[0].height &&
+			!epoch.Revoked && (epoch.ValidUntil == 0 || epoch.ValidUntil > s.getClientTime(r.ledger.id))
+	})
 }
 
 // checkMissedDetection judges a ledger that has not stopped although every fault has ended.

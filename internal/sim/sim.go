@@ -48,6 +48,8 @@ type simulation struct {
 	isFaulty bool
 	// clockSkews has the constant clock offset of each process.
 	clockSkews map[string]time.Duration
+	// savedTimes has the last savedTime of each replica, if the plan has any.
+	savedTimes map[string]savedTime
 	// foreignDisk is the last disk on which startOnForeignDisk started a replica.
 	foreignDisk *storage.MemoryDisk
 
@@ -100,6 +102,10 @@ func (s *simulation) startNetwork() (err error) {
 	s.World.Filter = s.filterFrame
 	for _, l := range s.ledgers {
 		l.replicas = s.Registry.GetValidators(l.id).Members
+	}
+	if s.plan.hasSavedTime {
+		s.savedTimes = map[string]savedTime{}
+		s.saveTimes()
 	}
 	s.startOperator()
 	s.startWorkload()
