@@ -180,6 +180,12 @@ func (d *diagnosis) diagnoseChannels(ledger *registry.Ledger) (findings []Findin
 		finding.Problem = *newProblem(CauseChannelClosed, "closed because %s failed",
 			cmp.Or(finding.MessageID, "a message")).
 			setRemedy("send the failed messages again, on a new channel or after `hopgate channel delete`")
+		// A restore closes only clients' channels, and records no failed message.
+		if channel.FailedSequence == 0 && channel.Sender != "" && ledger.Incarnation > 0 {
+			finding.Problem = *newProblem(CauseChannelClosed,
+				"closed, and the restore of %s may have lost messages of it", ledger.Name).
+				setRemedy("send the lost and failed messages again, on a new channel or after `hopgate channel delete`")
+		}
 		findings = append(findings, finding)
 	}
 	return findings

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,7 +63,9 @@ func (o *Operator) Revoke(ctx context.Context, keySets []*registry.KeySet, revoc
 	}
 	if !revocation.SkipsRollbackCheck {
 		if err := o.checkRollbacks(ctx, isNamed); err != nil {
-			return err
+			// Each attempt may wait for a timeout, so one refusal names every flag that the next one needs.
+			_, sequencerErr := o.getSequencer()
+			return errors.Join(err, sequencerErr)
 		}
 	}
 	err = o.reviseKeys(ctx, "revoke "+strings.Join(names, ", "), &change)

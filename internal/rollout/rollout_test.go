@@ -372,6 +372,23 @@ func TestRevocationDoesNotEndARollbackStopUnconfirmed(t *testing.T) {
 	requireNoError(t, revoke("b-validators", Revocation{SkipsRollbackCheck: true}))
 }
 
+func TestRefusedRevocationNamesEveryFlagThatItNeeds(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown["a"] = true
+	var revocation Revocation
+	revoke := func(o *Operator) error {
+		return o.Revoke(t.Context(), []*registry.KeySet{o.Registry().GetKeySet("a-validators")}, revocation)
+	}
+	_, err := n.runChange(revoke)
+	requireCode(t, err, ir.CodeUnavailable)
+	if !strings.Contains(err.Error(), "--no-rollback") || !strings.Contains(err.Error(), "--sequencer") {
+		t.Fatalf("the error is %q, expected it to name --no-rollback and --sequencer", err)
+	}
+	n.sequencer, revocation.SkipsRollbackCheck = "b", true
+	_, err = n.runChange(revoke)
+	requireNoError(t, err)
+}
+
 func TestMoveReplica(t *testing.T) {
 	current := newFakeNetwork(t, 4).registries["a"]
 	replica, other := *current.GetProcess("a-r1"), current.GetProcess("a-r2")

@@ -111,6 +111,7 @@ func TestRestoreClosesAClientsActiveChannelUntilItIsDeleted(t *testing.T) {
 			t.Fatalf("the send %s the settlement has the error %v, expected channel_closed", phase, err)
 		}
 		n.waitForExecution(kept)
+		n.reconcileAlpha(&ir.Reconcile{Channels: true}) // It must not reopen the channel.
 	}
 	deletion := &ir.DeleteChannel{
 		Destination: beta, Application: inbox.Name, Sender: topology.AdministratorClient, Channel: send.Channel,
@@ -118,7 +119,6 @@ func TestRestoreClosesAClientsActiveChannelUntilItIsDeleted(t *testing.T) {
 	if err := execute(deletion).Err; err != nil {
 		t.Fatal(err)
 	}
-	n.reconcileAlpha(&ir.Reconcile{Channels: true})
 	n.waitForExecution(execute(send).Sent[0])
 }
 
