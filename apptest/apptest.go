@@ -143,7 +143,8 @@ func (n *Network) Settle() {
 // listOldestUnsettled returns the ID of each ledger's oldest unsettled message.
 func (n *Network) listOldestUnsettled() (ids []string) {
 	for _, ledger := range n.harness.Ledgers {
-		for _, status := range ledger.ListUnsettled(inspect.UnsettledCursor{}, 1, inspect.UnsettledFilter{}, n.harness.Now) {
+		oldest := ledger.ListUnsettled(inspect.UnsettledCursor{}, 1, inspect.UnsettledFilter{}, n.harness.Now)
+		for _, status := range oldest {
 			ids = append(ids, n.harness.Registry.FormatMessageID(status.Header.ID))
 		}
 	}

@@ -45,7 +45,8 @@ func (c *Client) newMessageQuery(ctx context.Context, id ir.MessageID, digest ir
 		query.digest = digest.String()
 	case sent.isReused:
 		err = ir.Errorf(ir.CodeInvalidArgument,
-			"the source was rolled back and gave the ID %s to two messages of this client; name one by its digest", text)
+			"the source was rolled back and gave the ID %s to two messages of this client; name one by its digest",
+			text)
 	case sent.digest != ir.Hash{}:
 		query.digest = sent.digest.String()
 	}

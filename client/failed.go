@@ -46,10 +46,8 @@ func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
 	if filter.Source == "" || filter.Destination == "" {
-		return nil, false, ir.Errorf(
-			ir.CodeInvalidArgument,
-			"a list of failed messages needs a source and a destination",
-		)
+		return nil, false, ir.Errorf(ir.CodeInvalidArgument,
+			"a list of failed messages needs a source and a destination")
 	}
 	scan := &failureScan{client: c, filter: filter, includesPayloads: includesPayloads}
 	if err := c.checkFilter(ctx, filter); err != nil {

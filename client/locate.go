@@ -160,5 +160,6 @@ func explainHop(profile *registry.Profile, blocked string, sentAt, now time.Time
 	case now.Before(finalAt.Add(relayTolerance)):
 		return BlockedByFinality, fmt.Sprintf("waits for the relay over %s and the finality of %s (%v)", link, profile.To.Name, profile.To.FinalityDelay.Std())
 	}
-	return BlockedByRelay, fmt.Sprintf("the relay over %s is late since %s; `hopgate health` shows why", link, finalAt.UTC().Format(time.RFC3339))
+	return BlockedByRelay, fmt.Sprintf("the relay over %s is late since %s; `hopgate health` shows why", link,
+		finalAt.UTC().Format(time.RFC3339))
 }

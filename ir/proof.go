@@ -69,7 +69,8 @@ func (p *Proof) Encode() []byte {
 		buffer = wire.AppendBytes(journey.Checkpoint.appendPosition(wire.AppendUint(buffer, journey.Revision)), journey.OutcomeProof)
 	} else {
 		statement := p.Status.Encode()
-		buffer = append(append(buffer, byte(slices.Index(statementKinds, statementKind(statement[0])))), statement[1:]...)
+		kind := slices.Index(statementKinds, statementKind(statement[0]))
+		buffer = append(append(buffer, byte(kind)), statement[1:]...)
 	}
 	buffer = wire.AppendUint(p.Certificate.Append(buffer), len(p.Revisions))
 	for _, revision := range p.Revisions {

@@ -69,7 +69,8 @@ func Parse(trusted *registry.Registry, encoded []byte) (*ir.Proof, error) {
 // non-canonical fields, all of which encoding/json would accept.
 func decodeDocument(network ir.Hash, text []byte, actual *jsontree.Node) (decoded document, err error) {
 	if version := actual.GetScalar("version"); version != json.Number("1") && version != json.Number("2") {
-		return nil, ir.Errorf(ir.CodeMalformed, "the proof's version is %s, expected 1 or 2", jsontree.FormatScalar(version))
+		return nil, ir.Errorf(ir.CodeMalformed, "the proof's version is %s, expected 1 or 2",
+			jsontree.FormatScalar(version))
 	}
 	switch kind := actual.GetScalar("kind"); kind {
 	case string(verifier.KindJourney):

@@ -183,7 +183,8 @@ func TestMalformedTextNamesTheCause(t *testing.T) {
 	n := forgetest.New(t)
 	text := string(encodeProof(n, n.Prove(n.Send(forgetest.NewMessage(1)), ir.VerdictExecuted, 0)))
 	for expected, input := range map[string]string{
-		`line 2: duplicate key "version"`:        strings.Replace(text, `"version": 2,`, `"version": 2, "version": 2,`, 1),
+		`line 2: duplicate key "version"`: strings.Replace(text,
+			`"version": 2,`, `"version": 2, "version": 2,`, 1),
 		`"Message" at line 5 is an unknown key`:  strings.Replace(text, `"message"`, `"Message"`, 1),
 		`"attempt" at line`:                      strings.Replace(text, `"journey"`, `"status"`, 1),
 		"version is 3, expected 1 or 2":          strings.Replace(text, `"version": 2`, `"version": 3`, 1),

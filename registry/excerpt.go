@@ -126,7 +126,8 @@ func (r *Registry) checkConsistency(header *revisionHeader, previousNumber uint6
 	for _, skipped := range r.headers[min(previousNumber, knownCount):min(header.number-1, knownCount)] {
 		if skipped.operators != nil {
 			return ir.Errorf(ir.CodeInvalidRevision,
-				"the proof's revision %d is signed with operator keys that revision %d replaced", header.number, skipped.number)
+				"the proof's revision %d is signed with operator keys that revision %d replaced",
+				header.number, skipped.number)
 		}
 	}
 	return nil

@@ -56,7 +56,8 @@ func listJourneyKeys(
 	current *registry.Registry, protocols protocol.Set, journey *ir.Journey,
 ) ([]registry.EntryKey, error) {
 	if journey.Revision > current.Revision() {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "the outcome was decided at revision %d, and the registry is at %d",
+		return nil, ir.Errorf(ir.CodeInvalidRevision,
+			"the outcome was decided at revision %d, and the registry is at %d",
 			journey.Revision, current.Revision())
 	}
 	packet, header, err := decodePacket(current.Network(), journey)

@@ -123,7 +123,8 @@ func TestOutcomeUnderVersion1IsCertifiedUnderVersion2(t *testing.T) {
 	n.Rotate(0, "b-validator")
 	_, err := n.CompleteProof(2, proof)
 	n.Check(err)
-	if report, err := verifyBinary(n.Registry.Genesis(), proof.Encode()); err != nil || report.Registry.Revision() != 3 {
+	if report, err := verifyBinary(n.Registry.Genesis(), proof.Encode()); err != nil ||
+		report.Registry.Revision() != 3 {
 		t.Errorf("got the report %v and the error %v, expected a certificate at revision 3", report, err)
 	}
 }
@@ -150,7 +151,8 @@ func TestProofOfVersion1EndsAtTheRevisionThatItNeeds(t *testing.T) {
 		_, err := n.CompleteProof(2, proof)
 		n.Check(err)
 		if _, err := verifyBinary(n.Registry.Genesis(), proof.Encode()); err != nil || len(proof.Revisions) != 1 {
-			t.Errorf("%s: the proof has %d revisions and the error %v, expected 1 and none", name, len(proof.Revisions), err)
+			t.Errorf("%s: the proof has %d revisions and the error %v, expected 1 and none",
+				name, len(proof.Revisions), err)
 		}
 	}
 }

@@ -102,7 +102,8 @@ func TestWindowIsCheckedAtTheCheckersTime(t *testing.T) {
 	n := forgetest.New(t)
 	traversal := n.Send(forgetest.NewMessage(4))
 	earliest := traversal.Deliveries[2].Checkpoint.Time.Add(forgetest.Window - verifier.ClockTolerance)
-	if err := checkDelivery(newChecker(n.Registry), traversal.Deliveries[3], 5, earliest-1); err == nil || err.Code != ir.CodeWindowOpen || err.Hop != 3 {
+	if err := checkDelivery(newChecker(n.Registry), traversal.Deliveries[3], 5, earliest-1); err == nil ||
+		err.Code != ir.CodeWindowOpen || err.Hop != 3 {
 		t.Errorf("before the window's end: got %v", err)
 	}
 	if err := checkDelivery(newChecker(n.Registry), traversal.Deliveries[3], 5, earliest); err != nil {

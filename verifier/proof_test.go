@@ -137,7 +137,8 @@ func TestCertificateRevokedByAnEmbeddedRevisionFails(t *testing.T) {
 	excerpts, _ := n.Registry.BuildExcerpts(map[uint64][]registry.EntryKey{1: {registry.NewEpochKey("b-validator", 1)}})
 	for version, revisions := range map[byte][][]byte{1: n.Registry.Revisions(), 2: excerpts} {
 		proof.Version, proof.Revisions = version, revisions
-		if _, err := verifier.VerifyProof(n.Registry.Genesis(), protocols, proof); ir.GetCode(err) != ir.CodeInactiveProfile {
+		_, err := verifier.VerifyProof(n.Registry.Genesis(), protocols, proof)
+		if ir.GetCode(err) != ir.CodeInactiveProfile {
 			t.Errorf("format version %d gives %v", version, err)
 		}
 	}
@@ -167,7 +168,9 @@ func FuzzVerifyProof(f *testing.F) {
 		if err != nil {
 			return
 		}
-		status := ir.Status{ID: report.ID, Verdict: report.Outcome.Verdict, Digest: report.Digest, BySource: report.BySource}
+		status := ir.Status{
+			ID: report.ID, Verdict: report.Outcome.Verdict, Digest: report.Digest, BySource: report.BySource,
+		}
 		if !statements[string(report.Checkpoint.Encode())] && !statements[string(status.Encode())] {
 			t.Fatalf("a proof of an unsigned statement verifies: %x", encoded)
 		}

@@ -116,7 +116,8 @@ func (s *signer) handleRequest(from string, reader *wire.Reader) {
 		}
 		if err == nil {
 			digest := ir.HashForRole(s.role, checkpoint.Hash(host.Registry().Network()))
-			reply.signer, err = host.Sign(host.Registry().GetKeySet(request.keySet), s.memberIndices[assignment], digest)
+			keySet := host.Registry().GetKeySet(request.keySet)
+			reply.signer, err = host.Sign(keySet, s.memberIndices[assignment], digest)
 		}
 		if err != nil {
 			reply.refusal = err.Error()

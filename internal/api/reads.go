@@ -39,7 +39,8 @@ func (s *server) parseID(gateway inspect.Gateway, text string, isSource bool) (i
 // parseDigest returns zero for the empty text.
 func parseDigest(text string) (digest ir.Hash, _ *ir.Error) {
 	if text != "" && (digest.UnmarshalText([]byte(text)) != nil || digest == ir.Hash{}) {
-		return digest, ir.Errorf(ir.CodeInvalidArgument, "digest is %.80q, expected 64 hexadecimal digits, not all 0", text)
+		return digest, ir.Errorf(ir.CodeInvalidArgument,
+			"digest is %.80q, expected 64 hexadecimal digits, not all 0", text)
 	}
 	return digest, nil
 }
@@ -65,7 +66,8 @@ func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Requ
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(decision.Status.Match(digest))), nil
+	status := decision.Status.Match(digest)
+	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(status)), nil
 }
 
 func (s *server) checkInboundLink(gateway inspect.Gateway, link ir.LinkID) *ir.Error {
@@ -122,11 +124,14 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 	limit := getPageLength(request.Msg.Limit)
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.UnsettledPage, *ir.Error) {
 		return gateway.ReadUnsettledPage(after, limit, inspect.UnsettledFilter{
-			Destination: request.Msg.Destination, Application: request.Msg.Application, OverdueOnly: request.Msg.OverdueOnly,
+			Destination: request.Msg.Destination, Application: request.Msg.Application,
+			OverdueOnly:         request.Msg.OverdueOnly,
 			NeedsResolutionOnly: request.Msg.NeedsResolutionOnly,
 		}, s.getLedgerTime()), nil
 	}, func(page inspect.UnsettledPage, current *registry.Registry) *hopgatev1.ListUnsettledResponse {
-		response := &hopgatev1.ListUnsettledResponse{Messages: convertAll(page.Statuses, converter{current}.convertSourceStatus)}
+		response := &hopgatev1.ListUnsettledResponse{
+			Messages: convertAll(page.Statuses, converter{current}.convertSourceStatus),
+		}
 		if last := page.Next; last.Height > 0 {
 			response.NextPageToken = last.ID.Append(wire.AppendUint([]byte{pageTokenVersion}, last.Height))
 		}

@@ -43,7 +43,8 @@ func extendHistory(
 		case 3, 4:
 			n.Revise(registry.Records{Operators: new(n.NewEpoch(fmt.Sprint(operatorLabel, len(history)), 1, 1))})
 		default:
-			n.Rotate(drawElement(m, []ir.Time{0, forgetest.Start, forgetest.Deadline}), drawElement(m, all.KeySets).Name)
+			n.Rotate(drawElement(m, []ir.Time{0, forgetest.Start, forgetest.Deadline}),
+				drawElement(m, all.KeySets).Name)
 		}
 		history = append(history, n.Registry)
 	}

@@ -68,7 +68,8 @@ func TestEveryRuleOfTheSpecificationHasACase(t *testing.T) {
 	requireNoError(t, err)
 	vectors, removals := loadVectors(t), listRemovals()
 	var rules []string
-	for _, match := range regexp.MustCompile(`(?m)^\| *([A-Z]+\d+) *\|`).FindAllStringSubmatch(string(specification), -1) {
+	rulePattern := regexp.MustCompile(`(?m)^\| *([A-Z]+\d+) *\|`)
+	for _, match := range rulePattern.FindAllStringSubmatch(string(specification), -1) {
 		rules = append(rules, match[1])
 		if !slices.ContainsFunc(removals, func(r removal) bool { return vectors[r.vectorName].Rule == match[1] }) {
 			t.Errorf("rule %s needs a case in internal/forge/forgetest and its removal in removals_test.go", match[1])
@@ -122,14 +123,17 @@ func runTypeScriptWithout(t *testing.T, removed removal, tested vector) string {
 func TestRemovingARuleAcceptsItsCase(t *testing.T) {
 	skipUnless(t, *removesRules, "test")
 	vectors := loadVectors(t)
-	runners := map[string]func(*testing.T, removal, vector) string{"go": runGoWithout, "typescript": runTypeScriptWithout}
+	runners := map[string]func(*testing.T, removal, vector) string{
+		"go": runGoWithout, "typescript": runTypeScriptWithout,
+	}
 	for _, removed := range listRemovals() {
 		tested := vectors[removed.vectorName]
 		for language, runWithout := range runners {
 			t.Run(tested.Rule+"/"+removed.vectorName+"/"+language, func(t *testing.T) {
 				t.Parallel()
 				result := runWithout(t, removed, tested)
-				if result == fmt.Sprint(tested.Code, " ", tested.Hop) || strings.HasPrefix(result, "valid") == removed.isRedundant {
+				if result == fmt.Sprint(tested.Code, " ", tested.Hop) ||
+					strings.HasPrefix(result, "valid") == removed.isRedundant {
 					t.Errorf("the result without the check is %q, and isRedundant is %t", result, removed.isRedundant)
 				}
 			})

@@ -83,7 +83,8 @@ func (b *Binary) checkApplications(current *registry.Registry) error {
 		if !linked.Contains(record.GetVersion()) {
 			return ir.Errorf(ir.CodeInvalidArgument,
 				"this binary lacks version %d of application %q, which the network has "+
-					"activated; link consecutive versions through app.Version.Previous", record.GetVersion(), record.Name)
+					"activated; link consecutive versions through app.Version.Previous",
+				record.GetVersion(), record.Name)
 		}
 	}
 	return nil

@@ -87,7 +87,8 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 	if record := b.current.GetClient(name); record != nil &&
 		(secrets.Key.Public() != record.Key || secrets.Credentials.Identity().Generation < record.Generation) {
 		return ir.Errorf(ir.CodeUnauthorized, "the keys in %s were replaced; `hopgate registry resume` finishes an "+
-			"interrupted rotation, and `hopgate client rotate %s` makes new ones", b.source.GetClientDirectory(name), name)
+			"interrupted rotation, and `hopgate client rotate %s` makes new ones",
+			b.source.GetClientDirectory(name), name)
 	}
 	return b.writeBundle(output, func(staging netdir.Directory) error {
 		return copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name))

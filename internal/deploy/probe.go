@@ -36,7 +36,8 @@ type prober struct{ credentials *keys.Credentials }
 // client, and one expired certificate must not keep the other processes from being probed.
 func newProber(directory netdir.Directory) (*prober, error) {
 	var best *keys.Credentials
-	var lastErr error = ir.Errorf(ir.CodeUnauthorized, "%s has no credentials; get some with `hopgate bundle`", directory)
+	var lastErr error = ir.Errorf(ir.CodeUnauthorized,
+		"%s has no credentials; get some with `hopgate bundle`", directory)
 	for credentials, err := range loadAllCredentials(directory) {
 		if err != nil {
 			lastErr = err

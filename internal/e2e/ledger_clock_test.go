@@ -116,7 +116,8 @@ func TestClocksSetWhileLedgerIsDownExpireNoMessage(t *testing.T) {
 		"send", "--from", "alpha", "--to", "beta", "--payload", "x", "--timeout", "1h")[0].ID
 	network.MustRun("chaos", "clock", "--ledger", "beta", "--offset", "48h")
 	network.MustRun("up")
-	if state := testnet.RunJSON[client.Status](network, "status", id, "--wait")[0].State; state != client.StateExecuted {
+	state := testnet.RunJSON[client.Status](network, "status", id, "--wait")[0].State
+	if state != client.StateExecuted {
 		t.Fatalf("the message is %s, expected executed", state)
 	}
 	testnet.WaitUntil(t, "health reports the offset", func() bool {

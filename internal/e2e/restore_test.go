@@ -266,7 +266,8 @@ func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
 
 			n.MustRun("ledger", "restore", test.ledger)
 			for _, id := range []ir.MessageID{kept, n.waitForTraffic()} {
-				n.MustRun("verify", testnet.WriteFile(t, "proof.json", n.MustRun("proof", n.client.FormatMessageID(id))))
+				proof := n.MustRun("proof", n.client.FormatMessageID(id))
+				n.MustRun("verify", testnet.WriteFile(t, "proof.json", proof))
 				n.waitForArchivedProof(id)
 			}
 			n.waitForArchivedProof(lost)

@@ -135,13 +135,8 @@ func (s *server) listDecisions(r *http.Request) (any, error) {
 	})
 	if cursor := query.Get("cursor"); cursor != "" && err == nil {
 		last := scan.end.record
-		if _, err := fmt.Sscanf(
-			cursor,
-			"%d-%d",
-			&scan.end.record,
-			&scan.end.event,
-		); err != nil ||
-			scan.end.record > last {
+		_, err := fmt.Sscanf(cursor, "%d-%d", &scan.end.record, &scan.end.event)
+		if err != nil || scan.end.record > last {
 			return nil, ir.Errorf(ir.CodeInvalidArgument, "cursor %.40q is not from a page of this list", cursor)
 		}
 	}

@@ -47,7 +47,8 @@ func (s *server) getMessage(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return messageView{
-		Status: status, Hops: describeHops(s.network.Registry(), status), Advice: health.GetAdvice(status), Now: time.Now(),
+		Status: status, Hops: describeHops(s.network.Registry(), status),
+		Advice: health.GetAdvice(status), Now: time.Now(),
 	}, nil
 }
 

@@ -199,7 +199,8 @@ func (g *Gateway) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (
 // takeAcknowledgementV1 is takeAcknowledgement under rules version 1.
 func (g *Gateway) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
 	var ranges []ir.OutcomeRange
-	for count, size := 0, 0; !pending.isEmpty() && count < ir.MaxAcknowledged && size < maxAcknowledgementSize; count++ {
+	for count, size := 0, 0; !pending.isEmpty() && count < ir.MaxAcknowledged &&
+		size < maxAcknowledgementSize; count++ {
 		sequence, rangeCount := pending.Sequences.Minimum(), len(ranges)
 		pending.Sequences.Remove(sequence)
 		outcome := g.loadOutcome(stream, sequence)

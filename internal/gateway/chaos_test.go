@@ -73,7 +73,8 @@ func (f *fixture) postRandomOperations() {
 		send.Payload = []byte([]string{"return:ok", "fail", "send:beta"}[f.Random.IntN(3)])
 		operations = append(operations, send)
 	}
-	for _, status := range source.ListUnsettled(inspect.UnsettledCursor{}, 2, inspect.UnsettledFilter{OverdueOnly: true}, f.Now) {
+	overdue := source.ListUnsettled(inspect.UnsettledCursor{}, 2, inspect.UnsettledFilter{OverdueOnly: true}, f.Now)
+	for _, status := range overdue {
 		operations = append(operations, []ir.Operation{&ir.Cancel{ID: status.Header.ID}, &ir.Retry{ID: status.Header.ID}}[f.Random.IntN(2)])
 	}
 	source.Post(operations...)

@@ -107,13 +107,16 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 
 func (g *Gateway) loadState() error {
 	// An empty store may belong to a log that starts with blocks of rules version 1.
-	g.state = state{Version: stateVersionV1, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{}}
+	g.state = state{
+		Version: stateVersionV1, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{},
+	}
 	if saved := g.store.Get([]byte{prefixState}); saved != nil {
 		if err := json.Unmarshal(saved, &g.state); err != nil {
 			return fmt.Errorf("decode the gateway's state: %w", err)
 		}
 	}
-	if s := &g.state; s.Version < stateVersionV1 || s.Version > stateVersion || s.Network != g.network || s.Ledger != g.config.Ledger {
+	if s := &g.state; s.Version < stateVersionV1 || s.Version > stateVersion ||
+		s.Network != g.network || s.Ledger != g.config.Ledger {
 		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; expected format 1 to %d, ledger %d, network %s",
 			s.Version, s.Ledger, s.Network, stateVersion, g.config.Ledger, g.network)
 	}

@@ -17,7 +17,8 @@ func TestSpilledMessageSettlesAfterLaterMessages(t *testing.T) {
 	later := f.alpha.Send(3000, send)
 	f.Run(10 * ir.Second)
 	f.expectVerdict(ir.VerdictExecuted, later...)
-	expectEqual(t, "the unsettled message", f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 10, inspect.UnsettledFilter{OverdueOnly: true}, f.Now)[0].Header.ID, spilled)
+	overdue := f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 10, inspect.UnsettledFilter{OverdueOnly: true}, f.Now)
+	expectEqual(t, "the unsettled message", overdue[0].Header.ID, spilled)
 	expectCode(t, f.alpha.Execute(&ir.Retry{ID: spilled, Via: send.Via})[0].Err, "")
 	f.Finish(10 * ir.Second)
 	for _, id := range []ir.MessageID{spilled, later[0], later[2999]} {
@@ -100,7 +101,10 @@ func TestListUnsettledPages(t *testing.T) {
 	for _, send := range []*ir.Send{newSend(gamma), newPinnedSend(0), newSend(hub), newPinnedSend(ir.Minute), newPinnedSend(0)} {
 		expected = append(expected, f.alpha.Send(5, send)...)
 	}
-	for page := f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 3, inspect.UnsettledFilter{}, f.Now); len(page) > 0; page = f.alpha.ListUnsettled(page[len(page)-1].Cursor, 3, inspect.UnsettledFilter{}, f.Now) {
+	readPage := func(after inspect.UnsettledCursor) []inspect.SourceStatus {
+		return f.alpha.ListUnsettled(after, 3, inspect.UnsettledFilter{}, f.Now)
+	}
+	for page := readPage(inspect.UnsettledCursor{}); len(page) > 0; page = readPage(page[len(page)-1].Cursor) {
 		for _, status := range page {
 			listed = append(listed, status.Header.ID)
 		}
@@ -108,8 +112,11 @@ func TestListUnsettledPages(t *testing.T) {
 	if !slices.Equal(listed, expected) {
 		t.Fatalf("the pages hold %v, expected %v", listed, expected)
 	}
-	expectEqual(t, "the overdue count", len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, inspect.UnsettledFilter{OverdueOnly: true}, f.Now)), 0)
-	expectEqual(t, "the later overdue count", len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, inspect.UnsettledFilter{OverdueOnly: true}, f.Now.Add(ir.Minute))), 25)
+	countOverdue := func(now ir.Time) int {
+		return len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, inspect.UnsettledFilter{OverdueOnly: true}, now))
+	}
+	expectEqual(t, "the overdue count", countOverdue(f.Now), 0)
+	expectEqual(t, "the later overdue count", countOverdue(f.Now.Add(ir.Minute)), 25)
 	f.hub.IsDown = false
 	f.Finish(ir.Minute)
 }

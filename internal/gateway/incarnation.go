@@ -141,7 +141,8 @@ func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		return ir.Errorf(ir.CodeWrongEndpoint, "the stream ends are for incarnation %d of %s",
 			ends.Incarnation, g.registry.GetLedgerName(ends.Destination))
 	case !slices.Contains(g.state.Restore.PendingSources, ends.Source):
-		return ir.Errorf(ir.CodeDuplicateBatch, "the stream ends of %s are known", g.registry.GetLedgerName(ends.Source))
+		return ir.Errorf(ir.CodeDuplicateBatch, "the stream ends of %s are known",
+			g.registry.GetLedgerName(ends.Source))
 	}
 	for _, end := range ends.Ends {
 		if g.registry.GetApplication(end.Application) == nil {

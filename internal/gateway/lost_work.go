@@ -12,7 +12,8 @@ import (
 // then report their unanswered transactions and start another producer. Such a producer's record has expired
 // after MaxValidity plus ProducerRetention, and so has every transaction that it signed before the restore.
 func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	if restoredAt := g.state.Restore.Time; restoredAt == 0 || now.Sub(restoredAt) > ir.MaxValidity+ir.ProducerRetention {
+	if restoredAt := g.state.Restore.Time; restoredAt == 0 ||
+		now.Sub(restoredAt) > ir.MaxValidity+ir.ProducerRetention {
 		return nil
 	}
 	key := encodeProducer(transaction)
@@ -29,8 +30,9 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	if isFirst || isRepeat || incarnation == uint64(g.ledger.Incarnation) {
 		return nil
 	}
-	return ir.Errorf(ir.CodeRolledBack, "the producer started before %s was restored, and lost blocks may have applied "+
-		"its transactions; reconcile them and use a new producer", g.ledger.Name)
+	return ir.Errorf(ir.CodeRolledBack,
+		"the producer started before %s was restored, and lost blocks may have applied "+
+			"its transactions; reconcile them and use a new producer", g.ledger.Name)
 }
 
 func (g *Gateway) recordProducerIncarnation(key []byte) {

@@ -120,7 +120,8 @@ func (g *Gateway) matchCommitment(
 		return []ir.OutcomeRange{{First: first, Count: 1, Outcome: ir.Outcome{Verdict: ir.VerdictIDConflict}}}, nil
 	default:
 		return nil, ir.Errorf(ir.CodeInvalidOutcome,
-			"the destination decided another message than %s saved under one of the sequences %d to %d; retries find it",
+			"the destination decided another message than %s saved under one of the sequences %d to %d; "+
+				"retries find it",
 			g.ledger.Name, first, end-1)
 	}
 }

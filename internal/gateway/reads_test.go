@@ -107,8 +107,12 @@ func BenchmarkReads(b *testing.B) {
 		"FindArrival":          func() { destination.FindArrival(link, 1) },
 		"GetSourceStatus":      func() { _, _ = source.GetSourceStatus(pending) },
 		"GetOverview":          func() { source.GetOverview(network.Now) },
-		"ListUnsettled/20":     func() { source.ListUnsettled(inspect.UnsettledCursor{}, 20, inspect.UnsettledFilter{}, network.Now) },
-		"ListUnsettled/1000":   func() { source.ListUnsettled(inspect.UnsettledCursor{}, 1000, inspect.UnsettledFilter{}, network.Now) },
+		"ListUnsettled/20": func() {
+			source.ListUnsettled(inspect.UnsettledCursor{}, 20, inspect.UnsettledFilter{}, network.Now)
+		},
+		"ListUnsettled/1000": func() {
+			source.ListUnsettled(inspect.UnsettledCursor{}, 1000, inspect.UnsettledFilter{}, network.Now)
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -141,6 +141,7 @@ func TestExpiryAtThirdHopLeavesNothingOnHubs(t *testing.T) {
 	f.Run(30 * ir.Second)
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 0)
 	for _, ledger := range f.Ledgers {
-		expectEqual(t, "the held count", len(ledger.ListOutboxes())+len(ledger.ListUnsettled(inspect.UnsettledCursor{}, 1, inspect.UnsettledFilter{}, f.Now)), 0)
+		unsettled := ledger.ListUnsettled(inspect.UnsettledCursor{}, 1, inspect.UnsettledFilter{}, f.Now)
+		expectEqual(t, "the held count", len(ledger.ListOutboxes())+len(unsettled), 0)
 	}
 }

@@ -17,7 +17,8 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
 		digest, _ := g.findSentDigest(stream, id.Sequence)
 		return inspect.SourceStatus{
-			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest, IsResolved: stream.Resolved.Contains(id.Sequence),
+			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest,
+			IsResolved: stream.Resolved.Contains(id.Sequence),
 		}, nil
 	}
 	return g.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil

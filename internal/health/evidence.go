@@ -49,17 +49,9 @@ func (d *diagnosis) diagnoseEvidence(receiver *registry.Ledger) (findings []Find
 				forgedSubmissions = append(forgedSubmissions, burst)
 			case burst.Code == ir.CodeDuplicateBatch && burst.LastAge < probe.BurstGap &&
 				duration > maxRepeatDuration && rate > maxRepeatsPerSecond:
-				addFinding(
-					d.Time.Add(-burst.FirstAge),
-					d.addSubmitterRemedy(burst.Submitter, newProblem(
-						CauseRepeatedBatches,
-						"%s submits %.0f batches per second that %s has already accepted; "+
-							"they are dropped and only cost CPU",
-						burst.Name,
-						rate,
-						receiver.Name,
-					)),
-				)
+				problem := newProblem(CauseRepeatedBatches, "%s submits %.0f batches per second that %s has already "+
+					"accepted; they are dropped and only cost CPU", burst.Name, rate, receiver.Name)
+				addFinding(d.Time.Add(-burst.FirstAge), d.addSubmitterRemedy(burst.Submitter, problem))
 			}
 		}
 	}
@@ -109,18 +101,15 @@ func (d *diagnosis) describeForgeries(
 	}
 	if len(submissions) > 0 {
 		problem.Reason += "; submitted by " + formatNames(slices.Sorted(maps.Keys(submitters)))
-		latest := slices.MinFunc(
-			submissions,
-			func(a, b probe.RefusalBurst) int { return cmp.Compare(a.LastAge, b.LastAge) },
-		)
+		latest := slices.MinFunc(submissions, func(a, b probe.RefusalBurst) int {
+			return cmp.Compare(a.LastAge, b.LastAge)
+		})
 		d.addSubmitterRemedy(latest.Submitter, problem)
 	}
 	// A forgery that no submission was refused for was inside a batch with valid signatures, unless a restart has
 	// erased that count.
-	if index := slices.IndexFunc(
-		forgeries,
-		func(r client.Refusal) bool { return !submittedCodes[r.Code] },
-	); index >= 0 {
+	lacksSubmission := func(r client.Refusal) bool { return !submittedCodes[r.Code] }
+	if index := slices.IndexFunc(forgeries, lacksSubmission); index >= 0 {
 		link := forgeries[index].Link
 		revocation := new(Problem).setRemedy("if the link's keys signed a forged packet, run %s",
 			"profile revoke --link "+link.From+","+link.To)

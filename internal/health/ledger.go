@@ -47,11 +47,8 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		problems = append(problems, problem)
 	}
 	if record.Paused {
-		paused := newProblem(
-			CausePaused,
-			"ledger %s is paused",
-			record.Name,
-		).setRemedy("run %s", "ledger resume "+record.Name)
+		paused := newProblem(CausePaused, "ledger %s is paused", record.Name).
+			setRemedy("run %s", "ledger resume "+record.Name)
 		d.ledgerFaults[record.Name], finding.Messages, problems = paused, affected, append(problems, paused)
 	}
 	if offset := d.Processes[leader].Replica.ClockOffset; offset != 0 {
@@ -91,10 +88,8 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	var outage, recovery *Problem
 	for _, name := range members {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
-			return newProblem(
-				CauseDiskEmpty,
-				"most replicas started on empty data directories, so final blocks may be lost",
-			).
+			return newProblem(CauseDiskEmpty,
+				"most replicas started on empty data directories, so final blocks may be lost").
 				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s",
 					"down "+record.Name, "up --force-recovery "+record.Name)
 		}

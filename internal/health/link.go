@@ -110,13 +110,8 @@ func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *P
 		if first == nil || workingCount >= requiredCount {
 			return nil
 		}
-		return first.addPrefix(
-			"the link needs %d of its %d %ss and has %d: ",
-			requiredCount,
-			len(members),
-			role,
-			workingCount,
-		)
+		return first.addPrefix("the link needs %d of its %d %ss and has %d: ",
+			requiredCount, len(members), role, workingCount)
 	}
 	problem := checkGroup(registry.RoleRelayer, profile.From.Relayers, 1)
 	for _, role := range slices.Sorted(maps.Keys(profile.KeySets)) {

@@ -20,13 +20,8 @@ func (d *diagnosis) diagnosePartitions() (findings []Finding) {
 	for name, observed := range d.Processes {
 		for _, peer := range observed.SilentPeers {
 			if canAnswer(observed) && canAnswer(d.Processes[peer]) && !slices.Contains(d.silentPeers[name], peer) {
-				d.silentPeers[name], d.silentPeers[peer] = append(
-					d.silentPeers[name],
-					peer,
-				), append(
-					d.silentPeers[peer],
-					name,
-				)
+				d.silentPeers[name] = append(d.silentPeers[name], peer)
+				d.silentPeers[peer] = append(d.silentPeers[peer], name)
 			}
 		}
 	}
@@ -36,10 +31,9 @@ func (d *diagnosis) diagnosePartitions() (findings []Finding) {
 		remaining[name] = slices.Clone(peers)
 	}
 	for names := slices.Sorted(maps.Keys(remaining)); len(names) > 0; {
-		name := slices.MaxFunc(
-			names,
-			func(a, b string) int { return cmp.Compare(len(remaining[a]), len(remaining[b])) },
-		)
+		name := slices.MaxFunc(names, func(a, b string) int {
+			return cmp.Compare(len(remaining[a]), len(remaining[b]))
+		})
 		peers := remaining[name]
 		if len(peers) == 0 {
 			break

@@ -75,11 +75,9 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 	groups := map[groupKey][]string{}
 	canProbe := d.canProbeProcesses()
 	if !canProbe {
-		findings = append(
-			findings,
-			Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *newProblem(CauseUnreachable,
-				"this machine reaches no transport port, so agents, clocks and partitions are not checked")},
-		)
+		problem := newProblem(CauseUnreachable,
+			"this machine reaches no transport port, so agents, clocks and partitions are not checked")
+		findings = append(findings, Finding{Kind: KindProcess, Name: "all", Condition: OK, Problem: *problem})
 	}
 	for _, process := range d.Registry.Records().Processes {
 		for _, symptom := range d.listSymptoms(process.Name, canProbe) {
@@ -116,10 +114,8 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 
 func (d *diagnosis) listRemoteHosts(names []string) (hosts []string) {
 	for _, name := range names {
-		if process := d.Registry.GetProcess(
-			name,
-		); !netdir.IsLoopback(process.Address) &&
-			!slices.Contains(hosts, process.Host) {
+		process := d.Registry.GetProcess(name)
+		if !netdir.IsLoopback(process.Address) && !slices.Contains(hosts, process.Host) {
 			hosts = append(hosts, process.Host)
 		}
 	}
@@ -145,10 +141,8 @@ func (d *diagnosis) canProbeProcesses() bool {
 func (d *diagnosis) findReplica(name string) *client.ReplicaStatus {
 	if ledger := d.ledgersByReplica[name]; ledger != nil {
 		replicas := d.Ledgers[ledger.Name].Replicas
-		if index := slices.IndexFunc(
-			replicas,
-			func(r client.ReplicaStatus) bool { return r.Name == name },
-		); index >= 0 {
+		hasName := func(r client.ReplicaStatus) bool { return r.Name == name }
+		if index := slices.IndexFunc(replicas, hasName); index >= 0 {
 			return &replicas[index]
 		}
 	}
@@ -194,10 +188,8 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 	}
 	switch local := observed.Local; {
 	case observed.IsConnected && errors.Is(observed.Err, os.ErrDeadlineExceeded):
-		return newOutage(
-			CauseUnresponsive,
-			"it is running and its port is open, but it is paused, blocked or starved of CPU",
-		)
+		return newOutage(CauseUnresponsive,
+			"it is running and its port is open, but it is paused, blocked or starved of CPU")
 	case !observed.CertificateExpiry.IsZero() && errors.Is(observed.Err, io.EOF):
 		detail := "runs, but gives no report: this client is revoked, replaced or unknown to it"
 		return processSymptom{cause: CauseUnauthorized, detail: detail}

@@ -58,7 +58,8 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 		if index := candidate.Record.findIndex(found.ID); index >= 0 {
 			history := candidate.Record.History
 			found.record, found.index = candidate.Record, index
-			found.Status.Outcome, found.Status.Packet = history.Decisions[index].Outcome, history.Decisions[index].Packet
+			decided := history.Decisions[index]
+			found.Status.Outcome, found.Status.Packet = decided.Outcome, decided.Packet
 			found.Status.Height, found.Status.Time = history.Checkpoint.Height, history.Checkpoint.Time
 			// A response must not keep the record allocated.
 			found.Status.Outcome.Result = bytes.Clone(found.Status.Outcome.Result)

@@ -119,7 +119,9 @@ func (r *Replica) resetCertificate(c *collection) {
 func (r *Replica) startCollection(c *collection, isPushed bool) {
 	state := &r.certifier
 	state.collections = append(state.collections, c)
-	state.earlyShares = slices.DeleteFunc(state.earlyShares, func(early signatureShare) bool { return r.addShare(c, early) })
+	state.earlyShares = slices.DeleteFunc(state.earlyShares, func(early signatureShare) bool {
+		return r.addShare(c, early)
+	})
 	switch {
 	case c.isComplete():
 	case bits.OnesCount32(state.preferredSigners|c.certificate.Signers) < c.validators.Threshold:

@@ -117,7 +117,8 @@ func (d Directory) ReplaceClient(record *registry.Client, key signature.PrivateK
 	}
 	publicKeys, err := listKeys(directory)
 	if err == nil {
-		err = keyring.Delete(slices.DeleteFunc(publicKeys, func(public ir.PublicKey) bool { return public == record.Key })...)
+		isCurrent := func(public ir.PublicKey) bool { return public == record.Key }
+		err = keyring.Delete(slices.DeleteFunc(publicKeys, isCurrent)...)
 	}
 	if err == nil {
 		_, err = authority.IssueCredentials(directory, GetClientIdentity(record))

@@ -31,7 +31,8 @@ func (d Directory) LoadCompleteRegistry() (*registry.Registry, error) {
 	}
 	current, err := d.LoadRegistry()
 	if err == nil && current.Revision() < fileCount {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "%s is missing, and later revisions exist; copy it from the operator",
+		return nil, ir.Errorf(ir.CodeInvalidRevision,
+			"%s is missing, and later revisions exist; copy it from the operator",
 			d.getRevisionPath(current.Revision()+1))
 	}
 	return current, err

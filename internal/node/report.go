@@ -77,10 +77,8 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 				r.monitor.MarkUsed(member)
 			}
 		}
-		report.SilentPeers = r.monitor.PingPeers(
-			startedAt,
-			func(name string) bool { return current.GetProcess(name) != nil },
-		)
+		isProcess := func(name string) bool { return current.GetProcess(name) != nil }
+		report.SilentPeers = r.monitor.PingPeers(startedAt, isProcess)
 	})
 	// A peer that comes into use later would have less than PingTimeout to answer.
 	wasPinged := func(name string) bool { return slices.Contains(report.SilentPeers, name) }

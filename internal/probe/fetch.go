@@ -58,8 +58,8 @@ func (r *Result) readReport(ctx context.Context, address string, config *tls.Con
 		r.CertificateExpiry = state.PeerCertificates[0].NotAfter
 		return config.VerifyConnection(state)
 	}
-	if err := json.NewDecoder(io.LimitReader(tls.Client(socket, recording), maxReportSize)).
-		Decode(&r.Report); err != nil {
+	decoder := json.NewDecoder(io.LimitReader(tls.Client(socket, recording), maxReportSize))
+	if err := decoder.Decode(&r.Report); err != nil {
 		return err
 	}
 	if r.Version != Version {

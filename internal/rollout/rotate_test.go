@@ -88,7 +88,8 @@ func TestChangeWaitsForTheSequencerUntilTheTimeout(t *testing.T) {
 			}).Stop()
 			startedAt := time.Now()
 			requireCode(t, n.rotateOperatorsWithTimeout(t.Context(), timeout), test.expected)
-			if waited, expected := time.Since(startedAt), min(test.outage, timeout); waited.Truncate(time.Second) != expected {
+			waited, expected := time.Since(startedAt), min(test.outage, timeout)
+			if waited.Truncate(time.Second) != expected {
 				t.Errorf("%s: the change took %v of virtual time, expected %v", name, waited, expected)
 			}
 		})

@@ -16,7 +16,8 @@ func (s *simulation) describeUnsettled() string {
 	var text strings.Builder
 	for _, l := range s.ledgers {
 		if state := s.findGateway(l); state != nil {
-			for _, status := range state.ListUnsettled(inspect.UnsettledCursor{}, 3, inspect.UnsettledFilter{}, s.getTime()) {
+			oldest := state.ListUnsettled(inspect.UnsettledCursor{}, 3, inspect.UnsettledFilter{}, s.getTime())
+			for _, status := range oldest {
 				fmt.Fprintf(&text, "\n  %s %+v", s.Registry.FormatMessageID(status.Header.ID), status)
 			}
 		}

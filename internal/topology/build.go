@@ -235,7 +235,8 @@ func (b *builder) addClients(clients []Client, clientKeys map[string]signature.P
 			b.problems.add(client.line, "client %v", err)
 		}
 		if foldedNames[strings.ToLower(client.Name)] {
-			b.problems.add(client.line, "client %q: duplicate name (%q always exists)", client.Name, AdministratorClient)
+			b.problems.add(client.line, "client %q: duplicate name (%q always exists)",
+				client.Name, AdministratorClient)
 		}
 		key := b.newKey()
 		foldedNames[strings.ToLower(client.Name)] = true

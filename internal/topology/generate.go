@@ -44,7 +44,8 @@ func Generate(options GenerateOptions) (*Topology, []Flow, error) {
 	case options.LedgerCount < 2 || options.LedgerCount > MaxLedgers:
 		return nil, nil, newArgumentError("the ledger count is %d, expected 2 to %d", options.LedgerCount, MaxLedgers)
 	case options.HubCount < 1 || options.HubCount > min(maxHubs, options.LedgerCount):
-		return nil, nil, newArgumentError("the hub count is %d, expected 1 to %d", options.HubCount, min(maxHubs, options.LedgerCount))
+		return nil, nil, newArgumentError("the hub count is %d, expected 1 to %d",
+			options.HubCount, min(maxHubs, options.LedgerCount))
 	case !(options.Skew >= 0 && options.Skew <= 4):
 		return nil, nil, newArgumentError("the skew is %v, expected 0 to 4", options.Skew)
 	}

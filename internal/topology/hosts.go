@@ -110,7 +110,8 @@ func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) e
 		lastPort = maxPort
 	}
 	if a.basePort < 1 || a.nextPorts[host.Address]-1 > lastPort {
-		return newArgumentError("the ports of host %s from base port %d do not fit in 1 to %d; change the base port", host.Name, a.basePort, lastPort)
+		return newArgumentError("the ports of host %s from base port %d do not fit in 1 to %d; change the base port",
+			host.Name, a.basePort, lastPort)
 	}
 	return nil
 }

@@ -158,7 +158,8 @@ func chooseHost(name string, load float64, groups []*placementGroup, hosts []Hos
 		}
 	}
 	if best.host == nil {
-		return nil, newArgumentError("cannot place %s on %d hosts: one host may hold at most %d of the %d members of %s, or its failure stops the group; add hosts",
+		return nil, newArgumentError("cannot place %s on %d hosts: one host may hold at most %d "+
+			"of the %d members of %s, or its failure stops the group; add hosts",
 			name, len(hosts), max(1, fullGroup.Tolerance), len(fullGroup.Members), fullGroup.Name)
 	}
 	return best.host, nil

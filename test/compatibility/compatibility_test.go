@@ -71,7 +71,8 @@ func checkProofs(t *testing.T, genesis *registry.Registry, directory string) {
 func newOpener(genesis *registry.Registry, id ir.LedgerID) statemachine.Open {
 	return func(store statemachine.Store) (statemachine.Machine, error) {
 		return gateway.Open(gateway.Config{
-			Ledger: id, Genesis: genesis, Protocols: standard.NewSet(), Signatures: signature.NewVerifier(signature.DefaultCacheSize),
+			Ledger: id, Genesis: genesis, Protocols: standard.NewSet(),
+			Signatures:   signature.NewVerifier(signature.DefaultCacheSize),
 			Applications: []app.Application{inbox.Application{}, lending.Application{}, governance.Application{}},
 		}, store)
 	}

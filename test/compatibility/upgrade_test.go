@@ -69,7 +69,9 @@ func TestUpgradeWithMessagesInFlight(t *testing.T) {
 			run.checkInboxes()
 			run.checkEarlierState()
 			run.checkProofs(proofs, archive)
-			testnet.WaitUntil(t, "the network is healthy", func() bool { return run.Run("health", "--strict").ExitCode == 0 })
+			testnet.WaitUntil(t, "the network is healthy", func() bool {
+				return run.Run("health", "--strict").ExitCode == 0
+			})
 		})
 	}
 }
@@ -159,7 +161,8 @@ func (r *upgradeRun) checkInboxes() {
 				slices.Sort(received[channel])
 			}
 			if !slices.Equal(received[channel], expected) {
-				r.t.Errorf("%s received %q on channel %s, expected %q", destination, received[channel], channel, expected)
+				r.t.Errorf("%s received %q on channel %s, expected %q",
+					destination, received[channel], channel, expected)
 			}
 		}
 	}
@@ -173,7 +176,8 @@ func (r *upgradeRun) checkEarlierState() {
 	}
 	r.MustRun("call", "--ledger", "a", "--app", "lending", "--idempotency-key", "mint",
 		"--input", `{"method":"mint","account":"admin","amount":1000}`)
-	balance := r.MustRun("query", "--ledger", "a", "--app", "lending", "--input", `{"method":"balance","account":"admin"}`)
+	balance := r.MustRun("query", "--ledger", "a", "--app", "lending",
+		"--input", `{"method":"balance","account":"admin"}`)
 	if strings.TrimSpace(balance) != "1000" {
 		r.t.Errorf("the balance is %s, expected 1000", balance)
 	}

@@ -22,11 +22,8 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags := target.Flags()
-	strict := flags.Bool(
-		"strict",
-		false,
-		"also exit 1 if something is degraded, such as a dead replica of a working ledger",
-	)
+	strict := flags.Bool("strict", false,
+		"also exit 1 if something is degraded, such as a dead replica of a working ledger")
 	all := flags.Bool("all", false, "list every row, healthy links included, as --json does")
 	window := flags.Duration("since", health.DefaultWindow, "how far back to report forgeries and repaired disks")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
@@ -92,10 +89,8 @@ func formatFindings(findings []health.Finding, showsAll bool) (rows [][]any) {
 				continue
 			}
 		}
-		rows = append(
-			rows,
-			[]any{finding.Kind, finding.Name, finding.Condition, formatTime(finding.Since), finding.Reason},
-		)
+		since := formatTime(finding.Since)
+		rows = append(rows, []any{finding.Kind, finding.Name, finding.Condition, since, finding.Reason})
 		addNote("remedy", finding.Remedy)
 		if finding.MessageID != "" {
 			addNote("message", "hopgate status "+finding.MessageID)

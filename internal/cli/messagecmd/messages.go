@@ -53,10 +53,7 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 }
 
 func printUnsettled(
-	ctx context.Context,
-	c *command.Context,
-	network *client.Client,
-	filter client.MessageFilter,
+	ctx context.Context, c *command.Context, network *client.Client, filter client.MessageFilter,
 ) error {
 	header := []string{"ID", "CHANNEL", "SENT", "ATTEMPTS", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
 	list := newListPrinter(c, header, func(status *client.Status) []any {

@@ -17,7 +17,8 @@ A forward step shortens no challenge window, but messages whose deadlines it pas
 A backward step stops the ledger for its size.`,
 		Args: cobra.ExactArgs(1),
 	}
-	offset := accept.Flags().Duration("offset", 0, "the clocks minus the ledger's time, as health reports it, within 1s")
+	offset := accept.Flags().Duration("offset", 0,
+		"the clocks minus the ledger's time, as health reports it, within 1s")
 	_ = accept.MarkFlagRequired("offset") // It fails only for an unknown flag.
 	accept.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := deploy.AcceptClockOffset(running.Context(), c.Directory, arguments[0], *offset); err != nil {

@@ -135,7 +135,9 @@ func listValidHistoryCases(tb testing.TB) (cases []Case) {
 	n = New(tb)
 	// The last two roles are in one order as UTF-8 and in the other as UTF-16.
 	roles := map[string]string{"attestor": "a-attestor", "\uffee": "a-attestor", "\U00010000": "a-attestor"}
-	policy := ir.Policy{Protocols: []string{"committee"}, MinThreshold: 5, MaxHops: 1, ExcludedLedgers: []ir.LedgerID{2}}
+	policy := ir.Policy{
+		Protocols: []string{"committee"}, MinThreshold: 5, MaxHops: 1, ExcludedLedgers: []ir.LedgerID{2},
+	}
 	n.Revise(registry.Records{
 		Ledgers: []registry.Ledger{{ID: 6, Name: "f", Validators: "e-validator", Relayers: []string{"relayer"}}},
 		Links: []registry.Link{

@@ -70,7 +70,9 @@ func (n *Network) provePlan(plan *journeyPlan, changes ...func(*journeyPlan)) *i
 
 func listAttemptCases(n *Network) []Case {
 	proveExecuted := func(change func(*Message)) *ir.Proof { return n.proveChanged(2, ir.VerdictExecuted, 0, change) }
-	proveExpired := func(change func(*Message)) *ir.Proof { return n.proveChanged(2, ir.VerdictExpired, ir.Hour, change) }
+	proveExpired := func(change func(*Message)) *ir.Proof {
+		return n.proveChanged(2, ir.VerdictExpired, ir.Hour, change)
+	}
 	proveOneHop := func(change func(*journeyPlan)) *ir.Proof { return n.provePlan(n.planJourney(2, 2), change) }
 	return []Case{
 		newCase("C1", "header_with_trailing_byte", ir.CodeMalformed, 0,
@@ -85,8 +87,10 @@ func listAttemptCases(n *Network) []Case {
 			proveOneHop(func(p *journeyPlan) { p.attempt.Path = ir.NewPath(2, 4) })),
 		newCase("C4", "zero_attempt_number", ir.CodeMalformed, 0,
 			proveOneHop(func(p *journeyPlan) { p.attempt.Number = 0 })),
-		newCase("C4", "zero_sequence", ir.CodeMalformed, 0, proveExecuted(func(m *Message) { m.Header.ID.Sequence = 0 })),
-		newCase("C5", "deliver_over_settlement", ir.CodePolicyViolation, 0, proveExecuted(setSettlement(ir.KindDeliver))),
+		newCase("C4", "zero_sequence", ir.CodeMalformed, 0,
+			proveExecuted(func(m *Message) { m.Header.ID.Sequence = 0 })),
+		newCase("C5", "deliver_over_settlement", ir.CodePolicyViolation, 0,
+			proveExecuted(setSettlement(ir.KindDeliver))),
 		newCase("C5", "cancel_over_settlement", ir.CodePolicyViolation, 0,
 			n.proveChanged(2, ir.VerdictCancelled, 0, setSettlement(ir.KindCancel))),
 		newCase("C5", "expire_over_registered_links", ir.CodePolicyViolation, 0,
@@ -169,7 +173,9 @@ func removeSecondLink(n *Network) {
 }
 
 func raiseInboxThreshold(n *Network) {
-	n.Revise(registry.Records{Applications: []registry.Application{{Name: "inbox", Policy: ir.Policy{MinThreshold: 6}}}})
+	n.Revise(registry.Records{
+		Applications: []registry.Application{{Name: "inbox", Policy: ir.Policy{MinThreshold: 6}}},
+	})
 }
 
 func revokeSecondHopKeys(n *Network) { n.Rotate(0, "b-validator") }

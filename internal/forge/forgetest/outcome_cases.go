@@ -24,7 +24,8 @@ func listAttestationCases(tb testing.TB) []Case {
 	return []Case{
 		newCase("A1", "unknown_epoch", ir.CodeUnknownEpoch, 0,
 			editCertificate(func(q *ir.Quorum, _ ir.Hash) { q.Epoch = 2 })),
-		newCase("A1", "zero_epoch", ir.CodeUnknownEpoch, 0, editCertificate(func(q *ir.Quorum, _ ir.Hash) { q.Epoch = 0 })),
+		newCase("A1", "zero_epoch", ir.CodeUnknownEpoch, 0,
+			editCertificate(func(q *ir.Quorum, _ ir.Hash) { q.Epoch = 0 })),
 		newCase("A2", "revoked_epoch", ir.CodeInactiveProfile, 2, New(tb).proveAfter(revokeSecondHopKeys)),
 		newCase("A2", "ended_epoch", ir.CodeInactiveProfile, 1,
 			New(tb).proveAfter(func(n *Network) { n.Rotate(Start+199, "a-attestor") })),
@@ -53,13 +54,17 @@ func listOutcomeCases(n *Network) []Case {
 			p.Journey.Bundle = bundle.Encode()
 		})),
 		newCase("P5", "merkle_proof_with_trailing_byte", ir.CodeMalformed, 0,
-			editProof(n.proveExecution(1), func(p *ir.Proof) { p.Journey.OutcomeProof = append(p.Journey.OutcomeProof, 0) })),
+			editProof(n.proveExecution(1), func(p *ir.Proof) {
+				p.Journey.OutcomeProof = append(p.Journey.OutcomeProof, 0)
+			})),
 		newCase("P7", "zero_outcome_height", ir.CodeMalformed, 0,
 			n.provePlan(n.planJourney(2, 2), func(p *journeyPlan) { p.checkpoint.Height = 0 })),
 		newCase("P7", "zero_outcome_time", ir.CodeMalformed, 0,
 			n.provePlan(n.planJourney(2, 2), func(p *journeyPlan) { p.checkpoint.Time, p.hops[0].ReceivedAt = 0, 0 })),
-		newCase("P8", "decided_before_arrival", ir.CodeInvalidOutcome, 2, n.proveChanged(2, ir.VerdictExecuted, -1, nil)),
-		newCase("P10", "certified_by_source", ir.CodeInvalidSignature, 0, editProof(n.proveExecution(1), n.setSigner(1))),
+		newCase("P8", "decided_before_arrival", ir.CodeInvalidOutcome, 2,
+			n.proveChanged(2, ir.VerdictExecuted, -1, nil)),
+		newCase("P10", "certified_by_source", ir.CodeInvalidSignature, 0,
+			editProof(n.proveExecution(1), n.setSigner(1))),
 		newCase("P10", "altered_result", ir.CodeInvalidSignature, 0,
 			editProof(n.proveExecution(1), func(p *ir.Proof) { p.Journey.Outcome.Result = nil })),
 	}
@@ -94,7 +99,8 @@ func listVerdictCases(n *Network) (cases []Case) {
 func listStatusCases(n *Network) []Case {
 	prove := func(changes ...func(*ir.Status)) *ir.Proof { return n.proveStatus(ir.VerdictExecuted, changes...) }
 	return []Case{
-		newCase("S1", "status_of_unknown_source", ir.CodeWrongEndpoint, 0, prove(func(s *ir.Status) { s.ID.Source = 9 })),
+		newCase("S1", "status_of_unknown_source", ir.CodeWrongEndpoint, 0,
+			prove(func(s *ir.Status) { s.ID.Source = 9 })),
 		newCase("S1", "status_with_equal_ends", ir.CodeWrongEndpoint, 0, prove(func(s *ir.Status) { s.ID.Source = 5 })),
 		newCase("S2", "status_of_zero_sequence", ir.CodeMalformed, 0, prove(func(s *ir.Status) { s.ID.Sequence = 0 })),
 		newCase("S3", "status_with_journey_certificate", ir.CodeInvalidSignature, 0,

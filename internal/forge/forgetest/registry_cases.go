@@ -93,7 +93,9 @@ func listRecordCases(tb testing.TB) (cases []Case) {
 		{"R4", "decreased_application_version", func(r *registry.Records) { r.Applications[0].Version-- }},
 		{"R4", "decreased_client_generation", func(r *registry.Records) { r.Clients[0].Generation-- }},
 		{"R5", "unknown_relayer", func(r *registry.Records) { r.Ledgers[0].Relayers = []string{"other"} }},
-		{"R5", "incarnation_above_limit", func(r *registry.Records) { r.Ledgers[0].Incarnation = ir.MaxIncarnation + 1 }},
+		{"R5", "incarnation_above_limit", func(r *registry.Records) {
+			r.Ledgers[0].Incarnation = ir.MaxIncarnation + 1
+		}},
 		{"R5", "unknown_client_role", func(r *registry.Records) { r.Clients[0].Role = "other" }},
 	} {
 		changes := copyRecords()
@@ -110,7 +112,8 @@ func proveHiding(tb testing.TB, revise func(*Network), hidden registry.EntryKey)
 	proof := n.proveAfter(revise)
 	keys := slices.DeleteFunc([]registry.EntryKey{
 		registry.NewLinkKey(2), registry.NewLinkKey(4), registry.NewApplicationKey("inbox"),
-		registry.NewEpochKey("a-attestor", 1), registry.NewEpochKey("b-validator", 1), registry.NewEpochKey("c-validator", 1),
+		registry.NewEpochKey("a-attestor", 1), registry.NewEpochKey("b-validator", 1),
+		registry.NewEpochKey("c-validator", 1),
 	}, func(key registry.EntryKey) bool { return key == hidden })
 	proof.Revisions, _ = n.Registry.BuildExcerpts(map[uint64][]registry.EntryKey{1: keys})
 	return proof
@@ -157,7 +160,8 @@ func listForkCases(tb testing.TB) []Case {
 		newCase("K1", "forked_revision", ir.CodeInvalidRevision, 0, fork.proveWithRevisions()),
 	}
 	fork.Revise(registry.Records{})
-	cases = append(cases, newCase("K2", "signed_by_replaced_operators", ir.CodeInvalidRevision, 0, fork.proveExecution(1)))
+	cases = append(cases,
+		newCase("K2", "signed_by_replaced_operators", ir.CodeInvalidRevision, 0, fork.proveExecution(1)))
 	for index := range cases {
 		cases[index].Known = known.Registry.Revisions()
 	}
