@@ -24,9 +24,13 @@ func findLink[T interface{ GetLink() *hopgatev1.Link }](links []T, id ir.LinkID)
 	return found
 }
 
+// IsStreamOverdue reports whether a stream of an Overview has overdue outcomes or no path.
+func IsStreamOverdue(stream *hopgatev1.Stream) bool {
+	return stream.OverdueSince != nil || stream.NoPath != ""
+}
+
 // IsStreamStuck reports whether a stream of an Overview has overdue or unknown outcomes, no path, or
 // IDs that the destination has decided already.
 func IsStreamStuck(stream *hopgatev1.Stream) bool {
-	return stream.OverdueSince != nil || stream.NoPath != "" || stream.NeedsResolution > 0 ||
-		stream.ConflictSequence > 0
+	return IsStreamOverdue(stream) || stream.NeedsResolution > 0 || stream.ConflictSequence > 0
 }

@@ -142,6 +142,16 @@ func (k *KeySet) GetEpoch(number uint32) *Epoch {
 	return &k.Epochs[number-1]
 }
 
+// CountRevokedEpochs returns the number of revoked elements of Epochs.
+func (k *KeySet) CountRevokedEpochs() (count int) {
+	for _, epoch := range k.Epochs {
+		if epoch.Revoked {
+			count++
+		}
+	}
+	return count
+}
+
 // Epoch is one generation of a key set's keys. Keys and Threshold never change.
 type Epoch struct {
 	Keys      []ir.PublicKey `json:"keys"`

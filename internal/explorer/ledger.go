@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // ledgerDetails is what a ledger's page shows besides its part of the networkView.
@@ -27,10 +26,6 @@ type streamView struct {
 	NoPath       string    `json:"no_path,omitempty"`
 }
 
-func isOverdue(stream *hopgatev1.Stream) bool {
-	return stream.OverdueSince != nil || stream.NoPath != ""
-}
-
 func (s *server) getLedger(r *http.Request) (any, error) {
 	name := r.URL.Query().Get("name")
 	if _, err := s.network.Registry().ResolveLedger(name); err != nil {
@@ -46,7 +41,7 @@ func (s *server) getLedger(r *http.Request) (any, error) {
 			Application:  stream.Application,
 			Unsettled:    stream.Unsettled,
 			OldestTime:   convertTime(stream.OldestTime),
-			IsOverdue:    isOverdue(stream),
+			IsOverdue:    client.IsStreamOverdue(stream),
 			UnknownCount: stream.NeedsResolution,
 			HasConflict:  stream.ConflictSequence > 0,
 			NoPath:       stream.NoPath,

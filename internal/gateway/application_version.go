@@ -99,8 +99,8 @@ func (g *Gateway) attachApplications() {
 func (g *Gateway) rotateApplications() iter.Seq[*application] {
 	return func(yield func(*application) bool) {
 		records := g.registry.Records().Applications
-		for offset := range records {
-			if !yield(g.applications[records[(g.state.Height+uint64(offset))%uint64(len(records))].Name]) {
+		for index := range records {
+			if !yield(g.applications[getRotated(records, index, g.state.Height).Name]) {
 				return
 			}
 		}

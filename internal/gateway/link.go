@@ -162,7 +162,7 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 	if err := prepared.arrival.BodyErr; err != nil {
 		g.logRefusal(describeRefusal(delivery, err))
 	}
-	transitOwner := "ledger/" + linkState.Profile.From.Name
+	transitOwner := ledgerOwnerPrefix + linkState.Profile.From.Name
 	for index, packet := range prepared.arrival.Packets {
 		checked := &prepared.packets[index]
 		err := checked.err

@@ -27,7 +27,7 @@ func (g *Gateway) checkOutboundShare(id ir.LinkID, owner string, size uint64) *i
 		return nil
 	}
 	used := link.getSize()
-	if strings.HasPrefix(owner, "ledger/") {
+	if strings.HasPrefix(owner, ledgerOwnerPrefix) {
 		// One client can send through every neighbour, so transit packets together leave room for local sends.
 		used += limit / 64
 	}

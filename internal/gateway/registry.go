@@ -116,11 +116,7 @@ func countInvalidations(current *registry.Registry) (count int) {
 		count += int(record.Incarnation)
 	}
 	for _, keySet := range current.Records().KeySets {
-		for _, epoch := range keySet.Epochs {
-			if epoch.Revoked {
-				count++
-			}
-		}
+		count += keySet.CountRevokedEpochs()
 	}
 	return count
 }

@@ -5,6 +5,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// ledgerOwnerPrefix precedes the name of a ledger that is an owner. No client's name has a slash.
+const ledgerOwnerPrefix = "ledger/"
+
 // shares is each owner's part of the ledger's limits.
 //
 // The owner of a message is the client that sent it, or whose call made an application send it. A
@@ -35,16 +38,8 @@ func (b *backlogShares) addBytes(owner string, destination ir.LedgerID, size uin
 	if owner == "" { // only the replicas that replay a block of rules version 1 would count it
 		return
 	}
-	quota := b.Destinations[destination]
-	if quota == nil {
-		if b.Destinations == nil {
-			b.Destinations = map[ir.LedgerID]*share.Quota{}
-		}
-		quota = &share.Quota{}
-		b.Destinations[destination] = quota
-	}
 	b.Owners.Add(owner, size)
-	quota.Add(owner, size)
+	openEntry(&b.Destinations, destination).Add(owner, size)
 }
 
 func (b *backlogShares) releaseBytes(owner string, destination ir.LedgerID, size uint64) {
@@ -89,7 +84,7 @@ func (g *Gateway) getInboundOwner(header *ir.Header) string {
 	if g.registry.GetClient(header.Sender) != nil {
 		return header.Sender
 	}
-	return "ledger/" + g.registry.GetLedgerName(header.ID.Source)
+	return ledgerOwnerPrefix + g.registry.GetLedgerName(header.ID.Source)
 }
 
 func (g *Gateway) getSendRate() rateLimit {

@@ -91,13 +91,15 @@ const (
 
 // openEntry returns the value under key, and adds a zero one if there is none.
 func openEntry[K comparable, V any](entries *map[K]*V, key K) *V {
-	if *entries == nil {
-		*entries = map[K]*V{}
+	entry := (*entries)[key]
+	if entry == nil {
+		if *entries == nil {
+			*entries = map[K]*V{}
+		}
+		entry = new(V)
+		(*entries)[key] = entry
 	}
-	if (*entries)[key] == nil {
-		(*entries)[key] = new(V)
-	}
-	return (*entries)[key]
+	return entry
 }
 
 // appendOrdered appends value so that byte order is numeric order.

@@ -199,9 +199,9 @@ func (g *Gateway) drainWaiting() {
 	defer g.work.setClass(g.work.setClass(workWaiting))
 	g.retryDeferredMessages()
 	g.drainChannelsV1()
-	streams, remaining := g.state.InStreams, maxDrainedPerBlock
-	for offset := range streams {
-		stream := streams[(g.state.Height+uint64(offset))%uint64(len(streams))]
+	remaining := maxDrainedPerBlock
+	for index := range g.state.InStreams {
+		stream := getRotated(g.state.InStreams, index, g.state.Height)
 		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.isSpent(); remaining-- {
 			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}

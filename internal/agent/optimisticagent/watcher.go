@@ -64,7 +64,7 @@ func (l *watcherLink) readLog() {
 		l.logIndex = l.logIndex - min(l.logIndex, logRewindCount)
 		l.needsRewind = false
 	}
-	if count := l.countRevokedEpochs(); count != l.revokedCount {
+	if count := l.getProfile().Validators.CountRevokedEpochs(); count != l.revokedCount {
 		// A claim that was read before may have passed because of a certificate that is revoked now.
 		l.logIndex, l.revokedCount = 0, count
 	}
@@ -90,15 +90,6 @@ func (l *watcherLink) readLog() {
 			}
 		})
 	})
-}
-
-func (l *watcherLink) countRevokedEpochs() (count int) {
-	for _, epoch := range l.getProfile().Validators.Epochs {
-		if epoch.Revoked {
-			count++
-		}
-	}
-	return count
 }
 
 // checkClaims disputes the false ones among claims, and calls done with suspects plus those.
