@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -105,16 +104,7 @@ func readInput(c *command.Context, text, path string) ([]byte, error) {
 	if path == "" {
 		return []byte(text), nil
 	}
-	file, err := c.OpenInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	contents, err := io.ReadAll(io.LimitReader(file, ir.MaxPayloadSize+1))
-	if len(contents) > ir.MaxPayloadSize {
-		return nil, ir.Errorf(ir.CodeTooLarge, "%s has more than %d bytes, which no ledger accepts", path, ir.MaxPayloadSize)
-	}
-	return contents, err
+	return c.ReadInput(path, ir.MaxPayloadSize)
 }
 
 // formatTime returns the local time of day, with the date unless it is within 12 hours, or "-" for zero.
