@@ -81,7 +81,7 @@ type Status struct {
 	OwnClockOffset ir.Duration
 	// RecoveryWait is empty unless Recovering is set.
 	RecoveryWait RecoveryWait
-	// SilentPeers names the members that do not answer this leader, or this recovering replica's poll.
+	// SilentPeers names the members that do not answer this recovering replica's poll.
 	SilentPeers []string
 	Counters
 }
@@ -100,7 +100,7 @@ func (r *Replica) GetStatus() Status {
 		status.RecoveryWait, status.SilentPeers = r.getRecoveryWait()
 	case status.Leader:
 		status.Role = RoleLeader
-		status.SilentPeers, status.ForwardedAgents = r.listSilentFollowers(), r.listForwardedAgents()
+		status.ForwardedAgents = r.listForwardedAgents()
 	case r.leader == nil:
 		status.Role = RoleCandidate
 	}
@@ -126,15 +126,6 @@ func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
 		return WaitLeader, nil
 	}
 	return WaitLog, nil
-}
-
-func (r *Replica) listSilentFollowers() (names []string) {
-	for _, peer := range r.peers {
-		if peer.follower.silentTickCount > maxSilentTickCount {
-			names = append(names, peer.name)
-		}
-	}
-	return names
 }
 
 func (r *Replica) listForwardedAgents() (names []string) {
