@@ -36,7 +36,7 @@ func (c *Client) walkAttempts(
 	hasArrived = c.walkPath(ctx, status, latest, arrivals)
 	isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
 	if status.BlockedBy == BlockedByFinality && first != latest && isSamePath {
-		// A new attempt looks punctual while it approaches the fault that holds up the first.
+		// A new attempt is not late until it reaches the fault that blocks the first.
 		earlier := convertSourceStatus(source)
 		if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
 			status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason

@@ -8,7 +8,8 @@ const (
 	MaxTimeout     = 30 * 24 * Hour
 )
 
-// Operation is a *Send, *Call, *Cancel, *Retry, *Archive, *DetachArchive, *AdvanceStream, *Resolve or *DeleteChannel.
+// Operation is a *Send, *Call, *Cancel, *Retry, *Archive, *DetachArchive, *AdvanceStream, *Resolve,
+// *DeleteChannel or *Reconcile.
 type Operation interface{ appendOperation(buffer []byte) []byte }
 
 type operationKind uint8

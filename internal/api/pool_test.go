@@ -18,14 +18,14 @@ func isGranted(granted <-chan struct{}) bool {
 func TestClientsAtTheirLimitsLeaveRoomForAnother(t *testing.T) {
 	p := &pool{capacity: 1000, share: 400}
 	for _, expected := range []int{400, 300, 150, 75} {
-		greedy := &reservation{account: &account{pool: p}}
-		for greedy.tryAdd(1) {
-			if greedy.amount > p.share {
-				t.Fatalf("a client holds %d, above the share of %d", greedy.amount, p.share)
+		held := &reservation{account: &account{pool: p}}
+		for held.tryAdd(1) {
+			if held.amount > p.share {
+				t.Fatalf("a client holds %d, above the share of %d", held.amount, p.share)
 			}
 		}
-		if greedy.amount != expected {
-			t.Errorf("a client holds %d, expected %d", greedy.amount, expected)
+		if held.amount != expected {
+			t.Errorf("a client holds %d, expected %d", held.amount, expected)
 		}
 	}
 }

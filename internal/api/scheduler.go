@@ -20,8 +20,8 @@ const (
 // taskQueue is one client's callbacks for the actor, in order. The scheduler's mutex guards it.
 type taskQueue struct {
 	tasks []func()
-	// paidAt is when the time that the queue has used is within its rate again.
-	paidAt time.Time
+	// withinRateAt is when the time that the queue has used is within its rate again.
+	withinRateAt time.Time
 }
 
 // scheduler runs the API's callbacks on the actor in short events. The queue that has used the
@@ -61,7 +61,7 @@ func (s *scheduler) enqueue(queue *taskQueue, task func()) {
 // A barrier or a block starts the tasks of many requests in one event.
 func (s *scheduler) runOrEnqueue(queue *taskQueue, task func()) {
 	s.mutex.Lock()
-	isIdle := len(queue.tasks) == 0 && time.Until(queue.paidAt) < sliceDuration
+	isIdle := len(queue.tasks) == 0 && time.Until(queue.withinRateAt) < sliceDuration
 	s.mutex.Unlock()
 	if isIdle {
 		s.runTask(queue, task)
@@ -76,7 +76,7 @@ func (s *scheduler) runTask(queue *taskQueue, task func()) {
 	cost := timeCostFactor * min(time.Since(startedAt), maxTaskCharge)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue.paidAt = startedAt.Add(max(queue.paidAt.Sub(startedAt), 0) + cost)
+	queue.withinRateAt = startedAt.Add(max(queue.withinRateAt.Sub(startedAt), 0) + cost)
 }
 
 // dispatchSlices posts one event at a time until no task is left.
@@ -117,8 +117,10 @@ func (s *scheduler) selectQueue() (*taskQueue, time.Duration) {
 	if len(s.active) == 0 {
 		return nil, 0
 	}
-	queue := slices.MinFunc(s.active, func(a, b *taskQueue) int { return a.paidAt.Compare(b.paidAt) })
-	return queue, max(time.Until(queue.paidAt), 0) - maxTimeDebt
+	queue := slices.MinFunc(s.active, func(a, b *taskQueue) int {
+		return a.withinRateAt.Compare(b.withinRateAt)
+	})
+	return queue, max(time.Until(queue.withinRateAt), 0) - maxTimeDebt
 }
 
 // runNextTask reports whether there was a task that may run now.

@@ -20,7 +20,7 @@ const (
 type snapshot struct {
 	view    networkView
 	encoded json.RawMessage
-	// problems has the findings that say something, causes first.
+	// problems has the findings with a Cause, root causes first.
 	problems  []health.Finding
 	createdAt time.Time
 }

@@ -347,14 +347,8 @@ func TestExpiredCertificates(t *testing.T) {
 	for _, name := range []string{"A-r4", "B-r1", relayer} {
 		n.applyRemedy(n.waitForCause(health.KindProcess, health.CauseCertificateExpired, name))
 	}
-	if result := n.Run(
-		"health",
-		"--client",
-		"expiring",
-	); !strings.Contains(
-		result.Stderr,
-		"`hopgate certificate renew expiring`",
-	) {
+	result := n.Run("health", "--client", "expiring")
+	if !strings.Contains(result.Stderr, "`hopgate certificate renew expiring`") {
 		t.Errorf("health with an expired client certificate printed %q", result.Stderr)
 	}
 	n.MustRun("certificate", "renew", "expiring")

@@ -79,11 +79,8 @@ links:
 	sendOrdered("orders", "third", "A,B")
 	other := sendOrdered("other", "unrelated", "A,X,B")
 
-	if stalled := n.waitForCause(
-		health.KindChannel,
-		health.CauseChannelStalled,
-		"2 messages",
-	); stalled.MessageID != blocker {
+	stalled := n.waitForCause(health.KindChannel, health.CauseChannelStalled, "2 messages")
+	if stalled.MessageID != blocker {
 		t.Errorf("the stalled channel is %+v, expected the blocker %s", stalled, blocker)
 	}
 	if printed := n.runPrintedCommand("message: hopgate status"); !strings.Contains(printed, blocker) {

@@ -13,8 +13,6 @@ import (
 // A transaction is refused when applying lags finality by its submitter's limit. Agents are refused
 // last, because their transactions reduce the backlog of the whole network.
 const (
-	// A leader whose blocks are later than these bounds refuses submissions as overloaded. Agents are refused
-	// last, because they carry messages that are already saved.
 	maxClientApplyLag = time.Second
 	maxAgentApplyLag  = 3 * time.Second
 )

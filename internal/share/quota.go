@@ -2,7 +2,7 @@
 // leaves room for the others.
 //
 // An owner may hold three quarters of what the others leave. A single owner can thus use most of the
-// limit, no owner has to be known in advance, and n owners that all want more converge on equal
+// limit, no owner has to be known in advance, and n owners that all need more converge on equal
 // amounts with 1/(3n+1) of the limit free. The zero value of each type is empty, and the names of the
 // exported fields are a disk format.
 package share

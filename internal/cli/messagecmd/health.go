@@ -12,7 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/health"
 )
 
-// maxRowsPerCause bounds the rows of one kind and cause without --all, so that effects do not bury their cause.
+// maxRowsPerCause bounds the rows of one kind and cause without --all, so that the root cause stays visible.
 const maxRowsPerCause = 10
 
 func newHealthCommand(c *command.Context) *cobra.Command {

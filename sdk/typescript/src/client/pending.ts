@@ -60,7 +60,7 @@ export async function explainPending(
   let onPath = latest ? await walkPath(getRegistry, latest, find) : {};
   const isOverdue = hasPassed(source.overdueAt) || hasPassed(source.settleBy);
   if (isOverdue && onPath.blockedBy === "finality" && first && first !== latest) {
-    // A new attempt looks punctual while it approaches the fault that holds up the first.
+    // A new attempt is not late until it reaches the fault that blocks the first.
     const isSamePath = first.path.map(({ id }) => id).join() === latest?.path.map(({ id }) => id).join();
     const earlier = isSamePath ? await walkPath(getRegistry, first, find) : {};
     if (PATH_FAULTS.includes(earlier.blockedBy)) onPath = earlier;
