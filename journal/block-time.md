@@ -178,7 +178,7 @@ and settles.
 
 ### Review of the restored checks
 
-A reviewer who wrote none of it read bac755b, 9da0407, a47b2ab, 7bf259d and df20978. Verdict: accepted, after two corrections. No seed, timeout, limit or
+A model that wrote none of it read bac755b, 9da0407, a47b2ab, 7bf259d and df20978. Verdict: accepted, after two corrections. No seed, timeout, limit or
 workload of a fault test changed. The values from before the relaxation were never committed, so they were compared with this file.
 
 | Change | Verdict |

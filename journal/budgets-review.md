@@ -1,6 +1,6 @@
 # Review of budgets and shares
 
-A review of [budgets.md](budgets.md) and [api-budgets.md](api-budgets.md) against two requirements: a block has a budget whatever it contains, and
+A model's review of [budgets.md](budgets.md) and [api-budgets.md](api-budgets.md) against two requirements: a block has a budget whatever it contains, and
 one client cannot get another refused. All figures are from single runs on a 32-core machine with a load average of 40 to 60 from other work.
 
 ## The original loads at full size, on real processes

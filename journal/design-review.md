@@ -40,7 +40,7 @@ Both were fixed later; see [open-weaknesses.md](open-weaknesses.md).
 
 ## Second review: the changes after `baseline`
 
-Another reviewer, who wrote none of the code, read the commits from 28472e8 to 236f048.
+Another model, which wrote none of the code, read the commits from 28472e8 to 236f048.
 
 ### Tests that pinned the former defaults
 

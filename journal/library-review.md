@@ -1,6 +1,6 @@
 # Review against the libraries' sources and the specification
 
-The reviewer wrote none of the code. Figures are single runs on a loaded 32-core machine.
+A model that wrote none of the code made this review. Figures are single runs on a loaded 32-core machine.
 
 ## Faults fixed
 
@@ -39,7 +39,7 @@ old heights bisects the history 2,048 times on the leader's actor.
 
 ## Second review: the changes after `baseline`
 
-Another reviewer, who wrote none of the code, read mainly the commits from 28472e8 to 5b6898b. None of the faults loses data or gives a wrong answer.
+Another model, which wrote none of the code, read mainly the commits from 28472e8 to 5b6898b. None of the faults loses data or gives a wrong answer.
 
 | Fault | Evidence before the fix | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Review of the operators' tools
 
-An independent trial of upgrades, `health`, the message lists and the explorer, on real processes on one machine, following the manual. It also covers
+A model's independent trial of upgrades, `health`, the message lists and the explorer, on real processes on one machine, following the manual. It also covers
 the clients' access to the transport ports, and the tests that were replaced.
 
 ## What worked

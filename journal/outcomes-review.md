@@ -1,6 +1,6 @@
 # Review of outcomes, restores, deferrals and channels
 
-An independent reading of the code for counterexamples to AT-MOST-ONCE, NO-LOSS, ORDER, "`executed` means that this message ran" and
+A model's independent reading of the code for counterexamples to AT-MOST-ONCE, NO-LOSS, ORDER, "`executed` means that this message ran" and
 "`failed` means that it never ran", and a run of the restore manual as a user.
 
 ## The manual, followed literally

@@ -58,7 +58,7 @@ With the real window and a full backlog, one window per row:
 I chose 50 and 20 ms: about 4% more p99 for 7% less CPU, which the CPU target needed. `--block-interval 40ms` takes the other side. The price on a ledger with 400 ms of finality is
 750 Raft frames per 100 blocks instead of at most 420.
 
-Four tests failed after this change and the longer commit interval, and their fixtures were first pinned to the old values. An independent review undid the shared pins and found a real fault behind one (`design-review.md`).
+Four tests failed after this change and the longer commit interval, and their fixtures were first pinned to the old values. A review by another model undid the shared pins and found a real fault behind one (`design-review.md`).
 
 Due times for sends and claims by hop count, with an interval of 70 or 100 ms, did not help. Nearly every block has a send with a long path or a claim, so the median interval stayed at 43 to 47 ms, and p99 was
 248 to 273 against 228.
