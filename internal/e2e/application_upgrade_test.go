@@ -74,7 +74,7 @@ func (n *auditedNetwork) startCounterLoad(keyCount int) (callCount *atomic.Int64
 	}
 	return callCount, func() []ir.MessageID {
 		cancel()
-		n.requireNoError(group.Wait())
+		n.RequireNoError(group.Wait())
 		return slices.Concat(ids...)
 	}
 }
@@ -85,10 +85,10 @@ func TestApplicationUpgradeUnderLoad(t *testing.T) {
 	n := newAuditedNetwork(t, testnet.Start(t, counterOptions))
 	version1, version2 := n.Executable, testnet.BuildBinary(t, counterPackage+"2")
 	_, err := n.callCounter("beta", countertest.Request{FillCount: keyCount})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	n.requireRefusedRestart(testnet.BuildBinary(t, ""), `lacks the network's application "counter"`)
 	otherRules := testnet.WriteFile(t, "hopgate", "#!/bin/sh\necho '{\"rules_version\": 1}'\n")
-	n.requireNoError(os.Chmod(otherRules, 0o700))
+	n.RequireNoError(os.Chmod(otherRules, 0o700))
 	_, err = deploy.RestartRolling(t.Context(), n.Directory, deploy.Options{Executable: otherRules})
 	expectApplicationOutput(t, fmt.Sprint(err), "no process was restarted", "cannot run in one network")
 	callCount, stopLoad := n.startCounterLoad(keyCount)
@@ -133,13 +133,13 @@ func TestFailedMigrationIsCorrectedByALaterVersion(t *testing.T) {
 		n.MustRun("application", "upgrade", countertest.Name)
 	}
 	_, err := n.callCounter("beta", countertest.Request{FillCount: 10})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	upgradeTo("2faulty")
 	testnet.WaitUntil(t, "health advises a correction", func() bool {
 		return strings.Contains(n.Run("health").Stdout, "version 3 with CorrectedMigrations[2]")
 	})
 	deferred, err := n.callCounter("alpha", countertest.Request{To: "beta", Key: "0"}) // alpha had no key to refuse.
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	upgradeTo("3")
 	n.requireVerdict(ir.VerdictExecuted, deferred.Sent...)
 	expected := countertest.Summary{Version: 2, KeyCount: 10, Sum: 11}

@@ -2,9 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,19 +36,12 @@ type budgetNetwork struct {
 	heavy *client.Client
 }
 
-func (n *budgetNetwork) requireNoError(err error) {
-	n.t.Helper()
-	if err != nil {
-		n.t.Fatal(err)
-	}
-}
-
 func startBudgetNetwork(t *testing.T) *budgetNetwork {
 	n := &budgetNetwork{Network: testnet.Start(t, testnet.Options{Topology: budgetTopology}), t: t}
 	n.MustRun("down", "hub")
 	var err error
 	n.heavy, err = client.Open(string(n.Directory), client.Options{Name: "heavy", RequestTimeout: time.Minute})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	t.Cleanup(n.heavy.Close)
 	return n
 }
@@ -59,17 +50,17 @@ func startBudgetNetwork(t *testing.T) *budgetNetwork {
 func (n *budgetNetwork) sendMessages(messages ...client.Message) ir.MessageID {
 	n.t.Helper()
 	producer, err := n.heavy.NewProducer("a")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	var lastID atomic.Value
 	for _, message := range messages {
 		message.Destination = "b"
-		n.requireNoError(producer.Send(n.t.Context(), message, func(id ir.MessageID, err error) {
+		n.RequireNoError(producer.Send(n.t.Context(), message, func(id ir.MessageID, err error) {
 			if lastID.Store(id); err != nil {
 				n.t.Error(err)
 			}
 		}))
 	}
-	n.requireNoError(producer.Close(n.t.Context()))
+	n.RequireNoError(producer.Close(n.t.Context()))
 	return lastID.Load().(ir.MessageID)
 }
 
@@ -78,13 +69,9 @@ func (n *budgetNetwork) requireService(maxMiB int) {
 	n.t.Helper()
 	n.MustRun("send", "--from", "a", "--to", "b", "--payload", "light", "--wait")
 	for _, replica := range n.LoadRegistry().GetValidators(1).Members {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.GetPID(replica)))
-		n.requireNoError(err)
-		var peakKiB int
-		_, value, _ := strings.Cut(string(status), "VmHWM:")
-		_, err = fmt.Sscan(value, &peakKiB)
-		n.requireNoError(err)
-		if n.t.Logf("%s had at most %d MiB", replica, peakKiB>>10); peakKiB>>10 > maxMiB {
+		peakBytes, err := testnet.ReadPeakMemory(n.GetPID(replica))
+		n.RequireNoError(err)
+		if n.t.Logf("%s had at most %d MiB", replica, peakBytes>>20); peakBytes>>20 > maxMiB {
 			n.t.Errorf("%s has exceeded %d MiB", replica, maxMiB)
 		}
 	}
@@ -95,7 +82,7 @@ func TestTransactionOfRetriesDoesNotExhaustMemory(t *testing.T) {
 	n := startBudgetNetwork(t)
 	id := n.sendMessages(client.Message{Path: hubPath, Payload: make([]byte, 256<<10)})
 	secrets, err := n.Directory.LoadClient("heavy")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	transaction := ir.ClientTransaction{
 		Ledger: id.Source, Sender: "heavy", Sequence: 1, ValidUntil: ir.Time(time.Now().Add(time.Hour).UnixMilli()),
 		Operations: slices.Repeat([]ir.Operation{&ir.Retry{ID: id}}, ir.MaxOperations),
@@ -103,7 +90,7 @@ func TestTransactionOfRetriesDoesNotExhaustMemory(t *testing.T) {
 	digest, _ := transaction.Hash(n.heavy.Registry().Network())
 	transaction.Signature = secrets.Key.Sign(digest)
 	_, err = n.heavy.SubmitTransaction(t.Context(), "a", transaction.Encode())
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	n.requireService(256)
 }
 
@@ -122,7 +109,7 @@ func TestAcknowledgementBehindLargeMessagesDoesNotExhaustMemory(t *testing.T) {
 		return err == nil && overview.Totals.Settled == ir.MaxOperations
 	})
 	n.requireService(512)
-	n.requireNoError(n.heavy.Retry(t.Context(), largeID, bypassPath))
+	n.RequireNoError(n.heavy.Retry(t.Context(), largeID, bypassPath))
 	n.MustRun("status", "--wait", n.heavy.FormatMessageID(largeID))
 }
 
@@ -138,24 +125,24 @@ func TestPoliciesAndStalledChannelsOfOneClientDoNotHoldBackAnother(t *testing.T)
 	}
 	n.sendMessages(messages...)
 	producer, err := n.heavy.NewProducer("a")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	var isRefused atomic.Bool
 	for index := range 256 {
 		message := client.Message{Destination: "b", Path: hubPath, Timeout: time.Hour << (index % 8)}
 		message.Policy.Protocols = slices.Repeat([]string{"light_client"}, 1+index/8)
-		n.requireNoError(producer.Send(t.Context(), message, func(_ ir.MessageID, err error) {
+		n.RequireNoError(producer.Send(t.Context(), message, func(_ ir.MessageID, err error) {
 			isRefused.Store(ir.GetCode(err) == ir.CodeBacklogFull)
 		}))
 	}
-	if n.requireNoError(producer.Close(t.Context())); !isRefused.Load() {
+	if n.RequireNoError(producer.Close(t.Context())); !isRefused.Load() {
 		t.Fatal("the client has not reached its limit of policies")
 	}
 	light, err := client.Open(string(n.Directory), client.Options{RequestTimeout: time.Minute})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	defer light.Close()
 	for _, timeout := range []time.Duration{0, time.Hour} {
 		id, err := light.Send(t.Context(), "a", client.Message{Destination: "b", Timeout: timeout})
-		n.requireNoError(err)
+		n.RequireNoError(err)
 		testnet.WaitUntil(t, "the other client's message is rerouted", func() bool {
 			status, err := light.GetStatus(t.Context(), id)
 			return err == nil && status.State == client.StateExecuted

@@ -27,18 +27,18 @@ clients:
 func (n *auditedNetwork) scrapeMetrics(replica string) string {
 	n.t.Helper()
 	administrator, err := n.Directory.LoadClient("admin")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	address := "https://" + n.LoadRegistry().GetProcess(replica).APIAddress + "/metrics"
 	request, err := http.NewRequestWithContext(n.t.Context(), http.MethodGet, address, nil)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	transport := &http.Transport{
 		TLSClientConfig: administrator.Credentials.ClientConfig(replica), DisableKeepAlives: true,
 	}
 	response, err := transport.RoundTrip(request)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	return string(body)
 }
 
@@ -51,7 +51,7 @@ func TestFullInboxDefersMessagesUntilThereIsRoom(t *testing.T) {
 		id, err := n.client.Send(t.Context(), "alpha", client.Message{
 			Destination: "beta", Channel: channel, Ordered: true, Payload: []byte(payload), Timeout: timeout,
 		})
-		n.requireNoError(err)
+		n.RequireNoError(err)
 		return id
 	}
 	n.requireVerdict(ir.VerdictExecuted, sendOrder("orders", strings.Repeat("x", 1024), 0))
@@ -77,7 +77,7 @@ func TestFullInboxDefersMessagesUntilThereIsRoom(t *testing.T) {
 	n.MustRun(append([]string{"channel", "delete"}, quotes...)...)
 	n.requireVerdict(ir.VerdictExecuted, sendOrder("quotes", "quote-2", 0))
 	var payloads []string
-	n.requireNoError(n.client.ReadInbox(t.Context(), "beta", 1, func(entry client.InboxEntry) error {
+	n.RequireNoError(n.client.ReadInbox(t.Context(), "beta", 1, func(entry client.InboxEntry) error {
 		payloads = append(payloads, string(entry.Payload))
 		return nil
 	}))

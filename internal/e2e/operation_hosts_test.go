@@ -58,7 +58,7 @@ func TestOperationOnSeveralHosts(t *testing.T) {
 		n.MustRun("bundle", "--all-hosts", "--replacement", "--output", update)
 		for _, host := range hosts {
 			for _, name := range []string{"processes", "revisions"} {
-				n.requireNoError(copyOperationFiles(filepath.Join(update, host, name), filepath.Join(machines, host, name)))
+				n.RequireNoError(copyOperationFiles(filepath.Join(update, host, name), filepath.Join(machines, host, name)))
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func newAuditedNetwork(t *testing.T, running *testnet.Network) *auditedNetwork {
 	n := &auditedNetwork{Network: running, t: t, messages: map[ir.MessageID]auditedMessage{}}
 	var err error
 	n.client, err = client.Open(string(n.Directory), client.Options{RequestTimeout: time.Minute})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	t.Cleanup(n.client.Close)
 	n.follower = live.NewFollower(n.client, n.Directory, audit.Config{})
 	n.follower.OnBlock = n.recordBlock
@@ -87,13 +87,6 @@ func (n *auditedNetwork) runStep(step func(*auditedNetwork), name string) {
 	n.t.Logf("step: %s", name)
 	step(n)
 	n.t.Logf("step took %s", time.Since(start).Round(time.Millisecond))
-}
-
-func (n *auditedNetwork) requireNoError(err error) {
-	n.t.Helper()
-	if err != nil {
-		n.t.Fatal(err)
-	}
 }
 
 // requireFailure runs a command that must exit with exitCode and print expectedText.
@@ -163,7 +156,7 @@ func (n *auditedNetwork) trySend(source string, message client.Message) (ir.Mess
 func (n *auditedNetwork) sendMessage(source string, message client.Message) ir.MessageID {
 	n.t.Helper()
 	id, err := n.trySend(source, message)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	return id
 }
 
@@ -184,7 +177,7 @@ func (l *auditedLoad) listIDs() []ir.MessageID {
 func (n *auditedNetwork) startLoad(source, destination string) *auditedLoad {
 	n.t.Helper()
 	producer, err := n.client.NewProducer(source)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	load, producerID, stopped, finished := &auditedLoad{}, n.sendCount.Add(1), make(chan struct{}), make(chan struct{})
 	load.stop = sync.OnceFunc(func() { close(stopped); <-finished })
 	n.t.Cleanup(load.stop)
@@ -265,7 +258,7 @@ func (n *auditedNetwork) waitForBlocker(id ir.MessageID, blockers ...client.Bloc
 	n.t.Helper()
 	testnet.WaitUntil(n.t, fmt.Sprintf("%s is blocked by one of %v", n.client.FormatMessageID(id), blockers), func() bool {
 		status, err := n.client.GetStatus(n.t.Context(), id)
-		n.requireNoError(err)
+		n.RequireNoError(err)
 		if status.State != client.StatePending || status.Reason == "" {
 			n.t.Fatalf("status is %+v, expected a pending one with a reason", status)
 		}
@@ -277,11 +270,11 @@ func (n *auditedNetwork) waitForBlocker(id ir.MessageID, blockers ...client.Bloc
 func (n *auditedNetwork) haltLink(from, to string, isOneWay bool) (undo func()) {
 	n.t.Helper()
 	injector, err := chaos.Open(n.Directory, chaos.Options{Executable: n.Executable})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	n.t.Cleanup(injector.Close)
 	fault, err := injector.HaltLink(n.t.Context(), from, to, isOneWay)
-	n.requireNoError(err)
-	return func() { n.requireNoError(fault.Undo(n.t.Context())) }
+	n.RequireNoError(err)
+	return func() { n.RequireNoError(fault.Undo(n.t.Context())) }
 }
 
 // saveProof writes a message's proof to a file and returns its path.

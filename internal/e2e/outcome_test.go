@@ -94,7 +94,7 @@ func TestOutcomeRaces(t *testing.T) {
 			return requests.Wait()
 		})
 	}
-	n.requireNoError(races.Wait())
+	n.RequireNoError(races.Wait())
 	verdictCounts, winnerCounts := map[ir.Verdict]int{}, map[string]int{}
 	for _, id := range ids {
 		message := n.waitForSettlement(id)
@@ -109,7 +109,7 @@ func TestOutcomeRaces(t *testing.T) {
 		t.Errorf("the audit counted %d saved and %d executed messages", report.Saved, report.Executed)
 	}
 	inboxCount := 0
-	n.requireNoError(n.client.ReadInbox(t.Context(), "beta", 0, func(client.InboxEntry) error { inboxCount++; return nil }))
+	n.RequireNoError(n.client.ReadInbox(t.Context(), "beta", 0, func(client.InboxEntry) error { inboxCount++; return nil }))
 	if inboxCount != verdictCounts[ir.VerdictExecuted] {
 		t.Errorf("the inbox has %d entries, expected %d", inboxCount, verdictCounts[ir.VerdictExecuted])
 	}

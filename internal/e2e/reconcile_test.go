@@ -28,7 +28,7 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	const ordered, lostKey = "--ordered --channel orders --payload ", "--idempotency-key lost --payload keyed"
 	n.MustRun(buildSend(ordered + "first")...)
 	reader, err := client.Open(string(n.Directory), client.Options{})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	defer reader.Close()
 	testnet.WaitUntil(t, "the channel is idle", func() bool {
 		overview, err := reader.GetOverview(t.Context(), "alpha")
@@ -37,7 +37,7 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	backups, replicas := t.TempDir(), []string{"alpha-r1", "alpha-r2", "alpha-r3", "alpha-r4"}
 	n.KillProcesses(replicas...)
 	for _, name := range replicas {
-		n.requireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
+		n.RequireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
 	}
 	n.MustRun("up")
 	createdAt := time.Now().Format(time.RFC3339Nano)
@@ -47,7 +47,7 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	n.MustRun("down")
 	for _, name := range replicas {
 		n.WipeReplica(name)
-		n.requireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
+		n.RequireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
 	}
 	n.MustRun("up", "beta")
 	n.MustRun("ledger", "restore", "alpha")
@@ -67,7 +67,7 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	n.MustRun(buildSend("--idempotency-key undated --payload undated")...)
 
 	var payloads []string
-	n.requireNoError(reader.ReadInbox(t.Context(), "beta", 0, func(entry client.InboxEntry) error {
+	n.RequireNoError(reader.ReadInbox(t.Context(), "beta", 0, func(entry client.InboxEntry) error {
 		payloads = append(payloads, string(entry.Payload))
 		return nil
 	}))

@@ -34,7 +34,7 @@ func (n *auditedNetwork) copyActiveKeys() forge.Forge {
 	for _, keySet := range current.Records().KeySets {
 		for index, public := range keySet.GetEpoch(keySet.Active).Keys {
 			key, err := n.Directory.GetProcessKeyring(keySet.Members[index]).Load(public)
-			n.requireNoError(err)
+			n.RequireNoError(err)
 			keyring.Add(key)
 		}
 	}
@@ -59,7 +59,7 @@ func (n *auditedNetwork) findProfile(from, to string) *registry.Profile {
 func (n *auditedNetwork) submitSignedAttempts(signer forge.Forge, profile *registry.Profile, id ir.MessageID, kinds ...ir.AttemptKind) error {
 	n.t.Helper()
 	overview, err := n.client.GetOverview(n.t.Context(), profile.To.Name)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	position := forge.Position{Sequence: 1, Height: 1 << 30, Time: ir.Time(time.Now().Add(-time.Second).UnixMilli())}
 	for _, inbound := range overview.Inbound {
 		if ir.LinkID(inbound.Link.Id) == profile.ID {
@@ -73,7 +73,7 @@ func (n *auditedNetwork) submitSignedAttempts(signer forge.Forge, profile *regis
 		packets = append(packets, ir.NewPacket(signer.Registry.Network(), header.Append(nil), nil, attempt))
 	}
 	delivery, err := signer.Deliver(profile.ID, position, packets...)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	_, err = n.client.SubmitTransaction(n.t.Context(), profile.To.Name, delivery.Encode())
 	return err
 }
@@ -137,9 +137,9 @@ func checkRegistryExcludedProtocol(n *auditedNetwork) {
 	n.requireFailure(1, "policy", "send", "--from", "alpha", "--to", "beta", "--payload", "x", "--path", "alpha,beta")
 	n.MustRun("link", "pause", "bypass", "beta")
 	id := n.sendMessage("alpha", client.Message{Destination: "beta"})
-	n.requireNoError(n.submitSignedAttempts(n.copyActiveKeys(), n.findProfile("alpha", "beta"), id, ir.KindDeliver, ir.KindCancel))
+	n.RequireNoError(n.submitSignedAttempts(n.copyActiveKeys(), n.findProfile("alpha", "beta"), id, ir.KindDeliver, ir.KindCancel))
 	refusals, err := n.client.ListRefusals(n.t.Context(), "beta", 0)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	if !slices.ContainsFunc(refusals, func(refusal client.Refusal) bool {
 		return refusal.Code == ir.CodePolicyViolation && refusal.ID == n.client.FormatMessageID(id)
 	}) {
@@ -163,11 +163,11 @@ func checkRegistryUnfreeze(n *auditedNetwork) {
 		checkpoints[index] = ir.Checkpoint{Ledger: profile.From.ID, Height: 1, Time: 1, Root: ir.Hash{byte(index + 1)}}
 		var err error
 		certificates[index], err = signer.Certify(profile.From.ID, checkpoints[index])
-		n.requireNoError(err)
+		n.RequireNoError(err)
 	}
 	conflict := ir.ProtocolTransaction{Link: profile.ID, Body: lightclient.EncodeConflict(checkpoints[0], certificates[0], checkpoints[1], certificates[1])}
 	_, err := n.client.SubmitTransaction(n.t.Context(), "beta", conflict.Encode())
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	id := n.sendMessage("hub", client.Message{Destination: "beta", Path: []string{"hub", "beta"}})
 	n.waitForBlocker(id, client.BlockedByLink)
 	n.requireFailure(1, "hub->beta", "health")

@@ -50,17 +50,10 @@ type restoreNetwork struct {
 	lastSaved ir.MessageID
 }
 
-func (n *restoreNetwork) requireNoError(err error) {
-	n.t.Helper()
-	if err != nil {
-		n.t.Fatal(err)
-	}
-}
-
 // startLoad sends through one producer until stop is called. Sends may fail while alpha is stopped.
 func (n *restoreNetwork) startLoad() (stop func()) {
 	producer, err := n.client.NewProducer("alpha")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	ctx, cancel := context.WithCancel(n.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -114,7 +107,7 @@ func (n *restoreNetwork) isReportedExecuted(id ir.MessageID) bool {
 func (n *restoreNetwork) readExecutions() {
 	n.t.Helper()
 	position := 0
-	n.requireNoError(n.client.ReadInbox(n.t.Context(), "beta", 0, func(entry client.InboxEntry) error {
+	n.RequireNoError(n.client.ReadInbox(n.t.Context(), "beta", 0, func(entry client.InboxEntry) error {
 		position++
 		read := execution{position: position, payload: string(entry.Payload)}
 		if earlier, isKnown := n.executed[entry.ID]; isKnown && earlier != read {
@@ -131,7 +124,7 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 	backups := n.t.TempDir()
 	n.KillProcesses(replicas...)
 	for _, name := range restored {
-		n.requireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
+		n.RequireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
 	}
 	n.MustRun(append([]string{"up"}, replicas...)...)
 	n.KillProcesses(replicas[len(restored):]...)
@@ -143,7 +136,7 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 	n.KillProcesses(restored...)
 	for _, name := range restored {
 		n.WipeReplica(name)
-		n.requireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
+		n.RequireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
 	}
 	n.MustRun("up")
 	return lost
@@ -178,7 +171,7 @@ func (n *restoreNetwork) requireReportedLoss(ledger string, lost ir.MessageID) {
 func (n *restoreNetwork) checkRepeatableIDs() {
 	n.t.Helper()
 	operator, err := client.Open(string(n.Directory), client.Options{})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	defer operator.Close()
 	for id := range n.saved {
 		if _, hasExecuted := n.executed[n.client.FormatMessageID(id)]; !hasExecuted {
@@ -194,7 +187,7 @@ func (n *restoreNetwork) checkRepeatableIDs() {
 func (n *restoreNetwork) startArchiver() {
 	n.archiveDirectory = n.t.TempDir()
 	archiver := n.NewCommand(n.t.Context(), "archive", "--follow", "--output", n.archiveDirectory)
-	n.requireNoError(archiver.Start())
+	n.RequireNoError(archiver.Start())
 	n.t.Cleanup(func() { _ = archiver.Wait() }) // The end of the context has killed it.
 }
 
@@ -255,7 +248,7 @@ func TestRolledBackLedgerStopsUntilItIsRestored(t *testing.T) {
 			}
 			var err error
 			n.client, err = client.Open(string(n.Directory), client.Options{RequestTimeout: time.Minute})
-			n.requireNoError(err)
+			n.RequireNoError(err)
 			t.Cleanup(n.client.Close)
 			n.startArchiver()
 			stopLoad := n.startLoad()

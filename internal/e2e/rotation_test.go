@@ -77,14 +77,14 @@ func TestOperatorKeyRotates(t *testing.T) {
 	earlier := n.executeMessage()
 	savedProof := n.saveProof(earlier)
 	oldKey, err := n.Directory.GetOperatorKeyring().Load(n.LoadRegistry().Records().Operators.Keys[0])
-	n.requireNoError(err)
+	n.RequireNoError(err)
 
 	for range 2 {
 		n.MustRun("registry", "rotate-operator")
 		n.MustRun("profile", "rotate", "--ledger", "beta")
 	}
 	signed, err := n.LoadRegistry().SignRevision("by the old key", registry.Records{}, fixedKey{oldKey})
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	for _, ledger := range []string{"alpha", "beta"} {
 		_, err := n.client.SubmitTransaction(t.Context(), ledger, (&ir.RevisionTransaction{Revision: signed}).Encode())
 		if ir.GetCode(err) != ir.CodeUnauthorized {
@@ -139,7 +139,7 @@ func TestClientKeepsItsNameAndBalanceAcrossRotations(t *testing.T) {
 	n.MustRun(callLending("beta", `{"method":"set_price","ledger":"alpha","price":1000}`)...)
 	replaced := spendWithNewBundle("700")
 	replacedSecrets, err := n.Directory.LoadClient("shop")
-	n.requireNoError(err)
+	n.RequireNoError(err)
 
 	n.MustRun("client", "rotate", "shop")
 	stolen := spendWithNewBundle("400")
@@ -159,7 +159,7 @@ func TestClientKeepsItsNameAndBalanceAcrossRotations(t *testing.T) {
 func (n *auditedNetwork) requireRefusedSigningKey(name string, key signature.PrivateKey) {
 	n.t.Helper()
 	secrets, err := n.Directory.LoadClient(name)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	connection := client.New(client.Config{
 		Options: client.Options{Name: name}, Registry: n.LoadRegistry(),
 		Key: key, NewTLSConfig: secrets.Credentials.ClientConfig,
@@ -179,15 +179,15 @@ func TestRegistryChangeWaitsForTheSequencer(t *testing.T) {
 
 	change := n.NewCommand(t.Context(), "client", "add", "shop", "--timeout", "5m")
 	pipe, err := change.StderrPipe()
-	n.requireNoError(err)
-	n.requireNoError(change.Start())
+	n.RequireNoError(err)
+	n.RequireNoError(change.Start())
 	stderr := bufio.NewReader(pipe)
 	if line, err := stderr.ReadString('\n'); !strings.Contains(line, "Waiting up to 5m0s for the sequencer alpha") {
 		t.Fatalf("the command printed %q (%v), expected that it waits", line, err)
 	}
 	n.MustRun("up", "alpha")
 	output, err := io.ReadAll(stderr)
-	n.requireNoError(err)
+	n.RequireNoError(err)
 	if err := change.Wait(); err != nil {
 		t.Fatalf("the command ended with %v: %s", err, output)
 	}

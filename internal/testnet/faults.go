@@ -9,18 +9,11 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-func (n *Network) checkError(err error) {
-	n.t.Helper()
-	if err != nil {
-		n.t.Fatal(err)
-	}
-}
-
 // LoadRegistry returns the directory's registry.
 func (n *Network) LoadRegistry() *registry.Registry {
 	n.t.Helper()
 	current, err := n.Directory.LoadRegistry()
-	n.checkError(err)
+	n.RequireNoError(err)
 	return current
 }
 
@@ -28,7 +21,7 @@ func (n *Network) LoadRegistry() *registry.Registry {
 func (n *Network) ListProcesses() []*deploy.Process {
 	n.t.Helper()
 	processes, err := deploy.List(context.Background(), n.Directory)
-	n.checkError(err)
+	n.RequireNoError(err)
 	return processes
 }
 
@@ -50,7 +43,7 @@ func (n *Network) WaitForLeader(ledger string) (name string) {
 func (n *Network) GetPID(name string) int {
 	n.t.Helper()
 	state, err := n.Directory.GetProcessState(name)
-	n.checkError(err)
+	n.RequireNoError(err)
 	return state.PID
 }
 
@@ -62,7 +55,7 @@ func (n *Network) SendSignal(signal syscall.Signal, names ...string) {
 		if pid == 0 {
 			n.t.Fatalf("%s is not running", name)
 		}
-		n.checkError(syscall.Kill(pid, signal))
+		n.RequireNoError(syscall.Kill(pid, signal))
 	}
 }
 
@@ -93,5 +86,5 @@ func (n *Network) WipeReplica(name string) {
 	if n.GetPID(name) != 0 {
 		n.KillProcesses(name)
 	}
-	n.checkError(os.RemoveAll(n.Directory.GetDataDirectory(name)))
+	n.RequireNoError(os.RemoveAll(n.Directory.GetDataDirectory(name)))
 }

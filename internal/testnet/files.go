@@ -11,7 +11,7 @@ import (
 func (n *Network) readFiles(directory string) map[string]string {
 	n.t.Helper()
 	files := map[string]string{}
-	n.checkError(fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	n.RequireNoError(fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -27,8 +27,8 @@ func (n *Network) readFiles(directory string) map[string]string {
 func (n *Network) RequireDataRefused(replica, source, expectedText string) {
 	n.t.Helper()
 	path := n.Directory.GetDataDirectory(replica)
-	n.checkError(os.Rename(path, path+".own"))
-	n.checkError(os.CopyFS(path, os.DirFS(source)))
+	n.RequireNoError(os.Rename(path, path+".own"))
+	n.RequireNoError(os.CopyFS(path, os.DirFS(source)))
 	result := n.Run("up", replica, "--timeout", "20s")
 	if result.ExitCode != 1 || !strings.Contains(result.Stderr, expectedText) {
 		n.t.Fatalf("%s on a copy of %s gave %+v, expected exit code 1 and %q", replica, source, result, expectedText)
@@ -36,6 +36,6 @@ func (n *Network) RequireDataRefused(replica, source, expectedText string) {
 	if !maps.Equal(n.readFiles(path), n.readFiles(source)) {
 		n.t.Fatalf("%s changed its copy of %s", replica, source)
 	}
-	n.checkError(os.RemoveAll(path))
-	n.checkError(os.Rename(path+".own", path))
+	n.RequireNoError(os.RemoveAll(path))
+	n.RequireNoError(os.Rename(path+".own", path))
 }

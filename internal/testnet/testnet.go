@@ -109,6 +109,14 @@ func WriteFile(t testing.TB, name, contents string) string {
 	return path
 }
 
+// RequireNoError fails the test if err is not nil.
+func (n *Network) RequireNoError(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
 // NewCommand returns a command of the binary for this network, which ctx kills.
 func (n *Network) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, n.Executable, arguments...)

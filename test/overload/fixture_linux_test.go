@@ -53,20 +53,13 @@ type fixture struct {
 	payloadBytes atomic.Int64
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	network := testnet.Start(t, testnet.Options{Topology: topology})
 	network.MustRun("down", "C")
 	f := &fixture{Network: network, t: t, registry: network.LoadRegistry(), secrets: map[string]*netdir.Client{}}
 	for _, record := range f.registry.Records().Clients {
 		secrets, err := network.Directory.LoadClient(record.Name)
-		f.requireNoError(err)
+		f.RequireNoError(err)
 		f.secrets[record.Name] = secrets
 	}
 	for _, name := range heavyClients {
@@ -81,20 +74,20 @@ func newFixture(t testing.TB) *fixture {
 // sendMessages saves messageCount messages on A and returns the ID of the last.
 func (f *fixture) sendMessages(clientName, destination string, messageCount, payloadSize int) (lastID string) {
 	sdk, err := client.Open(string(f.Directory), client.Options{Name: clientName})
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	defer sdk.Close()
 	producer, err := sdk.NewProducer("A")
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	message := client.Message{Destination: destination, Payload: make([]byte, payloadSize)}
 	for range messageCount {
-		f.requireNoError(producer.Send(f.t.Context(), message, func(id ir.MessageID, sendErr error) {
+		f.RequireNoError(producer.Send(f.t.Context(), message, func(id ir.MessageID, sendErr error) {
 			if lastID = sdk.FormatMessageID(id); sendErr != nil {
 				err = sendErr
 			}
 		}))
 	}
-	f.requireNoError(producer.Close(f.t.Context()))
-	f.requireNoError(err)
+	f.RequireNoError(producer.Close(f.t.Context()))
+	f.RequireNoError(err)
 	return lastID
 }
 

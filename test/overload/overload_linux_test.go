@@ -5,12 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,8 +26,6 @@ const (
 	roundDuration   = 2 * time.Second
 )
 
-var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
-
 func TestMain(m *testing.M) { testnet.Main(m) }
 
 func getSetting(t *testing.T, variable, defaultValue string) uint64 {
@@ -40,24 +36,13 @@ func getSetting(t *testing.T, variable, defaultValue string) uint64 {
 	return value
 }
 
-// readPeakMemory returns the highest resident size that a process has had.
-func readPeakMemory(pid int) (int, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	match := peakMemoryPattern.FindSubmatch(status)
-	if match == nil {
-		return 0, fmt.Errorf("process %d has exited: %w", pid, cmp.Or(err, os.ErrProcessDone))
-	}
-	kibibytes, err := strconv.Atoi(string(match[1]))
-	return kibibytes << 10, err
-}
-
 // watchMemory returns the highest resident size of any replica when ctx ends. It kills all replicas as
 // soon as one exceeds the limit, so that a failing run does not exhaust the machine.
 func watchMemory(ctx context.Context, t *testing.T, pids map[string]int) (maxBytes int) {
 	for isRunning := true; isRunning; {
 		isRunning = timeutil.Sleep(ctx, 20*time.Millisecond)
 		for name, pid := range pids {
-			size, err := readPeakMemory(pid)
+			size, err := testnet.ReadPeakMemory(pid)
 			if maxBytes = max(maxBytes, size); err != nil || size > maxReplicaBytes {
 				t.Errorf("%s has %d MiB and the error %v, expected at most %d MiB",
 					name, size>>20, err, maxReplicaBytes>>20)
@@ -78,9 +63,9 @@ func (f *fixture) listReplicas() (pids map[string]int, terms map[string]uint64) 
 		for _, name := range f.registry.GetValidators(ledger).Members {
 			transport := f.newTransport("admin", name)
 			response, err := (&http.Client{Transport: transport}).Get(f.getURL(name) + netdir.StatusPath)
-			f.requireNoError(err)
+			f.RequireNoError(err)
 			var status netdir.ReplicaStatus
-			f.requireNoError(errors.Join(json.NewDecoder(response.Body).Decode(&status), response.Body.Close()))
+			f.RequireNoError(errors.Join(json.NewDecoder(response.Body).Decode(&status), response.Body.Close()))
 			transport.CloseIdleConnections()
 			pids[name], terms[name] = status.PID, status.Term
 		}

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/fallowmere/hopgate/internal/testnet"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	rpc "github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
@@ -35,8 +36,8 @@ func BenchmarkProofsFromLargeBlocks(b *testing.B) {
 			})
 		}
 		readers.Wait()
-		size, err := readPeakMemory(f.GetPID(replica))
-		f.requireNoError(err)
+		size, err := testnet.ReadPeakMemory(f.GetPID(replica))
+		f.RequireNoError(err)
 		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "proofs/s")
 		b.ReportMetric(float64(size>>20), "peak-MiB")
 	})

@@ -55,7 +55,7 @@ func TestSDKLosesNothingBeyondItsShares(t *testing.T) {
 	const concurrency, proofCount, orderedCount = 128, 256, 64
 	f := newFixture(t)
 	sdk, err := client.Open(string(f.Directory), client.Options{Name: heavyClients[0], RequestTimeout: 2 * time.Minute})
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	defer sdk.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -76,20 +76,20 @@ func TestSDKLosesNothingBeyondItsShares(t *testing.T) {
 		})
 	}
 	producer, err := sdk.NewProducer("A")
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	var orderedSequences []uint64
 	for range orderedCount {
-		f.requireNoError(producer.Send(ctx, message, func(id ir.MessageID, sendErr error) {
+		f.RequireNoError(producer.Send(ctx, message, func(id ir.MessageID, sendErr error) {
 			orderedSequences, err = append(orderedSequences, id.Sequence), errors.Join(err, sendErr)
 		}))
 	}
-	f.requireNoError(errors.Join(producer.Close(ctx), group.Wait()))
-	f.requireNoError(err)
+	f.RequireNoError(errors.Join(producer.Close(ctx), group.Wait()))
+	f.RequireNoError(err)
 	if !slices.IsSorted(orderedSequences) {
 		t.Errorf("the producer's messages have the sequences %v", orderedSequences)
 	}
 	last, err := sdk.Send(ctx, "A", message)
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	sequences := slices.Concat(keyedSequences, orderedSequences, []uint64{last.Sequence})
 	slices.Sort(sequences)
 	for index, sequence := range sequences {

@@ -32,7 +32,7 @@ func TestStalledReadersLoseTheirMemory(t *testing.T) {
 				t.Fatal("a stream has no first heartbeat: ", err)
 			}
 		}
-		f.requireNoError(f.newProbe(lightClient).checkService(ctx))
+		f.RequireNoError(f.newProbe(lightClient).checkService(ctx))
 		return connect.CodeOf(readPage()) == connect.CodeResourceExhausted
 	})
 	testnet.WaitUntil(t, "the replica has ended those streams", func() bool { return readPage() == nil })

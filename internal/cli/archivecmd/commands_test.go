@@ -36,13 +36,6 @@ type fixture struct {
 	output string
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 // sendMessage returns the ID of a message that B has executed.
 func (f *fixture) sendMessage(size int) string {
 	f.t.Helper()
@@ -51,7 +44,7 @@ func (f *fixture) sendMessage(size int) string {
 
 func (f *fixture) getBounds() client.LogBounds {
 	bounds, err := f.client.GetLogBounds(f.t.Context(), "B", client.LogHistory)
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	return bounds
 }
 
@@ -59,7 +52,7 @@ func (f *fixture) getBounds() client.LogBounds {
 func (f *fixture) waitForPruning(index uint64) {
 	f.t.Helper()
 	testnet.WaitUntil(f.t, "B has pruned", func() bool {
-		f.requireNoError(f.client.CommitInbox(f.t.Context(), "B", 1))
+		f.RequireNoError(f.client.CommitInbox(f.t.Context(), "B", 1))
 		return f.getBounds().First >= index
 	})
 }
@@ -83,7 +76,7 @@ func (f *fixture) followUntilArchived(action func() string) string {
 	defer kill()
 	follower := f.NewCommand(ctx, "archive", "--follow", "--output", f.output)
 	follower.Stderr = f.t.Output()
-	f.requireNoError(follower.Start())
+	f.RequireNoError(follower.Start())
 	id := action()
 	testnet.WaitUntil(f.t, "the message is archived", func() bool { return f.Run("proof", id, "--archive", f.output).ExitCode == 0 })
 	f.expectResult(f.Run("archive", "--output", f.output), 1, "another archiver")
@@ -96,7 +89,7 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 	f := &fixture{Network: testnet.Start(t, testnet.Options{Topology: topology}), t: t, output: filepath.Join(t.TempDir(), "archive")}
 	var err error
 	f.client, err = client.Open(string(f.Directory), client.Options{})
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	defer f.client.Close()
 	runArchive := []string{"archive", "--output", f.output, "--ledger", "B"}
 
@@ -110,7 +103,7 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 	f.MustRun(runArchive...)
 	retained := f.sendMessage(payloadSize)
 	copied := t.TempDir()
-	f.requireNoError(os.CopyFS(copied, os.DirFS(f.output)))
+	f.RequireNoError(os.CopyFS(copied, os.DirFS(f.output)))
 	for _, other := range []string{t.TempDir(), copied} {
 		f.expectResult(f.Run("archive", "--output", other, "--ledger", "B"), 1, "--take-over")
 	}
@@ -124,12 +117,12 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 		return f.sendMessage(1)
 	})
 	segments, err := filepath.Glob(filepath.Join(f.output, "ledgers", "*-B", "*.history"))
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	segment, err := os.OpenFile(segments[len(segments)-1], os.O_WRONLY|os.O_APPEND, 0)
-	f.requireNoError(err)
+	f.RequireNoError(err)
 	_, err = segment.WriteString("torn tail")
-	f.requireNoError(err)
-	f.requireNoError(segment.Close())
+	f.RequireNoError(err)
+	f.RequireNoError(segment.Close())
 	last := f.sendMessage(1)
 	f.MustRun("profile", "rotate", "--ledger", "B")
 	if result := testnet.RunJSON[archive.Result](f.Network, runArchive...)[0]; result.MessageCount != 1 || result.LastIndex != 5 || len(result.Gaps) > 0 {
