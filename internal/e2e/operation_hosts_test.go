@@ -58,7 +58,8 @@ func TestOperationOnSeveralHosts(t *testing.T) {
 		n.MustRun("bundle", "--all-hosts", "--replacement", "--output", update)
 		for _, host := range hosts {
 			for _, name := range []string{"processes", "revisions"} {
-				n.RequireNoError(copyOperationFiles(filepath.Join(update, host, name), filepath.Join(machines, host, name)))
+				source := filepath.Join(update, host, name)
+				n.RequireNoError(copyOperationFiles(source, filepath.Join(machines, host, name)))
 			}
 		}
 	}

@@ -109,7 +109,10 @@ func TestOutcomeRaces(t *testing.T) {
 		t.Errorf("the audit counted %d saved and %d executed messages", report.Saved, report.Executed)
 	}
 	inboxCount := 0
-	n.RequireNoError(n.client.ReadInbox(t.Context(), "beta", 0, func(client.InboxEntry) error { inboxCount++; return nil }))
+	n.RequireNoError(n.client.ReadInbox(t.Context(), "beta", 0, func(client.InboxEntry) error {
+		inboxCount++
+		return nil
+	}))
 	if inboxCount != verdictCounts[ir.VerdictExecuted] {
 		t.Errorf("the inbox has %d entries, expected %d", inboxCount, verdictCounts[ir.VerdictExecuted])
 	}

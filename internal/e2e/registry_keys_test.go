@@ -137,7 +137,8 @@ func checkRegistryExcludedProtocol(n *auditedNetwork) {
 	n.requireFailure(1, "policy", "send", "--from", "alpha", "--to", "beta", "--payload", "x", "--path", "alpha,beta")
 	n.MustRun("link", "pause", "bypass", "beta")
 	id := n.sendMessage("alpha", client.Message{Destination: "beta"})
-	n.RequireNoError(n.submitSignedAttempts(n.copyActiveKeys(), n.findProfile("alpha", "beta"), id, ir.KindDeliver, ir.KindCancel))
+	n.RequireNoError(n.submitSignedAttempts(n.copyActiveKeys(), n.findProfile("alpha", "beta"), id,
+		ir.KindDeliver, ir.KindCancel))
 	refusals, err := n.client.ListRefusals(n.t.Context(), "beta", 0)
 	n.RequireNoError(err)
 	if !slices.ContainsFunc(refusals, func(refusal client.Refusal) bool {

@@ -113,7 +113,8 @@ func TestListUnsettledPages(t *testing.T) {
 		t.Fatalf("the pages hold %v, expected %v", listed, expected)
 	}
 	countOverdue := func(now ir.Time) int {
-		return len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, inspect.UnsettledFilter{OverdueOnly: true}, now))
+		filter := inspect.UnsettledFilter{OverdueOnly: true}
+		return len(f.alpha.ListUnsettled(inspect.UnsettledCursor{}, 99, filter, now))
 	}
 	expectEqual(t, "the overdue count", countOverdue(f.Now), 0)
 	expectEqual(t, "the later overdue count", countOverdue(f.Now.Add(ir.Minute)), 25)
