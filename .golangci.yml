@@ -148,6 +148,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate/apptest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/actor/actortest, desc: only tests import row 8 }
+            - { pkg: github.com/fallowmere/hopgate/internal/e2e, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/forge/forgetest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/sim, desc: only tests import row 8 }
@@ -184,7 +185,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|ledger|linkquery|relayer|routing|statemachine|wire))/
+        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:
