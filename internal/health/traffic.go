@@ -35,7 +35,7 @@ func (d *diagnosis) formatMessageID(query *MessageQuery, sequence uint64) string
 func (d *diagnosis) diagnoseStreams(source *registry.Ledger) (findings []Finding) {
 	for _, stream := range d.Ledgers[source.Name].Overview.GetStreams() {
 		findings = append(findings, d.diagnoseOutcomes(source, stream)...)
-		if stream.OverdueSince != nil || stream.NoPath != "" {
+		if client.IsStreamOverdue(stream) {
 			finding := newStreamFinding(KindStream, source.Name, stream.Destination, stream.Application)
 			finding.Since = cmp.Or(stream.OverdueSince, stream.OldestTime).AsTime()
 			finding.Problem = *d.explainStream(source, stream).
@@ -140,14 +140,8 @@ func describeDeferral(ledgerName string, state *hopgatev1.ApplicationState) *Pro
 	if state.DeferredCallbackCount > 0 {
 		deferred += " and " + formatCount(state.DeferredCallbackCount, "outcome callback", "outcome callbacks")
 	}
-	problem := newProblem(
-		CauseDeferred,
-		"%s on %s defers %s: %s",
-		state.Name,
-		ledgerName,
-		deferred,
-		state.DeferralReason,
-	)
+	problem := newProblem(CauseDeferred, "%s on %s defers %s: %s",
+		state.Name, ledgerName, deferred, state.DeferralReason)
 	problem.Remedy = "remove the cause that the application names; the messages then execute"
 	if state.Name == inbox.Name {
 		problem.Remedy = "consume the entries, and release them with " +

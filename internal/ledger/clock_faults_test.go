@@ -35,7 +35,9 @@ func TestLeaderFailsDuringClockStep(t *testing.T) {
 		g.commitNext()
 		stopLoad := g.startLoad(30 * time.Millisecond)
 		for _, replica := range g.replicas {
-			g.world.After(time.Duration(g.world.Random().Int64N(int64(2*time.Second))), func() { g.setClocks(step, replica) })
+			g.world.After(time.Duration(g.world.Random().Int64N(int64(2*time.Second))), func() {
+				g.setClocks(step, replica)
+			})
 		}
 		leader := g.waitForLeader()
 		g.world.PowerOff(leader.name)

@@ -51,7 +51,7 @@ func (s *simulation) runRollback() bool {
 	}
 	s.scheduleRollback(backupDelay)
 	for delay := time.Duration(0); delay < lostDuration+isolationDuration; delay += rollbackSendInterval {
-		s.World.After(delay, s.sendOnce)
+		s.World.After(delay, s.sendFromNewProducer)
 	}
 	s.runPhase()
 	s.endFaults()
@@ -181,8 +181,8 @@ func (s *simulation) listRollbackFlows() (flows [][2]ir.LedgerID) {
 	return flows
 }
 
-// sendOnce submits one send from a new producer. The others cannot continue on a ledger that lost their sequences.
-func (s *simulation) sendOnce() {
+// sendFromNewProducer submits one send. Older producers cannot continue on a ledger that lost their sequences.
+func (s *simulation) sendFromNewProducer() {
 	flow := drawElement(s, s.listRollbackFlows()...)
 	send := s.newInboxSend(flow[1], drawElement(s, "", "rolled-back"))
 	s.submitTransaction(s.getLedger(flow[0]), s.SignOperations(flow[0], send).Encode(), nil)
