@@ -117,7 +117,8 @@ func (g *Gateway) loadState() error {
 	}
 	if s := &g.state; s.Version < stateVersionV1 || s.Version > stateVersion ||
 		s.Network != g.network || s.Ledger != g.config.Ledger {
-		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; expected format 1 to %d, ledger %d, network %s",
+		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; "+
+			"expected format 1 to %d, ledger %d, network %s",
 			s.Version, s.Ledger, s.Network, stateVersion, g.config.Ledger, g.network)
 	}
 	for _, link := range g.state.Outbound {
