@@ -70,6 +70,8 @@ func (r *Replica) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
 	lastBlockOffset := toClockValue(lastBlockTime) - now
 	if latest, _ := r.findKnownTime(lastBlockOffset); lastBlockTime > 0 && !latest.isKnown {
 		r.clock.skipped.addStep(r.clock.stampOffset-lastBlockOffset, lastBlockTime, lastBlockTime)
+		// Nor may the finality of the log's blocks. applyPendingOffsets ends this after one finality delay.
+		r.clock.offset = min(r.clock.offset, lastBlockOffset)
 	}
 }
 
