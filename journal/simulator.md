@@ -69,6 +69,7 @@ Wrong guesses:
 - The planted bug in the attestors' cache was not caught at first. The attacker answered its own requests from its cache, and the attestors have a second defence.
 - Any valid checkpoint that a witness had seen was taken for evidence. A witness keeps the newest, whose epoch may be revoked later.
 - A backward step was taken to be harmless across a restart. Its correction during an outage is a forward step that rebooted machines cannot see: 3 of 1,800 seeds gained up to 3.3 s.
+- The last two, and a restored source's pruned digests, were then exempted as limits. [late-changes-review.md](late-changes-review.md) fixes the product instead.
 
 ## Planted bugs
 
