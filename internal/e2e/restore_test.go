@@ -129,6 +129,7 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 	n.MustRun(append([]string{"up"}, replicas...)...)
 	n.KillProcesses(replicas[len(restored):]...)
 	n.MustRun("client", "add", "lost-revision")
+	n.waitForTraffic() // The first responses may be those of retransmissions, whose messages the backup has.
 	lost = n.waitForTraffic()
 	n.waitForArchivedProof(lost)
 	n.waitForTraffic()
