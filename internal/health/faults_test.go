@@ -115,6 +115,7 @@ func (n faultNetwork) expectRecovery() {
 }
 
 func TestKill(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: committee")
 	n.MustRun("chaos", "kill", "B")
 	id := n.sendMessage()
@@ -151,6 +152,7 @@ func (n faultNetwork) listAgents(role string) (names []string) {
 }
 
 func TestKilledAgents(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: committee")
 	for _, role := range []string{"attestor", "relayer"} {
 		n.MustRun(append([]string{"chaos", "kill"}, n.listAgents(role)...)...)
@@ -160,6 +162,7 @@ func TestKilledAgents(t *testing.T) {
 }
 
 func TestPause(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("chaos", "pause", "B-r1", "B-r2")
 	n.applyRemedy(n.waitForCause(health.KindLedger, health.CauseUnresponsive, "B-r1, B-r2"))
@@ -167,6 +170,7 @@ func TestPause(t *testing.T) {
 }
 
 func TestDiskFaults(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	follower := "B-r1"
 	if n.WaitForLeader("B") == follower {
@@ -208,6 +212,7 @@ func TestDiskFaults(t *testing.T) {
 }
 
 func TestForeignDirectory(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("down", "A-r1")
 	n.WipeReplica("B-r1")
@@ -226,6 +231,7 @@ func TestForeignDirectory(t *testing.T) {
 }
 
 func TestWipedMajority(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("down", "B")
 	for _, name := range []string{"B-r1", "B-r2", "B-r3"} {
@@ -237,6 +243,7 @@ func TestWipedMajority(t *testing.T) {
 }
 
 func TestPartitionedReplicas(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("chaos", "partition", "B-r3", "--direction", "inbound")
 	n.waitForCause(health.KindProcess, health.CausePartition, "B-r3 is cut off from B-r1, B-r2, B-r4")
@@ -247,6 +254,7 @@ func TestPartitionedReplicas(t *testing.T) {
 }
 
 func TestPartitionedRelayers(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("chaos", "partition", "B", "--peers", strings.Join(n.listAgents("relayer"), ","))
 	n.sendMessage()
@@ -257,6 +265,7 @@ func TestPartitionedRelayers(t *testing.T) {
 }
 
 func TestLeaderCutFromRelayers(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	leader := n.WaitForLeader("A")
 	n.MustRun("chaos", "partition", leader, "--peers", strings.Join(n.listAgents("relayer"), ","))
@@ -267,6 +276,7 @@ func TestLeaderCutFromRelayers(t *testing.T) {
 }
 
 func TestClockOffset(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	relayer := n.listAgents("relayer")[0]
 	n.MustRun("chaos", "clock", "B-r2", "--offset", "10m")
@@ -281,6 +291,7 @@ func TestClockOffset(t *testing.T) {
 }
 
 func TestHalt(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("chaos", "halt", "A", "B")
 	n.sendMessage()
@@ -291,6 +302,7 @@ func TestHalt(t *testing.T) {
 }
 
 func TestForgery(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: committee")
 	n.MustRun("client", "add", "forger", "--administrator")
 	forge := []string{"chaos", "forge", "--path", "A,B", "--client", "forger"}
@@ -312,6 +324,7 @@ func TestForgery(t *testing.T) {
 }
 
 func TestFalseClaim(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: optimistic, challenge_window_ms: 2000")
 	n.MustRun("chaos", "false-claim", "--from", "A", "--to", "B")
 	n.applyRemedy(n.waitForCause(health.KindEvidence, health.CauseFalseClaim, "signed a false claim"))
@@ -319,6 +332,7 @@ func TestFalseClaim(t *testing.T) {
 }
 
 func TestStorm(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	ctx, stopStorm := context.WithCancel(t.Context())
 	defer stopStorm()
@@ -337,6 +351,7 @@ func TestStorm(t *testing.T) {
 }
 
 func TestExpiredCertificates(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	relayer := n.listAgents("relayer")[0]
 	n.MustRun("client", "add", "expiring")
@@ -357,6 +372,7 @@ func TestExpiredCertificates(t *testing.T) {
 }
 
 func TestMonitorRoleAndRevokedClient(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("client", "add", "prometheus", "--role", "monitor")
 	n.MustRun("chaos", "clock", "B-r2")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	for _, test := range []struct {
 		fault, repair, reasonPart string
@@ -59,6 +60,7 @@ func TestLateMessageStaysLateAcrossRetries(t *testing.T) {
 }
 
 func TestChannelLeadsToItsBlockerAndItsFailedMessages(t *testing.T) {
+	t.Parallel()
 	n := faultNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: `
 ledgers:
   - {name: A, replicas: 4, finality_delay_ms: 50}
@@ -137,6 +139,7 @@ links:
 }
 
 func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	data, backup := n.Directory.GetDataDirectory(""), t.TempDir()
 	copySource := func(from, to string) {
@@ -172,6 +175,7 @@ func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
 }
 
 func TestStoppedArchiverLeadsToItsMessages(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	output := filepath.Join(t.TempDir(), "archive")
 	n.MustRun("ledger", "set", "B", "--history-bytes", "1024")

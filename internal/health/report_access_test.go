@@ -38,6 +38,7 @@ func (n faultNetwork) dialTransport(clientName string, process *registry.Process
 func readReport(stream net.Conn) error { return json.NewDecoder(stream).Decode(new(probe.Report)) }
 
 func TestTransportPortGivesAClientAtMostAReport(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: committee")
 	n.MustRun("client", "add", "revoked")
 	n.MustRun("client", "revoke", "revoked")
@@ -68,6 +69,7 @@ func TestTransportPortGivesAClientAtMostAReport(t *testing.T) {
 }
 
 func TestOneClientCannotHoldAllReportConnections(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, "protocol: light_client")
 	n.MustRun("client", "add", "monitor", "--role", "monitor")
 	process := n.LoadRegistry().GetProcess(n.WaitForLeader("A"))
