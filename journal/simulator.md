@@ -71,6 +71,27 @@ Wrong guesses:
 - A backward step was taken to be harmless across a restart. Its correction during an outage is a forward step that rebooted machines cannot see: 3 of 1,800 seeds gained up to 3.3 s.
 - The last two, and a restored source's pruned digests, were then exempted as limits. [late-changes-review.md](late-changes-review.md) fixes the product instead.
 
+### A restore froze a light client link
+
+At e42e65c, seed 592 failed `settlement_timeout` with 85 unsettled messages. Ledger `d` rebooted from a backup while its clocks were set back,
+so its block time resumed 9.8 s behind. Its first batch after the restore was 3.2 s earlier than the last one that `c` had accepted, which was
+of a lost block. The light client took that for a conflict and froze the link. A restore lifts only the freezes that precede it.
+
+Conflict proofs ignored earlier incarnations already, but the stored checkpoint did not. The same omission froze a link on a lower or equal
+height, if the receiver had the restore's revision and the sender did not.
+
+| Option | Result |
+|---|---|
+| Discard the stored checkpoint if its incarnation is below the registry's | Chosen. It covers times and heights, and changes no format |
+| Compare only checkpoints of one incarnation | Not built. It misses the second case, and stolen keys could avoid a freeze by their choice of height |
+| Start an incarnation after the times of the lost blocks | Not built. The ledger does not know them |
+
+`TestRestoreWithEarlierBlockTimeFreezesNothing` and 4 of the 7 cases of `TestLinkStateAcrossRestore` fail without the fix. With it, the seed's log is
+identical up to the block of the freeze, and its slowest settlement takes 17.75 s. The 200 seeds 4, 8, ..., 800 pass.
+
+Read, and neither reproduced nor changed: a witness retains an older checkpoint only before a gap of 4 s in block time, or a key rotation. A ledger that
+reboots from a backup with its clocks set back may leave no such gap. If it also passes its lost heights while no witness answers, later detection may miss.
+
 ## Planted bugs
 
 The first 14 were caught within the first 18 seeds; the test took 26 s of wall time and 158 s of CPU. docs/simulator.md has the checks.

@@ -25,6 +25,27 @@ func TestConflictOfEarlierIncarnationFreezesNothing(t *testing.T) {
 	n.exchangeMessages()
 }
 
+func TestRestoreWithEarlierBlockTimeFreezesNothing(t *testing.T) {
+	n := startPair(t, "light_client")
+	disks := n.backUpAlpha()
+	n.World.RunFor(time.Minute)
+	minLostTime := ir.Time(n.World.Now().UnixMilli())
+	n.exchangeMessages()
+	for _, name := range n.listReplicas(alpha) {
+		n.World.SetClockOffset(name, -30*time.Second)
+	}
+	n.restartFrom(disks)
+	n.restoreAlpha()
+	id := n.saveMessage(alpha, "restored")
+	if blockTime := n.getOverview(alpha).Time; blockTime >= minLostTime {
+		t.Fatalf("alpha's block time is %d, expected one below %d", blockTime, minLostTime)
+	}
+	n.waitForExecution(id)
+	if status := n.getOverview(beta).Inbound[0].Status; status.Counters["freezes"] > 0 {
+		t.Errorf("the link from alpha has the status %+v, expected no freeze", status)
+	}
+}
+
 func TestStreamEndsOfEarlierIncarnationAreRefused(t *testing.T) {
 	n := startPair(t, "light_client")
 	n.restoreAlpha()

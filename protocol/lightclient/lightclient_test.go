@@ -55,6 +55,32 @@ func TestLinkState(t *testing.T) {
 	}
 }
 
+func TestLinkStateAcrossRestore(t *testing.T) {
+	restore := step{Run: func(link *protocoltest.Link) *ir.Error { link.Profile.From.Incarnation++; return nil }}
+	lost, restored := newHeader(9, 90, 1), newHeader(ir.IncarnationSpan+5, 50, 2)
+	for name, steps := range map[string][]step{
+		"earlier time in the new incarnation": {deliver(lost, ""), restore, deliver(restored, "")},
+		"earlier time after a second restore": {
+			restore, deliver(restored, ""), restore, deliver(newHeader(2*ir.IncarnationSpan+5, 40, 3), ""),
+		},
+		"sender lacks the revision, lower height": {
+			deliver(lost, ""), restore, deliver(newHeader(4, 95, 3), ""), deliver(restored, ""),
+		},
+		"sender lacks the revision, same height": {deliver(lost, ""), restore, deliver(newHeader(9, 95, 3), "")},
+		"receiver lacks the revision": {
+			deliver(lost, ""), deliver(restored, ir.CodeLinkFrozen), restore, deliver(restored, ""),
+		},
+		"conflict within the new incarnation": {
+			restore, deliver(restored, ""), deliver(newHeader(restored.Height+1, 49, 3), ir.CodeLinkFrozen),
+		},
+		"earlier incarnation after the new one": {restore, deliver(restored, ""), deliver(lost, ir.CodeLinkFrozen)},
+	} {
+		if err := protocoltest.NewLink(lightclient.Protocol{}).Run(steps...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestSettlementLinkHasNoState(t *testing.T) {
 	link := protocoltest.NewLink(lightclient.Protocol{})
 	link.Profile.ID = ir.GetSettlementLink(1, 2)

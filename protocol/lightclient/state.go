@@ -12,7 +12,7 @@ var stateKey = []byte{'s'}
 
 // state is the receiver's view of the sender's chain.
 type state struct {
-	// last is the checkpoint of the last accepted batch; it is zero at first and after a freeze.
+	// last is the checkpoint of the last accepted batch; it is zero at first, after a freeze and after a restore.
 	last ir.Checkpoint
 	// frozenReason is empty unless the link is frozen.
 	frozenReason string
@@ -38,6 +38,11 @@ func loadState(link *protocol.Link) *state {
 	}
 	if link.Profile.GetUnfreezeCount() > loaded.unfreezeCount {
 		loaded.frozenReason, loaded.frozenAt = "", 0
+	}
+	// A checkpoint of an earlier incarnation may be of a lost block, so it bounds neither the height nor the time
+	// of the sender's next one. The registry decides this, because stolen keys can certify any height.
+	if loaded.last.GetIncarnation() < link.Profile.From.Incarnation {
+		loaded.last = ir.Checkpoint{}
 	}
 	return loaded
 }
