@@ -46,6 +46,11 @@ type quorumClock struct {
 	hasUnsavedStep bool
 	limit          stepLimit
 	skipped        skippedTime
+	// lostTime is the sum of the backward steps that no forward step has undone. A member that has missed them
+	// knows a time that is ahead by at most that much. The next leader inherits it.
+	lostTime time.Duration
+	// followedAt is the monotonic time of the last frame from a leader whose time this replica took.
+	followedAt time.Duration
 	// refusedStep is the distance to the median on a leader that does not follow it, or else 0.
 	refusedStep time.Duration
 	isKnown     bool
@@ -94,9 +99,11 @@ func (c *quorumClock) followLeader(leader *memberClock) {
 			value:     low - min(reading.nextFinalityLag, reading.ledgerTime),
 			startedAt: reading.elapsed - reading.nextOffsetAge - leader.monotonic.low,
 		},
-		limit:   stepLimit{gain: min(reading.gain, maxClockStep), updatedAt: reading.elapsed - leader.monotonic.low},
-		skipped: reading.skipped,
-		isKnown: true,
+		limit:      stepLimit{gain: min(reading.gain, maxClockStep), updatedAt: reading.elapsed - leader.monotonic.low},
+		skipped:    reading.skipped,
+		lostTime:   reading.lostTime,
+		followedAt: leader.monotonic.sampledAt,
+		isKnown:    true,
 	}
 }
 
@@ -134,6 +141,7 @@ func (r *Replica) updateLeaderClock() {
 		low, high := r.getMedianBounds(&clocks)
 		c.followMedian(low, high, now)
 		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
+		c.lostTime = clampDuration(c.lostTime-(c.stampOffset-previousStampOffset), 0, maxClockValue)
 		r.logRefusedStep(previousStep)
 	}
 	if toClockValue(r.applied.time) > c.skipped.from {
@@ -208,10 +216,11 @@ func (r *Replica) startLeaderClock(now time.Duration) bool {
 	c.maxOffset = max(c.maxOffset, c.stampOffset)
 	// A step within the error of the first estimate corrects a measurement, not a clock.
 	c.limit.allowStep(maxStampOffset-minStampOffset, now)
-	if !c.isKnown {
+	if latest, _ := r.findKnownTime(c.stampOffset); !c.isKnown {
 		r.skipUnmeasuredTime(lastBlockTime, now)
-	} else if latest, _ := r.findKnownTime(c.stampOffset); latest.low > c.stampOffset+maxClockStep {
-		// A member has counted more time, so this replica's monotonic clock may have stopped.
+		c.lostTime = clampDuration(latest.low-c.stampOffset, 0, maxClockValue) // No block stores it.
+	} else if latest.low-c.lostTime > c.stampOffset+maxClockStep {
+		// No backward step explains that member's lead, so this replica's monotonic clock may have stopped.
 		c.limit.allowStep(latest.high-c.ledgerOffset, now)
 	}
 	c.isKnown, c.isMedian = true, true

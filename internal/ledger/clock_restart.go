@@ -47,6 +47,10 @@ func (r *Replica) restoreClocks(
 			(isBehind || isBefore(&walls, lastBlockOffset))
 		if !isStepKept {
 			clocks = walls
+			unchanged := r.findUnchangedClock(corrections, medianLow, lastBlockOffset)
+			if unchanged.isKnown && corrections.hasStep(medianRank) {
+				clocks.setAll(unchanged.low, unchanged.high)
+			}
 		}
 		isLowerBound = true
 	}
@@ -64,6 +68,26 @@ func (r *Replica) restoreClocks(
 	return clocks, isLowerBound
 }
 
+// findUnchangedClock returns the earliest corrected clock between lastBlockOffset and medianLow. Most clocks may
+// have been set back to that member's clock, whose own refused step then still applies. A wall clock that is
+// behind medianLow does not count, because it may be the only wrong one.
+func (r *Replica) findUnchangedClock(
+	corrections clockCorrections, medianLow, lastBlockOffset time.Duration,
+) (earliest offsetBounds) {
+	for index, m := range r.members {
+		bounds := m.clock.wall
+		if !bounds.isKnown || bounds.high+maxClockStep < medianLow {
+			continue
+		}
+		bounds.low, bounds.high = bounds.low+corrections[index], bounds.high+corrections[index]
+		isInRange := bounds.high >= lastBlockOffset-maxClockStep && bounds.high < medianLow-maxClockStep
+		if isInRange && (!earliest.isKnown || bounds.low < earliest.low) {
+			earliest = bounds
+		}
+	}
+	return earliest
+}
+
 // skipUnmeasuredTime makes the time since the log's last block a step, unless a member's monotonic clock has
 // measured it. Wall clocks that were set forward look like a longer outage, so no challenge window may count it.
 func (r *Replica) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
@@ -76,11 +100,12 @@ func (r *Replica) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
 }
 
 // findKnownTime returns the latest of the ledger times that members know, and the least of their lower bounds.
-// A time before lastBlockOffset is outdated and does not count.
+// A time before lastBlockOffset, or one that was sampled before the last leader's, is outdated and does not count.
 func (r *Replica) findKnownTime(lastBlockOffset time.Duration) (latest offsetBounds, minLow time.Duration) {
 	minLow = never
 	for _, m := range r.members {
-		if bounds := m.clock.ledger; bounds.isKnown && bounds.high+maxClockStep >= lastBlockOffset {
+		bounds := m.clock.ledger
+		if bounds.isSampledSince(r.clock.followedAt) && bounds.high+maxClockStep >= lastBlockOffset {
 			if minLow = min(minLow, bounds.low); !latest.isKnown || bounds.low > latest.low {
 				latest = bounds
 			}

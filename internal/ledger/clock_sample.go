@@ -37,15 +37,16 @@ type clockReading struct {
 	// nextOffsetAge ago.
 	finalityLag, nextFinalityLag, nextOffsetAge, stampLead, readLead time.Duration
 	// gain is that of the sender's stepLimit.
-	gain    time.Duration
-	skipped skippedTime
+	gain     time.Duration
+	skipped  skippedTime
+	lostTime time.Duration
 }
 
-func (c *clockReading) listFields() [14]*time.Duration {
+func (c *clockReading) listFields() [15]*time.Duration {
 	return [...]*time.Duration{
 		&c.elapsed, &c.echo, &c.wall, &c.knownTime, &c.knownTimeError, &c.ledgerTime,
 		&c.finalityLag, &c.nextFinalityLag, &c.nextOffsetAge, &c.stampLead, &c.readLead, &c.gain,
-		&c.skipped.from, &c.skipped.size,
+		&c.skipped.from, &c.skipped.size, &c.lostTime,
 	}
 }
 
@@ -154,7 +155,7 @@ func (r *Replica) readClock(peer *member) clockReading {
 		reading.nextOffsetAge = reading.elapsed - c.nextOffset.startedAt
 		reading.stampLead = c.stampOffset - c.ledgerOffset
 		reading.readLead = c.maxOffset - c.ledgerOffset
-		reading.gain, reading.skipped = c.limit.gain, c.skipped
+		reading.gain, reading.skipped, reading.lostTime = c.limit.gain, c.skipped, c.lostTime
 	} else if c.isKnown {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+c.ledgerOffset, c.stampOffset-c.ledgerOffset
 	} else if saved := &r.self.clock.ledger; saved.isKnown {

@@ -82,7 +82,7 @@ type header struct {
 }
 
 // maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
-const maxHeaderSize = 289
+const maxHeaderSize = 299
 
 // startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
 func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {
