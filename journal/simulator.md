@@ -92,6 +92,24 @@ identical up to the block of the freeze, and its slowest settlement takes 17.75 
 Read, and neither reproduced nor changed: a witness retains an older checkpoint only before a gap of 4 s in block time, or a key rotation. A ledger that
 reboots from a backup with its clocks set back may leave no such gap. If it also passes its lost heights while no witness answers, later detection may miss.
 
+## Block time that gained on true time
+
+At e42e65c four seeds failed `block_time`. In each, the ledger was behind its clocks and reported it, and a new leader then took the step without an operator.
+The check is unchanged. With the fixes, each seed reaches the same election with the same samples and keeps its time. Seeds 1 to 300 pass too.
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 6659, 8146, 9036 (275 to 361 ms) | A new leader had a member's time from before several backward steps. It took that lead for proof of its own suspension, which bypasses the step limit | Leaders pass on the sum of the backward steps, and only a lead beyond it counts. `TestMemberThatMissedBackwardStepsAllowsNoForwardStep`, `TestSavedTimeFromBeforeBackwardStepsAllowsNoForwardStep` |
+| None; found by reading | A sample of a member's time never expired, so drift alone produced such a lead: 500 ms in 50 minutes in the test | A sample from before the last leader's frame does not count. `TestOldSampleOfTheLedgerTimeAllowsNoForwardStep` |
+| 2874 (4,196 ms) | Three of four clocks made a second refused step, which was undone while every machine rebooted. Their corrections gave a time before the last block, so the leader used the wall clocks and lost the first refusal too | It first looks for a clock whose correction still gives a possible time. `TestUnchangedClockKeepsARefusedStepAcrossReboots` |
+
+Each test fails in all its seeds without its fix. Removing the allowance for a suspension instead fails 5 of 16 seeds of `TestSuspendedMemberDoesNotSetTheTimeOfARestartedGroup`.
+The cost: if all peers of a suspended replica have restarted, a suspension shorter than the sum of the backward steps is only reported.
+
+One case remains. If the second step of seed 2874 includes every clock, the ledger still starts from the wall clocks (8 of 8 seeds of the test, changed that way), and
+`block_time` would report it. Its blocks and clocks equal those of a ledger whose single step was corrected during a longer outage. Starting both from the last block
+was not built: the latter would be behind by its whole outage, which `TestWholeGroupRestartsAfterClockStep` forbids. Nor was storing the earlier steps in each block.
+
 ## Planted bugs
 
 The first 14 were caught within the first 18 seeds; the test took 26 s of wall time and 158 s of CPU. docs/simulator.md has the checks.
