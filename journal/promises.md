@@ -61,3 +61,14 @@ four with one more rolled back stayed without a quorum. Its verdict was `violate
 
 **Not fixed.** A status goes from an outcome back to `pending` while the destination is unreachable and the source has not learned the
 outcome: 10 to 110 of 11,000 to 18,000 answers per run. An error instead would hide where the messages to a dead ledger wait.
+
+## With outcomes bound to digests
+
+| Network, at 30,000 messages/s | Sent | Verdict |
+|---|---|---|
+| Seven 8-core machines, commit 8b2f8b5, four power losses and three pauses, after a `bench` run | 3,002,759 | `incomplete`, without a violation |
+| The same seed and faults on a new network, commit 2380438; 88,681 digests compared, 14,219 proofs | 3,002,759 | clean |
+| One machine, commit 2380438, random kills, pauses, partitions, wipes and rollbacks; 54,607 digests compared, 8,667 proofs | 1,802,151 | clean |
+
+In the first run the checker read one inbox again from a cursor that `bench` had committed earlier. Such a cursor used to be clamped, and is now refused.
+The checker was corrected, and a separate review tightened the correction ([budgets-review.md](budgets-review.md)).
