@@ -3,7 +3,6 @@ package messagecmd
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -68,15 +67,7 @@ func splitList(text string) []string {
 
 // addDigestFlag returns the flag's value, which is zero without the flag.
 func addDigestFlag(flags *pflag.FlagSet) *ir.Hash {
-	digest := new(ir.Hash)
-	flags.Func("digest", "the message's `digest` from send --json; then the source may be down",
-		func(text string) error {
-			if err := digest.UnmarshalText([]byte(strings.TrimSpace(text))); err != nil || *digest != (ir.Hash{}) {
-				return err
-			}
-			return errors.New("zero is the digest of no message")
-		})
-	return digest
+	return command.AddDigestFlag(flags, "the message's `digest` from send --json; then the source may be down")
 }
 
 func addPathFlag(flags *pflag.FlagSet) *string {

@@ -22,7 +22,7 @@ const maxManifestSize = 64 << 20
 // NewCommands returns the verify command.
 func NewCommands(c *command.Context) []*cobra.Command {
 	var manifestPath string
-	var expectedDigest ir.Hash
+	var expectedDigest *ir.Hash
 	verify := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a proof offline",
@@ -30,16 +30,12 @@ func NewCommands(c *command.Context) []*cobra.Command {
 			"The root of trust is --manifest, or else the network directory's manifest and revisions.\n" +
 			"Only the revisions show that keys were revoked or replaced, and --manifest reads none.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(running *cobra.Command, arguments []string) error {
-			if running.Flags().Changed("digest") && expectedDigest == (ir.Hash{}) {
-				return command.UsageErrorf("--digest is zero, which is the digest of no message")
-			}
-			return runVerify(c, arguments[0], manifestPath, expectedDigest)
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return runVerify(c, arguments[0], manifestPath, *expectedDigest)
 		},
 	}
 	verify.Flags().StringVar(&manifestPath, "manifest", "", "the network's manifest.json")
-	verify.Flags().Func("digest", "refuse a proof that is not of the message with this `digest`",
-		func(text string) error { return expectedDigest.UnmarshalText([]byte(text)) })
+	expectedDigest = command.AddDigestFlag(verify.Flags(), "refuse a proof that is not of the message with this `digest`")
 	return []*cobra.Command{verify}
 }
 
