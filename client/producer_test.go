@@ -193,6 +193,73 @@ func TestProducerRefusesOnlyWhileTheLedgerIsOverloaded(t *testing.T) {
 	}
 }
 
+func TestProducerWaitsForTheTimeToRetryAndKeepsItsOrder(t *testing.T) {
+	const retryAfter = 700 * time.Millisecond
+	var submitTimes []time.Time
+	ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+		if transaction.Sequence == 2 {
+			if submitTimes = append(submitTimes, time.Now()); len(submitTimes) == 1 {
+				return fault{refusal: ir.CodeOverloaded, retryAfterMs: uint32(retryAfter.Milliseconds())}
+			}
+		}
+		return fault{}
+	})
+	results := sendNumbers(t, newProducer(t, sdk, client.ProducerOptions{BufferBytes: 2000}), 500)
+	if errorCount := checkResults(t, results, ledger.getPayloads()); errorCount > 0 {
+		t.Fatalf("%d messages have an error", errorCount)
+	}
+	if wait := submitTimes[1].Sub(submitTimes[0]); wait < retryAfter {
+		t.Fatalf("the producer waited %s, expected at least %s", wait, retryAfter)
+	}
+}
+
+func TestProducerShedsOnlyUnsavedMessagesAndKeepsItsOrder(t *testing.T) {
+	transactionCount := 0
+	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
+		if transactionCount++; transactionCount == 3 {
+			return fault{refusal: ir.CodeOverloaded, retryAfterMs: 1100}
+		}
+		return fault{}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{
+		RefuseWhenOverloaded: true, RefusalTimeout: 500 * time.Millisecond, BufferBytes: 2000,
+	})
+	var results []sendResult
+	for number := 0; number < 2000; {
+		index := number
+		message := client.Message{Destination: "B", Payload: []byte(strconv.Itoa(number))}
+		if producer.Send(t.Context(), message, func(id ir.MessageID, err error) {
+			results = append(results, sendResult{index, id, err})
+		}) == nil {
+			number++
+		}
+		time.Sleep(100 * time.Microsecond)
+	}
+	if err := producer.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	errorCount := checkResults(t, results, ledger.getPayloads())
+	if savedCount := len(ledger.getPayloads()); errorCount == 0 || errorCount+savedCount != 2000 || results[1999].err != nil {
+		t.Fatalf("%d messages failed and %d are saved, expected some of each, 2000 in all", errorCount, savedCount)
+	}
+}
+
+func TestRefusedSendHasTheRemainingTimeToRetry(t *testing.T) {
+	_, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault {
+		return fault{refusal: ir.CodeOverloaded, retryAfterMs: 60_000}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+	var err error
+	for count := 0; err == nil && count < 10_000; count++ {
+		err = producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {})
+		time.Sleep(time.Millisecond)
+	}
+	if refusal := ir.AsError(err, ir.CodeInternal); refusal == nil || refusal.Code != ir.CodeOverloaded ||
+		refusal.RetryAfter < 30*ir.Second || refusal.RetryAfter > ir.Minute {
+		t.Fatalf("Send returned %#v, expected overloaded with most of a minute to retry", refusal)
+	}
+}
+
 func TestSendChecksTheMessageBeforeSigning(t *testing.T) {
 	ledger, sdk := startFakeLedger(t, func(*ir.ClientTransaction) fault { return fault{} })
 	for index, test := range []struct {

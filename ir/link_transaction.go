@@ -7,5 +7,6 @@ func IsLinkTransaction(encoded []byte) bool {
 		return false
 	}
 	kind := transactionKind(encoded[1])
-	return kind > transactionClient && kind <= transactionStreamEnds && kind != transactionRevision
+	return kind > transactionClient && kind <= transactionDelayReport &&
+		kind != transactionRevision && kind != transactionKeyedClient
 }

@@ -63,26 +63,33 @@ func (c Checkpoint) Encode() []byte {
 // Hash returns the checkpoint digest.
 func (c Checkpoint) Hash(network Hash) Hash { return HashStatement(network, c.Encode()) }
 
-// Cursor states that the receiver of Link has consumed every batch up to Sequence.
+// Cursor states that the receiver of Link has consumed every batch of Sublink up to Sequence.
 type Cursor struct {
 	Link     LinkID
+	Sublink  Sublink
 	Sequence uint64
 }
 
 // Encode implements Statement.
 func (c Cursor) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{byte(statementCursor)}, c.Link), c.Sequence)
+	return wire.AppendUint(wire.AppendUint([]byte{byte(statementCursor)}, c.Link.Sublink(c.Sublink)), c.Sequence)
 }
 
-// OutboxStart states that the outbox of Link has no batch below Sequence, and never will again.
+func readCursor(reader *wire.Reader) Cursor {
+	id := ReadSublinkID(reader)
+	return Cursor{Link: id.Link(), Sublink: id.Index(), Sequence: reader.Uint()}
+}
+
+// OutboxStart states that the outbox of a sublink has no batch below Sequence, and never will again.
 type OutboxStart struct {
 	Link     LinkID
+	Sublink  Sublink
 	Sequence uint64
 }
 
 // Encode implements Statement.
 func (s OutboxStart) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{byte(statementOutboxStart)}, s.Link), s.Sequence)
+	return wire.AppendUint(wire.AppendUint([]byte{byte(statementOutboxStart)}, s.Link.Sublink(s.Sublink)), s.Sequence)
 }
 
 func readStatement(reader *wire.Reader) Statement {
@@ -90,9 +97,9 @@ func readStatement(reader *wire.Reader) Statement {
 	case statementCheckpoint:
 		return ReadCheckpoint(reader)
 	case statementCursor:
-		return Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}
+		return readCursor(reader)
 	case statementOutboxStart:
-		return OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()}
+		return OutboxStart(readCursor(reader))
 	case statementStreamEnds:
 		return ReadStreamEnds(reader)
 	default:

@@ -39,7 +39,7 @@ outage. It did not change the overhead on that machine.
 **I reverted it.** On a second machine, p99 at 30,000/s was 8,659, 2,052 and 4,915 ms with it, alternating with 1,731, 1,473 and 740 ms for `baseline`. In the
 next series it was 1,479, 290 and 642 ms without it, alternating with 4,190 and 3,039 ms with it but without the priorities below. I did not find the mechanism.
 A later `reads` run on the first machine, without it, had a p99 of 9.2 s (the host's load was not recorded), so it is not the only cause of such tails.
-Most runs below and in `docs/scenarios.md`, and the sustained run of `docs/performance.md`, had it. The second machine's results should be measured again.
+Most runs below and most scenarios in `earlier-results.md`, and its sustained run, had it. The second machine's results should be measured again.
 
 ## The hubs' share of the CPU
 
@@ -101,6 +101,6 @@ A speed of 2.05 with 16 KiB/s gave 391 ms, so I kept 2.25. The machine has 1 to 
 
 ## Not tried
 
-- A signal from a late hub to its sources, to refuse sends.
+- A signal from a late hub to its sources, to refuse sends. `congestion.md` has it now.
 - Fair queueing between sources within a link, which is FIFO.
 - Writing a batch once. Its bytes are in the sender's outbox and in the receiver's log.

@@ -1,5 +1,7 @@
 # Scheduling 384 processes on 32 cores
 
+The priorities and the monitor thread's slack were deleted later (`host-measures.md`).
+
 ## Problem
 
 The sustained peak had a p99 overhead of 446 ms while 15 to 20% of the machine was idle and over 100 threads were runnable (`cpu.md`). A hop needs about five
@@ -74,7 +76,7 @@ Together with `storage.md` and `hot-path.md`, the sustained run (fdda51c) went f
 drain's 6,600 core-seconds over more messages: 751 µs each, where 25 minutes would give 806.
 
 **On a machine with a slower disk there is no gain.** Alternating 60 s runs had a p99 of 38.8, 28.4 and 15.2 s at 28472e8, and 20.7, 26.2 and 12.9 s at 236f048, with 13 to 24% of I/O wait. CPU per message fell from 1,030, 923 and 898 µs
-to 796, 816 and 819. Against `baseline` on another such machine, two of three runs were worse (`docs/performance.md`); they stayed at 214 to 250 ms until the disk saturated. The 20 s commit interval makes the logs, and so their
+to 796, 816 and 819. Against `baseline` on another such machine, two of three runs were worse (`earlier-results.md`); they stayed at 214 to 250 ms until the disk saturated. The 20 s commit interval makes the logs, and so their
 zero-filled segments, grow for longer. I did not test whether that is the cause.
 
 Two of those machines' audits were incomplete, with "context canceled" for one log. By reading, the audit's own shutdown could count as a failed read. I fixed that race without reproducing it.

@@ -1,6 +1,7 @@
 # Storage: recycled log segments, and queue records outside the LSM tree
 
 All numbers come from one shared 32-core VM with ext4, with other work running. Differences under about 10% are noise.
+`disk-writes.md` later removed the zero fill and the copies, and `storage-libraries.md` has the comparison with libraries.
 
 ## The log's sync
 
@@ -130,7 +131,7 @@ limit, and quiet ledgers fill their event quota slowly. The benchmark has the fi
 ## What Pebble needed
 
 - Its compaction scheduler wakes every 100 ms. The constructor without the timer has "ForTest" in its name, but is correct for a
-  fixed concurrency limit. Check it again when upgrading.
+  fixed concurrency limit. `serialScheduler` has since replaced it.
 - On a write error it retries a flush forever, calls `Fatalf` for its manifest, and panics for a directory sync. The test that
   fills the disk at every write found the panic. My first fix blocked the goroutine in `Fatalf`, which holds the database's mutex, so
   closing an iterator hung. Now the goroutine blocks inside the failed file call, where the mutex is free, and the commit returns the error.

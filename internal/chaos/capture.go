@@ -40,15 +40,8 @@ func (i *Injector) captureMessage(ctx context.Context, path []string, attemptCou
 	if err != nil {
 		return nil, err
 	}
-	// next is the first unread sequence of each link, of which routing chooses one.
-	next := make([]uint64, len(profiles))
-	for index, profile := range profiles {
-		inbound, err := i.getInbound(ctx, profile.ID)
-		if err != nil {
-			return nil, err
-		}
-		next[index] = inbound.Admitted + 1
-	}
+	// next is the first unread sequence of each sublink of the links, of which routing chooses one.
+	next := map[ir.SublinkID]uint64{}
 	captured := &capture{}
 	if captured.id, err = i.sendOverPath(ctx, path, "genuine message"); err != nil {
 		return nil, err
@@ -60,17 +53,21 @@ func (i *Injector) captureMessage(ctx context.Context, path []string, attemptCou
 	}
 	description := fmt.Sprintf("%d attempts of %s reach the last link", attemptCount, i.registry.FormatMessageID(captured.id))
 	return captured, waitUntil(ctx, description, func() (bool, error) {
-		for index, profile := range profiles {
-			inbound, err := i.getInbound(ctx, profile.ID)
+		var sublinks []sublinkProgress
+		for _, profile := range profiles {
+			listed, err := i.listSublinks(ctx, profile)
 			if err != nil {
 				return false, err
 			}
-			batches, err := i.readBatches(ctx, profile.ID, max(next[index], inbound.Admitted+1), readCount)
+			sublinks = append(sublinks, listed...)
+		}
+		for _, sublink := range sublinks {
+			batches, err := i.readBatches(ctx, sublink.id, max(next[sublink.id], sublink.Admitted+1), readCount)
 			if err != nil {
 				return false, err
 			}
 			for _, batch := range batches {
-				next[index] = batch.Sequence + 1
+				next[sublink.id] = batch.Sequence + 1
 				if err := captured.addPackets(i.registry, batch); err != nil {
 					return false, err
 				}
@@ -95,28 +92,28 @@ func (c *capture) addPackets(current *registry.Registry, batch *ir.Delivery) err
 	return err
 }
 
-func getPosition(batch *ir.Delivery) forge.Position {
-	return forge.Position{Sequence: batch.Sequence, Height: batch.Checkpoint.Height, Time: batch.Checkpoint.Time}
-}
-
 // findNextPosition returns the position of the honest batch that the receiver of a halted link
 // expects next. If the sender has none, it sends a filler message, whose ID it also returns. A forged
 // batch at this position agrees with the sender's other checkpoints, so it does not freeze the link.
 func (i *Injector) findNextPosition(ctx context.Context, profile *registry.Profile) (position forge.Position, fillers []ir.MessageID, err error) {
 	err = waitUntil(ctx, i.registry.FormatLink(profile.ID)+" has a waiting batch", func() (bool, error) {
-		inbound, err := i.getInbound(ctx, profile.ID)
+		sublinks, err := i.listSublinks(ctx, profile)
 		if err != nil {
 			return false, err
 		}
-		batches, err := i.readBatches(ctx, profile.ID, inbound.Admitted+1, 1)
-		if len(batches) > 0 {
-			position = getPosition(batches[0])
-		} else if err == nil {
-			var id ir.MessageID
-			id, err = i.sendFiller(ctx, profile)
-			fillers = append(fillers, id)
+		for _, sublink := range sublinks {
+			batches, err := i.readBatches(ctx, sublink.id, sublink.Admitted+1, 1)
+			if err != nil {
+				return false, err
+			}
+			if len(batches) > 0 {
+				position = forge.GetPosition(batches[0])
+				return true, nil
+			}
 		}
-		return len(batches) > 0, err
+		id, err := i.sendFiller(ctx, profile)
+		fillers = append(fillers, id)
+		return false, err
 	})
 	return position, fillers, err
 }

@@ -38,6 +38,8 @@ const (
 	workCleanup
 	// workSpill is the moving of old unsettled messages; see releaseSettled.
 	workSpill
+	// workRelease is the first attempts of queued messages.
+	workRelease
 	workClassCount
 )
 
@@ -53,6 +55,7 @@ var workLimits = [workClassCount]int{
 	workTimers:           8 << 20,
 	workAcknowledgements: 4 << 20,
 	workCleanup:          4 << 20,
+	workRelease:          8 << 20,
 	workSpill:            4 << 20,
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -137,13 +138,20 @@ func BenchmarkReplay(b *testing.B) {
 	b.ReportAllocs()
 	applications := []app.Application{inbox.Application{}}
 	network, flows := newReplayNetwork(b, applications)
-	recording := loadRecording(b, network, flows)
-	var prepareTime, applyTime int64
+	replayBlocks(b, network, applications, loadRecording(b, network, flows), replayTickCount*replayMessagesPerTick)
+}
+
+// replayBlocks applies recording to one new follower per ledger, and reports the CPU time per message.
+func replayBlocks(
+	b *testing.B, network *gatewaytest.Network, applications []app.Application, recording []recordedLedger,
+	recordedCount int,
+) {
+	var prepareTime, applyTime, commitTime int64
 	for range b.N {
 		followers, prepared, maxBlockCount := make([]*gateway.Gateway, len(recording)), make([][]any, len(recording)), 0
 		states := make([]storage.State, len(recording))
 		for index := range followers {
-			disk, err := storage.Open(b.TempDir(), storage.Options{})
+			disk, err := datadir.Open(b.TempDir(), datadir.Options{})
 			requireNoError(b, err)
 			b.Cleanup(func() { requireNoError(b, disk.Close()) })
 			states[index] = disk.State()
@@ -158,7 +166,8 @@ func BenchmarkReplay(b *testing.B) {
 		b.StartTimer()
 		for blockIndex := range maxBlockCount {
 			if blockIndex%replayCommitInterval == 0 {
-				commitStates(b, states, storage.Position{Index: uint64(blockIndex) + 1})
+				position := storage.Position{Index: uint64(blockIndex) + 1}
+				commitTime += measureCPU(b, func() { commitStates(b, states, position) })
 			}
 			for index, follower := range followers {
 				if blockIndex >= len(recording[index].Blocks) {
@@ -178,7 +187,8 @@ func BenchmarkReplay(b *testing.B) {
 		}
 		b.StopTimer()
 	}
-	messageCount := float64(b.N * replayTickCount * replayMessagesPerTick)
+	messageCount := float64(b.N * recordedCount)
 	b.ReportMetric(float64(prepareTime)/messageCount, "prepare-ns/message")
 	b.ReportMetric(float64(applyTime)/messageCount, "apply-ns/message")
+	b.ReportMetric(float64(commitTime)/messageCount, "commit-ns/message")
 }

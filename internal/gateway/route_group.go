@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -16,6 +21,18 @@ const (
 	// overflowChannel is the Channel of the group for the ordered channels that get no group of their own.
 	overflowChannel = "*"
 )
+
+// groupTable opens and drops the streams' route groups, and keeps their routes valid under the registry.
+type groupTable struct {
+	*blockContext
+	state   *groupState
+	streams *streamTable
+}
+
+type groupState struct {
+	// GroupShares counts the routeGroup.PoolCost of each owner's groups.
+	GroupShares share.Quota `json:",omitzero"`
+}
 
 // groupKey is what the messages of a group have in common.
 type groupKey struct {
@@ -50,15 +67,37 @@ type routeGroup struct {
 	IsRouteStale bool `json:",omitempty"`
 
 	// CheckAt is when checkGroup next has work to do, or ir.Never.
-	CheckAt  ir.Time
-	Retry    retryState
-	Failover failoverState `json:"Detour"`
-	Expiry   expiryState
-	Requests []*attemptRequest `json:",omitempty"`
+	CheckAt   ir.Time
+	Retry     retryState
+	Failover  failoverState `json:"Detour"`
+	Expiry    expiryState
+	Requests  []*attemptRequest    `json:",omitempty"`
+	Queue     sendQueue            `json:",omitzero"`
+	Extension congestion.Extension `json:",omitzero"`
 }
 
 func newRouteGroup(key groupKey) *routeGroup {
 	return &routeGroup{groupKey: key, CheckAt: ir.Never, Expiry: newExpiryState()}
+}
+
+// newGroupKey returns the key of send, without an owner.
+func newGroupKey(send *ir.Send) groupKey {
+	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
+	return groupKey{Policy: send.Policy, Via: send.Via, TimeoutClass: bits.Len64(uint64(timeout))}
+}
+
+func (k *groupKey) isEqual(other *groupKey) bool {
+	a, b := &k.Policy, &other.Policy
+	return k.hasSameOwner(other) && k.TimeoutClass == other.TimeoutClass && k.Channel == other.Channel &&
+		slices.Equal(k.Via, other.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
+		slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers)
+}
+
+func (k *groupKey) newRouteRequest(current *registry.Registry, stream ir.Stream) routing.Request {
+	return routing.Request{
+		Source: stream.Source, Destination: stream.Destination, Via: k.Via,
+		Policies: []*ir.Policy{&current.GetApplication(stream.Application).Policy, &k.Policy},
+	}
 }
 
 // getOwnerKey returns the key of the owner's groups that have no send options.
@@ -79,19 +118,16 @@ func getPolicySize(policy *ir.Policy) int {
 
 // matchGroup returns the stream's group with key, with a current route. Without one, it returns nil and
 // the number of the owner's groups.
-func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, ownedCount int) {
+func (t *groupTable) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, ownedCount int) {
 	for _, group := range stream.Groups {
 		if group.Owner != key.Owner {
 			continue
 		}
 		ownedCount++
-		a, b := &group.Policy, &key.Policy
-		g.work.addWork(2 * len(b.Protocols))
-		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
-			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
-			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
+		t.work.addWork(2 * len(key.Policy.Protocols))
+		if group.isEqual(key) {
 			if group.IsRouteStale {
-				g.refreshRoute(stream, group)
+				t.refreshRoute(stream, group)
 			}
 			return group, 0
 		}
@@ -100,29 +136,29 @@ func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, o
 }
 
 // getPoolCost returns the PoolCost of a group with key whose owner has ownedCount others in the stream.
-func (g *Gateway) getPoolCost(key *groupKey, ownedCount int) uint64 {
+func (t *groupTable) getPoolCost(key *groupKey, ownedCount int) uint64 {
 	policyCost := uint64(getPolicySize(&key.Policy) / policyBytesPerGroup)
-	if g.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
+	if t.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
 		return 0
 	}
 	return 1 + policyCost
 }
 
-func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
+func (t *groupTable) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
 	group.PoolCost, stream.Groups = poolCost, append(stream.Groups, group)
-	g.state.Shares.Groups.Add(group.Owner, poolCost)
+	t.state.GroupShares.Add(group.Owner, poolCost)
 }
 
 // dropIdleGroups drops the stream's empty groups. It keeps free ones that remember a failed path, or
 // while the stream has few.
-func (g *Gateway) dropIdleGroups(stream *outStream) {
+func (t *groupTable) dropIdleGroups(stream *outStream) {
 	hasMany := len(stream.Groups) > freeGroups
 	stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool {
-		hasFailures := group.Failover.ForgetAt >= g.state.Time && !g.hasRulesV1()
+		hasFailures := group.Failover.ForgetAt >= t.head.Time && !t.hasRulesV1()
 		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() {
 			return false
 		}
-		g.state.Shares.Groups.Release(group.Owner, group.PoolCost)
+		t.state.GroupShares.Release(group.Owner, group.PoolCost)
 		return true
 	})
 }
@@ -131,53 +167,53 @@ func (g *Gateway) dropIdleGroups(stream *outStream) {
 // predecessor is in another group. A group probes with its oldest message, so one that waits for
 // another group would keep all others in shared from being retried. Such groups take at most half of
 // each limit, to leave room for those without which a send is refused. Further channels share one.
-func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
+func (t *groupTable) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
 	key := shared.groupKey
 	key.Channel = channel
-	group, ownedCount := g.matchGroup(stream, &key)
+	group, ownedCount := t.matchGroup(stream, &key)
 	if group != nil {
 		return group
 	}
-	poolCost := g.getPoolCost(&key, ownedCount)
+	poolCost := t.getPoolCost(&key, ownedCount)
 	hasRoom := ownedCount < maxGroups/2 &&
-		(poolCost == 0 || g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize/2))
+		(poolCost == 0 || t.state.GroupShares.Allows(key.Owner, poolCost, groupPoolSize/2))
 	switch {
-	case !hasRoom && g.hasRulesV1():
+	case !hasRoom && t.hasRulesV1():
 		return shared
 	case !hasRoom && channel != overflowChannel:
-		return g.openChannelGroup(stream, shared, overflowChannel)
+		return t.openChannelGroup(stream, shared, overflowChannel)
 	}
 	group = newRouteGroup(key)
 	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
 	group.Failover.Failures = slices.Clone(group.Failover.Failures)
-	g.addGroup(stream, group, poolCost)
+	t.addGroup(stream, group, poolCost)
 	return group
 }
 
 // openGroup returns the group with key, which has a path.
-func (g *Gateway) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.Error) {
-	group, ownedCount := g.matchGroup(stream, key)
+func (t *groupTable) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.Error) {
+	group, ownedCount := t.matchGroup(stream, key)
 	if group != nil {
 		return group, group.NoPath
 	}
-	poolCost := g.getPoolCost(key, ownedCount)
+	poolCost := t.getPoolCost(key, ownedCount)
 	switch {
 	case ownedCount >= maxGroups:
 		return nil, ir.Errorf(ir.CodeBacklogFull, "the stream has unsettled messages with %d different policies, "+
 			"paths and timeouts; reuse one or retry later", maxGroups)
-	case poolCost > 0 && !g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize):
+	case poolCost > 0 && !t.state.GroupShares.Allows(key.Owner, poolCost, groupPoolSize):
 		return nil, ir.Errorf(ir.CodeBacklogFull, "%q has used its share of the ledger's %d different policies, "+
 			"paths and timeouts; reuse one or retry later", key.Owner, groupPoolSize)
 	}
 	group = newRouteGroup(*key)
-	if g.refreshRoute(stream, group); group.NoPath == nil {
-		g.addGroup(stream, group, poolCost)
+	if t.refreshRoute(stream, group); group.NoPath == nil {
+		t.addGroup(stream, group, poolCost)
 	}
 	return group, group.NoPath
 }
 
 // openSettlementGroup returns the group to which the messages of origin move after their deadline.
-func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *routeGroup {
+func (t *groupTable) openSettlementGroup(stream *outStream, origin *routeGroup) *routeGroup {
 	for _, group := range stream.Groups {
 		if group.IsSettlement && group.hasSameOwner(&origin.groupKey) {
 			return group
@@ -185,48 +221,34 @@ func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *ro
 	}
 	group := newRouteGroup(origin.getOwnerKey())
 	path := ir.NewPath(ir.GetSettlementLink(stream.Stream.Source, stream.Stream.Destination))
-	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
+	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(t.registry, path)}
 	group.Preferred = group.Route
-	g.addGroup(stream, group, 0)
+	t.addGroup(stream, group, 0)
 	return group
 }
 
-func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
-	return routing.Request{
-		Source: stream.Stream.Source, Destination: stream.Stream.Destination, Via: group.Via,
-		Policies:   []*ir.Policy{&g.registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
-		CountSteps: func(stepCount int) { g.work.addWork(keyWork + stepWork*stepCount) },
-	}
+func (t *groupTable) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
+	request := group.newRouteRequest(t.registry, stream.Stream)
+	request.CountSteps = func(stepCount int) { t.work.addWork(keyWork + stepWork*stepCount) }
+	return request
 }
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
-func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
+func (t *groupTable) refreshRoute(stream *outStream, group *routeGroup) {
 	group.IsRouteStale = false
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
-	request, before := g.newRouteRequest(stream, group), group.Route
+	request, before := t.newRouteRequest(stream, group), group.Route
 	isFailedOver := group.Route != group.Preferred
-	group.Preferred, group.NoPath = routing.FindPreferred(g.registry, request)
-	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
+	group.Preferred, group.NoPath = routing.FindPreferred(t.registry, request)
+	if !isFailedOver || !routing.IsAllowed(t.registry, request, group.Route.Path) {
 		group.Route = group.Preferred
 	}
 	if group.Route != before && !group.Unsettled.IsEmpty() {
 		group.Retry.Probe = nil
 		group.Retry.Resend = nil
-		group.CheckAt = g.state.Time
-	}
-}
-
-// addToGroup starts the timers for a message that has just made an attempt on the group's path.
-func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
-	group.Unsettled.Add(message.sequence)
-	if group.CheckAt == ir.Never && group.NoPath == nil {
-		group.CheckAt = g.scheduleAt(g.state.Time.Add(g.getRoundTrip(stream, group.Route.Path)))
-	}
-	if !group.IsSettlement {
-		group.Expiry.At = min(group.Expiry.At, g.scheduleAt(deadline+1))
-		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.state.Time))
+		group.CheckAt = t.head.Time
 	}
 }
 
@@ -235,16 +257,17 @@ func (group *routeGroup) remove(sequence uint64) {
 	group.Unsettled.Remove(sequence)
 	if group.Unsettled.IsEmpty() {
 		group.CheckAt, group.Retry, group.Expiry = ir.Never, retryState{}, newExpiryState()
+		group.Queue = sendQueue{}
 	}
 }
 
 // refreshRoutes adapts the groups to a revision, and leaves those beyond the budget to their timers.
-func (g *Gateway) refreshRoutes() {
-	defer g.work.setClass(g.work.setClass(workTimers))
-	for _, stream := range g.state.OutStreams {
+func (t *groupTable) refreshRoutes() {
+	defer t.work.setClass(t.work.setClass(workTimers))
+	for _, stream := range t.streams.state.OutStreams {
 		for _, group := range stream.Groups {
-			if group.IsRouteStale = true; !g.work.isSpent() {
-				g.refreshRoute(stream, group)
+			if group.IsRouteStale = true; !t.work.isSpent() {
+				t.refreshRoute(stream, group)
 			}
 		}
 	}

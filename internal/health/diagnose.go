@@ -43,6 +43,7 @@ func Diagnose(observed Observation) []Finding {
 	for _, ledger := range records {
 		traffic = slices.Concat(
 			traffic,
+			d.diagnoseCongestion(&ledger),
 			d.diagnoseArchive(&ledger),
 			d.diagnoseApplications(&ledger),
 			d.diagnoseStreams(&ledger),

@@ -1,15 +1,14 @@
 package ledger
 
 import (
-	"math"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 )
 
 const (
-	// never is a deadline that is not reached. Adding a clock value to it does not overflow.
-	never = time.Duration(math.MaxInt64 / 2)
+	never = schedule.Never
 	// deadlineTolerance keeps small corrections of the quorum's clock from restarting timers.
 	deadlineTolerance = 100 * time.Microsecond
 )

@@ -24,6 +24,8 @@ const (
 type entry struct {
 	delivery *ir.Delivery
 	request  *agent.Request
+	// delay is for how long the batch had been deliverable when it was last due for submission.
+	delay ir.Duration
 	// isReady is set once the receiver would accept the delivery.
 	isReady, isDropped bool
 }
@@ -40,24 +42,24 @@ type queue struct {
 
 func (q *queue) getQueueEnd() uint64 { return q.base + uint64(len(q.entries)) }
 
-func (l *link) hasRoom() bool {
+func (l *sublink) hasRoom() bool {
 	return len(l.entries) == 0 ||
 		l.isActive && len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
 }
 
-func (l *link) addQueuedBytes(size int) {
+func (l *sublink) addQueuedBytes(size int) {
 	l.queuedBytes += size
 	l.sender.relayer.queuedBytes += size
 }
 
-func (l *link) enqueue(delivery *ir.Delivery) {
+func (l *sublink) enqueue(delivery *ir.Delivery) {
 	added := &entry{delivery: delivery}
 	l.entries = append(l.entries, added)
 	l.addQueuedBytes(len(delivery.Body))
 	l.requestEvidence(added)
 }
 
-func (l *link) dropEntries(count int) {
+func (l *sublink) dropEntries(count int) {
 	for index, dropped := range l.entries[:count] {
 		l.addQueuedBytes(-len(dropped.delivery.Body))
 		dropped.isDropped = true
@@ -68,12 +70,12 @@ func (l *link) dropEntries(count int) {
 	l.sentCount = max(l.sentCount-count, 0)
 }
 
-func (l *link) clearQueue() {
+func (l *sublink) clearQueue() {
 	l.dropEntries(len(l.entries))
 	l.takeBackSubmissions()
 }
 
-func (l *link) requestEvidence(waiting *entry) {
+func (l *sublink) requestEvidence(waiting *entry) {
 	if waiting.isDropped {
 		return
 	}
@@ -93,7 +95,7 @@ func (l *link) requestEvidence(waiting *entry) {
 			l.lastFailure.recordError(err, false, now)
 			if now >= l.nextWarningAt {
 				l.nextWarningAt = now + warningInterval
-				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.host.Registry().FormatLink(l.id), "error", err)
+				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.getName(), "error", err)
 			}
 			// Another relayer may have delivered the batch, after which the sender no longer certifies it.
 			l.isPollDue = true
@@ -105,7 +107,7 @@ func (l *link) requestEvidence(waiting *entry) {
 
 // readOutbox reads the batches that no publication has brought. A standby reads only the batch
 // behind which the link has stalled.
-func (l *link) readOutbox() {
+func (l *sublink) readOutbox() {
 	first := l.getQueueEnd()
 	if l.isReading || l.isReadDelayed || first >= l.next || len(l.entries)-l.sentCount > readThreshold || !l.hasRoom() || !l.isActive && !l.isStalled {
 		return

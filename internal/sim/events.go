@@ -31,7 +31,11 @@ func (s *simulation) recordEvent(machine *monitoredMachine, block *blockRecord, 
 		status, _ := machine.GetSourceStatus(e.ID)
 		s.truth.recordSave(block, e, status.Digest)
 	case event.Attempted:
-		s.count("retried/" + e.Attempt.Kind.String())
+		if e.Attempt.Number == 1 {
+			s.count("run/queued_messages")
+		} else {
+			s.count("retried/" + e.Attempt.Kind.String())
+		}
 	case event.Forwarded:
 		s.count("run/forwards")
 	case event.Decided:

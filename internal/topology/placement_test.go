@@ -152,3 +152,65 @@ func TestAgentLoadIsBoundedInALargeNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestPlacementBalancesTheExpectedLoad(t *testing.T) {
+	flows, err := topology.ParseFlows(strings.NewReader(topology.FallowmereFlows))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hostCount := range []int{16, 32, 64, 1000} {
+		options := newOptions(1)
+		options.Hosts, options.Flows = newHosts(hostCount, 1), flows
+		current := buildPreset(t, topology.PresetFallowmere, options).Registry
+		loads, err := topology.EstimateLoads(current, flows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hostLoads, meanLoad := map[string]float64{}, 0.0
+		for name, load := range loads {
+			hostLoads[current.GetProcess(name).Host] += load
+			meanLoad += load / float64(hostCount)
+		}
+		lowerBound := max(meanLoad, slices.Max(slices.Collect(maps.Values(loads))))
+		if highest := slices.Max(slices.Collect(maps.Values(hostLoads))); highest > 1.1*lowerBound {
+			t.Errorf("the busiest of %d hosts has the load %.0f, expected within 10%% of %.0f", hostCount, highest, lowerBound)
+		}
+	}
+}
+
+func TestFlowsDecideWhoGetsTheLargeHost(t *testing.T) {
+	options := newOptions(1)
+	options.Hosts = newHosts(1000, 1)
+	options.Hosts[500].Cores = 3
+	options.Flows = []topology.Flow{{Source: "beta", Destination: "rollup", Weight: 1}}
+	if host := buildPreset(t, topology.PresetDemo, options).Registry.GetProcess("gamma-r1").Host; host != "node500" {
+		t.Errorf("the first replica of the only transit ledger is on %s, expected node500", host)
+	}
+	options.Flows = []topology.Flow{{Source: "alpha", Destination: "omega", Weight: 1, Line: 7}}
+	description, _ := topology.GetPreset(topology.PresetDemo)
+	if _, err := topology.Build(description, options); err == nil || !strings.Contains(err.Error(), "line 7") {
+		t.Errorf("error is %v, expected one about the unknown ledger in line 7", err)
+	}
+}
+
+func TestLossOfBothHubLeadersHostsStopsNoGroup(t *testing.T) {
+	for _, hostCount := range []int{16, 32, 64} {
+		options := newOptions(1)
+		options.Hosts = newHosts(hostCount, 1)
+		options.Flows, _ = topology.ParseFlows(strings.NewReader(topology.FallowmereFlows))
+		current := buildPreset(t, topology.PresetFallowmere, options).Registry
+		for _, first := range current.GetValidators(1).Members {
+			for _, second := range current.GetValidators(2).Members {
+				isRunning := func(name string) bool {
+					host := current.GetProcess(name).Host
+					return host != current.GetProcess(first).Host && host != current.GetProcess(second).Host
+				}
+				for _, group := range topology.ListQuorumGroups(current.Records()) {
+					if lost := slices.DeleteFunc(slices.Clone(group.Members), isRunning); len(lost) > group.Tolerance {
+						t.Errorf("of %d hosts, those of %s and %s also have %v", hostCount, first, second, lost)
+					}
+				}
+			}
+		}
+	}
+}

@@ -22,6 +22,8 @@ export interface RawLink {
   to: string;
 }
 export interface RawAttempt {
+  /** Absent while the message is queued at its source. */
+  number?: string;
   path: RawLink[];
   height: string;
   time: string;
@@ -37,6 +39,7 @@ interface RawSourceStatus {
   settleBy?: string;
   overdueAt?: string;
   noPath?: string;
+  congestion?: string;
 }
 
 /** The responses by method. */
@@ -93,6 +96,7 @@ export type Blocker =
   | "channel_predecessor"
   | "retry"
   | "no_path"
+  | "congestion"
   | "deadline"
   | "application"
   | "operator";

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cpumeter
+
+func readLimits() map[string]limit { return nil }

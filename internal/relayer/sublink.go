@@ -1,0 +1,212 @@
+package relayer
+
+import (
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// maxWindow bounds the batches that are submitted and not confirmed as admitted.
+	maxWindow = 128
+	// lossWindow bounds the window after a loss or a takeover, when the receiver may drop every batch.
+	lossWindow = 16
+	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
+	pollThreshold = 48
+	// finalityPollTickCount is the number of ticks between polls while every batch is admitted, but not final.
+	finalityPollTickCount = 4
+
+	// After a refusal a link waits between these bounds: briefly at first, because most refusals are
+	// transient, and longer if they repeat, so that a lasting one costs the receiver little.
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// sublink is the relayer's state for one sequence of batches.
+type sublink struct {
+	*link
+	id ir.SublinkID
+
+	// The outbox is [first, next).
+	first, next uint64
+	// final is the receiver's last reported Final.
+	final uint64
+
+	queue
+	// isSynced is set while base is believed to be the receiver's next sequence.
+	isSynced bool
+	// sentCount entries at the front of the queue are submitted; window bounds it.
+	sentCount, window int
+	// round increases when the submitted entries are taken back, which voids their refusals.
+	round uint64
+	// highestSent is the highest sequence that was ever submitted.
+	highestSent             uint64
+	backoff                 time.Duration
+	isBackingOff, isPollDue bool
+	// hasLostSubmissions is set once submissions vanished without a refusal, until the receiver advances.
+	hasLostSubmissions bool
+
+	pace        paceState
+	lastFailure failure
+	failover
+	release
+}
+
+func (l *sublink) setOutbox(first, next uint64) {
+	if first != l.first {
+		l.releasableSince = 0
+	}
+	l.first, l.next = first, max(l.next, next)
+	l.advance()
+}
+
+func (l *sublink) addPublished(batch linkquery.Batch) {
+	l.next = max(l.next, batch.Sequence+1)
+	if l.isActive && batch.Delivery != nil && batch.Sequence == l.getQueueEnd() && l.hasRoom() {
+		l.enqueue(batch.Delivery)
+	}
+	l.advance()
+}
+
+func (l *sublink) requestPoll() {
+	l.isPollDue = true
+	l.receiver.pollLinks()
+}
+
+// needsPolling reports whether the receiver's progress matters at this tick.
+func (l *sublink) needsPolling() bool {
+	switch {
+	case l.isBackingOff || l.final+1 >= l.next:
+		return false
+	case l.isSynced && l.base >= l.next:
+		return l.receiver.tickCount%finalityPollTickCount == 0
+	case !l.isSynced || len(l.entries) == 0:
+		return true
+	case l.isActive:
+		return l.final+1 < l.base+uint64(l.sentCount)
+	default:
+		return l.entries[0].isReady
+	}
+}
+
+// advance submits the batches that are ready, in order, and refills the queue.
+func (l *sublink) advance() {
+	if l.isBackingOff || !l.isServed() {
+		return
+	}
+	if !l.isSynced {
+		if l.isActive && l.final+1 < l.next {
+			l.requestPoll()
+		}
+		return
+	}
+	sentCount, wasPollDue := l.sentCount, l.isPollDue
+	for l.isActive && l.sentCount < min(len(l.entries), l.window) && l.entries[l.sentCount].isReady &&
+		l.acquirePacing(l.entries[l.sentCount]) {
+		l.submit(l.entries[l.sentCount].delivery)
+		l.sentCount++
+	}
+	if l.isPollDue && !wasPollDue ||
+		l.sentCount > sentCount && (l.sentCount >= min(l.window, pollThreshold) || !l.hasRoom()) {
+		l.requestPoll()
+	} else if l.sentCount > sentCount {
+		l.receiver.pollEarly()
+	}
+	l.readOutbox()
+}
+
+func (l *sublink) submit(delivery *ir.Delivery) {
+	round := l.round
+	isRepeat := delivery.Sequence <= l.highestSent
+	l.highestSent = max(l.highestSent, delivery.Sequence)
+	l.receiver.ledger.Submit(delivery, func(err *ir.Error) {
+		switch {
+		case round != l.round:
+		case err.Code != ir.CodeDuplicateBatch:
+			l.handleRefusal(err)
+		case !isRepeat:
+			l.handleContention()
+		}
+	})
+}
+
+// takeBackSubmissions makes every entry of the queue due for submission again.
+func (l *sublink) takeBackSubmissions() {
+	l.round++
+	l.sentCount = 0
+}
+
+func (l *sublink) handleRefusal(err *ir.Error) {
+	l.lastFailure.recordError(err, true, l.host.Env.Elapsed())
+	if err.Code == ir.CodeRateLimited && len(l.entries) > 0 && l.entries[0].delay.Std() >= minCongestionDelay {
+		l.reportDelay(true)
+	}
+	l.takeBackSubmissions()
+	l.isSynced, l.isBackingOff, l.window = false, true, 1
+	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
+	if backoff == maxBackoff && l.backoff < maxBackoff {
+		l.host.Env.Logger().Warn("the receiver keeps refusing batches", "link", l.getName(), "error", err)
+	}
+	l.backoff = backoff
+	l.host.Env.After(backoff, func() {
+		l.isBackingOff = false
+		if needsNewEvidence(err.Code) {
+			l.host.DiscardEvidence(err.Code)
+			l.clearQueue()
+		}
+		l.requestPoll()
+	})
+}
+
+// handleLoss submits lost batches again: at once the first time, which follows every leader change,
+// and then with backoff.
+func (l *sublink) handleLoss() {
+	if l.hasLostSubmissions {
+		l.handleRefusal(ir.Errorf(ir.CodeUnavailable, "the leader neither admits nor refuses batch %d", l.base))
+	} else {
+		l.takeBackSubmissions()
+		l.window = min(l.window, lossWindow)
+	}
+	l.hasLostSubmissions = true
+}
+
+// needsNewEvidence reports whether the same delivery would be refused again however long it waits.
+func needsNewEvidence(code ir.Code) bool {
+	switch code {
+	case ir.CodeSequenceGap, ir.CodePaused, ir.CodeRateLimited, ir.CodeOverloaded, ir.CodeBacklogFull, ir.CodeWindowOpen,
+		ir.CodeLinkFrozen, ir.CodeUnknownLink, ir.CodeNotLeader, ir.CodeUnavailable:
+		return false
+	}
+	return true
+}
+
+// handleProgress aligns the queue with the receiver's answer to polled.
+func (l *sublink) handleProgress(progress linkquery.Inbound, polled poll) {
+	head := progress.Admitted + 1
+	hasAdvanced := head > l.base
+	switch {
+	case head < l.base:
+		// Admitted batches were lost with a leader, or a block refused them.
+		l.clearQueue()
+	case hasAdvanced:
+		count := int(min(head-l.base, uint64(len(l.entries))))
+		if count > 0 && l.entries[count-1].delay >= ir.MinBacklogDelay && head+minReportedBacklog < l.next {
+			l.reportDelay(false)
+		}
+		l.dropEntries(count)
+		l.backoff = 0
+		l.window = min(2*l.window, maxWindow)
+		l.hasLostSubmissions, l.lastFailure = false, failure{}
+	}
+	l.base, l.final, l.isSynced = head, progress.Final, true
+	l.setAllowance(progress.Allowance)
+	if polled.round == l.round && head < polled.sentEnd {
+		l.handleLoss()
+	}
+	l.finishRelease()
+	if !l.isActive {
+		l.watchProgress(hasAdvanced)
+	}
+	l.advance()
+}
