@@ -9,7 +9,7 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -17,7 +17,6 @@ linters:
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
-            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -35,7 +34,6 @@ linters:
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
-            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -48,24 +46,19 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 2 imports only rows 1 and 2 }
         row3:
-          files: ["!$test", "**/apps/**", "**/internal/{admission,congestion,gateway,inspect,linkquery,links,pacing,routing}/*.go"]
+          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/apps/
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
-            - github.com/fallowmere/hopgate/internal/congestion
             - github.com/fallowmere/hopgate/internal/gateway$
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/linkquery
-            - github.com/fallowmere/hopgate/internal/pacing
-            - github.com/fallowmere/hopgate/internal/links
-            - github.com/fallowmere/hopgate/internal/admission
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
-            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -91,7 +84,6 @@ linters:
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/share
-            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -118,21 +110,18 @@ linters:
             - github.com/fallowmere/hopgate/internal/atomicfile
             - github.com/fallowmere/hopgate/internal/explorer
             - github.com/fallowmere/hopgate/internal/health
-            - github.com/fallowmere/hopgate/internal/congestion
             - github.com/fallowmere/hopgate/internal/gateway$
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
             - github.com/fallowmere/hopgate/internal/linkquery
-            - github.com/fallowmere/hopgate/internal/pacing
             - github.com/fallowmere/hopgate/internal/metrics
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/relayer
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
-            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -163,13 +152,12 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/internal/forge/forgetest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/sim, desc: only tests import row 8 }
-            - { pkg: github.com/fallowmere/hopgate/internal/storage/storagetest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/testnet, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/internal/virtualnet, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{admission,congestion,gateway,inspect,linkquery,links,pacing,routing}/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }
@@ -197,7 +185,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(admission|agent|agents|congestion|gateway|inspect|jsontree|ledger|linkquery|links|pacing|relayer|routing|share|stage|statemachine|wire))/
+        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:

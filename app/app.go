@@ -36,13 +36,6 @@ type ClientSendable interface{ AllowClientSends() }
 // application must not store its indices.
 type CursorProvider interface{ ProvideCursors() }
 
-// QueueLimiter is an application whose queue is shared among the senders of its messages. Beyond three
-// quarters of the limit, a message whose handler appends more than its sender's share is deferred.
-type QueueLimiter interface {
-	// GetQueueLimit returns the constant limit of the queue in bytes.
-	GetQueueLimit() uint64
-}
-
 // View is what a query sees.
 type View interface {
 	// Ledger returns the name of the ledger that runs the handler.
@@ -82,7 +75,7 @@ type Context interface {
 	Set(key string, value []byte)
 	// Delete removes key.
 	Delete(key string)
-	// Append adds a copy of a non-empty record to the queue and returns its index.
+	// Append adds a non-empty record to the queue and returns its index.
 	Append(record []byte) uint64
 	// Release drops the queue's records with an index below before.
 	Release(before uint64)

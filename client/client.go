@@ -73,7 +73,7 @@ type Client struct {
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint      // by process name
 	preferred map[ir.LedgerID]*ranking  // which replica to try first
-	producers map[producerKey]*Producer // shared by the synchronous writes
+	producers map[ir.LedgerID]*Producer // shared by the synchronous writes
 	polls     map[ir.LedgerID]revisionPoll
 }
 
@@ -97,7 +97,7 @@ func New(config Config) *Client {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 20*time.Second)
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
-		preferred: map[ir.LedgerID]*ranking{}, producers: map[producerKey]*Producer{},
+		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.registry.Store(config.Registry)

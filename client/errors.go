@@ -52,10 +52,7 @@ func (e *replicaError) isOverloadRefusal() bool {
 
 func decodeError(detail *hopgatev1.Error) *replicaError {
 	return &replicaError{
-		cause: &ir.Error{
-			Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail,
-			RetryAfter: ir.Duration(detail.RetryAfterMs),
-		},
+		cause:    &ir.Error{Code: ir.Code(detail.Code), Hop: int(detail.Hop), Detail: detail.Detail},
 		leader:   detail.Leader,
 		answered: true,
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -26,8 +25,6 @@ type failover struct {
 	// timeoutCount is counted since the last timeoutMemory without a timeout.
 	timeoutCount int
 	timedOutAt   time.Time
-	// heartbeatLag is the decaying maximum of the time by which a message was late.
-	heartbeatLag time.Duration
 }
 
 // connection is one stream to one replica. Its context ends when the replica is silent for too long.
@@ -37,10 +34,6 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *time.Timer
-	// prober runs probeReplicas.
-	prober       *time.Timer
-	messageCount atomic.Uint64
-	handledAt    time.Time
 }
 
 // getTimeout doubles with every second timeout, so that a slow network still makes progress.
@@ -49,46 +42,32 @@ func (f *failover) getTimeout() time.Duration {
 }
 
 // connect returns a connection whose watchdog is running.
-func (f *failover) connect(ctx context.Context, replicas replicaSet, index int) *connection {
+func (f *failover) connect(ctx context.Context, replica *endpoint) *connection {
 	ctx, cancel := context.WithCancelCause(ctx)
-	opened := &connection{
-		failover:  f,
-		replica:   replicas.endpoints[index],
-		ctx:       ctx,
-		cancel:    cancel,
-		handledAt: time.Now(),
-		watchdog:  time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
+	return &connection{
+		failover: f,
+		replica:  replica,
+		ctx:      ctx,
+		cancel:   cancel,
+		watchdog: time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
 	}
-	opened.prober = time.AfterFunc(f.getProbeDelay(), func() { opened.probeReplicas(replicas, index) })
-	return opened
 }
 
 // handle runs process for a received message. The watchdog does not count that time.
 func (c *connection) handle(process func() error) error {
 	c.watchdog.Stop()
-	c.prober.Stop()
-	c.messageCount.Add(1)
 	c.failover.failureCount = 0
 	if c.failover.timeoutCount > 0 && time.Since(c.failover.timedOutAt) > timeoutMemory {
 		c.failover.timeoutCount = 0
 	}
 	defer c.watchdog.Reset(c.failover.getTimeout())
-	c.failover.recordSilence(time.Since(c.handledAt))
-	defer func() {
-		c.handledAt = time.Now()
-		c.prober.Reset(c.failover.getProbeDelay())
-	}()
 	return process()
 }
 
 // close ends the connection and classifies err, the reason for it.
 func (c *connection) close(err error) *replicaError {
 	c.watchdog.Stop()
-	c.prober.Stop()
 	defer c.cancel(nil)
-	if failure, ok := errors.AsType[*replicaError](context.Cause(c.ctx)); ok {
-		return failure
-	}
 	if errors.Is(context.Cause(c.ctx), errSilent) {
 		return &replicaError{
 			cause:  ir.Errorf(ir.CodeUnavailable, "replica %s was silent for %v", c.replica.name, c.failover.getTimeout()),
@@ -100,10 +79,6 @@ func (c *connection) close(err error) *replicaError {
 
 // selectNext waits for a short backoff after the replica at index failed, and returns the index to try next.
 func (f *failover) selectNext(ctx context.Context, replicas replicaSet, index int, failure *replicaError) int {
-	if failure.cause.RetryAfter > 0 { // only a leader gives one
-		timeutil.Sleep(ctx, failure.cause.RetryAfter.Std())
-		return index
-	}
 	if failure.silent {
 		f.timeoutCount, f.timedOutAt = f.timeoutCount+1, time.Now()
 		replicas.endpoints[index].markSuspect(f.client.config.FailoverTimeout)

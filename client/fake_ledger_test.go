@@ -24,15 +24,12 @@ import (
 
 // fault is what the fake ledger does with one transmission. The zero value applies and answers it.
 type fault struct {
-	refusal      ir.Code
-	retryAfterMs uint32
+	refusal ir.Code
 	// disconnect and silence end the stream, or all its output, without an answer. The transaction
 	// is applied first unless drop is set.
 	disconnect, silence, drop bool
 	// endsStream makes refusal the error of the stream, as for a transaction that has no memory.
 	endsStream bool
-	// staysPending applies the transaction and sends only heartbeats, as during a finality delay.
-	staysPending bool
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -64,15 +61,12 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 		chosen.refusal = ir.CodeSequenceGap
 	}
 	if chosen.refusal != "" || chosen.drop {
-		refusal := &hopgatev1.Error{Code: string(chosen.refusal), RetryAfterMs: chosen.retryAfterMs}
-		return &hopgatev1.SubmitStreamResponse{Error: refusal}, chosen
+		return &hopgatev1.SubmitStreamResponse{Error: &hopgatev1.Error{Code: string(chosen.refusal)}}, chosen
 	}
 	if transaction.Sequence > uint64(len(stored)) {
 		var response ir.Response
 		for _, operation := range transaction.Operations {
-			if send, isSend := operation.(*ir.Send); isSend {
-				l.payloads = append(l.payloads, string(send.Payload))
-			}
+			l.payloads = append(l.payloads, string(operation.(*ir.Send).Payload))
 			response.Results = append(response.Results, ir.OperationResult{Sent: []ir.MessageID{{Sequence: uint64(len(l.payloads))}}})
 		}
 		stored = append(stored, response.Encode())
@@ -115,9 +109,6 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 			}
 			if response.Tag = request.Tag; chosen.silence || chosen.disconnect {
 				return nil
-			}
-			if chosen.staysPending {
-				response = &hopgatev1.SubmitStreamResponse{}
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	if status.State != StatePending || source.NeedsResolution {
 		return status
 	}
-	if getLatestAttempt(source).GetNumber() > 0 {
+	if len(source.Attempts) > 0 {
 		c.walkAttempts(ctx, status, source, arrivals)
 	}
 	status.explainOverdue(source, time.Now())
@@ -53,11 +53,6 @@ func getLatestAttempt(source *hopgatev1.SourceStatus) *hopgatev1.Attempt {
 	return source.Attempts[len(source.Attempts)-1]
 }
 
-// isQueued reports whether the message waits at its source for its first attempt.
-func isQueued(source *hopgatev1.SourceStatus) bool {
-	return len(source.Attempts) == 1 && source.Attempts[0].Number == 0
-}
-
 // isPathFault reports whether b holds up every attempt that reaches the same hop.
 func (b Blocker) isPathFault() bool {
 	return b == BlockedByRelay || b == BlockedByLink || b == BlockedByUnreachable
@@ -87,10 +82,6 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 	case source.Deferred && !s.BlockedBy.isPathFault():
 		s.BlockedBy, s.Reason = BlockedByApplication, ""
 		cause = "the destination's application has deferred it, and the source retries; `hopgate health` shows why"
-	case isQueued(source):
-		s.BlockedBy, s.Reason, cause = BlockedByCongestion, source.Congestion, "queued at its source"
-	case source.Congestion != "" && s.BlockedBy == BlockedByRelay:
-		s.BlockedBy, cause = BlockedByCongestion, source.Congestion
 	case hasPassed(convertTime(source.OverdueAt)) || hasPassed(convertTime(source.SettleBy)):
 		// A cause on the path is more useful than the retry that follows from it.
 		if !s.BlockedBy.isPathFault() && s.BlockedBy != BlockedByChallengeWindow {

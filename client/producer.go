@@ -12,37 +12,28 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// maxStallTimeout is below ir.DefaultValidity, so a transaction that may be saved is never signed twice.
+// maxStallTimeout is below ir.DefaultValidity, so a transaction is never signed twice.
 const maxStallTimeout = 30 * time.Minute
 
 // ProducerOptions configure a Producer. The zero value is valid.
 type ProducerOptions struct {
-	// BatchInterval is the shortest time between transactions that are not full. By default a busy producer sends
-	// one just before each of the ledger's blocks, and any other at most one per 20 ms.
+	// BatchInterval is the shortest time between transactions that are not full. The default is 20 ms.
 	BatchInterval time.Duration
 	// BufferBytes bounds the messages that are not in a transaction yet. The default is 16 MiB.
 	BufferBytes int
 	// RefuseWhenFull makes Send fail with ir.CodeOverloaded, instead of blocking, while the buffer is full.
 	RefuseWhenFull bool
 	// RefuseWhenOverloaded makes Send fail at once with the ledger's ir.CodeOverloaded or
-	// ir.CodeRateLimited while the ledger refuses this producer's transactions. The error's RetryAfter says
-	// for how long. It bounds the backlog of an open-loop sender. It is off because buffering hides a short
-	// overload (journal/overload.md): the producer then waits for that time, and keeps its messages in order.
+	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
+	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
 	RefuseWhenOverloaded bool
-	// RefusalTimeout, if positive, fails accepted messages, unsaved, that the ledger would refuse for load for
-	// longer than this. It bounds their latency (journal/congestion.md). It is off because later messages go on,
-	// also on ordered channels.
-	RefusalTimeout time.Duration
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
 	// answers no transaction. It then fails all that it holds, and goes on with later messages.
-	// The default is 2 minutes, and the maximum 30 minutes. It does not run while the ledger reports a long
-	// queue of this client's saved messages.
+	// The default is 2 minutes, and the maximum 30 minutes.
 	StallTimeout time.Duration
 
 	// keyCreatedAt is as in ir.ClientTransaction.
 	keyCreatedAt ir.Time
-	// isRequestTimeout makes StallTimeout run behind such a queue too.
-	isRequestTimeout bool
 }
 
 // operation is an accepted write. done is called exactly once, unless it is withdrawn.
@@ -98,6 +89,7 @@ func newProducerID() (id ir.ProducerID) {
 }
 
 func (c *Client) startProducer(ledger ir.LedgerID, id ir.ProducerID, options ProducerOptions) *Producer {
+	options.BatchInterval = cmp.Or(options.BatchInterval, 20*time.Millisecond)
 	options.BufferBytes = cmp.Or(options.BufferBytes, 16<<20)
 	options.StallTimeout = min(cmp.Or(options.StallTimeout, 2*time.Minute), maxStallTimeout) + c.Registry().GetLedger(ledger).FinalityDelay.Std()
 	p := &Producer{
@@ -149,10 +141,8 @@ func getSentID(result ir.OperationResult, err error) (ir.MessageID, error) {
 func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.options.RefuseWhenOverloaded && !p.closed {
-		if refusal := p.window.getOverload(); refusal != nil {
-			return refusal
-		}
+	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
+		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
 	}
 	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
 		if p.options.RefuseWhenFull {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -11,10 +12,6 @@ import (
 
 // sessionIdleTimeout is how long a producer without operations keeps its stream.
 const sessionIdleTimeout = 10 * time.Second
-
-// answerSlack, plus the finality delay, is how long a stalled producer waits for the answer to its last repeat of a
-// refused transaction, whose fate would otherwise be unknown.
-const answerSlack = time.Second
 
 // errSessionDone ends a session for a reason that is not the replica's fault.
 var errSessionDone = errors.New("session is done")
@@ -29,7 +26,7 @@ func (p *Producer) run() {
 		if index < 0 {
 			index = replicas.selectFrom(int(replicas.leader.Load()))
 		}
-		failure := p.runSession(policy.connect(p.lifetime, replicas, index), func() {
+		failure := p.runSession(policy.connect(p.lifetime, replicas.endpoints[index]), func() {
 			replicas.leader.Store(int32(index))
 			replicas.reader.Store(int32(index))
 		})
@@ -71,26 +68,13 @@ func (p *Producer) waitForOperations() bool {
 func (p *Producer) isStalled() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.getStallExcess() > 0
-}
-
-// getStallExcess returns by how much StallTimeout is exceeded. It is not positive unless the producer is stalled.
-func (p *Producer) getStallExcess() time.Duration {
-	if p.acceptedCount == p.finishedCount {
-		return 0
-	}
-	stalledSince := p.progressAt
-	if !p.options.isRequestTimeout && p.window.queuedUntil.After(stalledSince) {
-		stalledSince = p.window.queuedUntil
-	}
-	return time.Since(stalledSince) - p.options.StallTimeout
+	return p.acceptedCount > p.finishedCount && time.Since(p.progressAt) > p.options.StallTimeout
 }
 
 // runSession transmits from the oldest unanswered transaction on, once the replica has confirmed
 // that it leads. It returns nil if the session ended with errSessionDone.
 func (p *Producer) runSession(current *connection, onLeader func()) *replicaError {
 	s := &session{stream: current.replica.service.SubmitStream(current.ctx), unanswered: map[uint64]*transaction{}}
-	s.batches.fixedInterval = p.options.BatchInterval
 	var transmitter sync.WaitGroup
 	_ = s.stream.Send(nil) // This sends the headers. Receive reports the cause of a failure.
 	response, err := s.stream.Receive()
@@ -142,10 +126,7 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
 		p.client.observeRevision(p.ledger, response.Revision)
-		p.mutex.Lock()
-		s.batches.recordInterval(time.Duration(response.TickIntervalUs) * time.Microsecond)
-		p.mutex.Unlock()
-		return p.checkProgress(s)
+		return p.checkProgress()
 	}
 	results, failure := decodeResponse(response)
 	if failure != nil && failure.mayBecomeFinal() {
@@ -163,21 +144,14 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
 	} else {
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
-		if transmitted.tag == response.Tag {
-			s.batches.recordTick(transmitted.transmittedAt, time.Duration(response.TickWaitUs)*time.Microsecond,
-				time.Duration(response.TickIntervalUs)*time.Microsecond)
-		}
 	}
 	answered := p.window.popAnswered()
-	shed := p.shedRefused()
 	isRefused := p.window.isOldestRefused()
 	p.mutex.Unlock()
 	p.wakeTransmitter()
 	for _, final := range answered {
 		p.finish(final.operations, final.results, nil)
-		p.finishShed(final.shed)
 	}
-	p.finishShed(shed)
 	if isRefused {
 		return errSessionDone
 	}
@@ -188,17 +162,13 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 }
 
 // checkProgress ends a session that is idle or stalled.
-func (p *Producer) checkProgress(s *session) error {
-	answerTimeout := p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std() + answerSlack
+func (p *Producer) checkProgress() error {
+	isStalled := p.isStalled()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch excess, overload := p.getStallExcess(), p.window.overload; {
-	case excess > 0 && overload == nil:
-		cause := ir.Errorf(ir.CodeUnavailable, "its leader finished no transaction for %v", p.options.StallTimeout)
-		return &replicaError{cause: cause}
-	case excess > 0 && len(s.unanswered) == 0, excess > answerTimeout:
-		// This is no answer of the replica, which may have admitted the unanswered transmissions.
-		return &replicaError{cause: overload.cause}
+	if isStalled {
+		return cmp.Or(p.window.overload, &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "its leader finished no transaction for %v",
+			p.options.StallTimeout)})
 	}
 	if p.acceptedCount == p.finishedCount && time.Since(p.progressAt) > sessionIdleTimeout {
 		return errSessionDone
@@ -225,12 +195,6 @@ func (p *Producer) finish(operations []*operation, results []ir.OperationResult,
 	p.signalChange()
 }
 
-func (p *Producer) finishShed(shed shedOperations) {
-	if len(shed.operations) > 0 {
-		p.finish(shed.operations, nil, shed.err)
-	}
-}
-
 // finishRefused fails the oldest transaction if the ledger refused it for good. Its sequence then
 // stays unused, so no later transaction can be applied: their operations go back to the queue.
 func (p *Producer) finishRefused() {
@@ -247,15 +211,12 @@ func (p *Producer) finishRefused() {
 	}
 	var requeued []*operation
 	for _, later := range p.window.reset()[1:] {
-		requeued = append(append(requeued, later.operations...), later.shed.operations...)
-	}
-	for _, later := range requeued {
+		requeued = append(requeued, later.operations...)
 		p.queueBytes += later.size
 	}
 	p.queue = append(requeued, p.queue...)
 	p.mutex.Unlock()
 	p.finish(oldest.operations, nil, oldest.refusal)
-	p.finishShed(oldest.shed)
 }
 
 // abandonAll fails every unanswered operation with cause, between sessions.
@@ -270,7 +231,6 @@ func (p *Producer) abandonAll(cause error) {
 		} else {
 			p.finish(abandoned.operations, nil, cause)
 		}
-		p.finishShed(abandoned.shed)
 	}
 	p.finish(queue, nil, cause)
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -28,8 +27,6 @@ const (
 	BlockedByChallengeWindow Blocker = "challenge_window"
 	// BlockedByRelay means that the message waits for a relayer, attestors or watchers.
 	BlockedByRelay Blocker = "relay"
-	// BlockedByCongestion means that the message is queued at its source, or that a part of its path is late.
-	BlockedByCongestion Blocker = "congestion"
 	// BlockedByLink means that the next link is paused, frozen or removed.
 	BlockedByLink        Blocker = "link"
 	BlockedByUnreachable Blocker = "ledger_unreachable"
@@ -187,9 +184,6 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 		for _, link := range attempt.Path {
 			status.Hops = append(status.Hops, Hop{Link: convertLink(link)})
 		}
-	}
-	if isQueued(source) {
-		status.At, _, _ = strings.Cut(source.Id, "/")
 	}
 	if source.NeedsResolution {
 		status.OutcomeUnknown, status.Late = true, true

@@ -18,7 +18,7 @@ type session struct {
 	// unanswered maps tags to the transactions that were transmitted with them.
 	unanswered map[uint64]*transaction
 	lastTag    uint64
-	batches    batchTimer
+	batchedAt  time.Time
 }
 
 func (p *Producer) hasFullBatch() bool {
@@ -27,7 +27,7 @@ func (p *Producer) hasFullBatch() bool {
 
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
-	batch := &transaction{createdAt: now, ClientTransaction: ir.ClientTransaction{
+	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
 		KeyCreatedAt: p.options.keyCreatedAt,
 		Operations:   make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
@@ -59,40 +59,25 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay
 	}
-	if w.overload != nil && p.getStallExcess() > 0 { // checkProgress waits for the last answers
-		return nil, 0, 0
-	}
 	if w.next == len(w.transactions) {
 		if len(p.queue) == 0 || w.isFull() {
 			return nil, 0, 0
 		}
-		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() {
+		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay
 		}
-		s.batches.recordBatch(now)
+		s.batchedAt = now
 		w.push(p.takeBatch(now))
 	}
 	selected := w.transactions[w.next]
-	// The transmissions behind a refused one are refused too, and a repeat would only queue up behind them.
-	last := s.unanswered[s.lastTag]
-	if selected.refusal != nil || w.overload != nil && last != nil && last.tag == 0 {
+	if selected.refusal != nil {
 		return nil, 0, 0
 	}
-	selected.renewValidity(now)
 	w.next++
 	s.lastTag++
 	selected.unrefusedCount++
-	selected.transmittedAt = now
 	selected.tag, s.unanswered[s.lastTag] = s.lastTag, selected
 	return selected, s.lastTag, 0
-}
-
-// renewValidity keeps a transaction that every transmission left unsaved from expiring behind a long queue.
-func (t *transaction) renewValidity(now time.Time) {
-	validUntil := ir.Time(now.UnixMilli()).Add(ir.DefaultValidity)
-	if t.unrefusedCount == 0 && validUntil.Sub(t.ValidUntil) > ir.Minute {
-		t.ValidUntil, t.Signature = validUntil, ir.Signature{}
-	}
 }
 
 // transmit writes transactions to the session's stream until ctx ends or a write fails. The

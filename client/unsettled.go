@@ -154,7 +154,7 @@ func (t *listTracer) readPage(
 		if status.Cancelling {
 			status.Reason = "waits for the outcome of its cancellation"
 		}
-		if getLatestAttempt(sources[index]).GetNumber() > 0 {
+		if len(sources[index].Attempts) > 0 {
 			t.traceAttempt(ctx, status, sources[index], &traceBudget)
 		}
 		status.explainOverdue(sources[index], time.Now())

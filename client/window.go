@@ -19,16 +19,12 @@ type transaction struct {
 	operations []*operation
 	size       int
 	// tag is of the latest transmission, or 0 if the transaction waits for another one.
-	tag           uint64
-	transmittedAt time.Time
+	tag uint64
 	// unrefusedCount counts the transmissions that the ledger may have applied.
 	unrefusedCount int
 	// results is the ledger's final answer, and refusal its refusal of the whole transaction.
-	results   []ir.OperationResult
-	refusal   *ir.Error
-	createdAt time.Time
-	// shed follows operations.
-	shed shedOperations
+	results []ir.OperationResult
+	refusal *ir.Error
 }
 
 // window is a producer's unanswered transactions, in sequence order.
@@ -43,8 +39,6 @@ type window struct {
 	resendDelay time.Duration
 	// overload is the latest refusal for load since the last answer, or nil.
 	overload *replicaError
-	// queuedUntil is when the client's queue at the ledger ends, unless a later refusal extends it.
-	queuedUntil time.Time
 }
 
 func (w *window) isFull() bool {
@@ -70,9 +64,7 @@ func (w *window) popAnswered() (answered []*transaction) {
 		w.transactions = w.transactions[1:]
 		w.next = max(w.next-1, 0)
 		w.resendDelay = 0
-		if w.overload != nil && (w.overload.cause.RetryAfter == 0 || w.next == len(w.transactions)) {
-			w.overload = nil // the answer to an earlier transaction does not end a time to retry
-		}
+		w.overload = nil
 	}
 	return answered
 }
@@ -102,30 +94,8 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 		refused.refusal = refusal
 		return
 	}
-	if refusal.RetryAfter > 0 {
-		w.resumeAt = time.Now().Add(refusal.RetryAfter.Std())
-		if refusal.RetryAfter >= ir.QueuedRetryAfter {
-			w.queuedUntil = w.resumeAt.Add(ir.QueuedRetryAfter.Std())
-		}
-		return
-	}
 	w.resendDelay = min(max(2*w.resendDelay, minResendDelay), maxResendDelay)
 	w.resumeAt = time.Now().Add(w.resendDelay)
-}
-
-// getOverload returns the refusal for load that is in force, with the remaining time to retry, or nil.
-// One without a time to retry is in force until the next answer.
-func (w *window) getOverload() *ir.Error {
-	if w.overload == nil {
-		return nil
-	}
-	cause := w.overload.cause
-	remaining := ir.Duration(max(time.Until(w.resumeAt), 0).Milliseconds())
-	if cause.RetryAfter > 0 && remaining == 0 {
-		return nil
-	}
-	remaining = max(remaining, 1)
-	return &ir.Error{Code: cause.Code, Detail: "the message was not sent: " + cause.Detail, RetryAfter: remaining}
 }
 
 // reset empties the window, starts a new producer ID and returns the removed transactions.

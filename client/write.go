@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
-	"reflect"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -106,19 +105,13 @@ func (c *Client) DetachArchive(ctx context.Context, ledgerName string) error {
 	return err
 }
 
-// producerKey names a shared producer. Each type of operation has its own, so a refused send holds no cancel or call.
-type producerKey struct {
-	ledger        ir.LedgerID
-	operationType reflect.Type
-}
-
 // execute runs one operation and waits for its result.
 func (c *Client) execute(ctx context.Context, ledger ir.LedgerID, value ir.Operation) (ir.OperationResult, error) {
 	return c.executeWithKey(ctx, ledger, value, "", time.Time{})
 }
 
 // executeWithKey is like execute. With an idempotencyKey the operation is sequence 1 of
-// the producer that the key names; otherwise it goes through a shared producer.
+// the producer that the key names; otherwise it goes through the ledger's shared producer.
 func (c *Client) executeWithKey(
 	ctx context.Context, ledger ir.LedgerID, value ir.Operation, idempotencyKey string, keyCreatedAt time.Time,
 ) (ir.OperationResult, error) {
@@ -127,7 +120,7 @@ func (c *Client) executeWithKey(
 			"the key's creation time %s needs an idempotency key, and must not be in the future",
 			keyCreatedAt.Format(time.RFC3339))
 	}
-	options := ProducerOptions{StallTimeout: c.config.RequestTimeout, isRequestTimeout: true}
+	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	var producer *Producer
 	if idempotencyKey != "" {
 		hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
@@ -135,12 +128,11 @@ func (c *Client) executeWithKey(
 		producer = c.startProducer(ledger, ir.ProducerID(hash[:len(ir.ProducerID{})]), options)
 		defer producer.cancel()
 	} else {
-		key := producerKey{ledger: ledger, operationType: reflect.TypeOf(value)}
 		c.mutex.Lock()
-		if c.producers[key] == nil {
-			c.producers[key] = c.startProducer(ledger, newProducerID(), options)
+		if c.producers[ledger] == nil {
+			c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
 		}
-		producer = c.producers[key]
+		producer = c.producers[ledger]
 		c.mutex.Unlock()
 	}
 	var result ir.OperationResult
@@ -180,7 +172,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	replicas := c.awaitReplicas(ctx, ledger)
 	mayBeFinal := false
 	for index := replicas.selectFrom(int(replicas.leader.Load())); ; replicas = c.getReplicas(ledger) {
-		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas, index), encoded)
+		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)
 		if failure == nil {
 			replicas.leader.Store(int32(index))
 			return ir.Response{Results: results}, nil

@@ -14,10 +14,9 @@ type Kind uint8
 
 // Event kinds. Acknowledgements cause no Attempted, Forwarded or Decided events.
 const (
-	// Saved: the source saved a message and made its first attempt. It has Attempt and Message. If the
-	// message is queued behind a rate limit instead, the attempt has the number 0 and the intended path.
+	// Saved: the source saved a message and made its first attempt. It has Attempt and Message.
 	Saved Kind = 1 + iota
-	// Attempted: the source made a later attempt, or attempt 1 of a queued message. It has Attempt.
+	// Attempted: the source made a later attempt. It has Attempt.
 	Attempted
 	// Forwarded: an intermediate ledger put an attempt on its next link. It has Attempt, HopCount and Previous.
 	Forwarded

@@ -1,7 +1,6 @@
 package ir
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -38,9 +37,8 @@ func (p Path) Reverse() (reversed Path) {
 
 // Append appends the canonical encoding.
 func (p Path) Append(buffer []byte) []byte {
-	links := p.Links()
-	buffer = append(buffer, byte(len(links)))
-	for _, link := range links {
+	buffer = wire.AppendUint(buffer, p.Len())
+	for _, link := range p.Links() {
 		buffer = wire.AppendUint(buffer, link)
 	}
 	return buffer
@@ -124,6 +122,6 @@ func ReadAttempt(reader *wire.Reader) Attempt {
 
 // Hash returns the attempt hash, which starts the receipt chain.
 func (a *Attempt) Hash(messageDigest Hash) Hash {
-	var storage hashInput
-	return sha256.Sum256(a.Append(storage.start(tagAttempt, &messageDigest)))
+	var storage [48]byte
+	return hashTagged(tagAttempt, messageDigest, a.Append(storage[:0]))
 }

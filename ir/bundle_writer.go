@@ -16,7 +16,6 @@ type hopAtPosition struct {
 type hopRecord struct {
 	hop         *Hop
 	leafIndices []int32
-	gap         uint8 // the longest of its packets
 }
 
 // bundleWriter converts packets to their wire form. It keeps its memory between bundles.
@@ -39,21 +38,12 @@ func NewRawBundle(packets []*Packet) RawBundle {
 }
 
 // EncodeBundle encodes NewRawBundle(packets).
-func EncodeBundle(packets []*Packet) []byte { return appendBundle(nil, packets, nil) }
+func EncodeBundle(packets []*Packet) []byte { return appendBundle(nil, packets) }
 
-// appendBundle also appends the hops' evidence and the payloads to sources, unless that is nil.
-func appendBundle(buffer []byte, packets []*Packet, sources *[][]byte) []byte {
+func appendBundle(buffer []byte, packets []*Packet) []byte {
 	writer := bundleWriters.Get().(*bundleWriter)
 	writer.convertPackets(packets)
 	buffer = writer.bundle.Append(buffer)
-	if sources != nil {
-		for index := range writer.bundle.Hops {
-			*sources = append(*sources, writer.bundle.Hops[index].Evidence)
-		}
-		for _, packet := range packets {
-			*sources = append(*sources, packet.Payload)
-		}
-	}
 	writer.reset()
 	bundleWriters.Put(writer)
 	return buffer
@@ -63,29 +53,19 @@ func (w *bundleWriter) convertPackets(packets []*Packet) {
 	w.bundle.Packets, w.hopIndices = slices.Grow(w.bundle.Packets, len(packets)), slices.Grow(w.hopIndices, MaxHops*len(packets))
 	for _, packet := range packets {
 		start := len(w.hopIndices)
-		remainingCount := len(packet.getRemainingLinks())
 		for position, hop := range packet.Hops() {
-			index := w.addLeaf(hopAtPosition{hop: hop, position: position}, packet.leafIndices[position])
-			w.hopIndices = append(w.hopIndices, index)
-			if remainingCount > 0 {
-				w.records[index].gap = max(w.records[index].gap, packet.gaps[position])
-			}
-		}
-		var gaps [MaxHops]uint8
-		if remainingCount > 1 { // only a forwarder reads them
-			gaps = packet.gaps
+			w.hopIndices = append(w.hopIndices, w.addLeaf(hopAtPosition{hop: hop, position: position}, packet.leafIndices[position]))
 		}
 		w.bundle.Packets = append(w.bundle.Packets, RawPacket{
 			Header:     packet.Header,
 			Payload:    packet.Payload,
 			Attempt:    packet.Attempt,
 			HopIndices: slices.Clip(w.hopIndices[start:]),
-			Gaps:       gaps,
 		})
 	}
 	for _, record := range w.records {
 		hop, start := record.hop, len(w.proofs)
-		w.proofs = hop.appendProof(w.proofs, record.leafIndices, record.gap)
+		w.proofs = hop.appendProof(w.proofs, record.leafIndices)
 		w.bundle.Hops = append(w.bundle.Hops, RawHop{
 			Link:       hop.Link,
 			Sequence:   hop.Sequence,
@@ -130,28 +110,17 @@ func (w *bundleWriter) reset() {
 type encodedBundle struct {
 	Packets []*Packet
 	Encoded []byte
-	Sources [][]byte
 }
 
 // maxRetainedEncoderSize bounds the memory that an Encoder keeps after Reset.
 const maxRetainedEncoderSize = 2 * MaxBatchSize
 
 // Encoder encodes bundles into one buffer, which it reuses after Reset. The zero value is ready for use.
-type Encoder struct {
-	// Chain, unless nil, is the chain that will seal the deliveries.
-	Chain *Chain
+type Encoder struct{ buffer []byte }
 
-	buffer  []byte
-	sources [][]byte
-}
-
-// GetSources returns the evidence and the payloads that were encoded since Reset, in the order of their
-// encoding. They are the caller's own slices, so a store can refer to them instead of copying them.
-func (e *Encoder) GetSources() [][]byte { return e.sources }
-
-// Reset invalidates the Body and the sources of every Delivery that the encoder has made.
+// Reset invalidates the Body of every Delivery that the encoder has made.
 func (e *Encoder) Reset() {
-	e.buffer, e.sources = e.buffer[:0], slices.Delete(e.sources, 0, len(e.sources))
+	e.buffer = e.buffer[:0]
 	if cap(e.buffer) > maxRetainedEncoderSize {
 		e.buffer = nil
 	}
@@ -168,13 +137,11 @@ func (e *Encoder) splitBundles(packets []*Packet) []encodedBundle {
 	}
 	if len(packets) <= MaxBatchPackets && payloadSize <= MaxBatchSize {
 		// One packet always fits: its payload, header and hops have limits far below MaxBatchSize.
-		sourceCount := len(e.sources)
-		extended := appendBundle(e.buffer, packets, &e.sources)
+		extended := appendBundle(e.buffer, packets)
 		if encoded := slices.Clip(extended[len(e.buffer):]); len(encoded) <= MaxBatchSize {
 			e.buffer = extended
-			return []encodedBundle{{packets, encoded, e.sources[sourceCount:]}}
+			return []encodedBundle{{packets, encoded}}
 		}
-		e.sources = slices.Delete(e.sources, sourceCount, len(e.sources))
 	}
 	return append(e.splitBundles(packets[:len(packets)/2]), e.splitBundles(packets[len(packets)/2:])...)
 }

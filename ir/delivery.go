@@ -11,84 +11,64 @@ import (
 // typicalProofSize is the size of a Delivery's Proof in a checkpoint of 64 batches, rounded up.
 const typicalProofSize = 208
 
-// typicalPacketCount bounds most batches. Their leaves fit on the stack.
-const typicalPacketCount = 32
-
 // Delivery is one batch with the evidence that its sender put it on Link. In an outbox its
 // Evidence is empty; the relayer adds it.
 type Delivery struct {
-	Link    LinkID
-	Sublink Sublink
-	// Sequence is dense within the sublink.
+	Link     LinkID
 	Sequence uint64
-	Overlap  Overlap
 	// Checkpoint.Root is not encoded. SealCheckpoint sets it and ComputeCheckpoint recomputes it.
 	Checkpoint Checkpoint
 	Evidence   []byte
-	// Proof is a checkpoint proof of the batch's subtree. It has no cover path, so Evidence is of Checkpoint itself.
+	// Proof leads from the batch's subtree to the checkpoint's root.
 	Proof []byte
 	// PacketsRoot is the root of the balanced tree over the packets' leaves.
 	PacketsRoot Hash
 	// Body is the encoded bundle.
 	Body []byte
-
-	// gap is the number of skipped checkpoints that sealing puts into Proof.
-	gap     uint8
-	sources [][]byte
 }
-
-// GetSources returns the part of Encoder.GetSources that is in Body.
-func (d *Delivery) GetSources() [][]byte { return d.sources }
 
 // Encode implements Transaction.
 func (d *Delivery) Encode() []byte { return d.Append(make([]byte, 0, d.GetMaxSize())) }
 
 // GetMaxSize returns an upper bound of the encoding's length.
-func (d *Delivery) GetMaxSize() int { return 112 + len(d.Evidence) + len(d.Proof) + len(d.Body) }
+func (d *Delivery) GetMaxSize() int { return 96 + len(d.Evidence) + len(d.Proof) + len(d.Body) }
 
 // Append appends what Encode returns.
 func (d *Delivery) Append(buffer []byte) []byte {
 	buffer = append(buffer, Version, byte(transactionDelivery))
-	buffer = d.Checkpoint.appendPosition(d.appendAddress(buffer))
+	buffer = d.Checkpoint.appendPosition(wire.AppendUint(wire.AppendUint(buffer, d.Link), d.Sequence))
 	buffer = append(wire.AppendBytes(wire.AppendBytes(buffer, d.Evidence), d.Proof), d.PacketsRoot[:]...)
 	return wire.AppendBytes(buffer, d.Body)
 }
 
 func readDelivery(reader *wire.Reader) *Delivery {
-	d := new(Delivery)
-	d.readAddress(reader)
-	d.Checkpoint, d.Evidence = readPosition(reader), reader.Bytes(MaxEvidenceSize)
-	d.Proof = reader.Bytes(maxAncestrySize + 34*MaxCheckpointDepth + 1)
-	d.PacketsRoot, d.Body = reader.Hash(), reader.Bytes(MaxBatchSize)
-	return d
+	return &Delivery{
+		Link: ReadLinkID(reader), Sequence: reader.Uint(), Checkpoint: readPosition(reader), Evidence: reader.Bytes(MaxEvidenceSize),
+		Proof: reader.Bytes(34*MaxCheckpointDepth + 1), PacketsRoot: reader.Hash(), Body: reader.Bytes(MaxBatchSize),
+	}
 }
 
 // DecodeDelivery decodes a transaction that must be a delivery. The result aliases encoded.
 func DecodeDelivery(encoded []byte) (*Delivery, error) {
 	reader := wire.NewReader(encoded)
-	delivery := readDeliveryTransaction(reader)
-	return delivery, reader.Finish()
-}
-
-func readDeliveryTransaction(reader *wire.Reader) *Delivery {
 	reader.Version(Version)
 	if kind := transactionKind(reader.Byte()); kind != transactionDelivery {
 		reader.Fail("transaction kind %d is not a delivery", kind)
 	}
-	return readDelivery(reader)
+	delivery := readDelivery(reader)
+	return delivery, reader.Finish()
 }
 
 // hashDescriptor returns the leaf that binds the batch's position and every byte of its body.
 func (d *Delivery) hashDescriptor() Hash {
-	var storage [32]byte
-	return hashTagged(tagBatch, sha256.Sum256(d.Body), d.appendAddress(storage[:0]))
+	var storage [16]byte
+	return hashTagged(tagBatch, sha256.Sum256(d.Body), wire.AppendUint(wire.AppendUint(storage[:0], d.Link), d.Sequence))
 }
 
 // ComputeCheckpoint returns the checkpoint with the root that the delivery's bytes lead to.
 func (d *Delivery) ComputeCheckpoint() (checkpoint Checkpoint, err error) {
 	checkpoint = d.Checkpoint
-	batchRoot := merkle.HashInner(d.hashDescriptor(), d.PacketsRoot)
-	checkpoint.Root, err = ComputeCheckpointRoot(checkpoint, d.Proof, batchRoot, MaxCheckpointDepth)
+	checkpoint.Root, err = merkle.ComputeProofRoot(d.Proof, merkle.HashInner(d.hashDescriptor(), d.PacketsRoot), MaxCheckpointDepth)
 	return checkpoint, err
 }
 
@@ -101,67 +81,53 @@ type Arrival struct {
 	// BodyErr is set, and Packets is empty, if the body is malformed. If the delivery is authentic
 	// that is the sender's doing, and the receiver consumes the batch so that the link goes on.
 	BodyErr *Error
-
-	delivery *Delivery
 }
 
 // Open decodes the body and makes each packet's receipt for a block at receivedAt. It fails only if
 // Proof is malformed.
 func (d *Delivery) Open(network Hash, receivedAt Time) (Arrival, error) {
-	return LinkedFormat.OpenDelivery(d, network, receivedAt)
-}
-
-// OpenDelivery is Delivery.Open for a body of the format.
-func (f BundleFormat) OpenDelivery(d *Delivery, network Hash, receivedAt Time) (Arrival, error) {
-	previous, merkleProof, err := cutAncestry(d.Proof)
-	if err != nil {
-		return Arrival{}, err
-	}
 	descriptor := d.hashDescriptor() // first, because a sequential read loads Body into the CPU cache fastest
-	batchRoot := merkle.HashInner(descriptor, d.PacketsRoot)
-	treeRoot, err := merkle.ComputeProofRoot(merkleProof, batchRoot, MaxCheckpointDepth)
+	forest := new(merkle.Forest)
+	hop := &Hop{Link: d.Link, Sequence: d.Sequence, Checkpoint: d.Checkpoint, ReceivedAt: receivedAt, Evidence: d.Evidence}
+	packets, packetsNode, bodyErr := d.openBody(network, forest)
+	if bodyErr != nil {
+		packets, packetsNode = nil, forest.AddLeaf(d.PacketsRoot)
+	}
+	root, err := forest.AddProof(d.Proof, []merkle.Node{forest.Join(forest.AddPruned(descriptor), packetsNode)}, MaxCheckpointDepth)
 	if err != nil {
 		return Arrival{}, err
 	}
-	hop := &Hop{
-		Link: d.Link, Sequence: d.Sequence, Checkpoint: d.Checkpoint, ReceivedAt: receivedAt, Evidence: d.Evidence,
-		ancestry: previous,
-	}
-	hop.seal(network, treeRoot)
-	packets, bodyErr := d.openBody(f, network, hop, merkleProof, descriptor)
 	hop.sizePerPacket = shareHopSize(len(d.Evidence)+len(d.Proof)+len(d.PacketsRoot), len(packets))
+	hop.seal(network, forest, root)
 	for index, packet := range packets {
 		packet.hops[packet.hopCount] = hop
 		packet.leafIndices[packet.hopCount] = int32(index)
 		packet.hopCount++
 		packet.LastReceipt = hop.hashReceipt(packet.LastReceipt)
 	}
-	return Arrival{Hop: hop, Packets: packets, BodyErr: bodyErr, delivery: d}, nil
+	return Arrival{Hop: hop, Packets: packets, BodyErr: bodyErr}, nil
 }
 
-// openBody sets the tree of hop, and leaves each packet's leaf in its LastReceipt.
-func (d *Delivery) openBody(
-	format BundleFormat, network Hash, hop *Hop, merkleProof []byte, descriptor Hash,
-) ([]*Packet, *Error) {
-	packets, err := format.decodeBundle(network, d.Body)
+// openBody leaves each packet's leaf in its LastReceipt.
+func (d *Delivery) openBody(network Hash, forest *merkle.Forest) ([]*Packet, merkle.Node, *Error) {
+	packets, err := decodeBundle(network, d.Body, forest)
 	if err != nil {
-		return nil, AsError(err, CodeMalformed)
+		return nil, 0, AsError(err, CodeMalformed)
 	}
-	leaves := slices.Grow(make([]Hash, 0, typicalPacketCount), len(packets))
+	leaves := make([]merkle.Node, len(packets))
 	for index, packet := range packets {
 		if packet.hopCount == MaxHops {
-			return nil, Errorf(CodeMalformed, "packet %d has passed %d hops already", index, MaxHops)
+			return nil, 0, Errorf(CodeMalformed, "packet %d has passed %d hops already", index, MaxHops)
 		}
 		packet.PreviousReceipt = packet.LastReceipt
 		packet.LastReceipt = hashLeaf(packet.LastReceipt, packet.hopCount, d.Link, d.Sequence)
-		leaves = append(leaves, packet.LastReceipt)
+		leaves[index] = forest.AddLeaf(packet.LastReceipt)
 	}
-	var packetsRoot Hash
-	batchProof := merkle.AppendLeftSibling(make([]byte, 0, 2*sha256.Size), descriptor)
-	if hop.tree, packetsRoot = merkle.BuildBalanced(leaves, merkleProof, batchProof); packetsRoot != d.PacketsRoot {
-		return nil, Errorf(CodeBrokenChain, "the packets' receipt chains do not lead to the batch's root")
+	root := forest.JoinBalanced(leaves)
+	if forest.Hash(root) != d.PacketsRoot {
+		return nil, 0, Errorf(CodeBrokenChain, "the packets' receipt chains do not lead to the batch's root")
 	}
-	return packets, nil
+	return packets, root, nil
 }
 
 // NewDeliveries sorts packets in place and puts them on link as batches from firstSequence on.
@@ -173,7 +139,6 @@ func NewDeliveries(link LinkID, firstSequence uint64, packets []*Packet) []*Deli
 // AppendDeliveries appends what NewDeliveries returns. Each Body is valid until Reset.
 func (e *Encoder) AppendDeliveries(deliveries []*Delivery, link LinkID, firstSequence uint64, packets []*Packet) []*Delivery {
 	slices.SortStableFunc(packets, comparePackets)
-	gap := e.Chain.markGaps(link, packets)
 	for index, bundle := range e.splitBundles(packets) {
 		sequence := firstSequence + uint64(index)
 		leaves := make([]Hash, len(bundle.Packets))
@@ -185,46 +150,35 @@ func (e *Encoder) AppendDeliveries(deliveries []*Delivery, link LinkID, firstSeq
 			Sequence:    sequence,
 			PacketsRoot: merkle.ComputeRoot(leaves),
 			Body:        bundle.Encoded,
-			sources:     bundle.Sources,
-			gap:         gap,
 		})
 	}
 	return deliveries
 }
 
-// SealCheckpoint sets the root of an unlinked checkpoint over deliveries and outcomes, and sets each
+// SealCheckpoint sets the root of checkpoint over deliveries and outcomes, and sets each
 // delivery's Checkpoint and Proof. It returns the proof of the outcomes' subtree. With neither
 // deliveries nor outcomes the root is zero, which no proof leads to.
 func SealCheckpoint(checkpoint *Checkpoint, deliveries []*Delivery, outcomeLeaves []Hash) (outcomesProof []byte) {
-	outcomesProof, _ = sealCheckpoint(checkpoint, &ancestry{}, deliveries, outcomeLeaves)
-	return outcomesProof
-}
-
-func sealCheckpoint(
-	checkpoint *Checkpoint, previous *ancestry, deliveries []*Delivery, outcomeLeaves []Hash,
-) (outcomesProof []byte, bodyHash Hash) {
-	subtrees := make([]Hash, 0, len(deliveries)+1)
+	var forest merkle.Forest
+	forest.Grow(len(deliveries)+1, 0)
+	subtrees := make([]merkle.Node, 0, len(deliveries)+1)
 	for _, delivery := range deliveries {
-		subtrees = append(subtrees, merkle.HashInner(delivery.hashDescriptor(), delivery.PacketsRoot))
+		subtrees = append(subtrees, forest.AddLeaf(merkle.HashInner(delivery.hashDescriptor(), delivery.PacketsRoot)))
 	}
 	if len(outcomeLeaves) > 0 {
-		subtrees = append(subtrees, merkle.ComputeRoot(outcomeLeaves))
+		subtrees = append(subtrees, forest.AddLeaf(merkle.ComputeRoot(outcomeLeaves)))
 	}
 	if len(subtrees) == 0 {
 		checkpoint.Root = Hash{}
-		return nil, bodyHash
+		return nil
 	}
-	tree, treeRoot := merkle.BuildBalanced(subtrees)
-	checkpoint.Root, bodyHash = previous.computeRoot(*checkpoint, treeRoot)
-	buildProof := func(index, gap int) []byte {
-		proof := previous.appendSuffix(make([]byte, 0, typicalProofSize+(1+gap)*sha256.Size), gap)
-		return tree.AppendProof(proof, []int32{int32(index)})
-	}
+	root := forest.JoinBalanced(subtrees)
+	checkpoint.Root = forest.Hash(root)
 	for index, delivery := range deliveries {
-		delivery.Checkpoint, delivery.Proof, delivery.gap = *checkpoint, buildProof(index, int(delivery.gap)), 0
+		delivery.Checkpoint, delivery.Proof = *checkpoint, forest.AppendProof(make([]byte, 0, typicalProofSize), root, []int32{int32(index)})
 	}
-	if len(outcomeLeaves) > 0 {
-		outcomesProof = buildProof(len(deliveries), 0)
+	if len(outcomeLeaves) == 0 {
+		return nil
 	}
-	return outcomesProof, bodyHash
+	return forest.AppendProof(nil, root, []int32{int32(len(deliveries))})
 }

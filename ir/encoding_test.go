@@ -40,7 +40,6 @@ func newTransactions() []ir.Transaction {
 		&ir.SkipTransaction{Start: ir.OutboxStart{Link: 3, Sequence: 4}, Certificate: sampleQuorum},
 		&ir.ProtocolTransaction{Link: 2, Body: []byte("claim")},
 		&ir.RevisionTransaction{Revision: []byte("revision")},
-		&ir.CongestionNotice{Hints: []ir.CongestionHint{{Ledger: 2, Link: 4, Delay: 900, Rate: 70, ExtraFloor: 750}}},
 		&ir.RefusalReport{Refusal: ir.Refusal{Err: sampleError, Link: 2, ID: sampleID, Count: 7}},
 	}
 }

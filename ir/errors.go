@@ -67,9 +67,6 @@ type Error struct {
 	// Hop is the 1-based hop that broke the rule, or 0 if the rule concerns no single hop.
 	Hop    int    `json:"hop,omitempty"`
 	Detail string `json:"detail"`
-	// RetryAfter, unless 0, is the time after which the request is likely to be accepted. Only a refusal
-	// before a block has one, so it is no part of the canonical encoding.
-	RetryAfter Duration `json:"retry_after_ms,omitempty"`
 }
 
 // Errorf returns an Error with a formatted detail.

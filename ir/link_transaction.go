@@ -7,6 +7,5 @@ func IsLinkTransaction(encoded []byte) bool {
 		return false
 	}
 	kind := transactionKind(encoded[1])
-	return kind > transactionClient && kind <= transactionDelayReport &&
-		kind != transactionRevision && kind != transactionKeyedClient
+	return kind > transactionClient && kind <= transactionStreamEnds && kind != transactionRevision
 }

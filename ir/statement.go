@@ -63,33 +63,26 @@ func (c Checkpoint) Encode() []byte {
 // Hash returns the checkpoint digest.
 func (c Checkpoint) Hash(network Hash) Hash { return HashStatement(network, c.Encode()) }
 
-// Cursor states that the receiver of Link has consumed every batch of Sublink up to Sequence.
+// Cursor states that the receiver of Link has consumed every batch up to Sequence.
 type Cursor struct {
 	Link     LinkID
-	Sublink  Sublink
 	Sequence uint64
 }
 
 // Encode implements Statement.
 func (c Cursor) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{byte(statementCursor)}, c.Link.Sublink(c.Sublink)), c.Sequence)
+	return wire.AppendUint(wire.AppendUint([]byte{byte(statementCursor)}, c.Link), c.Sequence)
 }
 
-func readCursor(reader *wire.Reader) Cursor {
-	id := ReadSublinkID(reader)
-	return Cursor{Link: id.Link(), Sublink: id.Index(), Sequence: reader.Uint()}
-}
-
-// OutboxStart states that the outbox of a sublink has no batch below Sequence, and never will again.
+// OutboxStart states that the outbox of Link has no batch below Sequence, and never will again.
 type OutboxStart struct {
 	Link     LinkID
-	Sublink  Sublink
 	Sequence uint64
 }
 
 // Encode implements Statement.
 func (s OutboxStart) Encode() []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{byte(statementOutboxStart)}, s.Link.Sublink(s.Sublink)), s.Sequence)
+	return wire.AppendUint(wire.AppendUint([]byte{byte(statementOutboxStart)}, s.Link), s.Sequence)
 }
 
 func readStatement(reader *wire.Reader) Statement {
@@ -97,9 +90,9 @@ func readStatement(reader *wire.Reader) Statement {
 	case statementCheckpoint:
 		return ReadCheckpoint(reader)
 	case statementCursor:
-		return readCursor(reader)
+		return Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}
 	case statementOutboxStart:
-		return OutboxStart(readCursor(reader))
+		return OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()}
 	case statementStreamEnds:
 		return ReadStreamEnds(reader)
 	default:

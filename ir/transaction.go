@@ -7,8 +7,7 @@ import (
 )
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
-// *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction, *StreamEndsTransaction,
-// *DelayReport or *CongestionNotice.
+// *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction or *StreamEndsTransaction.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -27,8 +26,6 @@ const (
 	transactionCheckpoint
 	transactionStreamEnds
 	transactionKeyedClient
-	transactionDelayReport
-	transactionCongestion
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -42,13 +39,13 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionCongestion); kind {
+	switch kind := readEnum(reader, transactionKeyedClient); kind {
 	case transactionClient, transactionKeyedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
 		transaction = readDelivery(reader)
 	case transactionCursor:
-		transaction = &CursorTransaction{Cursor: readCursor(reader), Certificate: ReadQuorum(reader)}
+		transaction = &CursorTransaction{Cursor: Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}, Certificate: ReadQuorum(reader)}
 	case transactionProtocol:
 		transaction = &ProtocolTransaction{Link: ReadLinkID(reader), Body: reader.Blob()}
 	case transactionRevision:
@@ -59,13 +56,9 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 		transaction = &CheckpointTransaction{Checkpoint: ReadCheckpoint(reader), Certificate: ReadQuorum(reader)}
 	case transactionStreamEnds:
 		transaction = &StreamEndsTransaction{StreamEnds: ReadStreamEnds(reader), Certificate: ReadQuorum(reader)}
-	case transactionDelayReport:
-		transaction = readDelayReport(reader)
-	case transactionCongestion:
-		transaction = readCongestionNotice(reader)
 	case transactionSkip:
 		transaction = &SkipTransaction{
-			Start:       OutboxStart(readCursor(reader)),
+			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},
 			Certificate: ReadQuorum(reader),
 		}
 	}
@@ -83,7 +76,7 @@ type CursorTransaction struct {
 
 // Encode implements Transaction.
 func (t *CursorTransaction) Encode() []byte {
-	return t.Certificate.Append(append(startTransaction(transactionCursor, 320), t.Cursor.Encode()[1:]...))
+	return t.Certificate.Append(wire.AppendUint(wire.AppendUint(startTransaction(transactionCursor, 320), t.Cursor.Link), t.Cursor.Sequence))
 }
 
 // SkipTransaction shows the receiver of a link the sender's certified outbox start, which moves the
@@ -95,7 +88,7 @@ type SkipTransaction struct {
 
 // Encode implements Transaction.
 func (t *SkipTransaction) Encode() []byte {
-	return t.Certificate.Append(append(startTransaction(transactionSkip, 320), t.Start.Encode()[1:]...))
+	return t.Certificate.Append(wire.AppendUint(wire.AppendUint(startTransaction(transactionSkip, 320), t.Start.Link), t.Start.Sequence))
 }
 
 // ProtocolTransaction is for the link state that Link's protocol keeps on the link's receiver.

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # The memory of a state commit
 
 `TestAcknowledgementBehindLargeMessagesDoesNotExhaustMemory` exceeded its 512 MiB. The window of log entries was suspected, but heap profiles showed little of it.

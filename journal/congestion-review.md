@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Review of flow control
 
 A reviewer who wrote none of it read the SDKs, the submit path, admission, the send queues, pacing and the storage of waiting messages against

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # The cost after the redesign
 
 Every run of the final measurement on two fresh virtual machines with 32 AMD EPYC cores, as an ordinary user. None was repeated or left out. `docs/performance.md` has the

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Review of hash-linked checkpoints and sublinks
 
 An independent review of [hash-linked checkpoints](hash-linked-checkpoints.md) and of sublinks, from the promises and the specification to the code.

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Disk writes: references into the log
 
 Release 2c549c8 wrote 27 KB per message in a short run on the reference network, and 20 KB sustained. Only 7 KB were the log. The rest were copies of it (outbox, history, unsettled messages, inbox),

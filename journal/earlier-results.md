@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Runs before the redesign
 
 These runs were in `docs/performance.md` and `docs/scenarios.md` at ea271bc. Here *this release* is the code before the redesign that [cost-results.md](cost-results.md) measures.

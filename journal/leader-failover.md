@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Replacing a hung leader in 0.4 s
 
 ## Problem

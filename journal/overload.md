@@ -1,3 +1,5 @@
+Commit e47890b has the code of this file's later additions. That code is not in the product.
+
 # Overload on one machine
 
 ## Problem

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Review of direct I/O, references into the log, open entries, handovers and forwarding
 
 The reviewer wrote none of the changes since ea271bc to `internal/storage`, `ledger`, `transport` and `node`.

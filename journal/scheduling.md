@@ -1,3 +1,5 @@
+Commit e47890b has the code of this file's later additions. That code is not in the product.
+
 # Scheduling 384 processes on 32 cores
 
 The priorities and the monitor thread's slack were deleted later (`host-measures.md`).

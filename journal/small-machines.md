@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Real two-core machines
 
 ## Problem

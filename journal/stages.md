@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # Reading the cause of a tail: stages, scenarios and the load generator
 
 ## The problem

@@ -1,3 +1,5 @@
+Commit e47890b has the code that this file describes. That code is not in the product.
+
 # The log and the queues against libraries
 
 `storage.md` built both without measuring a library. `experiments/storage-libraries` now does. Three runs each, on four cores of a shared 32-core VM with ext4 and other work running.

@@ -1,3 +1,5 @@
+Commit e47890b has the code of this file's later additions. That code is not in the product.
+
 # Storage: recycled log segments, and queue records outside the LSM tree
 
 All numbers come from one shared 32-core VM with ext4, with other work running. Differences under about 10% are noise.

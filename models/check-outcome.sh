@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks outcome.pml, binding.pml and sublinks.pml with Spin, and requires a counterexample from each unsafe variant.
+# Checks outcome.pml and binding.pml with Spin, and requires a counterexample from each unsafe variant.
 set -eu
 model=$(cd "$(dirname "$0")" && pwd)/outcome.pml
 work_directory=$(mktemp -d)
@@ -28,14 +28,4 @@ model=$(dirname "$model")/binding.pml
 check_property ALL_RULES safety 0
 for variant in NO_DIGESTS PRUNED_CONFLICTS NO_STREAM_ENDS LOST_ATTEMPTS; do
 	check_property "$variant" safety 1
-done
-
-model=$(dirname "$model")/sublinks.pml
-check_property ALL_RULES safety 0
-check_property ALL_RULES liveness 0
-for variant in UNSIGNED_SUBLINK SHARED_HEIGHT; do
-	check_property "$variant" safety 1
-done
-for variant in NO_OVERLAP CURSOR_WAITS NO_GUARANTEE; do
-	check_property "$variant" liveness 1
 done

@@ -112,13 +112,6 @@ groups:
         annotations:
           summary: "Messages from {{ $labels.ledger }} to {{ $labels.destination }} have no allowed path."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
-      - alert: HopgateCongestion
-        expr: max by (ledger, from) (hopgate_ledger_congested or hopgate_link_congested) == 1
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.ledger }}{{ with $labels.from }}'s link from {{ . }}{{ end }} is congested, so sources refuse sends."
-          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#messages
       - alert: HopgateChannelStalled
         expr: max by (ledger) (hopgate_stalled_channel_oldest_age_seconds) > 900
         labels: {severity: warning}

@@ -31,8 +31,6 @@ type Protocol interface {
 
 	// DecodeEvidence returns the attestations, at least one, that together authenticate the
 	// checkpoint with checkpointDigest. It refuses every encoding but the canonical one.
-	// An attestation's Digest must not depend on the link: evidence covers the earlier checkpoints of its ledger
-	// on all links with the same protocol and key sets.
 	DecodeEvidence(profile *registry.Profile, checkpointDigest ir.Hash, evidence []byte) ([]Attestation, *ir.Error)
 
 	// CheckDelivery says whether the receiver may accept an authentic checkpoint now. It only reads.
@@ -64,12 +62,6 @@ type Link struct {
 	Profile *registry.Profile
 	// Now is the block time.
 	Now ir.Time
-	// HasRulesV1 is set while a block of rules version 1 is replayed, whose verdicts must not change.
-	HasRulesV1 bool
-	// Sublink and Overlap are those of the batch in AcceptDelivery. Heights never decrease within a sublink,
-	// but a batch of any height from Overlap.OpenHeight on may follow on another.
-	Sublink ir.Sublink
-	Overlap ir.Overlap
 	// ClockSteps lets a challenge window exclude the block time that the ledger has skipped.
 	ClockSteps ClockSteps
 	// Store is private to the link. On the leader, CheckDelivery and Query also see the

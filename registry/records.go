@@ -40,16 +40,12 @@ type Records struct {
 	Processes    []Process     `json:"processes,omitempty"`
 }
 
-// DefaultBlockInterval is the value of a Ledger.BlockInterval of 0.
-const DefaultBlockInterval ir.Duration = 70
-
 // Ledger is a replicated group. ID, Name, FinalityDelay and Validators never change.
 type Ledger struct {
 	ID            ir.LedgerID `json:"id"`
 	Name          string      `json:"name"`
 	FinalityDelay ir.Duration `json:"finality_delay_ms"`
-	// BlockInterval is the time between blocks for new messages, read when a replica starts. 0 is
-	// DefaultBlockInterval.
+	// BlockInterval is the shortest time between blocks, read when a replica starts; 0 is the default.
 	BlockInterval ir.Duration `json:"block_interval_ms,omitempty"`
 	// Validators names the key set whose members are the ledger's replicas.
 	Validators string `json:"validators"`
@@ -95,7 +91,7 @@ type Limits struct {
 func (l Limits) WithDefaults() Limits {
 	return Limits{
 		PayloadBytes: cmp.Or(l.PayloadBytes, 256<<10), BacklogBytes: cmp.Or(l.BacklogBytes, 8<<30),
-		OutboxBytes: cmp.Or(l.OutboxBytes, 4<<30), EarlyBytes: cmp.Or(l.EarlyBytes, 4<<30),
+		OutboxBytes: cmp.Or(l.OutboxBytes, 4<<30), EarlyBytes: cmp.Or(l.EarlyBytes, 256<<20),
 		DeferredBytes: cmp.Or(l.DeferredBytes, 256<<20),
 		HistoryBytes:  cmp.Or(l.HistoryBytes, 128<<20), EventBytes: cmp.Or(l.EventBytes, 64<<20),
 	}

@@ -129,23 +129,3 @@ func BenchmarkVerifyCertificate(b *testing.B) {
 		}
 	}
 }
-
-// BenchmarkVerifyEntry has the anchors of one log entry, in which about half of the signatures share keys.
-func BenchmarkVerifyEntry(b *testing.B) {
-	for _, checkCount := range []int{140, 200, 300, 400, 600} {
-		checks := make([]Check, checkCount)
-		for index := range checks {
-			key, digest := NewPrivateKey(Seed{byte(index / 2), byte(index >> 9)}), ir.Hash{byte(index)}
-			checks[index] = Check{key.Public(), digest, key.Sign(digest)}
-		}
-		pending := listPending(checks)
-		b.Run(fmt.Sprint(checkCount), func(b *testing.B) {
-			for b.Loop() {
-				if !checkBatchEquation(pending) {
-					b.Fatal("valid checks fail")
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*checkCount), "us/signature")
-		})
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/merkle"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -131,9 +132,7 @@ func openJourney(journey *ir.Journey, deciding, last *registry.Registry) (*Conte
 		DecisionRegistry: deciding, Header: header, Packet: packet, Checkpoint: journey.Checkpoint,
 	}
 	leaf := journey.Outcome.Hash(packet, journey.Revision, deciding.GetRevisionDigest())
-	contents.Checkpoint.Root, err = ir.ComputeCheckpointRoot(
-		journey.Checkpoint, journey.OutcomeProof, leaf, ir.MaxProofDepth)
-	if err != nil {
+	if contents.Checkpoint.Root, err = merkle.ComputeProofRoot(journey.OutcomeProof, leaf, ir.MaxProofDepth); err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "the outcome's Merkle proof: %v", err)
 	}
 	return contents, nil

@@ -15,7 +15,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/merkle"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/verifier"
@@ -146,24 +145,17 @@ func computeHashes(t *testing.T, n *forgetest.Network, journey *ir.Journey) map[
 	for index, hop := range packet.Hops() {
 		leaf := hashParts(0x04, previous, []byte{byte(index)}, encodeUint(uint64(hop.Link)), encodeUint(hop.Sequence))
 		checkpointDigest := hashParts(0x09, network[:], hop.Checkpoint.Encode())
-		proof, statement := packet.AppendHopProof(nil, index), hop.Checkpoint.Encode()
-		treeRoot, err := merkle.ComputeProofRoot(proof[34:], ir.Hash(leaf), ir.MaxProofDepth)
-		n.Check(err)
-		bodyHash := hashParts(0x0d, treeRoot[:], statement[1:len(statement)-32])
-		if ir.Hash(hashParts(0x0e, proof[1:33], bodyHash)) != hop.Checkpoint.Root {
-			t.Errorf("hop %d: the linked root differs from the specification's", index+1)
-		}
-		epochs := bytes.Repeat([]byte{1}, max(len(n.Registry.GetProfile(hop.Link).KeySets), 1))
-		previous = hashParts(0x0f, leaf, checkpointDigest, encodeUint(uint64(hop.ReceivedAt)), epochs)
+		evidenceDigest := hashParts(0x05, checkpointDigest, hop.Evidence)
+		previous = hashParts(0x06, leaf, evidenceDigest, encodeUint(uint64(hop.ReceivedAt)))
 		roleDigests := map[string]string{}
 		for role := range n.Registry.GetProfile(hop.Link).KeySets {
-			if roleDigests[role] = text(hashParts(0x0b, checkpointDigest, []byte(role))); roleDigests[role] != ir.HashForRole(role, hop.SignedDigest).String() {
+			if roleDigests[role] = text(hashParts(0x0b, checkpointDigest, []byte(role))); roleDigests[role] != ir.HashForRole(role, hop.CheckpointDigest).String() {
 				t.Errorf("hop %d: the digest of role %s differs from the specification's", index+1, role)
 			}
 		}
 		hops = append(hops, map[string]any{
 			"packet_leaf": text(leaf), "root": hop.Checkpoint.Root, "checkpoint": text(hop.Checkpoint.Encode()), "checkpoint_digest": text(checkpointDigest),
-			"role_digests": roleDigests, "tree_root": treeRoot, "body_hash": text(bodyHash), "receipt": text(previous),
+			"role_digests": roleDigests, "evidence_digest": text(evidenceDigest), "receipt": text(previous),
 		})
 	}
 	outcomeLeaf := hashParts(0x08, digest, previous, encodeUint(journey.Revision), journey.Outcome.Append(nil))

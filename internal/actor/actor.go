@@ -36,7 +36,7 @@ type Environment interface {
 	Name() string
 	// Now returns the wall clock, which may be wrong and may jump.
 	Now() time.Time
-	// Elapsed returns the monotonic time since the process started. Offloaded work may call it too.
+	// Elapsed returns the monotonic time since the process started.
 	Elapsed() time.Duration
 	// Send queues frame for the process named to and never blocks. Frames may be lost; those
 	// that arrive are normally in order. The caller must not modify frame afterwards.
@@ -46,10 +46,9 @@ type Environment interface {
 	ReleaseConnection(peer string)
 	// After runs callback as an event once delay has elapsed.
 	After(delay time.Duration, callback func()) Timer
-	// Offload runs work concurrently with the actor, then done as an event.
-	Offload(work, done func())
-	// GetMachineLoad returns the latest measurement of the machine's CPU. It makes no system call.
-	GetMachineLoad() MachineLoad
+	// Offload runs work concurrently with the actor, then done as an event. For the duration of slack,
+	// work may give way to everything else on the machine.
+	Offload(slack time.Duration, work, done func())
 	// Random returns the process's random source. It is not for keys.
 	Random() *rand.Rand
 	// Logger returns the process's structured logger.

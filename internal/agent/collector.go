@@ -37,9 +37,8 @@ type quorumKey struct {
 
 // signerGroup orders a key set's members by preference. A late or faulty member moves to the end.
 type signerGroup struct {
-	members  []string
-	order    []int
-	gatherer gatherer
+	members []string
+	order   []int
 }
 
 func (g *signerGroup) demote(memberIndex int) {
@@ -80,9 +79,7 @@ func (h *Host) CollectSignatures(request SignatureRequest, done func(ir.Quorum, 
 		keySet:     request.KeySet.Name,
 		checkpoint: request.Checkpoint,
 	}, done, func(finish func(ir.Quorum, *ir.Error)) {
-		h.collector.getGroup(request.KeySet).gatherer.add(h.Env, request.Checkpoint.Ledger, func() {
-			h.collector.start(&collection{SignatureRequest: request, finish: finish})
-		})
+		h.collector.start(&collection{SignatureRequest: request, finish: finish})
 	})
 }
 
@@ -111,18 +108,14 @@ func (c *collector) start(started *collection) {
 	c.collections[started.id] = started
 	c.requestSignatures(started, keySet.GetEpoch(keySet.Active).Threshold)
 	started.timer = env.After(hedgeDelay, func() {
-		started.demoteSilentMembers()
+		for index := range keySet.Members {
+			if (started.asked&^started.answered)&(1<<index) != 0 {
+				started.group.demote(index)
+			}
+		}
 		c.requestSignatures(started, len(keySet.Members))
 		started.timer = env.After(collectionTimeout, func() { c.fail(started) })
 	})
-}
-
-func (c *collection) demoteSilentMembers() {
-	for index := range c.group.members {
-		if (c.asked&^c.answered)&(1<<index) != 0 {
-			c.group.demote(index)
-		}
-	}
 }
 
 // requestSignatures sends the request to up to count members that have not been asked.
@@ -138,8 +131,6 @@ func (c *collector) requestSignatures(pending *collection, count int) {
 
 func (c *collector) finishCollection(ended *collection, quorum ir.Quorum, err *ir.Error) {
 	ended.timer.Stop()
-	// A member that was only late must precede those that are down.
-	ended.demoteSilentMembers()
 	delete(c.collections, ended.id)
 	ended.finish(quorum, err)
 }

@@ -12,7 +12,7 @@ import (
 var forgeries = map[string]func(f *fixture, link ir.LinkID){
 	"cursor at the outbox's end": func(f *fixture, link ir.LinkID) {
 		for _, outbox := range f.GetGateway(source).ListOutboxes() {
-			if outbox.Sublink.Link() == link {
+			if outbox.Link == link {
 				f.submitFalseCursor(link, outbox.Next-1)
 			}
 		}
@@ -76,7 +76,7 @@ func TestSettlementLinkRecoversFromAFalsePosition(t *testing.T) {
 			}
 			f.forgeWithoutRelayers(link, func() {
 				f.sendWithTimeout(2 * ir.Second)
-				f.waitUntil(time.Minute, "the expiry is in the outbox", func() bool { return f.GetGateway(source).ReadBatch(link.Sublink(0), 1) != nil })
+				f.waitUntil(time.Minute, "the expiry is in the outbox", func() bool { return f.GetGateway(source).ReadBatch(link, 1) != nil })
 			}, forge)
 			if totals := f.getOverview(destination).Totals; totals.Failed != 1 || totals.Executed != 0 {
 				t.Errorf("the destination's totals are %+v, expected one failure", totals)

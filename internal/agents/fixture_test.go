@@ -40,7 +40,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, protocolName string, window ir.Duration) *fixture {
 	t.Helper()
-	return newFixtureWithBlockInterval(t, protocolName, window, 50*time.Millisecond)
+	return newFixtureWithBlockInterval(t, protocolName, window, 0)
 }
 
 // newFixtureWithBlockInterval is newFixture with blockInterval on both ledgers. 0 selects the default.

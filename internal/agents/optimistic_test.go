@@ -21,7 +21,7 @@ func (f *fixture) submitAsFirstMember(role string, unsigned optimistic.Unsigned)
 // getFirstCheckpoint returns the checkpoint of the link's first batch.
 func (f *fixture) getFirstCheckpoint() ir.Checkpoint {
 	f.t.Helper()
-	delivery, err := ir.DecodeDelivery(f.GetGateway(source).ReadBatch(linkID.Sublink(0), 1))
+	delivery, err := ir.DecodeDelivery(f.GetGateway(source).ReadBatch(linkID, 1))
 	if err != nil {
 		f.t.Fatal(err)
 	}

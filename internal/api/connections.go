@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/keys"
-	"github.com/fallowmere/hopgate/internal/transport/rawsocket"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -76,11 +74,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	wrapped, err := rawsocket.New(socket.(*net.TCPConn))
-	if err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	accepted := &connection{Conn: wrapped}
+	accepted := &connection{Conn: socket}
 	accepted.owner.Store(l.anonymous)
 	return accepted, nil
 }
@@ -110,7 +104,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if owner := c.owner.Load(); count > 0 && !owner.unpacedRate.AllowN(time.Now(), count+socketReadOverhead) {
 		turn := &reservation{account: &owner.socketReads}
 		<-turn.enqueue(1)
-		rawsocket.EnablePreemption()
 		runtime.Gosched()
 		turn.close()
 	}

@@ -107,7 +107,6 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 
 		NeedsResolution: status.NeedsResolution,
 		Deferred:        status.IsDeferred,
-		Congestion:      status.Congestion,
 	}
 }
 
@@ -179,9 +178,6 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 				Link: c.convertLink(link.Link), Cursor: link.Cursor, AcceptedAt: convertTime(link.AcceptedAt), Packets: link.Packets,
 				Blocked: link.Status.Blocked, BlockedSince: convertTime(link.Status.BlockedSince), Counters: link.Status.Counters,
 			}
-		}),
-		Congestion: convertAll(overview.Congestion, func(hint ir.CongestionHint) *hopgatev1.Congestion {
-			return &hopgatev1.Congestion{Link: c.convertLink(hint.Link), DelayMs: uint64(hint.Delay), SourceRate: hint.Rate}
 		}),
 		Streams: convertAll(overview.Streams, func(stream inspect.Stream) *hopgatev1.Stream {
 			return &hopgatev1.Stream{

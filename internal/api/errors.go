@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -14,7 +13,6 @@ import (
 var (
 	errRecovering = ir.Errorf(ir.CodeUnavailable, "the replica is recovering; use another one")
 	errStopped    = ir.Errorf(ir.CodeUnavailable, "the replica is stopping or reloading its state; use another one")
-	errImpaired   = ir.Errorf(ir.CodeUnavailable, "the replica's machine is slow or saturated; use another replica")
 	errTimeout    = ir.Errorf(ir.CodeUnavailable, "the request ended before the replica answered")
 )
 
@@ -50,10 +48,7 @@ func convertError(err *ir.Error, leader string) *hopgatev1.Error {
 	if err.Code != ir.CodeNotLeader {
 		leader = ""
 	}
-	return &hopgatev1.Error{
-		Code: string(err.Code), Hop: uint32(err.Hop), Detail: toValidText(err.Detail), Leader: leader,
-		RetryAfterMs: uint32(err.RetryAfter),
-	}
+	return &hopgatev1.Error{Code: string(err.Code), Hop: uint32(err.Hop), Detail: toValidText(err.Detail), Leader: leader}
 }
 
 func toRPCError(err *ir.Error) error { return toRedirectingError(err, "") }
@@ -68,10 +63,6 @@ func toRedirectingError(err *ir.Error, leader string) error {
 	})
 	if detail, detailErr := connect.NewErrorDetail(converted); detailErr == nil {
 		rpcErr.AddDetail(detail)
-	}
-	if err.RetryAfter > 0 { // a JSON client need not decode the detail
-		rpcErr.Meta().Set("Retry-After", strconv.Itoa(int((err.RetryAfter+ir.Second-1)/ir.Second)))
-		rpcErr.Meta().Set("Retry-After-Ms", strconv.Itoa(int(err.RetryAfter)))
 	}
 	return rpcErr
 }

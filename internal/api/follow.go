@@ -16,10 +16,6 @@ import (
 // heartbeatInterval is the time without a message after which a stream sends a heartbeat.
 const heartbeatInterval = 300 * time.Millisecond
 
-// minImpairedStreamAge is the age at which an impaired replica ends a stream. A client that can reach no other
-// replica gets that much service from each stream.
-const minImpairedStreamAge = 2 * time.Second
-
 // feed is the content of a server stream. poll and send never run at the same time.
 type feed[T any] struct {
 	// poll runs on the actor, and returns the next update if there is one. It reserves the update's memory.
@@ -38,19 +34,12 @@ type subscription[T any] struct {
 	updates   chan result[T]
 	isWaiting bool
 	// isQueued is set while the scheduler has a call of check.
-	isQueued  bool
-	unwatch   func()
-	startedAt time.Time
-	// unpolledSince is when the first block after the last poll was applied, and unsentSince the same for the
-	// update that the stream is sending. They are zero if there is none.
-	unpolledSince, unsentSince time.Time
+	isQueued bool
+	unwatch  func()
 }
 
 // notify runs after each block, in one event for all subscriptions.
 func (u *subscription[T]) notify() {
-	if u.unpolledSince.IsZero() {
-		u.unpolledSince = time.Now()
-	}
 	if u.isWaiting && !u.isQueued {
 		u.isQueued = true
 		u.server.scheduler.runOrEnqueue(&u.caller.reads, func() {
@@ -64,10 +53,6 @@ func (u *subscription[T]) notify() {
 // again, before peek returns.
 func (u *subscription[T]) check() {
 	if !u.isWaiting {
-		return
-	}
-	if u.server.Replica.IsImpaired() && time.Since(u.startedAt) >= minImpairedStreamAge {
-		u.deliver(result[T]{err: errImpaired})
 		return
 	}
 	err := u.server.peek(u.caller, func(gateway inspect.Gateway) *ir.Error {
@@ -88,9 +73,7 @@ func (u *subscription[T]) pollGateway(gateway inspect.Gateway) *ir.Error {
 	update, found, err := u.poll(gateway)
 	if !found {
 		u.caller.response.tryResize(0)
-		u.unpolledSince = time.Time{}
 	} else if err == nil {
-		u.unpolledSince, u.unsentSince = time.Time{}, u.unpolledSince
 		u.deliver(result[T]{value: update})
 	}
 	return err
@@ -108,10 +91,7 @@ func (u *subscription[T]) wait() {
 	if u.unwatch == nil {
 		u.unwatch = u.server.Replica.WatchBlocks(u.notify)
 	}
-	if !u.unsentSince.IsZero() && u.server.OnStreamUpdate != nil {
-		u.server.OnStreamUpdate(time.Since(u.unsentSince))
-	}
-	u.isWaiting, u.unsentSince = true, time.Time{}
+	u.isWaiting = true
 	u.check()
 }
 
@@ -128,7 +108,6 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 		return err
 	}
 	u := &subscription[T]{server: s, caller: getCaller(ctx), poll: content.poll, updates: make(chan result[T], 1)}
-	u.startedAt = time.Now()
 	tasks, memory := &u.caller.reads, &u.caller.response
 	// The subscription refers to the request, so the memory stays reserved until the actor has closed it.
 	defer awaitWithTimeout(context.WithoutCancel(ctx), s, func(finish func(struct{}, *ir.Error)) { //nolint:errcheck

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -17,11 +16,9 @@ import (
 // advancingReplica applies a block at the end of Inspect, as a replica does if one has become final.
 type advancingReplica struct {
 	Replica
-	changed               func()
-	isInEvent, isImpaired bool
+	changed   func()
+	isInEvent bool
 }
-
-func (r *advancingReplica) IsImpaired() bool { return r.isImpaired }
 
 func (r *advancingReplica) WatchBlocks(changed func()) (cancel func()) {
 	r.changed = changed
@@ -64,20 +61,5 @@ func TestSubscriptionDeliversOneUpdatePerWait(t *testing.T) {
 	}
 	if expected := []int{1, 2}; !slices.Equal(delivered, expected) {
 		t.Errorf("the updates are %v, expected %v", delivered, expected)
-	}
-}
-
-func TestImpairedReplicaEndsOnlyOldStreams(t *testing.T) {
-	s := newServer(Config{Replica: &advancingReplica{isImpaired: true}})
-	for age, expected := range map[time.Duration]*ir.Error{-time.Hour: nil, minImpairedStreamAge: errImpaired} {
-		u := &subscription[int]{
-			server: s, caller: s.newCaller(keys.Identity{Kind: keys.KindProcess}, procedure{}, &http.Request{}),
-			updates: make(chan result[int], 1), startedAt: time.Now().Add(-age),
-			poll: func(inspect.Gateway) (int, bool, *ir.Error) { return 1, true, nil },
-		}
-		u.wait()
-		if actual := (<-u.updates).err; actual != expected {
-			t.Errorf("a stream of age %s got the error %v, expected %v", age, actual, expected)
-		}
 	}
 }

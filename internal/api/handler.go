@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -39,9 +38,6 @@ type Replica interface {
 	WatchBlocks(changed func()) (cancel func())
 	Certify(statement []byte, done func(certificate ir.Quorum, err *ir.Error))
 	GetStatus() ledger.Status
-	GetNextTick() (delay, interval time.Duration)
-	GetLeader() (name string, isSelf bool)
-	IsImpaired() bool
 }
 
 // Config configures a handler.
@@ -53,8 +49,6 @@ type Config struct {
 	Post func(func()) bool
 	// OnRefusal, if set, runs on the actor for each link transaction that the ledger refuses.
 	OnRefusal func(submitter keys.Identity, code ir.Code)
-	// OnStreamUpdate, if set, runs on the actor with the time from a block's Apply until a stream has sent its update.
-	OnStreamUpdate func(delay time.Duration)
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
 	// also during recovery.
 	GetNewestRegistry func() *registry.Registry

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/ir"
 	rpc "github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 	"github.com/fallowmere/hopgate/registry"
@@ -34,7 +33,6 @@ type procedure struct {
 var procedures = map[string]procedure{
 	HealthPath:        {role: registry.ClientMonitor},
 	MetricsPath:       {role: registry.ClientMonitor},
-	stage.Path:        {role: registry.ClientMonitor},
 	netdir.StatusPath: {role: registry.ClientMonitor},
 	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
 	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.

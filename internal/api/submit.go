@@ -40,18 +40,14 @@ type submission struct {
 	registry *registry.Registry
 	// reservedBytes is the part of caller.answers that response holds.
 	reservedBytes int
-	// tickWait and tickInterval are the results of Replica.GetNextTick after the admission.
-	tickWait, tickInterval time.Duration
 }
 
 // submit runs on the actor.
 func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
-	var tickWait, tickInterval time.Duration
 	isLinkTransaction := ir.IsLinkTransaction(transaction)
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
-		answer.tickWait, answer.tickInterval = tickWait, tickInterval
 		answer.reservedBytes = max(len(response)*c.response.expansion-submissionOverhead, 0)
 		if !c.answers.tryAdd(answer.reservedBytes) {
 			answer = submission{err: errAnswerDropped}
@@ -74,16 +70,15 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		finish(nil, err)
 	} else {
 		s.Replica.Submit(transaction, finish)
-		tickWait, tickInterval = s.Replica.GetNextTick()
 	}
 }
 
 // checkLeader fails unless the replica leads and the caller is authorized. It runs on the actor.
 func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Error) {
-	if leader, isSelf := s.Replica.GetLeader(); leader == "" {
+	if status := s.Replica.GetStatus(); !status.Leader && status.LeaderName == "" {
 		return nil, ir.Errorf(ir.CodeNotLeader, "the ledger has no leader that this replica knows; retry shortly")
-	} else if !isSelf {
-		return nil, ir.Errorf(ir.CodeNotLeader, "this replica does not accept transactions; the leader is %s", leader)
+	} else if !status.Leader {
+		return nil, ir.Errorf(ir.CodeNotLeader, "this replica does not accept transactions; the leader is %s", status.LeaderName)
 	}
 	err = s.peek(c, func(gateway inspect.Gateway) *ir.Error {
 		current = gateway.GetRegistry()
@@ -163,11 +158,9 @@ func (q *answerQueue) flush(stream *submitStream) error {
 	q.mutex.Unlock()
 	for index, answer := range answers {
 		if err := stream.Send(&hopgatev1.SubmitStreamResponse{
-			Tag:            answer.tag,
-			Response:       answer.response,
-			Error:          convertError(answer.err, answer.leader),
-			TickWaitUs:     uint32(answer.tickWait.Microseconds()),
-			TickIntervalUs: uint32(answer.tickInterval.Microseconds()),
+			Tag:      answer.tag,
+			Response: answer.response,
+			Error:    convertError(answer.err, answer.leader),
 		}); err != nil {
 			return err
 		}
@@ -224,8 +217,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	c := getCaller(ctx)
 	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
-		_, interval := s.Replica.GetNextTick()
-		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName, tickInterval: interval}, err)
+		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName}, err)
 	})
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr
@@ -233,9 +225,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	if err != nil {
 		return toRedirectingError(err, answer.leader)
 	}
-	return stream.Send(&hopgatev1.SubmitStreamResponse{
-		Revision: answer.registry.Revision(), TickIntervalUs: uint32(answer.tickInterval.Microseconds()),
-	})
+	return stream.Send(&hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision()})
 }
 
 // receiveTransactions submits the stream's transactions in order. After the client's last one, or one

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -43,10 +42,8 @@ type deposedReplica struct {
 	body    *idleBody
 }
 
-func (deposedReplica) GetStatus() ledger.Status { return ledger.Status{} }
-
-func (r deposedReplica) GetLeader() (name string, isSelf bool) {
-	return "leader", !r.body.isReading.Load()
+func (r deposedReplica) GetStatus() ledger.Status {
+	return ledger.Status{Leader: !r.body.isReading.Load()}
 }
 
 func (r deposedReplica) Inspect(visit func(statemachine.Machine)) bool {
@@ -85,5 +82,3 @@ func TestSubmitStreamStopsReadingBeforeItReturns(t *testing.T) {
 		t.Errorf("the handler has run: %t; a read is pending: %t", observed.hasRun, observed.isReadPending)
 	}
 }
-
-func (deposedReplica) GetNextTick() (delay, interval time.Duration) { return 0, 0 }

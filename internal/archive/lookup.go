@@ -38,7 +38,7 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	if destination == nil {
 		return nil, ir.Errorf(ir.CodeUnknownLedger, "the archive's registry lacks the destination of %s", name)
 	}
-	found, directories, defects, err := r.findFirstRecord(destination, id)
+	found, defects, err := r.findFirstRecord(destination, id)
 	switch {
 	case err != nil:
 		return nil, err
@@ -62,10 +62,6 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	}
 	proof := &ir.Proof{Certificate: found.certificate}
 	if proof.Journey, err = history.BuildJourney(position); err == nil {
-		covers := history.ListCovers(found.index, joinHistoryReaders(directories))
-		if refusal := verifier.ReplaceInvalidEvidence(r.Registry, protocols, proof.Journey, covers); refusal != nil {
-			return nil, fmt.Errorf("record %d of ledger %s: %w", found.index, destination.Name, refusal)
-		}
 		err = verifier.AttachRegistry(r.Registry, protocols, proof)
 	}
 	if err == nil {
@@ -77,16 +73,13 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	return proof, nil
 }
 
-// findFirstRecord is findRecord over the directories of all of the ledger's incarnations, oldest first. It also
-// returns the directories up to the record's.
-func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*record, []string, []string, error) {
-	var directories, allDefects []string
+// findFirstRecord is findRecord over the directories of all of the ledger's incarnations, oldest first.
+func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*record, []string, error) {
+	var allDefects []string
 	for incarnation := range ledger.Incarnation + 1 {
-		directory := getLedgerDirectory(r.directory, ledger, incarnation)
-		directories = append(directories, directory)
-		found, defects, err := findRecord(directory, id)
+		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), id)
 		if found != nil || err != nil {
-			return found, directories, nil, err
+			return found, nil, err
 		}
 		for _, defect := range defects {
 			if incarnation > 0 {
@@ -95,7 +88,7 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 			allDefects = append(allDefects, defect)
 		}
 	}
-	return nil, nil, allDefects, nil
+	return nil, allDefects, nil
 }
 
 // findRecord returns the record in directory that holds id. If there is none, it describes the
@@ -133,49 +126,4 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 		}
 	}
 	return nil, defects, nil
-}
-
-// joinHistoryReaders reads each record from the last of directories that has it. After a restore, the records
-// of one log entry can be in the directories of several incarnations.
-func joinHistoryReaders(directories []string) ir.HistoryReader {
-	var readers []ir.HistoryReader
-	for _, directory := range slices.Backward(directories) {
-		readers = append(readers, newHistoryReader(directory))
-	}
-	return func(index uint64) ([]byte, error) {
-		for _, readRecord := range readers {
-			if history, err := readRecord(index); history != nil || err != nil {
-				return history, err
-			}
-		}
-		return nil, nil
-	}
-}
-
-// newHistoryReader returns the reader of the records in directory. It scans a segment once for consecutive reads.
-func newHistoryReader(directory string) ir.HistoryReader {
-	var scanned segment
-	var scan segmentScan
-	return func(index uint64) ([]byte, error) {
-		segments, err := listSegments(directory)
-		segments = slices.DeleteFunc(segments, func(later segment) bool { return later.firstIndex > index })
-		if err != nil || len(segments) == 0 {
-			return nil, err
-		}
-		if last := segments[len(segments)-1]; last != scanned {
-			if scan, err = last.scanRecords(); err != nil {
-				return nil, err
-			}
-			scanned = last
-		}
-		match := slices.IndexFunc(scan.entries, func(candidate entry) bool { return candidate.index == index })
-		if match < 0 {
-			return nil, nil
-		}
-		found, err := scanned.readRecord(scan.entries[match].offset)
-		if err != nil {
-			return nil, err
-		}
-		return found.history, nil
-	}
 }

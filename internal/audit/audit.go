@@ -31,11 +31,10 @@ type Config struct {
 // It keeps 20 bytes per message for the whole run, about 110 more until the message is settled,
 // about 150 per attempt after the first, and one map entry per checkpoint with a challenge window.
 type Auditor struct {
-	config        Config
-	registry      *registry.Registry
-	logs          map[ir.LedgerID]*ledgerLog
-	streams       map[ir.Stream]*stream
-	recentStreams [streamCacheSize]*stream
+	config   Config
+	registry *registry.Registry
+	logs     map[ir.LedgerID]*ledgerLog
+	streams  map[ir.Stream]*stream
 	// journeys holds the attempts that are not in a message's detail.
 	journeys    map[attemptKey]*journey
 	paths       []pathRecord
@@ -164,9 +163,7 @@ func (a *Auditor) recordEvent(ledger ir.LedgerID, time ir.Time, e *event.Event) 
 	case event.Saved:
 		a.recordSaved(m, time, e)
 	case event.Attempted:
-		if e.Attempt.Number > 1 {
-			a.report.Retries++
-		}
+		a.report.Retries++
 		a.recordStep(m, ledger, time, e)
 	case event.Forwarded:
 		a.recordStep(m, ledger, time, e)
@@ -212,9 +209,7 @@ func (a *Auditor) recordSaved(m message, time ir.Time, e *event.Event) {
 	a.getDetail(m).savedAt = time
 	a.compareHeader(m, &e.Message)
 	m.flags |= flagSaved
-	if e.Attempt.Number > 0 {
-		a.recordStep(m, e.ID.Source, time, e)
-	}
+	a.recordStep(m, e.ID.Source, time, e)
 	if e.Message.ChannelSequence > 0 {
 		a.recordChannelSave(m, &e.Message, log)
 	}

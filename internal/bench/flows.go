@@ -2,9 +2,17 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -14,7 +22,12 @@ const (
 	byteOrderMark = "\ufeff"
 	// orderedShare is the share of ordered pairs among uniform flows.
 	orderedShare = 0.22
+	// maxFlowsSize bounds a flows file, in bytes. It exceeds the flows of the largest generated topology.
+	maxFlowsSize = 16 << 20
 )
+
+// flowColumns are the columns of a flows file. The first three are required.
+var flowColumns = []string{"source", "destination", "weight", "ordered", "hops", "floor_ms"}
 
 // flow is one ordered pair's share of the traffic.
 type flow struct {
@@ -39,24 +52,96 @@ func newLineError(file string, line int, err error) error {
 
 // parseFlows reads a flows CSV, and omits the rows with a weight of 0.
 func parseFlows(input io.Reader, routes *routeTable) (flows []flow, err error) {
-	rows, err := topology.ParseFlows(input)
+	contents, err := io.ReadAll(io.LimitReader(skipByteOrderMark(input), maxFlowsSize+1))
 	if err != nil {
-		return nil, err
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "flows: %v", err)
 	}
-	for _, row := range rows {
-		r, err := routes.findRoute(row.Source, row.Destination, nil)
-		if err == nil && len(r.hops) == 0 && row.Weight > 0 {
-			err = ir.Errorf(ir.CodeNoPath, "there is no allowed path from %s to %s; `hopgate route` says why",
-				row.Source, row.Destination)
+	if len(contents) > maxFlowsSize {
+		return nil, ir.Errorf(ir.CodeTooLarge, "flows: the file has more than %d bytes", maxFlowsSize)
+	}
+	reader := csv.NewReader(bytes.NewReader(contents))
+	reader.FieldsPerRecord = -1
+	var columns []string
+	for {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, ir.Errorf(ir.CodeInvalidArgument, "flows: %v", err)
 		}
-		if err != nil {
-			return nil, newLineError("flows", row.Line, err)
+		var parsed flow
+		switch {
+		case strings.TrimSpace(strings.Join(record, "")) == "":
+		case columns == nil:
+			columns, err = parseFlowHeader(record)
+		default:
+			parsed, err = parseFlow(columns, record, routes)
 		}
-		if row.Weight > 0 {
-			flows = append(flows, flow{route: r, weight: row.Weight, ordered: row.Ordered})
+		if line, _ := reader.FieldPos(0); err != nil {
+			return nil, newLineError("flows", line, err)
 		}
+		if parsed.weight > 0 {
+			flows = append(flows, parsed)
+		}
+	}
+	if len(flows) == 0 {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "flows: no row has a weight above 0")
 	}
 	return flows, nil
+}
+
+// parseFlowHeader returns the columns' names. A column without a name must have only empty cells.
+func parseFlowHeader(record []string) (columns []string, err error) {
+	for _, cell := range record {
+		name := strings.ToLower(strings.TrimSpace(cell))
+		if !utf8.ValidString(cell) || strings.ContainsAny(name, ";\t\r") {
+			return nil, fmt.Errorf("the header has %.80q; save the file as UTF-8 with commas between the fields, and LF or CRLF line endings", cell)
+		}
+		if name != "" && (!slices.Contains(flowColumns, name) || slices.Contains(columns, name)) {
+			return nil, fmt.Errorf("column %q is unknown or repeated; the header's columns are %s", cell, strings.Join(flowColumns, ", "))
+		}
+		columns = append(columns, name)
+	}
+	for _, name := range flowColumns[:3] {
+		if !slices.Contains(columns, name) {
+			return nil, fmt.Errorf("the header lacks the column %q", name)
+		}
+	}
+	return columns, nil
+}
+
+func parseFlow(columns, record []string, routes *routeTable) (parsed flow, err error) {
+	if len(record) != len(columns) {
+		return flow{}, fmt.Errorf("the row has %d fields, expected %d", len(record), len(columns))
+	}
+	for index, name := range columns {
+		if name == "" && strings.TrimSpace(record[index]) != "" {
+			return flow{}, fmt.Errorf("field %d is %q, and its column has no name", index+1, record[index])
+		}
+	}
+	getCell := func(name string) string {
+		if index := slices.Index(columns, name); index >= 0 {
+			return strings.TrimSpace(record[index])
+		}
+		return ""
+	}
+	parsed.weight, err = strconv.ParseFloat(getCell("weight"), 64)
+	if err != nil || !(parsed.weight >= 0 && parsed.weight <= math.MaxFloat32) {
+		return flow{}, fmt.Errorf("weight %q is not a finite number of at least 0", getCell("weight"))
+	}
+	if ordered := getCell("ordered"); ordered != "" {
+		if parsed.ordered, err = strconv.ParseBool(ordered); err != nil {
+			return flow{}, fmt.Errorf("ordered is %q, expected true or false", ordered)
+		}
+	}
+	if parsed.route, err = routes.findRoute(getCell("source"), getCell("destination"), nil); err != nil {
+		return flow{}, err
+	}
+	if len(parsed.route.hops) == 0 && parsed.weight > 0 {
+		return flow{}, ir.Errorf(ir.CodeNoPath, "there is no allowed path from %s to %s; `hopgate route` says why",
+			getCell("source"), getCell("destination"))
+	}
+	return parsed, nil
 }
 
 // getDefaultFlows returns the reference flows if the network has their ledgers and paths, and

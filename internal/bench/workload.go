@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,10 +28,6 @@ type arrival struct {
 	ordered     bool
 	payloadSize int
 	timeout     time.Duration
-	// These are as in Load and Message.
-	client        string
-	channelNumber uint16
-	loadIndex     uint8
 }
 
 // workload yields arrivals in time order, and then io.EOF.
@@ -41,11 +36,7 @@ type workload interface {
 }
 
 // Shard is part Index of Count, from 1 on. The zero value is the whole load.
-type Shard struct {
-	Index, Count int
-	// SenderCount, unless 0, is the number of shards that share the load. The later ones only measure their machines.
-	SenderCount int
-}
+type Shard struct{ Index, Count int }
 
 // ParseShard parses "index/count".
 func ParseShard(text string) (shard Shard, err error) {
@@ -60,7 +51,7 @@ func ParseShard(text string) (shard Shard, err error) {
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", max(s.Index, 1), max(s.Count, 1)) }
 
 func (s Shard) hasLedger(ledger ir.LedgerID) bool {
-	return s.Count == 0 || (int(ledger)-1)%cmp.Or(s.SenderCount, s.Count) == s.Index-1
+	return s.Count == 0 || (int(ledger)-1)%s.Count == s.Index-1
 }
 
 // sampler draws indices in proportion to weights. It holds their running sums.
@@ -91,10 +82,8 @@ type poissonWorkload struct {
 	flowSampler, channelSampler, sizesSampler sampler
 }
 
-// formatChannel names a channel after runID, so that a channel closed in an earlier run does not affect this one.
-func formatChannel(runID uint64, index int) string { return fmt.Sprintf("%06x-%x", runID>>40, index) }
-
-// newPoissonWorkload returns the load of the flows whose source is in options.Shard.
+// newPoissonWorkload returns the load of the flows whose source is in options.Shard. Its channels
+// are named after runID, so that a channel closed in an earlier run does not affect this one.
 func newPoissonWorkload(options *Options, flows []flow, runID uint64) *poissonWorkload {
 	w := &poissonWorkload{
 		options:      options,
@@ -113,7 +102,7 @@ func newPoissonWorkload(options *Options, flows []flow, runID uint64) *poissonWo
 	}
 	for index := range channelsPerPair {
 		channelWeights = append(channelWeights, 1/float64(index+1))
-		w.channelNames = append(w.channelNames, formatChannel(runID, index))
+		w.channelNames = append(w.channelNames, fmt.Sprintf("%06x-%x", runID>>40, index))
 	}
 	w.rate, w.flowSampler, w.channelSampler = options.Rate*shardWeight/totalWeight, newSampler(flowWeights), newSampler(channelWeights)
 	return w
@@ -130,8 +119,7 @@ func (w *poissonWorkload) getNext() (arrival, error) {
 		payloadSize: payloadSizes[w.sizesSampler.drawIndex(w.random)], timeout: w.options.Timeout,
 	}
 	if f.ordered {
-		index := w.channelSampler.drawIndex(w.random)
-		next.channel, next.channelNumber = w.channelNames[index], uint16(index+1)
+		next.channel = w.channelNames[w.channelSampler.drawIndex(w.random)]
 	}
 	if w.options.PayloadBytes != nil {
 		next.payloadSize = *w.options.PayloadBytes

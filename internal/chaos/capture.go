@@ -40,8 +40,15 @@ func (i *Injector) captureMessage(ctx context.Context, path []string, attemptCou
 	if err != nil {
 		return nil, err
 	}
-	// next is the first unread sequence of each sublink of the links, of which routing chooses one.
-	next := map[ir.SublinkID]uint64{}
+	// next is the first unread sequence of each link, of which routing chooses one.
+	next := make([]uint64, len(profiles))
+	for index, profile := range profiles {
+		inbound, err := i.getInbound(ctx, profile.ID)
+		if err != nil {
+			return nil, err
+		}
+		next[index] = inbound.Admitted + 1
+	}
 	captured := &capture{}
 	if captured.id, err = i.sendOverPath(ctx, path, "genuine message"); err != nil {
 		return nil, err
@@ -53,21 +60,17 @@ func (i *Injector) captureMessage(ctx context.Context, path []string, attemptCou
 	}
 	description := fmt.Sprintf("%d attempts of %s reach the last link", attemptCount, i.registry.FormatMessageID(captured.id))
 	return captured, waitUntil(ctx, description, func() (bool, error) {
-		var sublinks []sublinkProgress
-		for _, profile := range profiles {
-			listed, err := i.listSublinks(ctx, profile)
+		for index, profile := range profiles {
+			inbound, err := i.getInbound(ctx, profile.ID)
 			if err != nil {
 				return false, err
 			}
-			sublinks = append(sublinks, listed...)
-		}
-		for _, sublink := range sublinks {
-			batches, err := i.readBatches(ctx, sublink.id, max(next[sublink.id], sublink.Admitted+1), readCount)
+			batches, err := i.readBatches(ctx, profile.ID, max(next[index], inbound.Admitted+1), readCount)
 			if err != nil {
 				return false, err
 			}
 			for _, batch := range batches {
-				next[sublink.id] = batch.Sequence + 1
+				next[index] = batch.Sequence + 1
 				if err := captured.addPackets(i.registry, batch); err != nil {
 					return false, err
 				}
@@ -92,28 +95,28 @@ func (c *capture) addPackets(current *registry.Registry, batch *ir.Delivery) err
 	return err
 }
 
+func getPosition(batch *ir.Delivery) forge.Position {
+	return forge.Position{Sequence: batch.Sequence, Height: batch.Checkpoint.Height, Time: batch.Checkpoint.Time}
+}
+
 // findNextPosition returns the position of the honest batch that the receiver of a halted link
 // expects next. If the sender has none, it sends a filler message, whose ID it also returns. A forged
 // batch at this position agrees with the sender's other checkpoints, so it does not freeze the link.
 func (i *Injector) findNextPosition(ctx context.Context, profile *registry.Profile) (position forge.Position, fillers []ir.MessageID, err error) {
 	err = waitUntil(ctx, i.registry.FormatLink(profile.ID)+" has a waiting batch", func() (bool, error) {
-		sublinks, err := i.listSublinks(ctx, profile)
+		inbound, err := i.getInbound(ctx, profile.ID)
 		if err != nil {
 			return false, err
 		}
-		for _, sublink := range sublinks {
-			batches, err := i.readBatches(ctx, sublink.id, sublink.Admitted+1, 1)
-			if err != nil {
-				return false, err
-			}
-			if len(batches) > 0 {
-				position = forge.GetPosition(batches[0])
-				return true, nil
-			}
+		batches, err := i.readBatches(ctx, profile.ID, inbound.Admitted+1, 1)
+		if len(batches) > 0 {
+			position = getPosition(batches[0])
+		} else if err == nil {
+			var id ir.MessageID
+			id, err = i.sendFiller(ctx, profile)
+			fillers = append(fillers, id)
 		}
-		id, err := i.sendFiller(ctx, profile)
-		fillers = append(fillers, id)
-		return false, err
+		return len(batches) > 0, err
 	})
 	return position, fillers, err
 }

@@ -131,7 +131,7 @@ func (i *Injector) forgeOnPath(ctx context.Context, attacks []forge.Attack, path
 			i.registry.FormatLink(profiles[0].ID))
 	}
 	run := &attackRun{Injector: i, path: path, log: refusalLog{client: i.client, ledger: to}}
-	// Forgeries are submitted while the message is pending, and attacks with its genuine history after it has executed.
+	// Forgeries are submitted while the message is pending, and replays after it has executed.
 	for _, isReplay := range []bool{false, true} {
 		halt, err := i.HaltLink(ctx, from, to, true)
 		if err != nil {
@@ -141,7 +141,7 @@ func (i *Injector) forgeOnPath(ctx context.Context, attacks []forge.Attack, path
 			run.captured, err = i.captureMessage(ctx, path, 2)
 		}
 		for _, attack := range attacks {
-			if err == nil && (attack.IsReplay || attack.IsCoverable) == isReplay {
+			if err == nil && attack.IsReplay == isReplay {
 				err = run.runAttack(ctx, attack)
 			}
 		}

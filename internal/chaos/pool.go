@@ -37,7 +37,7 @@ type pool struct {
 
 	mutex   sync.Mutex
 	batches []*pooledBatch
-	// next is the sequence that the leader admits next on sublink 0 of each link.
+	// next is the sequence that the leader admits next on each link.
 	next []uint64
 }
 
@@ -51,10 +51,10 @@ func (p *pool) hasBatches() bool {
 // errors, because other faults may be in progress.
 func (i *Injector) startPool(ctx context.Context, ledger ir.LedgerID, collectors *sync.WaitGroup) *pool {
 	p := &pool{ledger: ledger}
-	var links []ir.SublinkID
+	var links []ir.LinkID
 	for _, outbound := range i.registry.GetOutbound(ledger) {
 		if isUsable(outbound) {
-			links, p.profiles, p.next = append(links, outbound.ID.Reverse().Sublink(0)), append(p.profiles, i.registry.GetProfile(outbound.ID.Reverse())), append(p.next, 1)
+			links, p.profiles, p.next = append(links, outbound.ID.Reverse()), append(p.profiles, i.registry.GetProfile(outbound.ID.Reverse())), append(p.next, 1)
 		}
 	}
 	for linkIndex := range links {
@@ -75,19 +75,16 @@ func (i *Injector) startPool(ctx context.Context, ledger ir.LedgerID, collectors
 
 // collectBatches adds a link's consumed batches to p. On an idle link it sends filler messages until p has one.
 func (i *Injector) collectBatches(ctx context.Context, p *pool, linkIndex int) {
-	profile, collected := p.profiles[linkIndex], map[ir.SublinkID]uint64{}
+	profile, collected := p.profiles[linkIndex], uint64(0)
 	var previous *ir.Delivery
 	for isRunning := true; isRunning; isRunning = timeutil.Sleep(ctx, collectInterval) {
-		sublinks, err := i.listSublinks(ctx, profile)
+		inbound, err := i.getInbound(ctx, profile.ID)
 		if err != nil {
 			continue
 		}
-		var batches []*ir.Delivery
-		for _, sublink := range sublinks {
-			first := max(collected[sublink.id]+1, sublink.Final+1-min(sublink.Final, collectCount))
-			read, _ := i.readBatches(ctx, sublink.id, first, int(max(sublink.Final+1, first)-first))
-			batches, collected[sublink.id] = append(batches, read...), max(collected[sublink.id], sublink.Final)
-		}
+		first := max(collected+1, inbound.Final+1-min(inbound.Final, collectCount))
+		batches, _ := i.readBatches(ctx, profile.ID, first, int(max(inbound.Final+1, first)-first))
+		collected = max(collected, inbound.Final)
 		for _, batch := range batches {
 			if pooled, err := i.preparePooledBatch(batch, previous); err == nil {
 				pooled.linkIndex, previous = linkIndex, batch

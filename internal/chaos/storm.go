@@ -170,13 +170,13 @@ func (s *storm) submitBatch(source *pool) int {
 	switch percent := s.random.IntN(100); {
 	case percent < forgeryPercent && batch.forged != nil:
 		forged := *batch.forged
-		forged.Sublink, forged.Sequence = 0, source.next[batch.linkIndex]
+		forged.Sequence = source.next[batch.linkIndex]
 		encoded, packetCount = forged.Encode(), 1
 		s.result.Forged++
 	case percent < forgeryPercent+otherLinkPercent && otherIndex != batch.linkIndex:
 		moved, other := *batch.genuine, source.profiles[otherIndex]
 		moved.Link = other.ID
-		moved.Sublink, moved.Sequence = 0, source.next[otherIndex]
+		moved.Sequence = source.next[otherIndex]
 		moved.Checkpoint.Ledger = other.From.ID
 		encoded = moved.Encode()
 		s.result.OtherLink++

@@ -11,7 +11,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 // tool is the actor that talks to the ledgers as an agent does, under the name netdir.OperatorTool.
@@ -118,36 +117,20 @@ func queryLedger[T any](ctx context.Context, i *Injector, ledger ir.LedgerID, qu
 	return value, err
 }
 
-// sublinkProgress is the receiver's progress on the sublink id.
-type sublinkProgress struct {
-	id ir.SublinkID
-	linkquery.Inbound
-}
-
-// listSublinks returns the progress on the sublinks of link whose outboxes are not empty.
-func (i *Injector) listSublinks(ctx context.Context, link *registry.Profile) (sublinks []sublinkProgress, _ error) {
-	outboxes, err := queryLedger(ctx, i, link.From.ID, (*linkquery.Client).ListOutboxes)
-	if err != nil {
-		return nil, err
-	}
-	var ids []ir.SublinkID
-	for _, outbox := range outboxes {
-		if outbox.Sublink.Link() == link.ID {
-			ids = append(ids, outbox.Sublink)
-		}
-	}
-	inbound, err := queryLedger(ctx, i, link.To.ID, func(c *linkquery.Client, done func([]linkquery.Inbound, *ir.Error)) {
-		c.GetInbound(ids, done)
+// getInbound returns the receiver's progress on link.
+func (i *Injector) getInbound(ctx context.Context, link ir.LinkID) (linkquery.Inbound, error) {
+	inbound, err := queryLedger(ctx, i, i.registry.GetProfile(link).To.ID, func(c *linkquery.Client, done func([]linkquery.Inbound, *ir.Error)) {
+		c.GetInbound([]ir.LinkID{link}, done)
 	})
-	for index, progress := range inbound {
-		sublinks = append(sublinks, sublinkProgress{id: ids[index], Inbound: progress})
+	if err != nil {
+		return linkquery.Inbound{}, err
 	}
-	return sublinks, err
+	return inbound[0], nil
 }
 
-// readBatches returns up to count batches of a sublink's outbox from sequence first on, without evidence.
-func (i *Injector) readBatches(ctx context.Context, id ir.SublinkID, first uint64, count int) ([]*ir.Delivery, error) {
-	return queryLedger(ctx, i, i.registry.GetProfile(id.Link()).From.ID, func(c *linkquery.Client, done func([]*ir.Delivery, *ir.Error)) {
-		c.ReadBatches(id, first, count, done)
+// readBatches returns up to count batches of link's outbox from sequence first on, without evidence.
+func (i *Injector) readBatches(ctx context.Context, link ir.LinkID, first uint64, count int) ([]*ir.Delivery, error) {
+	return queryLedger(ctx, i, i.registry.GetProfile(link).From.ID, func(c *linkquery.Client, done func([]*ir.Delivery, *ir.Error)) {
+		c.ReadBatches(link, first, count, done)
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -158,7 +157,7 @@ func formatDataDirectory(directory netdir.Directory, network ir.Hash, records *r
 			return keySet.Name == ledger.Validators && slices.Contains(keySet.Members, replica)
 		}) {
 			identity := storage.Identity{Network: network, Ledger: ledger.ID, Replica: replica}
-			return datadir.Format(directory.GetDataDirectory(replica), identity)
+			return storage.Format(directory.GetDataDirectory(replica), identity)
 		}
 	}
 	return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", replica)

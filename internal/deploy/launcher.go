@@ -43,10 +43,11 @@ type Options struct {
 // launcher starts the selected processes of one directory.
 type launcher struct {
 	Options
-	directory netdir.Directory
-	current   *registry.Registry
-	processes []registry.Process
-	probe     *prober
+	directory  netdir.Directory
+	current    *registry.Registry
+	processes  []registry.Process
+	probe      *prober
+	scheduling map[string]scheduling
 }
 
 func newLauncher(directory netdir.Directory, options Options) (*launcher, error) {
@@ -70,6 +71,7 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 	if l.processes, err = l.resolve(directory, l.current); err != nil {
 		return nil, err
 	}
+	l.scheduling = planScheduling(l.current)
 	if l.probe, err = newProber(directory); err != nil {
 		return nil, err
 	}
@@ -117,7 +119,7 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 	}
 	child.Stdout = stderr
 	child.Stderr = stderr
-	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // A terminal's signals then do not reach the child.
+	child.SysProcAttr = l.scheduling[name].getAttributes()
 	if err := startChild(child); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
@@ -126,6 +128,9 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 		_ = child.Wait() // checkRunning reports child.ProcessState.
 		markExited()
 	}()
+	if err := l.scheduling[name].setPriority(child.Process.Pid); err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
 	checkRunning = func() error {
 		if exited.Err() == nil {
 			return nil

@@ -82,7 +82,7 @@ func TestDeposedLeaderGivesAgentNoStaleAnswer(t *testing.T) {
 
 	answers := make(chan []linkquery.Inbound, 1)
 	defer startAgent(t, network, []string{deposed}, func(host *agent.Host) {
-		host.Connect(profile.To.ID).GetInbound([]ir.SublinkID{profile.ID.Sublink(0)},
+		host.Connect(profile.To.ID).GetInbound([]ir.LinkID{profile.ID},
 			func(inbound []linkquery.Inbound, _ *ir.Error) { answers <- inbound })
 	}).Close()
 	network.ResumeProcesses(deposed)

@@ -37,9 +37,6 @@ type Attack struct {
 	// IsReplay says that the evidence is valid. Submitted after Material.Genuine, it is refused by
 	// the receiver's cursor or replay state and not by the chain checker.
 	IsReplay bool
-	// IsCoverable says that only signatures of a genuine upstream hop are invalid. A destination accepts the
-	// message if the same log entry has a cover of that hop.
-	IsCoverable bool
 
 	mutate func(*draft) error
 }
@@ -97,7 +94,6 @@ func (f Forge) BuildAttack(attack Attack, material Material) (_ *ir.Delivery, er
 		return nil, fmt.Errorf("%w: %s needs %d hops, the path has %d", ErrNotApplicable, attack.Name, attack.MinHops, hopCount)
 	}
 	if position := material.Position; attack.NeedsKeys && position != (Position{}) {
-		d.delivery.Sublink, d.delivery.Overlap = position.Sublink, position.Overlap
 		d.delivery.Sequence = position.Sequence
 		d.delivery.Checkpoint.Height = position.Height
 		d.delivery.Checkpoint.Time = position.Time
@@ -127,7 +123,7 @@ func (d *draft) rebuildBody() {
 		d.delivery.PacketsRoot = ir.NewDeliveries(d.delivery.Link, d.delivery.Sequence, packets)[0].PacketsRoot
 	}
 	checkpoint := d.delivery.Checkpoint
-	new(ir.Chain).Seal(&checkpoint, []*ir.Delivery{&d.delivery}, nil)
+	ir.SealCheckpoint(&checkpoint, []*ir.Delivery{&d.delivery}, nil)
 }
 
 func (d *draft) signDelivery() (err error) {

@@ -24,7 +24,6 @@ import (
 // destination is a gateway that applies one block per transaction.
 type destination struct {
 	*gateway.Gateway
-	statemachine.Admitter
 	network *forgetest.Network
 	block   statemachine.Block
 }
@@ -35,7 +34,8 @@ func openDestination(n *forgetest.Network, ledger ir.LedgerID, start ir.Time) *d
 		Signatures: signature.NewVerifier(signature.DefaultCacheSize),
 	}, storage.NewMemoryStore())
 	n.Check(err)
-	d := &destination{machine, machine.NewAdmitter(nil), n, statemachine.Block{Time: start}}
+	machine.ResetAdmission(nil)
+	d := &destination{machine, n, statemachine.Block{Time: start}}
 	for _, revision := range n.Registry.Revisions() {
 		d.submitValid(&ir.RevisionTransaction{Revision: revision})
 	}
@@ -49,7 +49,7 @@ func (d *destination) submit(transaction ir.Transaction) *ir.Error {
 	if d.block.Transactions = nil; admission.Include != nil {
 		d.block.Transactions = [][]byte{admission.Include}
 	}
-	d.FinishBlock(d.block.Time, d.Apply(d.block, d.Prepare(d.block)[0]))
+	d.Apply(d.block, d.Prepare(d.block)[0])
 	return admission.Err
 }
 

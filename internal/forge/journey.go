@@ -1,7 +1,6 @@
 package forge
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -14,22 +13,10 @@ const transitTime ir.Duration = 100
 
 // Position is where a batch is in its sender's history.
 type Position struct {
-	Sublink ir.Sublink
-	Overlap ir.Overlap
-	// Sequence is the batch's sequence on its sublink.
+	// Sequence is the batch's sequence on its link.
 	Sequence uint64
 	Height   uint64
 	Time     ir.Time
-	// Chain, unless nil, has the sender's earlier checkpoints, and gets that of the batch.
-	Chain *ir.Chain
-}
-
-// GetPosition returns the position of batch.
-func GetPosition(batch *ir.Delivery) Position {
-	return Position{
-		Sublink: batch.Sublink, Overlap: batch.Overlap, Sequence: batch.Sequence,
-		Height: batch.Checkpoint.Height, Time: batch.Checkpoint.Time,
-	}
 }
 
 // Deliver returns the authentic delivery of packets, which must fit one batch, on link.
@@ -38,14 +25,12 @@ func (f Forge) Deliver(link ir.LinkID, position Position, packets ...*ir.Packet)
 	if err != nil {
 		return nil, err
 	}
-	encoder := ir.Encoder{Chain: cmp.Or(position.Chain, new(ir.Chain))}
-	deliveries := encoder.AppendDeliveries(nil, link, position.Sequence, packets)
+	deliveries := ir.NewDeliveries(link, position.Sequence, packets)
 	if len(deliveries) != 1 {
 		return nil, fmt.Errorf("%d packets make %d batches, expected 1", len(packets), len(deliveries))
 	}
-	deliveries[0].Sublink, deliveries[0].Overlap = position.Sublink, position.Overlap
 	checkpoint := ir.Checkpoint{Ledger: profile.From.ID, Height: position.Height, Time: position.Time}
-	encoder.Chain.Seal(&checkpoint, deliveries, nil)
+	ir.SealCheckpoint(&checkpoint, deliveries, nil)
 	deliveries[0].Evidence, err = f.SignCheckpoint(link, checkpoint)
 	return deliveries[0], err
 }

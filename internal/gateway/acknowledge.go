@@ -7,15 +7,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// acknowledger collects outcomes per stream and path, and sends them to their sources.
-type acknowledger struct {
-	*blockContext
-	inStreams *inStreamTable
-	links     packetSink
-	// dueAt is at or before the DueAt of every pending acknowledgement.
-	dueAt ir.Time
-}
-
 const (
 	// acknowledgementInterval is the least time between a stream's acknowledgements. Those of later
 	// attempts follow within timerInterval, because the source waits for them. Each acknowledgement costs
@@ -76,78 +67,78 @@ func (d *decisionGroup) canAppend(sequence uint64) bool {
 }
 
 // scheduleAcknowledgement returns the acknowledgement to which the caller adds the answer to attempt.
-func (a *acknowledger) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt) *pendingAcknowledgement {
+func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt) *pendingAcknowledgement {
 	index := slices.IndexFunc(stream.Pending, func(pending *pendingAcknowledgement) bool { return pending.Path == attempt.Path })
 	if index < 0 {
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
 			Path:  attempt.Path,
-			DueAt: roundUp(a.head.Time, a.getAcknowledgementInterval(attempt.Path), a.getPhase()),
+			DueAt: roundUp(g.state.Time, g.getAcknowledgementInterval(attempt.Path), g.getPhase()),
 		})
 	}
 	pending := stream.Pending[index]
 	if attempt.Number > 1 {
-		pending.DueAt = min(pending.DueAt, a.scheduleAt(a.head.Time))
+		pending.DueAt = min(pending.DueAt, g.scheduleAt(g.state.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
-	a.dueAt = min(a.dueAt, pending.DueAt)
+	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
 	return pending
 }
 
 // getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
 // On a slow path, that saves acknowledgements at a small relative delay.
-func (c *blockContext) getAcknowledgementInterval(path ir.Path) ir.Duration {
-	return acknowledgementInterval * (1 + routing.GetFloor(c.registry, path)/(40*acknowledgementInterval))
+func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
+	return acknowledgementInterval * (1 + routing.GetFloor(g.registry, path)/(40*acknowledgementInterval))
 }
 
 // flushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have
 // no retention: if one is lost, or its link is gone or full, the source's next attempt causes another.
-func (a *acknowledger) flushAcknowledgements() {
-	if a.dueAt > a.head.Time {
+func (g *Gateway) flushAcknowledgements() {
+	if g.acknowledgementsDueAt > g.state.Time {
 		return
 	}
-	defer a.work.setClass(a.work.setClass(workAcknowledgements))
-	a.dueAt = ir.Never
-	distance := a.head.Height
-	if a.hasRulesV1() {
+	defer g.work.setClass(g.work.setClass(workAcknowledgements))
+	g.acknowledgementsDueAt = ir.Never
+	distance := g.state.Height
+	if g.hasRulesV1() {
 		distance = 0
 	}
-	for index := range a.inStreams.state.InStreams {
-		stream := getRotated(a.inStreams.state.InStreams, index, distance)
+	for index := range g.state.InStreams {
+		stream := getRotated(g.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
-			if pending.DueAt <= a.head.Time {
-				if a.links.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
+			if pending.DueAt <= g.state.Time {
+				if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
 					return true
 				}
-				if a.sendAcknowledgements(stream, pending); pending.isEmpty() {
+				if g.sendAcknowledgements(stream, pending); pending.isEmpty() {
 					return true
 				}
 			}
-			a.dueAt = min(a.dueAt, pending.DueAt)
+			g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
 			return false
 		})
 	}
 }
 
 // sendAcknowledgements moves outcomes from pending into packets until it is empty or the budget is spent.
-func (a *acknowledger) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
+func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
 	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{
-		Source:      a.head.Ledger,
+		Source:      g.config.Ledger,
 		Destination: stream.Stream.Source,
 		Application: stream.Stream.Application,
 	}}}
-	takePayload := a.takeAcknowledgement
-	if a.hasRulesV1() {
-		takePayload = a.takeAcknowledgementV1
+	takePayload := g.takeAcknowledgement
+	if g.hasRulesV1() {
+		takePayload = g.takeAcknowledgementV1
 	}
-	for !pending.isEmpty() && !a.work.isSpent() {
+	for !pending.isEmpty() && !g.work.isSpent() {
 		payload := takePayload(stream, pending)
-		a.work.addWork(messageWork + len(payload))
+		g.work.addWork(messageWork + len(payload))
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: pending.Path.Reverse()}
 		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		a.links.enqueuePacket(ir.NewPacket(a.network, header.Append(nil), payload, attempt))
+		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), payload, attempt))
 	}
 }
 
@@ -156,11 +147,11 @@ func (p *pendingAcknowledgement) isEmpty() bool {
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
-func (a *acknowledger) takeAcknowledgement(stream *inStream, pending *pendingAcknowledgement) []byte {
+func (g *Gateway) takeAcknowledgement(stream *inStream, pending *pendingAcknowledgement) []byte {
 	const maxCount = ir.MaxAcknowledged - ir.MaxCommitted
 	var groups []ir.OutcomeGroup
 	for count, size := uint64(0), 0; !pending.isEmpty() && count <= maxCount && size < maxAcknowledgementSize; {
-		group := a.takeOutcomeGroup(stream, pending)
+		group := g.takeOutcomeGroup(stream, pending)
 		groups, size = append(groups, group), size+len(group.Commitment)
 		for _, outcomes := range group.Ranges {
 			count += outcomes.Count
@@ -170,14 +161,14 @@ func (a *acknowledger) takeAcknowledgement(stream *inStream, pending *pendingAck
 	return ir.EncodeAcknowledgement(groups)
 }
 
-func (a *acknowledger) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
+func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
 	if pending.Sequences.IsEmpty() {
 		if len(pending.Decisions) == 0 {
 			return pending.takeDeferralNotice()
 		}
 		decisions := pending.Decisions[0]
 		pending.Decisions = pending.Decisions[1:]
-		if group, hasAllResults := a.loadOutcomeGroup(stream, &decisions); hasAllResults {
+		if group, hasAllResults := g.loadOutcomeGroup(stream, &decisions); hasAllResults {
 			return group
 		}
 		for _, run := range decisions.Runs { // a forged watermark has released a result
@@ -186,16 +177,16 @@ func (a *acknowledger) takeOutcomeGroup(stream *inStream, pending *pendingAcknow
 	}
 	sequence := pending.Sequences.Minimum()
 	pending.Sequences.Remove(sequence)
-	a.work.addWork(keyWork)
-	outcome, digest := a.inStreams.loadBoundOutcome(stream, sequence)
+	g.work.addWork(keyWork)
+	outcome, digest := g.loadBoundOutcome(stream, sequence)
 	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
 }
 
-func (a *acknowledger) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
+func (g *Gateway) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
 	group, resultCount := ir.OutcomeGroup{Commitment: decisions.Commitment}, 0
 	for _, run := range decisions.Runs {
 		for sequence := run[0]; sequence <= run[1]; sequence++ {
-			outcome := a.inStreams.loadOutcome(stream, sequence)
+			outcome := g.loadOutcome(stream, sequence)
 			group.Ranges = appendOutcome(group.Ranges, sequence, outcome)
 			if len(outcome.Result) > 0 {
 				resultCount++
@@ -206,13 +197,13 @@ func (a *acknowledger) loadOutcomeGroup(stream *inStream, decisions *decisionGro
 }
 
 // takeAcknowledgementV1 is takeAcknowledgement under rules version 1.
-func (a *acknowledger) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
+func (g *Gateway) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
 	var ranges []ir.OutcomeRange
 	for count, size := 0, 0; !pending.isEmpty() && count < ir.MaxAcknowledged &&
 		size < maxAcknowledgementSize; count++ {
 		sequence, rangeCount := pending.Sequences.Minimum(), len(ranges)
 		pending.Sequences.Remove(sequence)
-		outcome := a.inStreams.loadOutcome(stream, sequence)
+		outcome := g.loadOutcome(stream, sequence)
 		if ranges = appendOutcome(ranges, sequence, outcome); len(ranges) > rangeCount {
 			size += outcomeRangeOverhead + len(outcome.Result)
 		}

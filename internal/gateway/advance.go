@@ -45,34 +45,34 @@ func (q messageQueue) Append(record []byte)        { q.records.Append(record) }
 func (q messageQueue) Read(sequence uint64) []byte { return q.records.Read(q.getIndex(sequence)) }
 
 // skipTo raises the sequence of the stream's next message to next, unless it is there already.
-func (t *streamTable) skipTo(stream *outStream, next uint64) {
+func (g *Gateway) skipTo(stream *outStream, next uint64) {
 	stream.ConflictSequence = 0
 	if first := stream.messages.Next(); first < next {
 		stream.Settled.addUnknown(first, next)
-		t.emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
+		g.emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
 	}
 }
 
-func (s *sender) advanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
+func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may advance a stream")
-	case advance.Destination == s.head.Ledger || s.registry.GetLedger(advance.Destination) == nil:
+	case advance.Destination == g.config.Ledger || g.registry.GetLedger(advance.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination,
-			s.ledger.Name)
+			g.ledger.Name)
 	case advance.Next > maxAdvancedSequence:
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
 			advance.Next, uint64(maxAdvancedSequence))
 	}
-	if _, err := s.getApplication(advance.Application); err != nil {
+	if _, err := g.getApplication(advance.Application); err != nil {
 		return err
 	}
-	id := ir.Stream{Source: s.head.Ledger, Destination: advance.Destination, Application: advance.Application}
-	stream := s.streams.openOutStream(id)
+	id := ir.Stream{Source: g.config.Ledger, Destination: advance.Destination, Application: advance.Application}
+	stream := g.openOutStream(id)
 	if advance.Next > stream.messages.Next() && len(stream.Settled.Unknown) >= maxSkippedRanges {
 		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
 	}
-	s.work.addWork(len(stream.Settled.Unknown))
-	s.streams.skipTo(stream, advance.Next)
+	g.work.addWork(len(stream.Settled.Unknown))
+	g.skipTo(stream, advance.Next)
 	return nil
 }

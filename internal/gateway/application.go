@@ -12,24 +12,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/fallowmere/hopgate/app"
-	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// applicationHost runs the applications' handlers, each as a transaction, and their upgrades.
-type applicationHost struct {
-	*blockContext
-	state        *hostState
-	sender       *sender
-	refusals     *refusalLog
-	observePanic func(application string, value any)
-	// handler is the context of the running handler.
-	handler handlerContext
-}
-
-type hostState struct{ Applications map[string]*applicationState }
 
 // errPanicked has a fixed text, because a panic's value may differ between replicas.
 var errPanicked = errors.New("the application panicked")
@@ -37,19 +23,16 @@ var errPanicked = errors.New("the application panicked")
 var errHandlerWork = fmt.Errorf("the handler read, wrote and sent more than %d bytes", maxHandlerWork)
 
 // getApplication returns an application of the registry, all of which are linked.
-func (c *blockContext) getApplication(name string) (*application, *ir.Error) {
-	if c.registry.GetApplication(name) == nil {
+func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
+	if g.registry.GetApplication(name) == nil {
 		return nil, ir.Errorf(ir.CodeUnknownApplication, "application %q is not in the registry; `hopgate policy list` shows the names", name)
 	}
-	return c.applications[name], nil
+	return g.applications[name], nil
 }
 
 // handlerContext implements app.Context. It stages every effect until the handler has succeeded.
 type handlerContext struct {
-	// payload is that of the message that is being executed, which appended records may repeat.
-	payload []byte
-
-	host        *applicationHost
+	gateway     *Gateway
 	application *application
 	store       overlayStore
 	// appended has the staged records, whose bytes are in appendedBytes.
@@ -63,24 +46,24 @@ type handlerContext struct {
 
 // addWork charges the handler, and ends it at its limit.
 func (c *handlerContext) addWork(work int) {
-	meter := &c.host.work
+	meter := &c.gateway.work
 	if meter.addWork(work); meter.hasReached(c.workLimit) {
 		panic(errHandlerWork)
 	}
 }
 
 // resetHandlerContext returns an empty context in the memory of the last one. Handlers never nest.
-func (h *applicationHost) resetHandlerContext(application *application) *handlerContext {
-	h.handler = handlerContext{
-		host: h, application: application, store: overlayStore{base: &application.store},
-		appended: h.handler.appended[:0], appendedBytes: h.handler.appendedBytes[:0],
-		workLimit: h.work.getHandlerLimit(),
+func (g *Gateway) resetHandlerContext(application *application) *handlerContext {
+	g.handler = handlerContext{
+		gateway: g, application: application, store: overlayStore{base: &application.store},
+		appended: g.handler.appended[:0], appendedBytes: g.handler.appendedBytes[:0],
+		workLimit: g.work.getHandlerLimit(),
 	}
-	return &h.handler
+	return &g.handler
 }
 
 // callApplicationCode turns a panic of code into an error, unless it is a storage fault.
-func (h *applicationHost) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
+func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			if fault, ok := recovered.(statemachine.Fault); ok {
@@ -90,8 +73,8 @@ func (h *applicationHost) callApplicationCode(a *application, code func() ([]byt
 				output, err = nil, errHandlerWork
 				return
 			}
-			if h.observePanic != nil {
-				h.observePanic(a.name, recovered)
+			if g.config.ObservePanic != nil {
+				g.config.ObservePanic(a.name, recovered)
 			}
 			output, err = nil, errPanicked
 		}
@@ -99,7 +82,7 @@ func (h *applicationHost) callApplicationCode(a *application, code func() ([]byt
 	// The error is copied here, because the methods of the application's error type may panic too.
 	switch output, err = code(); {
 	case err == nil:
-		h.work.addWork(len(output))
+		g.work.addWork(len(output))
 		return bytes.Clone(output), nil
 	case app.IsDeferral(err):
 		return nil, app.Deferf("%s", err.Error())
@@ -109,13 +92,13 @@ func (h *applicationHost) callApplicationCode(a *application, code func() ([]byt
 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
 // Those count against owner, or against the application if owner is empty.
-func (h *applicationHost) runHandler(
+func (g *Gateway) runHandler(
 	application *application, owner string, maxOutputSize int, handler func(app.Context) ([]byte, error),
 ) ([]byte, []ir.MessageID, error) {
-	ctx := h.resetHandlerContext(application)
+	ctx := g.resetHandlerContext(application)
 	ctx.sends.owner = cmp.Or(owner, application.owner)
-	output, err := h.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
-	if h.work.hasReached(ctx.workLimit) { // the handler may have recovered the panic of addWork
+	output, err := g.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
+	if g.work.hasReached(ctx.workLimit) { // the handler may have recovered the panic of addWork
 		return nil, nil, errHandlerWork
 	}
 	if err != nil {
@@ -125,7 +108,7 @@ func (h *applicationHost) runHandler(
 		return nil, nil, fmt.Errorf("the application returned %d bytes, the limit is %d", len(output), maxOutputSize)
 	}
 	if application.state.Migration != nil {
-		h.mirrorWrites(application, &ctx.store)
+		g.mirrorWrites(application, &ctx.store)
 	}
 	if ctx.store.writes.Len()+len(ctx.appended) > 0 || ctx.releaseBefore > 0 {
 		application.state.Deferrals.noteChange()
@@ -136,17 +119,17 @@ func (h *applicationHost) runHandler(
 		} else {
 			application.store.Set([]byte(key), value)
 		}
-		h.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, key), value))
+		g.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, key), value))
 		return true
 	})
 	for _, record := range ctx.appended {
-		h.payloads.appendRecord(application.queue, record, ctx.payload)
-		h.block.effects.Write(record)
+		application.queue.Append(record)
+		g.block.effects.Write(record)
 	}
 	if ctx.releaseBefore > 0 {
 		application.queue.Release(ctx.releaseBefore)
 	}
-	return output, h.sender.commitSends(&ctx.sends), nil
+	return output, g.commitSends(&ctx.sends), nil
 }
 
 // QueryApplication implements inspect.Gateway.
@@ -155,42 +138,38 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 	if err != nil {
 		return nil, err
 	}
-	ctx := g.host.resetHandlerContext(application)
+	ctx := g.resetHandlerContext(application)
 	ctx.workLimit = math.MaxInt // a query is no part of a block
-	response, queryErr := g.host.callApplicationCode(application, func() ([]byte, error) {
+	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})
 	return response, ir.AsError(queryErr, ir.CodeApplicationError)
 }
 
-func (c *blockContext) nameMessage(id ir.MessageID) app.MessageID {
+func (g *Gateway) nameMessage(id ir.MessageID) app.MessageID {
 	return app.MessageID{
-		Source:      c.registry.GetLedgerName(id.Source),
-		Destination: c.registry.GetLedgerName(id.Destination),
+		Source:      g.registry.GetLedgerName(id.Source),
+		Destination: g.registry.GetLedgerName(id.Destination),
 		Application: id.Application,
 		Sequence:    id.Sequence,
 	}
 }
 
-// newMessage copies payload, whose bytes the gateway still has to store and hash, unless receiver is known
-// not to change it.
-func (c *blockContext) newMessage(receiver *application, header *ir.Header, payload []byte) app.Message {
-	if _, isInbox := receiver.handlers.(inbox.Application); !isInbox {
-		payload = bytes.Clone(payload)
-	}
+// newMessage copies payload, whose bytes the gateway still has to store and hash.
+func (g *Gateway) newMessage(header *ir.Header, payload []byte) app.Message {
 	return app.Message{
-		ID: c.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
-		Deadline: header.Deadline.Std().UTC(), Payload: payload, Version: header.GetApplicationVersion(),
+		ID: g.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
+		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload), Version: header.GetApplicationVersion(),
 	}
 }
 
-func (c *handlerContext) Ledger() string  { return c.host.ledger.Name }
-func (c *handlerContext) Time() time.Time { return c.host.head.Time.Std().UTC() }
+func (c *handlerContext) Ledger() string  { return c.gateway.ledger.Name }
+func (c *handlerContext) Time() time.Time { return c.gateway.state.Time.Std().UTC() }
 
-func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.host.ledger.Incarnation }
+func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.gateway.ledger.Incarnation }
 
 func (c *handlerContext) Ledgers() []string {
-	ledgers := c.host.registry.Records().Ledgers
+	ledgers := c.gateway.registry.Records().Ledgers
 	names := make([]string, len(ledgers))
 	for index := range ledgers {
 		names[index] = ledgers[index].Name
@@ -243,7 +222,7 @@ func (c *handlerContext) Release(before uint64) {
 }
 
 func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
-	current, policy := c.host.registry, &send.Policy
+	current, policy := c.gateway.registry, &send.Policy
 	ledgers, err := current.ResolveLedgers(append([]string{send.Destination}, policy.ExcludedLedgers...))
 	if err != nil {
 		return app.MessageID{}, err
@@ -256,7 +235,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 	if max(len(policy.Protocols), len(policy.ExcludedLedgers)) > ir.MaxPolicyListLength {
 		return app.MessageID{}, ir.Errorf(ir.CodeTooLarge, "a policy's lists have at most %d elements", ir.MaxPolicyListLength)
 	}
-	id, refusal := c.host.sender.planSend(&c.sends, "", &ir.Send{
+	id, refusal := c.gateway.planSend(&c.sends, "", &ir.Send{
 		Destination: ledgers[0],
 		Application: c.application.name,
 		Channel:     send.Channel,
@@ -274,7 +253,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 	if refusal != nil {
 		return app.MessageID{}, refusal
 	}
-	return c.host.nameMessage(id), nil
+	return c.gateway.nameMessage(id), nil
 }
 
 // stagedQueue is the application's queue with the handler's own changes.

@@ -64,7 +64,7 @@ func (a *application) getMigrateFunc() app.MigrateFunc {
 }
 
 // continueMigration does one block's step, and reports whether the state is now that of the next version.
-func (h *applicationHost) continueMigration(a *application) bool {
+func (g *Gateway) continueMigration(a *application) bool {
 	state := a.state
 	if app.GetVersion(a.versions[state.Version+1]).Migrate == nil {
 		return true
@@ -72,7 +72,7 @@ func (h *applicationHost) continueMigration(a *application) bool {
 	if state.Migration == nil {
 		state.LastKeyspace++
 		state.Migration = &stateMigration{
-			Keyspace: state.LastKeyspace, RegistryVersion: h.registry.GetApplication(a.name).GetVersion(),
+			Keyspace: state.LastKeyspace, RegistryVersion: g.registry.GetApplication(a.name).GetVersion(),
 		}
 	}
 	migration := state.Migration
@@ -80,7 +80,7 @@ func (h *applicationHost) continueMigration(a *application) bool {
 	extraWork := migration.extraWork
 	migration.extraWork = 0
 	for _, pair := range readPairs(a.store, migration.Cursor, remaining+extraWork) {
-		written, err := h.addConverted(a, pair)
+		written, err := g.addConverted(a, pair)
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return false
@@ -110,11 +110,11 @@ func (a *application) abortMigration(key []byte, err error) {
 }
 
 // convertPair returns the next version's pairs for one of the active version. An empty value has none.
-func (h *applicationHost) convertPair(a *application, pair keyValue) (converted []keyValue, err error) {
+func (g *Gateway) convertPair(a *application, pair keyValue) (converted []keyValue, err error) {
 	if len(pair.value) == 0 {
 		return nil, nil
 	}
-	_, err = h.callApplicationCode(a, func() ([]byte, error) {
+	_, err = g.callApplicationCode(a, func() ([]byte, error) {
 		return nil, a.getMigrateFunc()(string(pair.key), bytes.Clone(pair.value), func(key string, value []byte) {
 			if len(value) > 0 {
 				converted = append(converted, keyValue{key: []byte(key), value: bytes.Clone(value)})
@@ -125,25 +125,25 @@ func (h *applicationHost) convertPair(a *application, pair keyValue) (converted 
 }
 
 // addConverted stores the conversion of pair, and returns the work of the writes.
-func (h *applicationHost) addConverted(a *application, pair keyValue) (work int, err error) {
-	converted, err := h.convertPair(a, pair)
+func (g *Gateway) addConverted(a *application, pair keyValue) (work int, err error) {
+	converted, err := g.convertPair(a, pair)
 	if err != nil {
 		return 0, err
 	}
-	target := a.openKeyspace(h.store, a.state.Migration.Keyspace)
+	target := a.openKeyspace(g.store, a.state.Migration.Keyspace)
 	for _, added := range converted {
 		if target.Get(added.key) != nil {
 			return 0, fmt.Errorf("the new key %.200q is set twice", added.key)
 		}
 		target.Set(added.key, added.value)
-		h.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
+		g.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
 		work += added.getWork()
 	}
 	return work, nil
 }
 
 // mirrorWrites applies a handler's writes to a running migration, before they change the active keyspace.
-func (h *applicationHost) mirrorWrites(a *application, writes *overlayStore) {
+func (g *Gateway) mirrorWrites(a *application, writes *overlayStore) {
 	migration := a.state.Migration
 	var changed []keyValue
 	writes.writes.Scan(func(key string, value []byte) bool {
@@ -155,25 +155,25 @@ func (h *applicationHost) mirrorWrites(a *application, writes *overlayStore) {
 		return true
 	})
 	// All deletions come first, because a new key may pass from one old key to another.
-	target := a.openKeyspace(h.store, migration.Keyspace)
+	target := a.openKeyspace(g.store, migration.Keyspace)
 	for _, pair := range changed {
-		outdated, err := h.convertPair(a, keyValue{key: pair.key, value: a.store.Get(pair.key)})
+		outdated, err := g.convertPair(a, keyValue{key: pair.key, value: a.store.Get(pair.key)})
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return
 		}
 		for _, removed := range outdated {
 			target.Delete(removed.key)
-			h.work.addWork(removed.getWork())
+			g.work.addWork(removed.getWork())
 		}
 	}
 	for _, pair := range changed {
-		written, err := h.addConverted(a, pair)
+		written, err := g.addConverted(a, pair)
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return
 		}
-		h.work.addWork(written)
+		g.work.addWork(written)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -40,8 +39,6 @@ type applicationState struct {
 	MigrationError string             `json:",omitempty"`
 	Obsolete       []obsoleteKeyspace `json:",omitempty"`
 	Deferrals      deferrals
-	// QueueShares has the senders' shares while the queue is near the limit of an app.QueueLimiter.
-	QueueShares share.Reserve `json:",omitzero"`
 }
 
 func newApplication(newest app.Application, store statemachine.Store) (*application, error) {
@@ -68,14 +65,14 @@ func (a *application) selectVersion(store statemachine.Store) {
 }
 
 // checkApplicationSupport fails unless this binary has the active version of record's application and its target.
-func (h *applicationHost) checkApplicationSupport(record *registry.Application) *ir.Error {
-	linked := h.applications[record.Name]
+func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Error {
+	linked := g.applications[record.Name]
 	if linked == nil {
 		return ir.Errorf(ir.CodeInvalidRevision,
 			"the registry has application %q, which is not linked into this binary", record.Name)
 	}
 	required := []uint32{record.GetVersion()}
-	if state := h.state.Applications[record.Name]; state != nil {
+	if state := g.state.Applications[record.Name]; state != nil {
 		required = append(required, state.Version)
 	}
 	for _, version := range required {
@@ -89,65 +86,65 @@ func (h *applicationHost) checkApplicationSupport(record *registry.Application) 
 }
 
 // attachApplications connects the registry's applications to their state. A new one has nothing to migrate.
-func (h *applicationHost) attachApplications() {
-	for _, record := range h.registry.Records().Applications {
-		application := h.applications[record.Name]
-		application.state = openEntry(&h.state.Applications, record.Name)
+func (g *Gateway) attachApplications() {
+	for _, record := range g.registry.Records().Applications {
+		application := g.applications[record.Name]
+		application.state = openEntry(&g.state.Applications, record.Name)
 		application.state.Version = cmp.Or(application.state.Version, record.GetVersion())
-		application.selectVersion(h.store)
+		application.selectVersion(g.store)
 	}
 }
 
 // rotateApplications yields the registry's applications. The first depends on the height, so all share a budget.
-func (c *blockContext) rotateApplications() iter.Seq[*application] {
+func (g *Gateway) rotateApplications() iter.Seq[*application] {
 	return func(yield func(*application) bool) {
-		records := c.registry.Records().Applications
+		records := g.registry.Records().Applications
 		for index := range records {
-			if !yield(c.applications[getRotated(records, index, c.head.Height).Name]) {
+			if !yield(g.applications[getRotated(records, index, g.state.Height).Name]) {
 				return
 			}
 		}
 	}
 }
 
-func (h *applicationHost) isUpgrading(a *application) bool {
-	return a.state.Version < h.registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
+func (g *Gateway) isUpgrading(a *application) bool {
+	return a.state.Version < g.registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
 }
 
 // upgradeApplications ends a block with one step of each application towards the registry's version.
 // All handlers of a block therefore have one version.
-func (h *applicationHost) upgradeApplications() {
-	for application := range h.rotateApplications() {
-		application.deleteObsoleteKeys(h.store)
-		if h.isUpgrading(application) && h.continueMigration(application) {
+func (g *Gateway) upgradeApplications() {
+	for application := range g.rotateApplications() {
+		application.deleteObsoleteKeys(g.store)
+		if g.isUpgrading(application) && g.continueMigration(application) {
 			application.state.Version++
-			application.selectVersion(h.store)
+			application.selectVersion(g.store)
 			application.state.Deferrals.noteChange()
 		}
 	}
 }
 
 // getApplicationWake is GetNextWake for migrations and deferrals.
-func (h *applicationHost) getApplicationWake() ir.Time {
+func (g *Gateway) getApplicationWake() ir.Time {
 	wake := ir.Never
-	for application := range h.rotateApplications() {
+	for application := range g.rotateApplications() {
 		state := application.state
-		if h.isUpgrading(application) || len(state.Obsolete) > 0 {
-			return h.head.Time
+		if g.isUpgrading(application) || len(state.Obsolete) > 0 {
+			return g.state.Time
 		}
 		wake = min(wake, state.Deferrals.Messages.getNextPass(), state.Deferrals.Callbacks.getNextPass())
 	}
 	return wake
 }
 
-func (h *applicationHost) listApplications() (applications []inspect.Application) {
-	for _, record := range h.registry.Records().Applications {
-		state := h.state.Applications[record.Name]
+func (g *Gateway) listApplications() (applications []inspect.Application) {
+	for _, record := range g.registry.Records().Applications {
+		state := g.state.Applications[record.Name]
 		deferred := &state.Deferrals
 		described := inspect.Application{
 			Name: record.Name, Version: state.Version, TargetVersion: record.GetVersion(),
 			MigrationError: state.MigrationError, DeferredCount: deferred.Messages.Count,
-			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: h.limits.DeferredBytes,
+			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: g.limits.DeferredBytes,
 			DeferredCallbackCount: deferred.Callbacks.Count,
 		}
 		if state.Migration != nil {

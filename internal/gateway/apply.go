@@ -14,13 +14,11 @@ import (
 	"github.com/fallowmere/hopgate/verifier"
 )
 
-// block is the output of the block that is being applied. Packets for links are in links.Outbound.
+// block is the output of the block that is being applied. Packets for links are in outboundLink.
 type block struct {
 	batch        *verifier.Batch
 	nextRegistry *registry.Registry
 	decisions    []ir.Decision
-	// arrivals holds the accepted deliveries that led to a decision.
-	arrivals []*ir.Arrival
 	// historyErr is the result of checkHistoryLimit at the start of the block.
 	historyErr *ir.Error
 	// events holds the block's header and eventCount events.
@@ -34,9 +32,9 @@ type block struct {
 
 // Apply implements statemachine.Machine.
 func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result {
-	prepared := g.refreshPrepared(value.(*preparedBlock))
-	if prepared.index == 0 {
-		clear(g.state.StoredCovers)
+	prepared := value.(*preparedBlock)
+	if prepared.batch.Registry != g.registry {
+		prepared = g.Prepare(input)[0].(*preparedBlock)
 	}
 	heightOffset := g.ledger.Incarnation.GetOffset()
 	g.state.Height, g.state.Time = heightOffset+input.Height, input.Time
@@ -52,30 +50,27 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		events:    event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time),
 		decisions: g.block.decisions,
 	}
-	if !g.hasRulesV1() && !input.IsInterim { // an idle ledger has no other block that gives the producers' shares back
-		g.producers.expireProducers()
+	if !g.hasRulesV1() { // an idle ledger has no other block that gives the producers' shares back
+		g.expireProducers()
 	}
-	g.state.Limiter.Advance(g.registry, g.state.Time)
 	responses := make([][]byte, len(prepared.transactions))
 	for index := range prepared.transactions {
 		responses[index] = g.applyTransaction(&prepared.transactions[index])
 		g.block.effects.Write(responses[index])
 	}
 	if !g.isStopped() && !input.PrecedesService {
-		g.receiver.drainWaiting()
-	}
-	if !g.isStopped() && !input.PrecedesService && !input.IsInterim {
-		g.host.retryDeferredCallbacks()
-		g.settler.continueSettlement()
-		g.retrier.serviceGroups()
-		g.acknowledger.flushAcknowledgements()
-		g.host.upgradeApplications()
+		g.drainWaiting()
+		g.retryDeferredCallbacks()
+		g.continueSettlement()
+		g.serviceGroups()
+		g.flushAcknowledgements()
+		g.upgradeApplications()
 	}
 	result := g.sealBlock()
-	result.Responses, result.HeightOffset, result.Applied = responses, heightOffset, prepared
+	result.Responses, result.HeightOffset = responses, heightOffset
 	g.prune()
 	g.activateRegistry()
-	g.links.resizeOutboxShares()
+	g.resizeOutboxShares()
 	result.Work = g.work.getTotal()
 	g.block = block{events: g.block.events, decisions: resetSlice(g.block.decisions)}
 	return result
@@ -92,17 +87,16 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		if err = cmp.Or(err, g.checkProducerIncarnation(transaction, g.state.Time)); err == nil {
 			response, err = g.applyWithinShare(transaction, prepared)
 		}
+		g.admission.finishClientTransaction(transaction, prepared.estimatedWork, err)
 	case *ir.Delivery:
 		if err == nil {
 			err = g.applyDelivery(transaction, prepared)
 		}
+		g.admission.chargeForgeries(transaction.Link, prepared.forgedSignatureCount, g.state.Time)
+		g.admission.finishDelivery(transaction.Link, g.getCursor(transaction.Link), err)
 	case *ir.CursorTransaction:
 		if err == nil {
 			err = g.applyCursor(transaction.Cursor)
-		}
-	case *ir.DelayReport:
-		if link := g.links.outbound[transaction.Sublink.Link()]; err == nil && link != nil {
-			link.ApplyDelayReport(transaction, g.state.Time)
 		}
 	case *ir.SkipTransaction:
 		if err == nil {
@@ -110,8 +104,9 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		}
 	case *ir.ProtocolTransaction:
 		if err == nil {
-			err = prepared.linkChange.Execute(g.links.getLinkState(transaction.Link))
+			err = prepared.linkChange.Execute(g.newLinkState(transaction.Link))
 		}
+		g.admission.finishProtocolTransaction(transaction.Link)
 	case *ir.CheckpointTransaction:
 		if err == nil {
 			err = g.applyCheckpoint(transaction)
@@ -122,43 +117,44 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		}
 	case *ir.RevisionTransaction:
 		err = g.applyRevision(transaction.Revision)
-	case *ir.CongestionNotice:
-		if err == nil {
-			g.retrier.applyNotice(transaction)
-		}
 	case *ir.RefusalReport:
-		g.refusals.logRefusal(transaction.Refusal)
+		g.logRefusal(transaction.Refusal)
 	}
-	if prepared.refusal = err; err == nil {
+	if err == nil {
 		return response
 	}
 	if isLogged(prepared.decoded, err) {
-		g.refusals.logRefusal(g.describeRefusal(prepared.decoded, err))
+		g.logRefusal(describeRefusal(prepared.decoded, err))
 	}
 	return (&ir.Response{Err: err}).Encode()
 }
 
+func (g *Gateway) emit(entry *event.Event) {
+	g.block.events = entry.Append(g.block.events)
+	g.block.eventCount++
+}
+
 // sealBlock makes the block's batches and checkpoint, and stores them with its history and events.
 func (g *Gateway) sealBlock() (result statemachine.Result) {
-	if !g.hasRulesV1() {
-		g.encoder.Chain = &g.state.Chain
-	}
-	g.encoder.Reset() // The previous block's Publish needed its bodies until now.
 	var deliveries []*ir.Delivery
 	for _, link := range g.state.Outbound {
-		deliveries = link.AppendDeliveries(deliveries, &g.encoder, g.state.Height)
+		if len(link.packets) > 0 {
+			deliveries = g.encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
+			link.Packets += uint64(len(link.packets))
+			link.packets = resetSlice(link.packets)
+		}
 	}
 	history := ir.History{
 		Checkpoint: ir.Checkpoint{Ledger: g.config.Ledger, Height: g.state.Height, Time: g.state.Time},
 		Revision:   g.registry.Revision(), RevisionDigest: g.registry.GetRevisionDigest(), Decisions: g.block.decisions,
-		Arrivals: g.block.arrivals,
 	}
-	history.OutcomesProof = g.encoder.Chain.Seal(&history.Checkpoint, deliveries, history.ComputeLeaves())
+	history.OutcomesProof = ir.SealCheckpoint(&history.Checkpoint, deliveries, history.ComputeLeaves())
 	statement := history.Checkpoint.Encode()
 	g.checkpoints.Append(statement)
 	for _, delivery := range deliveries {
-		g.links.appendBatch(delivery)
+		g.appendBatch(delivery)
 	}
+	g.encoder.Reset()
 	if len(history.Decisions) > 0 {
 		g.recordHistory(&history)
 	}
@@ -186,13 +182,13 @@ func (g *Gateway) GetNextWake() ir.Time {
 	if len(g.state.Draining) > 0 || g.needsMigration() {
 		return g.state.Time
 	}
-	wake := g.host.getApplicationWake()
+	wake := g.getApplicationWake()
 	for _, stream := range g.state.OutStreams {
 		if stream.isSettling() || stream.IsSpilling {
 			return g.state.Time
 		}
 		for _, group := range stream.Groups {
-			wake = min(wake, group.getWakeTime(g.state.Time), group.getReleaseWake(g.state.Time))
+			wake = min(wake, group.getWakeTime(g.state.Time))
 		}
 	}
 	for _, stream := range g.state.InStreams {
@@ -213,4 +209,4 @@ func roundUp(t ir.Time, interval, phase ir.Duration) ir.Time {
 }
 
 // getPhase spreads different ledgers' timers over time.
-func (c *blockContext) getPhase() ir.Duration { return ir.Duration(c.head.Ledger) * 797 }
+func (g *Gateway) getPhase() ir.Duration { return ir.Duration(g.config.Ledger) * 797 }

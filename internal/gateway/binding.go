@@ -14,8 +14,8 @@ func (s *inStream) markUnknown(next uint64) {
 
 // loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
 // digest that it binds. Only a decision under rules version 1 has an outcome without a digest.
-func (t *inStreamTable) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
-	outcome, record := t.loadOutcome(stream, sequence), stream.Digests.findRecord(sequence)
+func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
+	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.findRecord(sequence)
 	// A forged watermark, or one from before a source's rollback, releases what the source still needs.
 	if record.sequence == 0 && !stream.Unbound.Contains(sequence) || record.hasResult && len(outcome.Result) == 0 {
 		outcome = ir.Outcome{Verdict: ir.VerdictUnknown}
@@ -65,10 +65,10 @@ func (g *Gateway) migrateOutcomes() {
 func (g *Gateway) isStatusTrue(claimed ir.Status) bool {
 	sequence := claimed.ID.Sequence
 	if claimed.BySource {
-		stream := g.streams.byID[claimed.ID.Stream]
+		stream := g.outStreams[claimed.ID.Stream]
 		return stream != nil && stream.Settled.get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
 	}
-	stream := g.inStreams.byID[claimed.ID.Stream]
+	stream := g.inStreams[claimed.ID.Stream]
 	if stream == nil {
 		return false
 	}

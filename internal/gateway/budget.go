@@ -38,8 +38,6 @@ const (
 	workCleanup
 	// workSpill is the moving of old unsettled messages; see releaseSettled.
 	workSpill
-	// workRelease is the first attempts of queued messages.
-	workRelease
 	workClassCount
 )
 
@@ -55,7 +53,6 @@ var workLimits = [workClassCount]int{
 	workTimers:           8 << 20,
 	workAcknowledgements: 4 << 20,
 	workCleanup:          4 << 20,
-	workRelease:          8 << 20,
 	workSpill:            4 << 20,
 }
 

@@ -35,42 +35,55 @@ func decodeCallback(record []byte) *callback {
 
 // runCallback calls OnOutcome of a settled message. It returns false if the application defers the
 // call, which then waits in a queue of its own: the room that it waits for may be the backlog's.
-func (h *applicationHost) runCallback(call *callback) bool {
-	application := h.applications[call.header.ID.Application]
-	_, _, err := h.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
+func (g *Gateway) runCallback(call *callback) bool {
+	application := g.applications[call.header.ID.Application]
+	_, _, err := g.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
 		outcome := ir.Outcome{Verdict: call.outcome.Verdict, Result: bytes.Clone(call.outcome.Result)}
-		return nil, application.handlers.OnOutcome(h.restrictCallback(ctx, call.header.ID.Sequence),
-			h.newMessage(application, &call.header, call.payload), outcome)
+		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, call.header.ID.Sequence),
+			g.newMessage(&call.header, call.payload), outcome)
 	})
 	switch {
 	case err == nil:
-	case h.acceptDeferral(application, err):
+	case g.acceptDeferral(application, err):
 		record := call.encodeRecord()
-		h.work.addWork(keyWork + len(record))
+		g.work.addWork(keyWork + len(record))
 		application.callbacks.Append(record)
 		application.state.Deferrals.CallbackBytes.Add(call.owner, uint64(len(record)))
-		application.state.Deferrals.Callbacks.addItem(h.head.Time)
+		application.state.Deferrals.Callbacks.addItem(g.state.Time)
 		return false
 	default:
-		h.head.Totals.CallbackErrors++
+		g.state.Totals.CallbackErrors++
 		refusal := ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err)
-		h.refusals.logClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
+		g.logClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
 	}
 	return true
 }
 
-func (h *applicationHost) retryDeferredCallbacks() {
-	defer h.work.setClass(h.work.setClass(workCallbacks))
-	for application := range h.rotateApplications() {
+func (g *Gateway) retryDeferredCallbacks() {
+	defer g.work.setClass(g.work.setClass(workCallbacks))
+	for application := range g.rotateApplications() {
 		queue, schedule := application.callbacks, &application.state.Deferrals.Callbacks
-		schedule.runPass(h.head.Time, &h.work, func() bool {
+		schedule.runPass(g.state.Time, &g.work, func() bool {
 			record := bytes.Clone(queue.Read(queue.First()))
-			h.work.addWork(messageWork + len(record))
+			g.work.addWork(messageWork + len(record))
 			queue.Release(queue.First() + 1)
 			schedule.Count--
 			call := decodeCallback(record)
 			application.state.Deferrals.CallbackBytes.Release(call.owner, uint64(len(record)))
-			return h.runCallback(call)
+			return g.runCallback(call)
 		})
 	}
+}
+
+// checkCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
+// limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
+func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir.Error {
+	quota, limit := &application.state.Deferrals.CallbackBytes, g.limits.DeferredBytes
+	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
+	if quota.Used[owner] <= limit/16 || g.work.class == workCallbacks || quota.Allows(owner, 1, limit) {
+		return nil
+	}
+	return ir.Errorf(ir.CodeBacklogFull,
+		"application %q has deferred %d bytes of outcome callbacks for %q, whose share of the limit is %d",
+		application.name, quota.Used[owner], owner, quota.GetShare(owner, limit))
 }

@@ -4,25 +4,9 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/share"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// producerTable keeps each producer's next sequence and recent responses, so a repeated transaction has no effect.
-type producerTable struct {
-	*blockContext
-	state    *producerState
-	expiries statemachine.Queue
-}
-
-type producerState struct {
-	ProducerCount uint64
-	Shares        struct {
-		// Producers counts each client's producers, and Responses the bytes of their stored responses.
-		Producers, Responses share.Quota `json:",omitzero"`
-	} `json:",omitzero"`
-}
 
 // maxProducerExpiries bounds the producers that one call of expireProducers examines.
 const maxProducerExpiries = 256
@@ -48,10 +32,10 @@ func encodeProducer(transaction *ir.ClientTransaction) []byte {
 }
 
 // loadProducer returns the stored producer, or one that starts where transaction says.
-func (t *producerTable) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
+func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
 	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
 	p.acknowledged = p.last
-	if stored := t.store.Get(addPrefix(prefixProducer, key)); stored != nil {
+	if stored := g.store.Get(addPrefix(prefixProducer, key)); stored != nil {
 		reader := wire.NewReader(stored)
 		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
 		if p.isShared = reader.Remaining() > 0; p.isShared {
@@ -62,12 +46,12 @@ func (t *producerTable) loadProducer(key []byte, transaction *ir.ClientTransacti
 	return p
 }
 
-func (t *producerTable) saveProducer(p *producer) {
+func (g *Gateway) saveProducer(p *producer) {
 	value := encodeFields(p.last, p.acknowledged, p.expiresAt)
 	if p.isShared {
 		value = wire.AppendUint(value, p.responseBytes)
 	}
-	t.store.Set(addPrefix(prefixProducer, p.key), value)
+	g.store.Set(addPrefix(prefixProducer, p.key), value)
 }
 
 // checkClientTransaction checks a transaction of a producer whose last sequence is last.
@@ -93,17 +77,17 @@ func checkClientTransaction(transaction *ir.ClientTransaction, last uint64, now 
 // applyClientTransaction runs a transaction's operations once, and answers a repeat from the store.
 func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, operationsHash ir.Hash, payloadHashes []ir.Hash) ([]byte, *ir.Error) {
 	key := encodeProducer(transaction)
-	p := g.producers.loadProducer(key, transaction)
+	p := g.loadProducer(key, transaction)
 	if err := checkClientTransaction(transaction, p.last, g.state.Time); err != nil {
 		return nil, err
 	}
 	if transaction.Sequence <= p.last {
-		return g.producers.loadResponse(key, transaction.Sequence, operationsHash)
+		return g.loadResponse(key, transaction.Sequence, operationsHash)
 	}
-	g.producers.releaseResponses(&p, transaction.Acknowledged)
-	if err := g.producers.checkProducerShares(&p); err != nil {
+	g.releaseResponses(&p, transaction.Acknowledged)
+	if err := g.checkProducerShares(&p); err != nil {
 		if p.isKnown {
-			g.producers.saveProducer(&p)
+			g.saveProducer(&p)
 		}
 		return nil, err
 	}
@@ -116,24 +100,24 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	p.last = transaction.Sequence
 	p.expiresAt = max(p.expiresAt, uint64(transaction.ValidUntil.Add(ir.ProducerRetention)))
 	hasRefusal := slices.ContainsFunc(response.Results, func(r ir.OperationResult) bool { return r.Err != nil })
-	g.producers.storeResponse(&p, operationsHash, encoded, hasRefusal)
-	g.producers.saveProducer(&p)
+	g.storeResponse(&p, operationsHash, encoded, hasRefusal)
+	g.saveProducer(&p)
 	if !p.isKnown {
 		g.state.ProducerCount++
-		g.producers.recordProducerIncarnation(key)
-		g.producers.expiries.Append(append(encodeFields(p.expiresAt), key...))
+		g.recordProducerIncarnation(key)
+		g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 	}
 	return encoded, nil
 }
 
 // checkProducerShares says whether the sender's shares have room for p and for another response.
-func (t *producerTable) checkProducerShares(p *producer) *ir.Error {
-	shares := &t.state.Shares
+func (g *Gateway) checkProducerShares(p *producer) *ir.Error {
+	shares := &g.state.Shares
 	switch count := shares.Producers.Used[p.sender]; {
-	case !p.isKnown && t.state.ProducerCount >= maxProducers:
+	case !p.isKnown && g.state.ProducerCount >= maxProducers:
 		return ir.Errorf(ir.CodeBacklogFull,
 			"the ledger remembers %d producers already; send through an existing one", maxProducers)
-	case !p.isKnown && !share.Allows(maxProducers, t.state.ProducerCount, count, 1):
+	case !p.isKnown && !share.Allows(maxProducers, g.state.ProducerCount, count, 1):
 		return ir.Errorf(ir.CodeBacklogFull,
 			"client %q has %d producers and idempotency keys, which is its share; send through an existing producer",
 			p.sender, count)
@@ -146,32 +130,32 @@ func (t *producerTable) checkProducerShares(p *producer) *ir.Error {
 }
 
 // expireProducers forgets the producers whose transactions can no longer be replayed.
-func (t *producerTable) expireProducers() {
-	defer t.work.setClass(t.work.setClass(workCleanup))
-	for range min(maxProducerExpiries, t.expiries.Next()-t.expiries.First()) {
-		reader := wire.NewReader(t.expiries.Read(t.expiries.First()))
-		if ir.ReadTime(reader) > t.head.Time || t.work.isSpent() {
+func (g *Gateway) expireProducers() {
+	defer g.work.setClass(g.work.setClass(workCleanup))
+	for range min(maxProducerExpiries, g.producerExpiries.Next()-g.producerExpiries.First()) {
+		reader := wire.NewReader(g.producerExpiries.Read(g.producerExpiries.First()))
+		if ir.ReadTime(reader) > g.state.Time || g.work.isSpent() {
 			return
 		}
 		key := reader.Rest()
-		p := t.loadProducer(key, &ir.ClientTransaction{Sender: ir.ReadName(wire.NewReader(key))})
-		isExpired := ir.Time(p.expiresAt) <= t.head.Time
+		p := g.loadProducer(key, &ir.ClientTransaction{Sender: ir.ReadName(wire.NewReader(key))})
+		isExpired := ir.Time(p.expiresAt) <= g.state.Time
 		if isExpired {
-			if t.releaseResponses(&p, p.last); p.acknowledged < p.last {
-				t.saveProducer(&p)
+			if g.releaseResponses(&p, p.last); p.acknowledged < p.last {
+				g.saveProducer(&p)
 				return
 			}
 		}
-		t.expiries.Release(t.expiries.First() + 1)
+		g.producerExpiries.Release(g.producerExpiries.First() + 1)
 		if !isExpired {
-			t.expiries.Append(append(encodeFields(p.expiresAt), key...))
+			g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 			continue
 		}
-		t.store.Delete(addPrefix(prefixProducer, key))
-		t.deleteProducerIncarnation(key)
-		t.state.ProducerCount--
+		g.store.Delete(addPrefix(prefixProducer, key))
+		g.deleteProducerIncarnation(key)
+		g.state.ProducerCount--
 		if p.isShared {
-			t.state.Shares.Producers.Release(p.sender, 1)
+			g.state.Shares.Producers.Release(p.sender, 1)
 		}
 	}
 }

@@ -19,9 +19,14 @@ const (
 	inputByteWork = 48
 	// maxTransactionWork bounds the operations of one transaction.
 	maxTransactionWork = maxHandlerWork
+	// pendingWorkSlack is the estimated work that a client may have in blocks that are final but not applied.
+	pendingWorkSlack = 32 << 20
 )
 
-var extraWorkRate = share.RateLimit{PerSecond: 32 << 20, Burst: 8 << 20}
+var (
+	estimatedWorkRate = rateLimit{perSecond: 160 << 20, burst: 64 << 20}
+	extraWorkRate     = rateLimit{perSecond: 32 << 20, burst: 8 << 20}
+)
 
 // estimateWork bounds the work of itemCount plain sends or packets in a transaction of size bytes.
 func estimateWork(size, itemCount int) int {
@@ -38,8 +43,31 @@ func estimateComputation(operations []ir.Operation) (work int) {
 	return work
 }
 
+// GetSubmitter implements statemachine.Machine.
+func (*Gateway) GetSubmitter(transaction []byte) string { return ir.ReadClaimedSender(transaction) }
+
 func newClientOverloadError(client string) *ir.Error {
 	return ir.Errorf(ir.CodeOverloaded, "client %q has used its share of the ledger's work; retry later", client)
+}
+
+// clientAdmission is the leader's count of each client's estimated work.
+type clientAdmission struct {
+	rate sharedRate
+	// pending is the work that is admitted but not applied. Its limit stops a client whose transactions
+	// delay Apply, before the delay makes the leader refuse all clients.
+	pending share.Quota
+}
+
+// checkClientLoad says whether the leader may admit another transaction of client.
+func (g *Gateway) checkClientLoad(client string, now ir.Time) *ir.Error {
+	admitted := &g.admission.clients
+	delay := g.ledger.FinalityDelay + g.ledger.BlockInterval
+	maxPending := pendingWorkSlack + uint64(estimatedWorkRate.perSecond*int64(delay)/int64(ir.Second))
+	if admitted.pending.Used[client] >= maxPending || !admitted.rate.hasTokens(client, now, estimatedWorkRate) ||
+		!g.state.Shares.ExtraWork.hasTokens(client, now, extraWorkRate) {
+		return newClientOverloadError(client)
+	}
+	return nil
 }
 
 // applyWithinShare applies a client's transaction unless the client or the block has no budget left.
@@ -48,9 +76,9 @@ func (g *Gateway) applyWithinShare(
 	transaction *ir.ClientTransaction, prepared *preparedTransaction,
 ) ([]byte, *ir.Error) {
 	defer g.work.setClass(g.work.setClass(workClients))
-	rate, client, now := &g.state.ExtraWork, transaction.Sender, g.state.Time
+	rate, client, now := &g.state.Shares.ExtraWork, transaction.Sender, g.state.Time
 	switch {
-	case !rate.HasTokens(client, now, extraWorkRate):
+	case !rate.hasTokens(client, now, extraWorkRate):
 		return nil, newClientOverloadError(client)
 	case g.work.isSpent():
 		return nil, ir.Errorf(ir.CodeOverloaded, "block %d has no budget left for clients; retry later", g.state.Height)
@@ -60,7 +88,7 @@ func (g *Gateway) applyWithinShare(
 	g.work.addWork(transactionWork + len(response))
 	estimated := prepared.estimatedWork - estimateComputation(transaction.Operations)
 	if extra := g.work.getUsed() - start - estimated; extra > 0 && !g.hasRulesV1() {
-		rate.TakeTokens(client, int64(extra), now, extraWorkRate)
+		rate.takeTokens(client, int64(extra), now, extraWorkRate)
 	}
 	return response, err
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -10,6 +11,24 @@ import (
 // sequencesPerMillisecond times the block time bounds the target of a skip. The bound grows faster
 // than a link consumes batches, so the other end can always follow and a sequence never overflows.
 const sequencesPerMillisecond = 1 << 10
+
+// offsetQueue is a queue whose indices are higher by *offset than those of the stored one.
+type offsetQueue struct {
+	statemachine.Queue
+	offset *uint64
+}
+
+func (q offsetQueue) toStored(index uint64) uint64 { return index - min(index, *q.offset) }
+func (q offsetQueue) Append(record []byte) uint64  { return q.Queue.Append(record) + *q.offset }
+func (q offsetQueue) Read(index uint64) []byte     { return q.Queue.Read(q.toStored(index)) }
+func (q offsetQueue) First() uint64                { return q.Queue.First() + *q.offset }
+func (q offsetQueue) Next() uint64                 { return q.Queue.Next() + *q.offset }
+func (q offsetQueue) Release(before uint64)        { q.Queue.Release(q.toStored(before)) }
+func (q offsetQueue) Prefetch(first, count uint64) { q.Queue.Prefetch(q.toStored(first), count) }
+
+func (q offsetQueue) Locate(index uint64) statemachine.RecordRange {
+	return q.Queue.Locate(q.toStored(index))
+}
 
 // checkSkipTarget refuses a sequence above the bound at the time now.
 func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
@@ -22,11 +41,10 @@ func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
 
 // checkCursor refuses a cursor that would release nothing.
 func (g *Gateway) checkCursor(cursor ir.Cursor, now ir.Time) *ir.Error {
-	outbox := g.links.outbound[cursor.Link].FindOutbox(cursor.Sublink)
-	if outbox == nil {
+	switch link := g.outbound[cursor.Link]; {
+	case link == nil:
 		return ir.Errorf(ir.CodeSequenceGap, "%s has no batch for cursor %d", g.registry.FormatLink(cursor.Link), cursor.Sequence)
-	}
-	if first, _ := outbox.GetRange(); cursor.Sequence < first {
+	case cursor.Sequence < link.batches.First():
 		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is released already", cursor.Sequence)
 	}
 	return checkSkipTarget(cursor.Sequence, now)
@@ -38,17 +56,19 @@ func (g *Gateway) applyCursor(cursor ir.Cursor) *ir.Error {
 	if err := g.checkCursor(cursor, g.state.Time); err != nil {
 		return err
 	}
-	outbox := g.links.outbound[cursor.Link].FindOutbox(cursor.Sublink)
-	if last := cursor.Sequence - outbox.ReleaseThrough(cursor.Sequence); last < cursor.Sequence {
+	link := g.outbound[cursor.Link]
+	link.release(cursor.Sequence + 1)
+	if last := link.batches.Next() - 1; cursor.Sequence > last {
+		link.SkippedCount += cursor.Sequence - last
 		// A receiver that has the revision of this ledger's restore moves its cursor to the incarnation's offset.
 		if cursor.Sequence%ir.IncarnationSpan == 0 && !g.hasRulesV1() {
-			g.refusals.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeRolledBack,
+			g.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeRolledBack,
 				"the receiver expects incarnation %d of %s; no action is needed after `hopgate ledger restore`, "+
 					"and without it the link's or the validators' keys are stolen",
 				cursor.Sequence/ir.IncarnationSpan, g.ledger.Name)})
 			return nil
 		}
-		g.refusals.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
+		g.logRefusal(ir.Refusal{Link: cursor.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
 			"the receiver has consumed batch %d, but the last one sent is %d; revoke the link's keys and both ledgers' validator keys", cursor.Sequence, last)})
 	}
 	return nil
@@ -56,7 +76,7 @@ func (g *Gateway) applyCursor(cursor ir.Cursor) *ir.Error {
 
 // checkOutboxStart refuses a start that would skip nothing.
 func (g *Gateway) checkOutboxStart(start ir.OutboxStart, now ir.Time) *ir.Error {
-	if next := g.GetCursor(start.Link.Sublink(start.Sublink)) + 1; start.Sequence <= next {
+	if next := g.getCursor(start.Link) + 1; start.Sequence <= next {
 		return ir.Errorf(ir.CodeDuplicateBatch, "the outbox starts at batch %d, and the next batch is %d", start.Sequence, next)
 	}
 	return checkSkipTarget(start.Sequence, now)
@@ -68,13 +88,13 @@ func (g *Gateway) applyOutboxStart(start ir.OutboxStart) *ir.Error {
 	if err := g.checkOutboxStart(start, g.state.Time); err != nil {
 		return err
 	}
-	link := g.links.openInbound(start.Link)
-	next := link.GetCursor(start.Sublink) + 1
-	link.SkipTo(start.Sublink, start.Sequence-1)
-	if link.GetAcceptedAt(start.Sublink) < g.state.Restore.Time {
+	link := g.openInbound(start.Link)
+	next := link.getCursor() + 1
+	link.SkippedCount += start.Sequence - next
+	if link.AcceptedAt < g.state.Restore.Time {
 		return nil // lost blocks have consumed those batches
 	}
-	g.refusals.logRefusal(ir.Refusal{Link: start.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
+	g.logRefusal(ir.Refusal{Link: start.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
 		"the sender has released batches %d to %d, which never arrived; revoke both ledgers' validator keys", next, start.Sequence-1)})
 	return nil
 }

@@ -16,7 +16,7 @@ func TestSenderSkipsToACursorBeyondItsOutbox(t *testing.T) {
 		expectCode(t, f.hub.Submit(f.ReplaceBody(forged, []byte("signed with stolen keys")).Encode(), nil), "")
 	}
 	f.Run(ir.Second)
-	expectEqual(t, "the receiver's cursor", f.hub.GetInbound(link.ID.Sublink(0)).Final, forgedCount)
+	expectEqual(t, "the receiver's cursor", f.hub.GetInbound(link.ID).Final, forgedCount)
 	id := f.alpha.Send(1, newPinnedSend(0))[0]
 	f.Finish(ir.Minute)
 	expectEqual(t, "the verdict", f.getVerdict(id), ir.VerdictExecuted)
@@ -69,7 +69,7 @@ func TestRepeatedCursorSkipsOnceAndTheReceiverFollows(t *testing.T) {
 	}
 
 	link.IsCut = true
-	first := f.hub.GetInbound(link.ID.Sublink(0)).Admitted + 1
+	first := f.hub.GetInbound(link.ID).Admitted + 1
 	f.alpha.Send(1, newPinnedSend(0))
 	f.alpha.Send(1, newPinnedSend(0))
 	expectCode(t, f.hub.Submit(f.ReadDelivery(link.ID, first).Encode(), nil), "")
@@ -107,7 +107,7 @@ func TestSkipNeedsTheSendersCertificateAndABoundedTarget(t *testing.T) {
 		ledger.Include(test.transaction, func(response ir.Response) { expectCode(t, response.Err, test.expected) })
 		ledger.WaitForResponses()
 	}
-	expectEqual(t, "the receiver's cursor", f.hub.GetInbound(link.ID.Sublink(0)).Final, 0)
+	expectEqual(t, "the receiver's cursor", f.hub.GetInbound(link.ID).Final, 0)
 	expectEqual(t, "the outbox's first sequence", f.alpha.ListOutboxes()[0].First, 1)
 	f.reviseLink("alpha", "hub", func(record *registry.Link) { record.Paused = true })
 	expectCode(t, f.hub.Submit(f.forgeSkip(alpha, link.ID, 9), nil), ir.CodePaused)
@@ -125,7 +125,7 @@ func TestFalseSkipAmongAdmittedBatchesFailsNoMessage(t *testing.T) {
 	}
 	f.hub.ChangeLeader()
 	f.Run(ir.Second)
-	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID.Sublink(0)).Admitted, highest-1)
+	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID).Admitted, highest-1)
 	expectEqual(t, "the dropped message's verdict", f.getVerdict(ids[1]), 0)
 	link.IsCut = false
 	f.Finish(ir.Minute)

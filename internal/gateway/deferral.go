@@ -87,8 +87,8 @@ func (s *passSchedule) runPass(now ir.Time, work *workMeter, retryNext func() bo
 }
 
 // acceptDeferral reports whether a handler's error defers it, and then records the reason.
-func (c *blockContext) acceptDeferral(application *application, err error) bool {
-	if c.hasRulesV1() || !app.IsDeferral(err) {
+func (g *Gateway) acceptDeferral(application *application, err error) bool {
+	if g.hasRulesV1() || !app.IsDeferral(err) {
 		return false
 	}
 	application.state.Deferrals.Reason = cmp.Or(ir.TruncateText(err.Error(), maxDeferralReasonSize), "no reason given")
@@ -96,24 +96,24 @@ func (c *blockContext) acceptDeferral(application *application, err error) bool 
 }
 
 // storeDeferralReason keeps the reason of the message that was just deferred, for its status.
-func (t *waitingTable) storeDeferralReason(id ir.MessageID) {
-	reason := t.applications[id.Application].state.Deferrals.Reason
-	t.store.Set(getMessageKey(prefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
+func (g *Gateway) storeDeferralReason(id ir.MessageID) {
+	reason := g.applications[id.Application].state.Deferrals.Reason
+	g.store.Set(getMessageKey(prefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
 }
 
-func (r *receiver) retryDeferredMessages() {
-	for application := range r.rotateApplications() {
-		application.state.Deferrals.Messages.runPass(r.head.Time, &r.work, func() bool {
-			return r.resumeWaiting(r.waiting.selectDeferred(application))
+func (g *Gateway) retryDeferredMessages() {
+	for application := range g.rotateApplications() {
+		application.state.Deferrals.Messages.runPass(g.state.Time, &g.work, func() bool {
+			return g.resumeWaiting(g.selectDeferred(application))
 		})
 	}
 }
 
 // selectDeferred returns the application's deferred messages in round-robin order. There must be one.
-func (t *waitingTable) selectDeferred(application *application) (*inStream, uint64) {
+func (g *Gateway) selectDeferred(application *application) (*inStream, uint64) {
 	d := &application.state.Deferrals
-	for ; ; d.StreamIndex, d.NextSequence = (d.StreamIndex+1)%len(t.inStreams.state.InStreams), 0 {
-		stream := t.inStreams.state.InStreams[d.StreamIndex]
+	for ; ; d.StreamIndex, d.NextSequence = (d.StreamIndex+1)%len(g.state.InStreams), 0 {
+		stream := g.state.InStreams[d.StreamIndex]
 		if stream.Stream.Application != application.name {
 			continue
 		}
@@ -124,8 +124,8 @@ func (t *waitingTable) selectDeferred(application *application) (*inStream, uint
 	}
 }
 
-func (t *waitingTable) listDeferredStreams() (streams []inspect.DeferredStream) {
-	for _, stream := range t.inStreams.state.InStreams {
+func (g *Gateway) listDeferredStreams() (streams []inspect.DeferredStream) {
+	for _, stream := range g.state.InStreams {
 		if deferred := &stream.Waiting.Deferred; !deferred.IsEmpty() {
 			streams = append(streams, inspect.DeferredStream{
 				Stream: stream.Stream, Count: deferred.GetCardinality(), FirstSequence: deferred.Minimum(),

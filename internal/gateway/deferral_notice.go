@@ -15,14 +15,14 @@ const (
 )
 
 // reportDeferral answers an attempt whose message is deferred, or waits on a channel behind one that is.
-func (a *acknowledger) reportDeferral(stream *inStream, attempt *ir.Attempt, header *ir.Header, reason waitReason) {
+func (g *Gateway) reportDeferral(stream *inStream, attempt *ir.Attempt, header *ir.Header, reason waitReason) {
 	deferred, isDeferred := &stream.Waiting.Deferred, reason == waitApplication
 	if reason == waitPredecessor && !deferred.IsEmpty() {
-		blocker, _ := a.getStalledChannel(header).findGap()
+		blocker, _ := g.getStalledChannel(header).findGap()
 		isDeferred = deferred.Contains(blocker) || deferred.Contains(header.Extension.Predecessor)
 	}
 	if isDeferred {
-		a.scheduleAcknowledgement(stream, attempt).Deferred.Add(header.ID.Sequence)
+		g.scheduleAcknowledgement(stream, attempt).Deferred.Add(header.ID.Sequence)
 	}
 }
 
@@ -43,23 +43,23 @@ func (group *routeGroup) acceptsDeferral() bool {
 }
 
 // applyDeferralNotice moves message from origin to the deferred group with the same send options.
-func (r *retrier) applyDeferralNotice(stream *outStream, origin *routeGroup, message *savedMessage, deadline ir.Time) {
+func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, message *savedMessage, deadline ir.Time) {
 	if !origin.acceptsDeferral() || stream.Cancelled.Contains(message.sequence) {
 		return
 	}
 	key := origin.groupKey
 	key.Channel = deferredChannel
-	group, ownedCount := r.groups.matchGroup(stream, &key)
+	group, ownedCount := g.matchGroup(stream, &key)
 	if group == nil {
 		group = newRouteGroup(key)
 		group.Preferred, group.Route = origin.Preferred, origin.Route
 		group.NoPath, group.IsRouteStale = origin.NoPath, origin.IsRouteStale
-		r.groups.addGroup(stream, group, r.groups.getPoolCost(&key, ownedCount))
+		g.addGroup(stream, group, g.getPoolCost(&key, ownedCount))
 	}
 	// addToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
 	expiry := &group.Expiry
 	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)
-	r.addToGroup(stream, group, message, deadline)
+	g.addToGroup(stream, group, message, deadline)
 	if expiry.MinTimeout = minTimeout; expiry.Next > 0 {
 		expiry.Earliest = min(expiry.Earliest, deadline)
 	}

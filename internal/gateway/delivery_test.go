@@ -45,7 +45,7 @@ func TestAttacksAreRefusedAndLogged(t *testing.T) {
 			f.RotateKeys(0, *f.Registry.GetProfile(link.ID).KeySets["attestor"])
 			id := f.GetLedger(source).Send(1, newSend(receiver.ID))[0]
 			f.GetLedger(source).Execute(&ir.Retry{ID: id})
-			f.RunUntil(10*ir.Second, "two batches", func() bool { return sender.ReadBatch(link.ID.Sublink(0), 2) != nil })
+			f.RunUntil(10*ir.Second, "two batches", func() bool { return sender.ReadBatch(link.ID, 2) != nil })
 			genuine := f.ReadDelivery(link.ID, 1)
 			forged, err := f.BuildAttack(attack, forge.Material{Genuine: genuine, Other: f.ReadDelivery(link.ID, 2)})
 			if err != nil {
@@ -130,9 +130,9 @@ func TestLinkResumesAfterRefusalAtApply(t *testing.T) {
 	expectCode(t, f.hub.Submit(second.Encode(), nil), "")
 	f.Step()
 	f.hub.ChangeLeader()
-	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID.Sublink(0)).Admitted, 2)
+	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID).Admitted, 2)
 	f.Run(500)
-	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID.Sublink(0)).Admitted, 0)
+	expectEqual(t, "the admitted cursor", f.hub.GetInbound(link.ID).Admitted, 0)
 	link.IsCut = false
 	expectEqual(t, "the retry count", f.Finish(ir.Minute).Retries, 0)
 }

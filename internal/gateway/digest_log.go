@@ -97,7 +97,7 @@ func (d *digestLog) findRecord(sequence uint64) digestRecord {
 		}
 		record := decodeDigestRecord(run.Read(start))
 		if record.sequence < sequence {
-			record = decodeDigestRecord(run.Read(statemachine.SearchQueueFromStart(start+1, run.Next(), func(index uint64) bool {
+			record = decodeDigestRecord(run.Read(searchQueueFromStart(start+1, run.Next(), func(index uint64) bool {
 				return decodeDigestRecord(run.Read(index)).sequence >= sequence
 			})))
 		}

@@ -24,13 +24,11 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			checkpoint, err := g.GetCheckpoint(claimed.Height)
 			isTrue = err == nil && checkpoint == claimed
 		case ir.Cursor:
-			link := g.links.inbound[claimed.Link]
-			isTrue = link != nil && claimed.Sequence <= link.GetCursor(claimed.Sublink)
+			link := g.inbound[claimed.Link]
+			isTrue = link != nil && claimed.Sequence <= link.getCursor()
 		case ir.OutboxStart:
-			if outbox := g.links.outbound[claimed.Link].FindOutbox(claimed.Sublink); outbox != nil {
-				first, _ := outbox.GetRange()
-				isTrue = claimed.Sequence <= first
-			}
+			link := g.outbound[claimed.Link]
+			isTrue = link != nil && claimed.Sequence <= link.batches.First()
 		case ir.StreamEnds:
 			recorded, isRecorded := g.state.StreamEnds[claimed.Destination]
 			isTrue = isRecorded && bytes.Equal(recorded.Encode(), encoded)

@@ -23,15 +23,15 @@ func newExpiryState() expiryState {
 
 // sweepExpired moves expired messages to the settlement group, with an expire attempt each. The
 // destination answers with the outcome that it has, or decides that they expired.
-func (r *retrier) sweepExpired(stream *outStream, group *routeGroup) {
-	now, expiry := r.head.Time, &group.Expiry
+func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
+	now, expiry := g.state.Time, &group.Expiry
 	sequences := group.Unsettled.list(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
-		if r.work.isSpent() {
+		if g.work.isSpent() {
 			return
 		}
-		message := r.streams.loadMessage(stream, sequence)
+		message := g.loadMessage(stream, sequence)
 		if bound := message.first.Time.Add(expiry.MinTimeout); bound >= now {
 			expiry.Earliest = min(expiry.Earliest, bound)
 			isComplete = true
@@ -41,12 +41,12 @@ func (r *retrier) sweepExpired(stream *outStream, group *routeGroup) {
 		switch {
 		case deadline >= now:
 			expiry.Earliest = min(expiry.Earliest, deadline)
-		case !r.retryBudget.hasRetryTokens(group.Owner):
+		case !g.hasRetryTokens(group.Owner):
 			return
 		default:
-			settlement := r.groups.openSettlementGroup(stream, group)
-			r.retryFromBudget(stream, group, message, r.startAttempt(stream, settlement.Route.Path))
-			r.addToGroup(stream, settlement, message, deadline)
+			settlement := g.openSettlementGroup(stream, group)
+			g.retryFromBudget(stream, group, message, g.startAttempt(stream, settlement.Route.Path))
+			g.addToGroup(stream, settlement, message, deadline)
 			group.remove(sequence)
 			if group.Unsettled.IsEmpty() {
 				return
@@ -55,7 +55,7 @@ func (r *retrier) sweepExpired(stream *outStream, group *routeGroup) {
 		expiry.Next = sequence + 1
 	}
 	if isComplete {
-		expiry.At = r.scheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
+		expiry.At = g.scheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
 		expiry.Next = 0
 		expiry.Earliest = ir.Never
 	}

@@ -14,8 +14,9 @@ func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
 
 // CountHeldShares returns the number of shares that unsettled or waiting messages and deferred callbacks hold.
 func (g *Gateway) CountHeldShares() int {
-	count := len(g.state.BacklogShares.Owners.Used) + len(g.state.GroupShares.Used)
-	for _, quota := range g.state.BacklogShares.Destinations {
+	shares := &g.state.Shares
+	count := len(shares.Backlog.Owners.Used) + len(shares.Groups.Used)
+	for _, quota := range shares.Backlog.Destinations {
 		count += len(quota.Used)
 	}
 	for _, quota := range g.state.EarlyBytes {
@@ -25,10 +26,10 @@ func (g *Gateway) CountHeldShares() int {
 		count += len(application.state.Deferrals.Bytes.Used) + len(application.state.Deferrals.CallbackBytes.Used)
 	}
 	for _, link := range g.state.Outbound {
-		count += len(link.Reserve.Charges.Used) + len(link.SourceReserve.Charges.Used)
+		count += len(link.Reserve.Charges.Used)
 	}
 	// A closed channel counts until it is deleted.
-	if g.state.OwnedChannels.Total != uint64(len(g.channels.listClosedChannels(math.MaxInt))) {
+	if g.state.OwnedChannels.Total != uint64(len(g.listClosedChannels(math.MaxInt))) {
 		count++
 	}
 	return count
@@ -37,7 +38,7 @@ func (g *Gateway) CountHeldShares() int {
 // EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
 func (g *Gateway) EarnRetryCredits(owner string) uint64 {
 	for range maxRetryTokens {
-		g.retryBudget.addRetryCredit(owner, &savedMessage{})
+		g.addRetryCredit(owner, &savedMessage{})
 	}
-	return g.state.RetryCredits.Used[owner]
+	return g.state.Shares.RetryCredits.Used[owner]
 }

@@ -27,11 +27,6 @@ type failoverState struct {
 	// number of the failover's first test, or 0.
 	TestAt     ir.Time
 	TestNumber uint64
-	// StartedAt is when the group last left its preferred path, and FirstSequence its first message since.
-	StartedAt     ir.Time `json:",omitempty"`
-	FirstSequence uint64  `json:",omitempty"`
-	// AvoidsLimit is set if the preferred path has not failed, but has a limit. The return then needs no test.
-	AvoidsLimit bool `json:",omitempty"`
 }
 
 type pathFailure struct {
@@ -48,12 +43,6 @@ func (d *failoverState) getFailureCount(path ir.Path) int {
 		return d.Failures[index].Count
 	}
 	return 0
-}
-
-func (d *failoverState) forgetFailures(now ir.Time) {
-	if now > d.ForgetAt {
-		d.Failures, d.Count = nil, 0
-	}
 }
 
 func (d *failoverState) addFailure(path ir.Path) {
@@ -77,7 +66,7 @@ func (d *failoverState) limitFailures(next ir.Path) {
 // newPenalty scores a path by the failures of its links and intermediate ledgers. The source cannot
 // tell which part of a path failed, but the faulty part is in every failed path and so scores highest.
 // A path's own failures count quadratically, so in the end every allowed path is tried.
-func (r *retrier) newPenalty(failures []pathFailure) func(routing.Route) int {
+func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 	paths := map[ir.Path]int{}
 	links := map[ir.LinkID]int{}
 	ledgers := map[ir.LedgerID]int{}
@@ -86,14 +75,14 @@ func (r *retrier) newPenalty(failures []pathFailure) func(routing.Route) int {
 		for index, link := range failure.Path.Links() {
 			links[link] += failure.Count
 			if index > 0 {
-				ledgers[r.registry.GetProfile(link).From.ID] += failure.Count
+				ledgers[g.registry.GetProfile(link).From.ID] += failure.Count
 			}
 		}
 	}
 	return func(route routing.Route) int {
 		penalty := paths[route.Path]
 		for _, link := range route.Path.Links() {
-			penalty += links[link] + ledgers[r.registry.GetProfile(link).From.ID]
+			penalty += links[link] + ledgers[g.registry.GetProfile(link).From.ID]
 		}
 		return penalty
 	}
@@ -102,18 +91,19 @@ func (r *retrier) newPenalty(failures []pathFailure) func(routing.Route) int {
 // avoidPath records that an attempt over failed timed out, and chooses the group's next path. A slower
 // path is allowed once the stall has lasted as long as its extra floor, or if the oldest message's
 // deadline leaves no time for another try.
-func (r *retrier) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) {
-	failover, now := &group.Failover, r.head.Time
-	failover.forgetFailures(now)
+func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) {
+	failover, now := &group.Failover, g.state.Time
+	if now > failover.ForgetAt {
+		failover.Failures, failover.Count = nil, 0
+	}
 	failover.addFailure(failed)
-	failover.AvoidsLimit = false
-	untilNextTry := r.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
+	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
 	remaining := oldest.decodeHeader().Deadline.Sub(now)
-	request := r.groups.newRouteRequest(stream, group)
-	getPenalty := r.newPenalty(failover.Failures)
+	request := g.newRouteRequest(stream, group)
+	getPenalty := g.newPenalty(failover.Failures)
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
-	route, ok := routing.FindAlternate(r.registry, request, maxFloor, getPenalty)
-	slow, found := routing.FindAlternate(r.registry, request, remaining, getPenalty)
+	route, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
+	slow, found := routing.FindAlternate(g.registry, request, remaining, getPenalty)
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
 		route, ok = slow, true
 	}
@@ -121,73 +111,47 @@ func (r *retrier) avoidPath(stream *outStream, group *routeGroup, failed ir.Path
 		route = group.Preferred
 	}
 	failover.limitFailures(route.Path)
-	if fallback := group.Retry.Fallback; routing.IsAllowed(r.registry, request, fallback.Path) {
-		route = fallback
-	}
-	r.switchRoute(stream, group, route)
-}
-
-// switchRoute makes route the path of the next attempts of a group that is not empty.
-func (r *retrier) switchRoute(stream *outStream, group *routeGroup, route routing.Route) {
-	failover, now := &group.Failover, r.head.Time
 	if group.Route == group.Preferred && route != group.Preferred {
 		failover.TestAt = now.Add(failover.getTestInterval())
 		failover.TestNumber = 0
-		if !r.hasRulesV1() {
-			failover.StartedAt = cmp.Or(group.Retry.OverdueSince, now)
-			failover.FirstSequence = group.getLastReleased() + 1
-		}
 	}
 	if route != group.Route {
 		group.Route, group.Retry.HighestAcknowledged = route, 0
 	}
-	failover.ForgetAt = now.Add(r.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
+	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
 }
 
 // testPreferredPath periodically repeats the oldest message of a group on an alternate path over the preferred
 // path. A newer ordered message would wait for its predecessors, and not be acknowledged.
-func (r *retrier) testPreferredPath(stream *outStream, group *routeGroup) {
+func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 	failover := &group.Failover
-	if group.Route == group.Preferred || failover.TestAt > r.head.Time ||
-		group.Queue.isQueued(group.Unsettled.Minimum()) {
+	if group.Route == group.Preferred || failover.TestAt > g.state.Time {
 		return
 	}
-	if failover.AvoidsLimit {
-		if !r.state.Limiter.Hints.HasLimit(r.registry, group.Preferred.Path) {
-			r.returnToPreferred(stream, group, failover.FirstSequence)
-		}
+	defer g.work.setClass(g.work.setClass(workTimers))
+	if g.work.isSpent() {
 		return
 	}
-	defer r.work.setClass(r.work.setClass(workTimers))
-	if r.work.isSpent() {
-		return
-	}
-	r.retryBudget.runAtTimerRate(group.Owner, func() {
-		attempt := r.startAttempt(stream, group.Preferred.Path)
-		r.retryFromBudget(stream, group, r.streams.loadMessage(stream, group.Unsettled.Minimum()), attempt)
-		failover.TestAt = r.head.Time.Add(failover.getTestInterval())
+	g.runAtTimerRate(group.Owner, func() {
+		attempt := g.startAttempt(stream, group.Preferred.Path)
+		g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
 		failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
 	})
 }
 
-// confirmPreferredPath ends a failover once a test is acknowledged.
-func (r *retrier) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
+// confirmPreferredPath ends a failover once a test is acknowledged. The test was behind the path's
+// backlog, so that has drained too. What is on a much slower path is resent: it would otherwise
+// delay its successors on ordered channels, and the detection of the group's next failure.
+func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
 	if group.Route == group.Preferred || path != group.Preferred.Path ||
 		group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
 		return
 	}
-	r.returnToPreferred(stream, group, 0)
-}
-
-// returnToPreferred ends a failover. What is on a much slower path is resent from the sequence first on: it
-// would otherwise delay its successors on ordered channels, and the detection of the group's next failure.
-func (r *retrier) returnToPreferred(stream *outStream, group *routeGroup, first uint64) {
-	path := group.Preferred.Path
-	if group.Route.Floor > group.Preferred.Floor+r.getRoundTrip(stream, path) && !group.Unsettled.IsEmpty() {
-		r.startResend(stream, group, path, group.getLastReleased())
-		group.Retry.Resend.Next = first
+	if group.Route.Floor > group.Preferred.Floor+g.getRoundTrip(stream, path) && !group.Unsettled.IsEmpty() {
+		g.startResend(stream, group, path, group.Unsettled.Maximum())
 	}
 	group.Route = group.Preferred
-	group.Failover.TestNumber, group.Failover.AvoidsLimit = 0, false
+	group.Failover.TestNumber = 0
 	group.Failover.Count++
 }

@@ -59,7 +59,7 @@ func FuzzTransactions(fuzz *testing.F) {
 		expectCode(t, f.beta.Submit(f.ReplaceBody(garbage, input).Encode(), nil), "")
 		expectCode(t, f.beta.Submit(genuine.Encode(), nil), "")
 		f.Run(8 * ir.Second)
-		expectEqual(t, "the link's cursor", f.beta.GetInbound(link.ID.Sublink(0)).Final, 2)
+		expectEqual(t, "the link's cursor", f.beta.GetInbound(link.ID).Final, 2)
 		f.Verify(f.Prove(header.ID))
 		for _, ledger := range f.Ledgers {
 			ledger.GetOverview(f.Now)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/fallowmere/hopgate/app"
-	"github.com/fallowmere/hopgate/internal/links"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -32,54 +31,67 @@ type Config struct {
 	ObservePanic func(application string, value any)
 }
 
-// Gateway implements statemachine.Machine, inspect.Gateway and linkquery.FinalState. It passes each
-// transaction to the part that owns the state for it, and seals their output into a block.
+// Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
 type Gateway struct {
-	blockContext
-	source
-	destination
-	links     linkTable
-	producers producerTable
-	host      applicationHost
-	refusals  refusalLog
+	config       Config
+	network      ir.Hash
+	store        statemachine.Store
+	applications map[string]*application
 
-	config Config
-
-	// sharedRegistry has the value of registry, for Prepare.
+	// registry is in force for the next block. Prepare reads sharedRegistry, which has the same value.
+	registry       *registry.Registry
 	sharedRegistry atomic.Pointer[registry.Registry]
+	ledger         *registry.Ledger
+	limits         registry.Limits
 
 	state state
+	// Indexes of state.
+	outbound   map[ir.LinkID]*outboundLink
+	inbound    map[ir.LinkID]*inboundLink
+	outStreams map[ir.Stream]*outStream
+	inStreams  map[ir.Stream]*inStream
+	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
+	acknowledgementsDueAt ir.Time
 
-	checkpoints, events, history, revisions statemachine.Queue
+	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
 
-	// encoder is reused to encode what a queue copies at once.
+	// record and encoder are reused to encode what a queue copies at once.
+	record  []byte
 	encoder ir.Encoder
+	handler handlerContext
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
+	block       block
+	work        workMeter
+	admission   admission
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
-		config:      config,
-		checkpoints: store.Queue("checkpoints"),
-		events:      store.Queue(statemachine.ColdPrefix + "events"),
-		history:     store.Queue(statemachine.ColdPrefix + "history"),
-		revisions:   store.Queue("revisions"),
+		config:           config,
+		network:          config.Genesis.Network(),
+		store:            store,
+		applications:     map[string]*application{},
+		outbound:         map[ir.LinkID]*outboundLink{},
+		inbound:          map[ir.LinkID]*inboundLink{},
+		outStreams:       map[ir.Stream]*outStream{},
+		inStreams:        map[ir.Stream]*inStream{},
+		checkpoints:      store.Queue("checkpoints"),
+		events:           store.Queue(statemachine.ColdPrefix + "events"),
+		history:          store.Queue(statemachine.ColdPrefix + "history"),
+		refusals:         store.Queue("refusals"),
+		revisions:        store.Queue("revisions"),
+		producerExpiries: store.Queue("producers"),
 	}
-	g.blockContext = blockContext{
-		network: config.Genesis.Network(), store: store, applications: map[string]*application{},
-		head: &g.state.stateHead,
-	}
-	g.attachParts()
 	for _, handlers := range config.Applications {
 		linked, err := newApplication(handlers, store)
 		if err != nil {
 			return nil, err
 		}
 		if _, hasCursors := handlers.(app.CursorProvider); hasCursors {
-			linked.queue = statemachine.OffsetQueue{Queue: linked.queue, Offset: &g.state.Restore.CursorOffset}
+			linked.queue = offsetQueue{Queue: linked.queue, offset: &g.state.Restore.CursorOffset}
 		}
 		g.applications[linked.name] = linked
 	}
@@ -89,36 +101,14 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}
-	g.links.attachLinks()
-	g.state.Chain.GetGroupSpan = g.estimateEntrySpan
+	g.ResetAdmission(nil)
 	return g, nil
-}
-
-// attachParts connects the parts to their state and to each other.
-func (g *Gateway) attachParts() {
-	context := &g.blockContext
-	g.refusals = refusalLog{blockContext: context, state: &g.state.refusalState, queue: g.store.Queue("refusals")}
-	g.producers = producerTable{
-		blockContext: context, state: &g.state.producerState, expiries: g.store.Queue("producers"),
-	}
-	g.links = linkTable{
-		blockContext: context, state: &g.state.linkTableState, refusals: &g.refusals,
-		outbound: map[ir.LinkID]*links.Outbound{}, inbound: map[ir.LinkID]*links.Inbound{},
-		protocolStates: map[ir.LinkID]*protocol.Link{},
-	}
-	g.host = applicationHost{
-		blockContext: context, state: &g.state.hostState, sender: &g.sender, refusals: &g.refusals,
-		observePanic: g.config.ObservePanic,
-	}
-	g.attachSource()
-	g.attachDestination()
 }
 
 func (g *Gateway) loadState() error {
 	// An empty store may belong to a log that starts with blocks of rules version 1.
 	g.state = state{
-		stateHead: stateHead{Version: stateVersionV1, Ledger: g.config.Ledger},
-		Network:   g.network, refusalState: refusalState{Refusals: map[ir.Code]uint64{}},
+		Version: stateVersionV1, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{},
 	}
 	if saved := g.store.Get([]byte{prefixState}); saved != nil {
 		if err := json.Unmarshal(saved, &g.state); err != nil {
@@ -131,29 +121,23 @@ func (g *Gateway) loadState() error {
 			"expected format 1 to %d, ledger %d, network %s",
 			s.Version, s.Ledger, s.Network, stateVersion, g.config.Ledger, g.network)
 	}
+	for _, link := range g.state.Outbound {
+		g.attachOutbound(link)
+	}
+	for _, link := range g.state.Inbound {
+		g.attachInbound(link)
+	}
 	for _, stream := range g.state.OutStreams {
-		g.streams.attachOutStream(stream)
+		g.attachOutStream(stream)
 	}
 	for _, stream := range g.state.InStreams {
-		g.inStreams.attachInStream(stream)
+		g.attachInStream(stream)
 	}
 	return nil
 }
 
-func (g *Gateway) newVerifier(current *registry.Registry) verifier.Verifier {
-	return verifier.Verifier{Registry: current, Protocols: g.config.Protocols, Signatures: g.config.Signatures}
-}
-
-// estimateEntrySpan estimates the time that one log entry of the receiver of link spans.
-func (g *Gateway) estimateEntrySpan(link ir.LinkID) ir.Duration {
-	if profile := g.registry.GetProfile(link); profile != nil {
-		return profile.To.FinalityDelay * 2 / 5
-	}
-	return 0
-}
-
 func (g *Gateway) newBatch(current *registry.Registry, now ir.Time) *verifier.Batch {
-	return g.newVerifier(current).NewBatch(now)
+	return verifier.Verifier{Registry: current, Protocols: g.config.Protocols, Signatures: g.config.Signatures}.NewBatch(now)
 }
 
 // Save implements statemachine.Machine.

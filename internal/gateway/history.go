@@ -37,11 +37,9 @@ func (g *Gateway) recordHistory(history *ir.History) {
 	if g.config.ObserveHistory != nil {
 		g.config.ObserveHistory(g.registry, history)
 	}
-	g.state.StoredCovers.AttachCovers(history, g.history.Next())
-	batchSourceCount := len(g.encoder.GetSources())
 	g.record = g.encoder.AppendHistory(g.record[:0], history)
-	derivation := statemachine.Derivation{Sources: g.encoder.GetSources()[batchSourceCount:]}
-	historyIndex := g.history.AppendDerived(g.record, derivation)
+	g.encoder.Reset()
+	historyIndex := g.history.Append(g.record)
 	for _, stream := range g.state.InStreams {
 		if span := stream.span; span.high > 0 {
 			stream.HighestDecided = max(stream.HighestDecided, span.high)
@@ -54,7 +52,7 @@ func (g *Gateway) recordHistory(history *ir.History) {
 // findSpan returns the first retained history record, of a span at or after minIndex, that may hold the
 // decision of sequence, or 0. The search continues at the span nextIndex, unless that is 0.
 func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {
-	start := max(minIndex, statemachine.SearchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
+	start := max(minIndex, searchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
 		return stream.loadSpan(index).highest >= sequence
 	}))
 	for index := start; index < stream.index.Next(); index++ {
@@ -72,7 +70,7 @@ func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (history
 	return 0, 0
 }
 
-// GetCheckpoint implements linkquery.FinalState.
+// GetCheckpoint implements linkquery.Server.
 func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	if height > g.state.Height {
 		return ir.Checkpoint{}, ir.Errorf(ir.CodeUnavailable, "height %d is above the last final height, %d", height, g.state.Height)
@@ -87,7 +85,7 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 		}
 	}
 	var found ir.Checkpoint
-	statemachine.SearchQueue(g.history.First(), g.history.Next(), func(index uint64) bool {
+	searchQueue(g.history.First(), g.history.Next(), func(index uint64) bool {
 		checkpoint, err := ir.DecodeHistoryCheckpoint(g.history.Read(index))
 		checkStored(err)
 		if checkpoint.Height == height {

@@ -45,12 +45,11 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	isRestored := g.block.isIncarnationEnded
 	if isRestored {
 		g.state.Restore.CursorOffset = g.ledger.Incarnation.GetOffset()
-		for _, link := range g.state.Outbound {
-			link.DropBatches(g.ledger.Incarnation.GetOffset())
-		}
+		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
 	}
 	for _, link := range g.state.Inbound {
-		link.SkipAllTo(g.getLinkOffset(link.Link))
+		offset := g.getLinkOffset(link.Link)
+		link.SkippedCount += offset - min(offset, link.getCursor())
 	}
 	for _, other := range before.Records().Ledgers {
 		// Ends that this ledger recorded before its own restore may lack the messages of lost blocks.
@@ -61,6 +60,16 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	}
 }
 
+// skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
+func (g *Gateway) skipLostBatches(offset uint64) {
+	for _, link := range g.state.Outbound {
+		// The cursor of a receiver that learned of the restore first may have moved the outbox already.
+		last := link.batches.Next() - 1
+		link.release(last + 1)
+		link.SkippedCount += offset - min(offset, last)
+	}
+}
+
 // skipLostMessages moves the outbound streams above offset.
 func (g *Gateway) skipLostMessages(offset uint64) {
 	restore := &g.state.Restore
@@ -68,31 +77,31 @@ func (g *Gateway) skipLostMessages(offset uint64) {
 		if next := stream.messages.Next(); next <= offset {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: next, Last: offset}
 			restore.UnknownRanges = append(restore.UnknownRanges, lost)
-			g.streams.skipTo(stream, offset+1)
+			g.skipTo(stream, offset+1)
 		}
 	}
 }
 
 // getLinkOffset returns the sequence above which the batches of the sender's incarnation start.
-func (c *blockContext) getLinkOffset(link ir.LinkID) uint64 {
-	if profile := c.registry.GetProfile(link); profile != nil {
+func (g *Gateway) getLinkOffset(link ir.LinkID) uint64 {
+	if profile := g.registry.GetProfile(link); profile != nil {
 		return profile.From.Incarnation.GetOffset()
 	}
 	return 0
 }
 
 // getSequenceOffset returns the offset of the newest known incarnation of source that starts at or below sequence.
-func (c *blockContext) getSequenceOffset(source ir.LedgerID, sequence uint64) uint64 {
-	return min(sequence-sequence%ir.IncarnationSpan, c.registry.GetLedger(source).Incarnation.GetOffset())
+func (g *Gateway) getSequenceOffset(source ir.LedgerID, sequence uint64) uint64 {
+	return min(sequence-sequence%ir.IncarnationSpan, g.registry.GetLedger(source).Incarnation.GetOffset())
 }
 
 // closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has
 // settled all that it kept of its earlier incarnations. No message of a lost block executes after that.
-func (t *inStreamTable) closeEarlierIncarnations(stream *inStream, settled uint64) {
+func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
 	if settled <= stream.Decided.Watermark {
 		return
 	}
-	if offset := t.getSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
+	if offset := g.getSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
 		stream.markUnknown(offset + 1)
 	}
 }
@@ -102,7 +111,7 @@ func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incar
 	for _, record := range g.registry.Records().Applications {
 		next := g.ledger.Incarnation.GetOffset() + 1
 		id := ir.Stream{Source: g.config.Ledger, Destination: destination, Application: record.Name}
-		if stream := g.streams.byID[id]; stream != nil {
+		if stream := g.outStreams[id]; stream != nil {
 			next = stream.messages.Next()
 		}
 		if next > 1 {
@@ -115,12 +124,12 @@ func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incar
 	g.state.StreamEnds[destination] = recorded
 }
 
-// GetStreamEnds implements linkquery.FinalState.
+// GetStreamEnds implements linkquery.Server.
 func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 	return g.state.StreamEnds[destination]
 }
 
-// ListPendingSources implements linkquery.FinalState.
+// ListPendingSources implements linkquery.Server.
 func (g *Gateway) ListPendingSources() []ir.LedgerID {
 	return slices.Clone(g.state.Restore.PendingSources)
 }
@@ -158,7 +167,7 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 	})
 	for _, end := range ends.Ends {
 		id := ir.Stream{Source: ends.Source, Destination: g.config.Ledger, Application: end.Application}
-		stream := g.inStreams.openInStream(id)
+		stream := g.openInStream(id)
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
 			restore.UnknownRanges = append(restore.UnknownRanges, lost)
@@ -169,13 +178,13 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 }
 
 // checkSourceRestored refuses the messages of source until its stream ends have arrived.
-func (r *receiver) checkSourceRestored(source ir.LedgerID) *ir.Error {
-	if !slices.Contains(r.restore.PendingSources, source) {
+func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
+	if !slices.Contains(g.state.Restore.PendingSources, source) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack,
 		"%s was restored and waits for the stream ends of %s, which will resend the message",
-		r.ledger.Name, r.registry.GetLedgerName(source))
+		g.ledger.Name, g.registry.GetLedgerName(source))
 }
 
 func (g *Gateway) describeRestore() inspect.Restore {

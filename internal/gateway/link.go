@@ -1,76 +1,115 @@
 package gateway
 
 import (
+	"strconv"
+
 	"github.com/fallowmere/hopgate/event"
-	"github.com/fallowmere/hopgate/internal/links"
+	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// linkTable owns the outboxes, the cursors and the protocols' state of a ledger's links.
-type linkTable struct {
-	*blockContext
-	state    *linkTableState
-	refusals *refusalLog
-	// Indexes of state.
-	outbound       map[ir.LinkID]*links.Outbound
-	inbound        map[ir.LinkID]*links.Inbound
-	protocolStates map[ir.LinkID]*protocol.Link
+// outboundLink is the sender's side of a link.
+type outboundLink struct {
+	Link    ir.LinkID
+	Packets uint64
+	// OldestHeight and OldestTime are of the oldest batch in the outbox, or 0 if it is empty.
+	OldestHeight uint64
+	OldestTime   ir.Time
+	// SkippedCount is the number of sequences that no batch has taken.
+	SkippedCount uint64
+	// Reserve has the shares of a nearly full outbox.
+	Reserve share.Reserve `json:",omitzero"`
+
+	// batches is the outbox: encoded deliveries, indexed by their sequence.
+	batches statemachine.Queue
+	// timestamps has the height and time of the newest batches, so that a release reads no batch. It has
+	// those of all batches, unless the state was saved without this queue.
+	timestamps statemachine.Queue
+	// packets are those of the current block, and packetBytes is the size of the attempts among them.
+	packets     []*ir.Packet
+	packetBytes uint64
 }
 
-type linkTableState struct {
-	Outbound   []*links.Outbound
-	Inbound    []*links.Inbound
-	ClockSteps protocol.ClockSteps `json:",omitzero"`
+// inboundLink is the receiver's side of a link.
+type inboundLink struct {
+	Link       ir.LinkID
+	AcceptedAt ir.Time
+	Packets    uint64
+	// SkippedCount is the number of sequences up to the cursor whose batch never arrived.
+	SkippedCount uint64
+
+	// arrivals has the sender's height and this ledger's height and time of recent batches. Its end
+	// is the number of consumed batches.
+	arrivals statemachine.Queue
 }
 
-// GetCursor returns the sequence up to which an inbound sublink is consumed.
-func (g *Gateway) GetCursor(id ir.SublinkID) uint64 {
-	if inbound := g.links.inbound[id.Link()]; inbound != nil {
-		return inbound.GetCursor(id.Index())
+func (l *inboundLink) getCursor() uint64 { return l.arrivals.Next() - 1 + l.SkippedCount }
+
+func (g *Gateway) getCursor(link ir.LinkID) uint64 {
+	if inbound := g.inbound[link]; inbound != nil {
+		return inbound.getCursor()
 	}
-	return g.getLinkOffset(id.Link())
+	return g.getLinkOffset(link)
 }
 
-// attachLinks connects the links of a loaded state to their queues.
-func (t *linkTable) attachLinks() {
-	for _, link := range t.state.Outbound {
-		link.Attach(t.store, t.getLinkOffset(link.Link))
-		t.outbound[link.Link] = link
-	}
-	for _, link := range t.state.Inbound {
-		link.Attach(t.store, t.getLinkOffset(link.Link))
-		t.inbound[link.Link] = link
-	}
+func (g *Gateway) attachOutbound(link *outboundLink) {
+	id := strconv.FormatUint(uint64(link.Link), 10)
+	link.batches = offsetQueue{Queue: g.store.Queue("outbox/" + id), offset: &link.SkippedCount}
+	link.timestamps, g.outbound[link.Link] = g.store.Queue("timestamps/"+id), link
 }
 
-func (t *linkTable) openOutbound(id ir.LinkID) *links.Outbound {
-	link := t.outbound[id]
-	if link == nil {
-		link = links.NewOutbound(t.store, id, t.getLinkOffset(id))
-		t.state.Outbound, t.outbound[id] = append(t.state.Outbound, link), link
-	}
-	return link
+func (g *Gateway) attachInbound(link *inboundLink) {
+	link.arrivals, g.inbound[link.Link] = g.store.Queue("arrivals/"+strconv.FormatUint(uint64(link.Link), 10)), link
 }
 
-func (t *linkTable) openInbound(id ir.LinkID) *links.Inbound {
-	link := t.inbound[id]
-	if link == nil {
-		link = links.NewInbound(t.store, id, t.getLinkOffset(id))
-		t.state.Inbound, t.inbound[id] = append(t.state.Inbound, link), link
+func (g *Gateway) openOutbound(id ir.LinkID) *outboundLink {
+	if g.outbound[id] == nil {
+		link := &outboundLink{Link: id, SkippedCount: g.getLinkOffset(id)}
+		g.state.Outbound = append(g.state.Outbound, link)
+		g.attachOutbound(link)
 	}
-	return link
+	return g.outbound[id]
+}
+
+func (g *Gateway) openInbound(id ir.LinkID) *inboundLink {
+	if g.inbound[id] == nil {
+		link := &inboundLink{Link: id, SkippedCount: g.getLinkOffset(id)}
+		g.state.Inbound = append(g.state.Inbound, link)
+		g.attachInbound(link)
+	}
+	return g.inbound[id]
 }
 
 // appendBatch stores delivery, and points its Body to the stored copy, which outlives the block.
-func (t *linkTable) appendBatch(delivery *ir.Delivery) {
-	t.record = delivery.Append(t.record[:0])
-	var window ir.Duration
-	if profile := t.registry.GetProfile(delivery.Link); profile != nil {
-		window = profile.Link.ChallengeWindow
+func (g *Gateway) appendBatch(delivery *ir.Delivery) {
+	g.record = delivery.Append(g.record[:0])
+	l := g.outbound[delivery.Link]
+	l.timestamps.Append(encodeFields(delivery.Checkpoint.Height, uint64(delivery.Checkpoint.Time)))
+	if l.batches.Append(g.record) == l.batches.First() {
+		l.OldestHeight = delivery.Checkpoint.Height
+		l.OldestTime = delivery.Checkpoint.Time
 	}
-	t.outbound[delivery.Link].StoreBatch(delivery, t.record, window)
+	delivery.Body = l.batches.Read(delivery.Sequence)[len(g.record)-len(delivery.Body):]
+}
+
+// release drops the batches with a sequence below before.
+func (l *outboundLink) release(before uint64) {
+	l.batches.Release(before)
+	batchCount := l.batches.Next() - l.batches.First()
+	if batchCount > l.timestamps.Next()-l.timestamps.First() {
+		oldest, err := ir.DecodeDelivery(l.batches.Read(l.batches.First()))
+		checkStored(err)
+		l.OldestHeight, l.OldestTime = oldest.Checkpoint.Height, oldest.Checkpoint.Time
+		return
+	}
+	var height, time uint64
+	oldestIndex := l.timestamps.Next() - batchCount
+	decodeFields(l.timestamps.Read(oldestIndex), &height, &time)
+	l.OldestHeight, l.OldestTime = height, ir.Time(time)
+	releaseAndPrefetch(l.timestamps, oldestIndex)
 }
 
 // getInboundProfile returns the profile of a link into ledger that is not removed.
@@ -87,8 +126,60 @@ func getInboundProfile(current *registry.Registry, ledger ir.LedgerID, link ir.L
 	}
 }
 
+// checkSequence accepts only the batch after cursor.
+func checkSequence(delivery *ir.Delivery, cursor uint64) *ir.Error {
+	switch {
+	case delivery.Sequence <= cursor:
+		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is a repeat; the next batch is %d", delivery.Sequence, cursor+1)
+	case delivery.Sequence > cursor+1:
+		return ir.Errorf(ir.CodeSequenceGap, "batch %d is ahead; the next batch is %d", delivery.Sequence, cursor+1)
+	}
+	return nil
+}
+
+// applyDelivery accepts a batch, advances the cursor, and forwards or receives each packet, all in
+// one state transition. A packet that is refused does not block the link.
+func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransaction) *ir.Error {
+	if err := checkSequence(delivery, g.getCursor(delivery.Link)); err != nil {
+		return err
+	}
+	linkState := g.newLinkState(delivery.Link)
+	checkpoint := prepared.arrival.Hop.Checkpoint
+	rules := g.config.Protocols[linkState.Profile.Link.Protocol]
+	if err := rules.CheckDelivery(linkState, checkpoint); err != nil {
+		return err
+	}
+	if err := rules.AcceptDelivery(linkState, checkpoint); err != nil {
+		return err
+	}
+	if linkState.Profile.Link.ChallengeWindow > 0 {
+		g.emit(&event.Event{Kind: event.Accepted, Claim: event.NewClaim(delivery.Link, checkpoint)})
+	}
+	link := g.openInbound(delivery.Link)
+	link.arrivals.Append(encodeFields(checkpoint.Height, g.state.Height, uint64(g.state.Time)))
+	link.AcceptedAt = g.state.Time
+	link.Packets += uint64(len(prepared.packets))
+	if err := prepared.arrival.BodyErr; err != nil {
+		g.logRefusal(describeRefusal(delivery, err))
+	}
+	transitOwner := ledgerOwnerPrefix + linkState.Profile.From.Name
+	for index, packet := range prepared.arrival.Packets {
+		checked := &prepared.packets[index]
+		err := checked.err
+		if !checked.isTerminal {
+			err = g.forwardPacket(packet, checked.header.ID, transitOwner)
+		} else if err == nil {
+			err = g.receivePacket(packet, &checked.header)
+		}
+		if err != nil {
+			g.refusePacket(packet, &checked.header, err)
+		}
+	}
+	return nil
+}
+
 // forwardPacket puts a transit packet on the link that its path pins.
-func (t *linkTable) forwardPacket(packet *ir.Packet, id ir.MessageID, owner string, isLate bool) *ir.Error {
+func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID, owner string) *ir.Error {
 	hops := packet.Hops()
 	isAcknowledgement := packet.Attempt.Kind == ir.KindAcknowledge
 	hopIndex := len(hops) - 1
@@ -96,24 +187,25 @@ func (t *linkTable) forwardPacket(packet *ir.Packet, id ir.MessageID, owner stri
 	switch {
 	case arrivedOn != packet.Attempt.Path[hopIndex]:
 		return ir.Errorf(ir.CodeBrokenChain, "the packet arrived on %s, its path has %s",
-			t.registry.FormatLink(arrivedOn), t.registry.FormatLink(packet.Attempt.Path[hopIndex])).AtHop(hopIndex)
+			g.registry.FormatLink(arrivedOn), g.registry.FormatLink(packet.Attempt.Path[hopIndex])).AtHop(hopIndex)
 	case arrivedOn.IsSettlement() || next.IsSettlement():
 		return ir.Errorf(ir.CodePolicyViolation, "a settlement link is not a part of a longer path").AtHop(hopIndex)
-	case t.ledger.NoTransit && !isAcknowledgement:
-		return ir.Errorf(ir.CodePolicyViolation, "%s allows no transit", t.ledger.Name).AtHop(hopIndex + 1)
+	case g.ledger.NoTransit && !isAcknowledgement:
+		return ir.Errorf(ir.CodePolicyViolation, "%s allows no transit", g.ledger.Name).AtHop(hopIndex + 1)
 	}
 	if isAcknowledgement {
-		if err := t.checkOutbound(next, ir.KindAcknowledge); err != nil {
+		if err := g.checkOutbound(next, ir.KindAcknowledge); err != nil {
 			return err.AtHop(hopIndex + 1)
 		}
-		t.enqueuePacket(packet)
+		g.enqueuePacket(packet)
 		return nil
 	}
-	if err := t.enqueueTransitPacket(packet, owner, id.Source, isLate); err != nil {
+	if err := g.checkOutboundShare(next, owner, getPacketSize(packet.Header, packet.Payload)); err != nil {
 		return err.AtHop(hopIndex + 1)
 	}
-	t.head.Totals.Forwarded++
-	t.emit(&event.Event{
+	g.enqueueOwnedPacket(packet, owner)
+	g.state.Totals.Forwarded++
+	g.emit(&event.Event{
 		Kind:     event.Forwarded,
 		ID:       id,
 		Attempt:  describeAttempt(packet),
@@ -124,34 +216,25 @@ func (t *linkTable) forwardPacket(packet *ir.Packet, id ir.MessageID, owner stri
 }
 
 // checkOutbound says whether a packet of kind can be put on link now.
-func (t *linkTable) checkOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
-	if _, err := getInboundProfile(t.registry, t.head.Ledger, link.Reverse()); err != nil {
-		return ir.Errorf(err.Code, "%s is not a usable link out of %s", t.registry.FormatLink(link), t.ledger.Name)
+func (g *Gateway) checkOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
+	if _, err := getInboundProfile(g.registry, g.config.Ledger, link.Reverse()); err != nil {
+		return ir.Errorf(err.Code, "%s is not a usable link out of %s", g.registry.FormatLink(link), g.ledger.Name)
 	}
-	quota := t.limits.OutboxBytes
+	quota := g.limits.OutboxBytes
 	if kind == ir.KindAcknowledge {
 		quota += quota/4 + ir.MaxBatchSize
 	}
-	if outbound := t.outbound[link]; outbound != nil && outbound.GetStoredSize() >= quota {
+	if outbound := g.outbound[link]; outbound != nil && outbound.batches.Size() >= quota {
 		return ir.Errorf(ir.CodeBacklogFull, "the outbox of %s holds %d bytes, its limit is %d; retry when the link has drained",
-			t.registry.FormatLink(link), outbound.GetStoredSize(), quota)
+			g.registry.FormatLink(link), outbound.batches.Size(), quota)
 	}
 	return nil
 }
 
-// enqueuePacket adds an acknowledgement that passed checkOutbound to the next batch on its next link.
-func (t *linkTable) enqueuePacket(packet *ir.Packet) {
-	t.enqueueOnLink(t.openOutbound(packet.GetNextLink()), packet, false)
-}
-
-// enqueueOnLink is the only way onto a link, and puts packet on exactly one sublink.
-func (t *linkTable) enqueueOnLink(link *links.Outbound, packet *ir.Packet, isLate bool) {
-	var sublink ir.Sublink
-	if !t.hasRulesV1() {
-		hasRateLimit := t.registry.GetProfile(link.Link).Link.RateLimit > 0
-		sublink = link.ChooseSublink(packet, links.Conditions{Now: t.head.Time, IsLate: isLate, HasRateLimit: hasRateLimit})
-	}
-	link.EnqueuePacket(packet, sublink)
+// enqueuePacket adds a packet that passed checkOutbound to this block's batch on its next link.
+func (g *Gateway) enqueuePacket(packet *ir.Packet) {
+	link := g.openOutbound(packet.GetNextLink())
+	link.packets = append(link.packets, packet)
 }
 
 func describeAttempt(packet *ir.Packet) event.Attempt {
@@ -159,25 +242,14 @@ func describeAttempt(packet *ir.Packet) event.Attempt {
 	return event.Attempt{Number: attempt.Number, Kind: attempt.Kind, Path: attempt.Path, Chain: event.NewFingerprint(packet.LastReceipt)}
 }
 
-// maxLinkKeySize covers the keys of the standard protocols with their prefix.
-const maxLinkKeySize = 64
-
-// getLinkState returns the final state of a known link into this ledger, for the current block. The next call
-// for that link reuses the result.
-func (t *linkTable) getLinkState(link ir.LinkID) *protocol.Link {
-	state := t.protocolStates[link]
-	if state == nil {
-		prefix := appendOrdered(append(make([]byte, 0, maxLinkKeySize), prefixLinkState), uint64(link))
-		state = &protocol.Link{
-			Network: t.network, Store: prefixedStore{store: t.store, prefix: prefix},
-			Report: func(err *ir.Error) { t.refusals.logRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
-			LogClaim: func(checkpoint ir.Checkpoint) {
-				t.emit(&event.Event{Kind: event.Claimed, Claim: event.NewClaim(link, checkpoint)})
-			},
-		}
-		t.protocolStates[link] = state
+// newLinkState returns the final state of a known link into this ledger, for the current block.
+func (g *Gateway) newLinkState(link ir.LinkID) *protocol.Link {
+	return &protocol.Link{
+		Network: g.network, Profile: g.registry.GetProfile(link), Now: g.state.Time, ClockSteps: g.state.ClockSteps,
+		Store:  prefixedStore{store: g.store, prefix: appendOrdered([]byte{prefixLinkState}, uint64(link))},
+		Report: func(err *ir.Error) { g.logRefusal(ir.Refusal{Err: *err, Link: link, Count: 1}) },
+		LogClaim: func(checkpoint ir.Checkpoint) {
+			g.emit(&event.Event{Kind: event.Claimed, Claim: event.NewClaim(link, checkpoint)})
+		},
 	}
-	state.Profile, state.Now, state.ClockSteps = t.registry.GetProfile(link), t.head.Time, t.state.ClockSteps
-	state.Sublink, state.Overlap, state.HasRulesV1 = 0, ir.Overlap{}, t.hasRulesV1()
-	return state
 }

@@ -17,7 +17,7 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 		return nil
 	}
 	key := encodeProducer(transaction)
-	p, incarnation := g.producers.loadProducer(key, transaction), uint64(0)
+	p, incarnation := g.loadProducer(key, transaction), uint64(0)
 	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
 	if err := g.checkUnknownKey(transaction, now); err != nil && isFirst {
@@ -35,15 +35,15 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 			"its transactions; reconcile them and use a new producer", g.ledger.Name)
 }
 
-func (t *producerTable) recordProducerIncarnation(key []byte) {
-	if t.ledger.Incarnation > 0 {
-		t.store.Set(addPrefix(prefixProducerIncarnation, key), encodeFields(uint64(t.ledger.Incarnation)))
+func (g *Gateway) recordProducerIncarnation(key []byte) {
+	if g.ledger.Incarnation > 0 {
+		g.store.Set(addPrefix(prefixProducerIncarnation, key), encodeFields(uint64(g.ledger.Incarnation)))
 	}
 }
 
-func (t *producerTable) deleteProducerIncarnation(key []byte) {
-	if t.ledger.Incarnation > 0 {
-		t.store.Delete(addPrefix(prefixProducerIncarnation, key))
+func (g *Gateway) deleteProducerIncarnation(key []byte) {
+	if g.ledger.Incarnation > 0 {
+		g.store.Delete(addPrefix(prefixProducerIncarnation, key))
 	}
 }
 
@@ -51,8 +51,8 @@ func (t *producerTable) deleteProducerIncarnation(key []byte) {
 // repeats the messages that it kept. A lost one must not execute after its sender has found no outcome and
 // sent it again, nor after a later message of its ordered channel. A ledger that lacks the restore's revision
 // still accepts lost messages, but checkStreamLimits refuses those of the new incarnation there.
-func (c *blockContext) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID) *ir.Error {
-	record, incarnation := c.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
+func (g *Gateway) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID) *ir.Error {
+	record, incarnation := g.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
 	if incarnation >= record.Incarnation {
 		return nil
 	}
@@ -62,8 +62,8 @@ func (c *blockContext) checkAttemptIncarnation(packet *ir.Packet, source ir.Ledg
 }
 
 // restrictCallback returns the context for the outcome callback of the message with sequence.
-func (h *applicationHost) restrictCallback(ctx app.Context, sequence uint64) app.Context {
-	if sequence <= h.ledger.Incarnation.GetOffset() {
+func (g *Gateway) restrictCallback(ctx app.Context, sequence uint64) app.Context {
+	if sequence <= g.ledger.Incarnation.GetOffset() {
 		return repeatedCallbackContext{ctx}
 	}
 	return ctx

@@ -4,19 +4,18 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // matchAcknowledgement returns the outcomes that a verified acknowledgement proves for the messages
 // that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
 // A refusal with a nil slice concerns the whole acknowledgement.
-func (s *settler) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
-	groups, err := s.decodeAcknowledgement(packet.Payload)
+func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
+	groups, err := g.decodeAcknowledgement(packet.Payload)
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
 	}
-	next := s.ledger.Incarnation.GetOffset() + 1
+	next := g.ledger.Incarnation.GetOffset() + 1
 	if stream != nil {
 		next = stream.messages.Next()
 	}
@@ -24,12 +23,12 @@ func (s *settler) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }
 	if stream == nil && next == 1 || slices.ContainsFunc(groups, hasUnsaved) {
 		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
-			s.ledger.Name)
+			g.ledger.Name)
 	}
 	if stream == nil {
 		return nil, nil // only lost blocks had the stream
 	}
-	if s.hasRulesV1() {
+	if g.hasRulesV1() {
 		return groups[0].Ranges, nil
 	}
 	var refusal *ir.Error
@@ -39,7 +38,7 @@ func (s *settler) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 			matched = stream.appendUnbound(matched, group.Ranges)
 			continue
 		}
-		ranges, err := s.matchCommitment(stream, group, packet)
+		ranges, err := g.matchCommitment(stream, group, packet)
 		matched, refusal = append(matched, ranges...), cmp.Or(err, refusal)
 		if err != nil && err.Code == ir.CodeInvalidOutcome {
 			break // a hub can repeat the acknowledgement, so it gets one commitment that settles nothing
@@ -49,8 +48,8 @@ func (s *settler) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	return matched, refusal
 }
 
-func (s *settler) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
-	if s.hasRulesV1() {
+func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
+	if g.hasRulesV1() {
 		ranges, err := ir.DecodeAcknowledgementV1(payload)
 		return []ir.OutcomeGroup{{Ranges: ranges}}, err
 	}
@@ -94,10 +93,10 @@ func (group *routeGroup) hasUnsettled(outcomes ir.OutcomeRange) bool {
 
 // matchCommitment returns the outcomes of a group with a commitment. A group that it skips settles later:
 // the destination answers a repeated attempt with a group for that message alone.
-func (s *settler) matchCommitment(
+func (g *Gateway) matchCommitment(
 	stream *outStream, group ir.OutcomeGroup, packet *ir.Packet,
 ) ([]ir.OutcomeRange, *ir.Error) {
-	if canSettle, err := s.canSettleAny(stream, group.Ranges, packet); !canSettle {
+	if canSettle, err := g.canSettleAny(stream, group.Ranges, packet); !canSettle {
 		return nil, err
 	}
 	var commitment ir.Hash
@@ -105,15 +104,15 @@ func (s *settler) matchCommitment(
 	for _, outcomes := range group.Ranges {
 		count, end = count+outcomes.Count, outcomes.First+outcomes.Count
 		for sequence := outcomes.First; sequence < end; sequence++ {
-			digest, ok := s.streams.findSentDigest(stream, sequence)
+			digest, ok := g.findSentDigest(stream, sequence)
 			if !ok {
 				return nil, nil
 			}
 			commitment = ir.ExtendCommitment(commitment, digest)
 		}
 	}
-	s.work.addWork(keyWork / 4 * int(count))
-	stream.Digests.prefetch(end, count*3/2+statemachine.PrefetchSlack)
+	g.work.addWork(keyWork / 4 * int(count))
+	stream.Digests.prefetch(end, count*3/2+prefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:
 		return group.Ranges, nil
@@ -123,18 +122,18 @@ func (s *settler) matchCommitment(
 		return nil, ir.Errorf(ir.CodeInvalidOutcome,
 			"the destination decided another message than %s saved under one of the sequences %d to %d; "+
 				"retries find it",
-			s.ledger.Name, first, end-1)
+			g.ledger.Name, first, end-1)
 	}
 }
 
 // canSettleAny reports whether ranges have an unsettled message whose policy accepts the path of the
 // acknowledgement. Its work does not grow with the lengths of the ranges.
-func (s *settler) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
+func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
 	var refusal *ir.Error
 	for _, group := range stream.Groups {
-		s.work.addWork(stepWork * len(ranges))
+		g.work.addWork(stepWork * len(ranges))
 		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.hasUnsettled) {
-			if refusal = s.block.batch.CheckPolicy(packet, &group.Policy); refusal == nil {
+			if refusal = g.block.batch.CheckPolicy(packet, &group.Policy); refusal == nil {
 				return true, nil
 			}
 		}
@@ -143,28 +142,27 @@ func (s *settler) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, pack
 }
 
 // findSentDigest returns the digest of an unsettled message, or of a settled one while it is retained.
-func (t *streamTable) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
+func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
 	if digest, isStored := stream.Digests.get(sequence); isStored || sequence > stream.UnboundThrough {
 		return digest, isStored
 	}
 	if stream.findGroup(sequence) == nil {
 		return ir.Hash{}, false
 	}
-	return t.computeSentDigest(stream, sequence), true
+	return g.computeSentDigest(stream, sequence), true
 }
 
 // recordSent retains the digest of a message that was just saved.
-func (t *streamTable) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
-	if !t.hasRulesV1() {
+func (g *Gateway) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
+	if !g.hasRulesV1() {
 		stream.Digests.add(digestRecord{sequence: sequence, digest: digest})
 	}
 }
 
 // listSentDigests returns the digests of messages that the current block saved.
-func (t *streamTable) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
-	digests = reserveSlice(&t.spareDigests, len(ids))
+func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 	for _, id := range ids {
-		if digest, ok := t.byID[id.Stream].Digests.get(id.Sequence); ok { // rules version 1 retain none
+		if digest, ok := g.outStreams[id.Stream].Digests.get(id.Sequence); ok { // rules version 1 retain none
 			digests = append(digests, digest)
 		}
 	}

@@ -9,7 +9,7 @@ package gateway
 const stateVersionV1 = 1
 
 // hasRulesV1 reports whether rules version 1 apply to the current block. Only Apply needs to ask.
-func (c *blockContext) hasRulesV1() bool { return c.head.Version == stateVersionV1 }
+func (g *Gateway) hasRulesV1() bool { return g.state.Version == stateVersionV1 }
 
 // needsMigration reports whether a previous release wrote the last applied block.
 func (g *Gateway) needsMigration() bool { return g.hasRulesV1() && g.state.Height > 0 }

@@ -58,23 +58,23 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 	case *ir.Call:
 		result = g.callApplication(client, operation)
 	case *ir.Cancel:
-		result.Err = g.sender.cancelMessage(client, operation.ID)
+		result.Err = g.cancelMessage(client, operation.ID)
 	case *ir.Retry:
-		result.Err = g.sender.retryMessage(client, operation)
+		result.Err = g.retryMessage(client, operation)
 	case *ir.Archive:
 		result.Err = g.moveArchiveCursor(client, operation)
 	case *ir.DeleteChannel:
-		result.Err = g.channels.deleteChannel(client, operation)
+		result.Err = g.deleteChannel(client, operation)
 	case *ir.Reconcile:
 		result.Err = g.reconcileOwner(client, operation)
 	case *ir.DetachArchive:
 		result.Err = g.removeArchiveCursor(client)
 	case *ir.AdvanceStream:
-		result.Err = g.sender.advanceStream(client, operation)
+		result.Err = g.advanceStream(client, operation)
 	case *ir.Resolve:
-		result.Err = g.settler.resolveMessage(client, operation)
+		result.Err = g.resolveMessage(client, operation)
 	}
-	result.Digests = g.streams.listSentDigests(result.Sent)
+	result.Digests = g.listSentDigests(result.Sent)
 	return result
 }
 
@@ -87,10 +87,10 @@ func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send, payloadH
 		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
 	}
 	plan := sendPlan{owner: client.Name, sends: g.clientSends[:0]}
-	if _, err := g.sender.planSend(&plan, client.Name, send, payloadHash); err != nil {
+	if _, err := g.planSend(&plan, client.Name, send, payloadHash); err != nil {
 		return nil, err
 	}
-	return g.sender.commitSends(&plan), nil
+	return g.commitSends(&plan), nil
 }
 
 func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.OperationResult {
@@ -101,7 +101,7 @@ func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.Ope
 	handler := func(ctx app.Context) ([]byte, error) {
 		return application.handlers.OnCall(ctx, app.Call{Sender: client.Name, Administrator: client.Administrator, Input: call.Input})
 	}
-	output, sent, handlerErr := g.host.runHandler(application, client.Name, ir.MaxCallOutputSize, handler)
+	output, sent, handlerErr := g.runHandler(application, client.Name, ir.MaxCallOutputSize, handler)
 	if errors.Is(handlerErr, errHandlerWork) {
 		return ir.OperationResult{Err: errTransactionWork}
 	}

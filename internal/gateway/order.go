@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -43,16 +44,62 @@ func (s *inStream) getPredecessorState(header *ir.Header, attempt *ir.Attempt) p
 	return predecessorExecuted
 }
 
-func (c *blockContext) getStalledChannel(header *ir.Header) stalledChannel {
-	return stalledChannel{store: c.store, name: encodeChannel(header.ID.Stream, header.Sender, header.Channel)}
+// stalledChannel is a destination's index of one channel's early messages. It has keys only while there are any.
+type stalledChannel struct {
+	store statemachine.Store
+	// name is the result of encodeChannel.
+	name []byte
+}
+
+func (g *Gateway) getStalledChannel(header *ir.Header) stalledChannel {
+	return stalledChannel{store: g.store, name: encodeChannel(header.ID.Stream, header.Sender, header.Channel)}
+}
+
+func (c stalledChannel) getSuccessorKey(predecessor uint64) []byte {
+	return appendOrdered(addPrefix(prefixSuccessor, c.name), predecessor)
+}
+
+// addMessage indexes an early message. since applies only if it is the channel's first.
+func (c stalledChannel) addMessage(header *ir.Header, since ir.Time) {
+	key, count, start := addPrefix(prefixStall, c.name), uint64(0), uint64(since)
+	decodeFields(c.store.Get(key), &count, &start)
+	c.store.Set(key, encodeFields(count+1, start))
+	c.store.Set(c.getSuccessorKey(header.Extension.Predecessor),
+		encodeFields(header.ID.Sequence, header.ChannelSequence-1))
+}
+
+// removeMessage undoes addMessage, and returns since when the channel has had early messages.
+func (c stalledChannel) removeMessage(header *ir.Header) ir.Time {
+	var count, start uint64
+	key := addPrefix(prefixStall, c.name)
+	if decodeFields(c.store.Get(key), &count, &start); count > 1 {
+		c.store.Set(key, encodeFields(count-1, start))
+	} else {
+		c.store.Delete(key)
+	}
+	c.store.Delete(c.getSuccessorKey(header.Extension.Predecessor))
+	return ir.Time(start)
+}
+
+// findGap returns the stream sequence and the channel sequence of the first early message's predecessor.
+func (c stalledChannel) findGap() (blocker, position uint64) {
+	prefix := addPrefix(prefixSuccessor, c.name)
+	c.store.Scan(prefix, getPrefixEnd(prefix), func(key, value []byte) bool {
+		blocker = binary.BigEndian.Uint64(key[len(prefix):])
+		decodeFields(value, new(uint64), &position)
+		return false
+	})
+	return blocker, position
 }
 
 // releaseSuccessor schedules the early message, if any, that follows the decided message with header.
-func (t *waitingTable) releaseSuccessor(stream *inStream, header *ir.Header) {
+func (g *Gateway) releaseSuccessor(stream *inStream, header *ir.Header) {
 	if !stream.Waiting.Awaited.CheckedRemove(header.ID.Sequence) {
 		return
 	}
-	if successor, ok := t.getStalledChannel(header).findSuccessor(header); ok {
+	var successor uint64
+	key := g.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
+	if decodeFields(g.store.Get(key), &successor, new(uint64)) {
 		stream.Waiting.Ready.Add(successor)
 	}
 }
@@ -78,14 +125,14 @@ func decodeChannel(name []byte) (stream ir.Stream, sender, channel string) {
 	return stream, ir.ReadName(reader), ir.ReadName(reader)
 }
 
-func (r *receiver) listStalledChannels(limit int) []inspect.StalledChannel {
-	list := listChannels(r.store, prefixStall, limit, func(name []byte) (stalled inspect.StalledChannel) {
+func (g *Gateway) listStalledChannels(limit int) []inspect.StalledChannel {
+	list := listChannels(g.store, prefixStall, limit, func(name []byte) (stalled inspect.StalledChannel) {
 		var since uint64
-		decodeFields(r.store.Get(addPrefix(prefixStall, name)), &stalled.Waiting, &since)
+		decodeFields(g.store.Get(addPrefix(prefixStall, name)), &stalled.Waiting, &since)
 		stalled.Since = ir.Time(since)
 		stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
-		stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: r.store, name: name}.findGap()
+		stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.store, name: name}.findGap()
 		return stalled
 	})
-	return append(list, listChannels(r.store, prefixStalled, limit-len(list), r.describeChannelV1)...)
+	return append(list, listChannels(g.store, prefixStalled, limit-len(list), g.describeChannelV1)...)
 }

@@ -1,56 +1,58 @@
 package gateway
 
 import (
-	"github.com/fallowmere/hopgate/internal/links"
+	"strings"
+
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// checkOutboundShare says whether a local owner can put attempts of size bytes on a link now.
-func (t *linkTable) checkOutboundShare(id ir.LinkID, owner string, size uint64) *ir.Error {
-	return t.checkOutboundOwner(id, links.Owner{Name: owner}, size)
+// packetOverhead estimates a packet's bytes in a batch besides its header and payload.
+const packetOverhead = 32
+
+func getPacketSize(header, payload []byte) uint64 {
+	return uint64(packetOverhead + len(header) + len(payload))
 }
 
-func (t *linkTable) checkOutboundOwner(id ir.LinkID, owner links.Owner, size uint64) *ir.Error {
-	if err := t.checkOutbound(id, ir.KindDeliver); err != nil || t.hasRulesV1() {
+// getSize returns the bytes of the outbox, with an estimate for the packets of the current block.
+func (l *outboundLink) getSize() uint64 { return l.batches.Size() + l.packetBytes }
+
+// checkOutboundShare says whether owner can put attempts of size bytes on link now. The owner of a
+// transit packet is the ledger that handed it over, since nothing else about it is verified.
+func (g *Gateway) checkOutboundShare(id ir.LinkID, owner string, size uint64) *ir.Error {
+	if err := g.checkOutbound(id, ir.KindDeliver); err != nil || g.hasRulesV1() {
 		return err
 	}
-	link, limit := t.outbound[id], t.limits.OutboxBytes
-	if link == nil || link.Allows(owner, size, limit) {
+	link, limit := g.outbound[id], g.limits.OutboxBytes
+	if link == nil || link.getSize() == 0 { // an empty outbox takes a packet of any size
+		return nil
+	}
+	used := link.getSize()
+	if strings.HasPrefix(owner, ledgerOwnerPrefix) {
+		// One client can send through every neighbour, so transit packets together leave room for local sends.
+		used += limit / 64
+	}
+	if link.Reserve.Allows(owner, size, used, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,
 		"the outbox of %s holds %d of %d bytes, and %d more exceed the share of %q; retry when the link has drained",
-		t.registry.FormatLink(id), link.GetSize(), limit, size, owner)
+		g.registry.FormatLink(id), link.getSize(), limit, size, owner)
 }
 
-// enqueueOwnedPacket is enqueuePacket for a local attempt that passed checkOutboundShare.
-func (t *linkTable) enqueueOwnedPacket(packet *ir.Packet, owner string) {
-	t.enqueueChargedPacket(packet, links.Owner{Name: owner}, false)
-}
-
-// enqueueTransitPacket puts an attempt that neighbour handed over on its next link, if its share has room.
-func (t *linkTable) enqueueTransitPacket(packet *ir.Packet, neighbour string, source ir.LedgerID, isLate bool) *ir.Error {
-	owner := links.Owner{Name: neighbour, IsTransit: true}
-	if record := t.registry.GetLedger(source); record != nil {
-		owner.Source = record.Name
+// enqueueOwnedPacket is enqueuePacket for an attempt that passed checkOutboundShare.
+func (g *Gateway) enqueueOwnedPacket(packet *ir.Packet, owner string) {
+	link, size := g.openOutbound(packet.GetNextLink()), getPacketSize(packet.Header, packet.Payload)
+	if !g.hasRulesV1() {
+		link.Reserve.Add(owner, size, link.getSize(), g.limits.OutboxBytes)
 	}
-	err := t.checkOutboundOwner(packet.GetNextLink(), owner, links.GetPacketSize(packet.Header, packet.Payload))
-	if err == nil {
-		t.enqueueChargedPacket(packet, owner, isLate)
-	}
-	return err
+	link.packetBytes += size
+	link.packets = append(link.packets, packet)
 }
 
-func (t *linkTable) enqueueChargedPacket(packet *ir.Packet, owner links.Owner, isLate bool) {
-	link := t.openOutbound(packet.GetNextLink())
-	if !t.hasRulesV1() {
-		link.ChargeOwner(owner, links.GetPacketSize(packet.Header, packet.Payload), t.limits.OutboxBytes)
-	}
-	t.enqueueOnLink(link, packet, isLate)
-}
-
-func (t *linkTable) resizeOutboxShares() {
-	for _, link := range t.state.Outbound {
-		link.ResizeShares(t.limits.OutboxBytes)
+// resizeOutboxShares replaces the block's estimates by the outboxes' sizes after its batches and releases.
+func (g *Gateway) resizeOutboxShares() {
+	for _, link := range g.state.Outbound {
+		link.packetBytes = 0
+		link.Reserve.Resize(link.batches.Size(), g.limits.OutboxBytes)
 	}
 }

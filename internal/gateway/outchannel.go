@@ -5,7 +5,6 @@ import (
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -15,27 +14,12 @@ import (
 // limit, so none can use up another's channels. It is a variable for tests.
 var maxOwnedChannels uint64 = 1 << 20
 
-// channelTable numbers the messages of a source's ordered channels, and closes a channel after a failure.
-type channelTable struct {
-	*blockContext
-	state   *channelState
-	streams *streamTable
-	// restore is only read.
-	restore *restoreState
-}
-
-type channelState struct {
-	// OwnedChannels counts the outChannel records. ChannelCount applies under rules version 1.
-	OwnedChannels share.Quota
-	ChannelCount  uint64
-}
-
 // outChannel is a source's record of an ordered channel that has unsettled messages or is closed. Any
 // other channel needs none: all of its messages have executed, so the next one has no predecessor to wait for.
 type outChannel struct {
-	// key is prefixOutChannel and name, which is the result of encodeChannel.
-	key, name []byte
-	owner     string
+	// name is the result of encodeChannel.
+	name  []byte
+	owner string
 	// next is the next channel sequence, or 0 if the channel is closed. last is a stream sequence: that
 	// of the last message, or of the first failed one if the channel is closed.
 	next, last uint64
@@ -47,13 +31,12 @@ type outChannel struct {
 
 func (c *outChannel) isClosed() bool { return c.next == 0 }
 
-func (t *channelTable) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
-	key := appendChannel(append(make([]byte, 0, 48), prefixOutChannel), stream, sender, channel)
-	c := outChannel{key: key, name: key[1:], owner: sender, next: 1}
+func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
+	c := outChannel{name: encodeChannel(stream, sender, channel), owner: sender, next: 1}
 	if sender == "" {
 		c.owner = formatApplicationOwner(stream.Application)
 	}
-	if record := t.store.Get(c.key); record != nil {
+	if record := g.store.Get(addPrefix(prefixOutChannel, c.name)); record != nil {
 		reader := wire.NewReader(record)
 		c.next, c.last = reader.Uint(), reader.Uint()
 		if c.isCounted = reader.Remaining() > 0; c.isCounted {
@@ -63,61 +46,61 @@ func (t *channelTable) loadOutChannel(stream ir.Stream, sender, channel string) 
 	}
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
-	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= t.ledger.Incarnation.GetOffset() {
+	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.ledger.Incarnation.GetOffset() {
 		c.next, c.last = 0, 0
 	}
 	return c
 }
 
-func (t *channelTable) saveOutChannel(c *outChannel) {
-	record := wire.AppendUint(wire.AppendUint(t.record[:0], c.next), c.last)
-	if !t.hasRulesV1() {
+func (g *Gateway) saveOutChannel(c *outChannel) {
+	record := wire.AppendUint(wire.AppendUint(make([]byte, 0, 24), c.next), c.last)
+	if !g.hasRulesV1() {
 		record = wire.AppendUint(record, c.unsettledCount)
 		if !c.isCounted {
-			t.state.OwnedChannels.Add(c.owner, 1)
+			g.state.OwnedChannels.Add(c.owner, 1)
 		}
 	}
-	t.store.Set(c.key, record)
+	g.store.Set(addPrefix(prefixOutChannel, c.name), record)
 }
 
-func (t *channelTable) removeOutChannel(c *outChannel) {
-	t.store.Delete(c.key)
+func (g *Gateway) removeOutChannel(c *outChannel) {
+	g.store.Delete(addPrefix(prefixOutChannel, c.name))
 	if c.isCounted {
-		t.state.OwnedChannels.Release(c.owner, 1)
+		g.state.OwnedChannels.Release(c.owner, 1)
 	}
 }
 
 // planOrderedSend loads c and sets the channel's part of header. It returns the group of the
 // predecessor, or nil if that is settled.
-func (t *channelTable) planOrderedSend(
+func (g *Gateway) planOrderedSend(
 	plan *sendPlan, stream *outStream, header *ir.Header, c *outChannel,
 ) (*routeGroup, *ir.Error) {
 	var group *routeGroup
 	var digest ir.Hash
 	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
 		*c, group = earlier.channel, earlier.group
-		digest = ir.HashMessage(t.network, earlier.header.Append(nil), earlier.payloadHash)
+		digest = ir.HashMessage(g.network, earlier.header.Append(nil), earlier.payloadHash)
 		c.addMessage(&earlier.header)
 		c.isCounted = true
 	} else {
-		*c = t.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
-		if err := t.checkOutChannel(plan, c, header); err != nil {
+		*c = g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
+		if err := g.checkOutChannel(plan, c, header); err != nil {
 			return nil, err
 		}
 		group = stream.findGroup(c.last)
-		if !c.isCounted && !t.hasRulesV1() {
+		if !c.isCounted && !g.hasRulesV1() {
 			plan.newChannelCount++
 			if group == nil { // rules version 1 kept the record of an idle channel
 				c.next, c.last = 1, 0
 			}
 		}
-		if c.last > 0 && !t.hasRulesV1() {
+		if c.last > 0 && !g.hasRulesV1() {
 			// It is retained, because the channel's unsettled messages keep the watermark below it.
-			digest, _ = t.streams.findSentDigest(stream, c.last)
+			digest, _ = g.findSentDigest(stream, c.last)
 		}
 	}
 	header.ChannelSequence = c.next
-	if !t.hasRulesV1() {
+	if !g.hasRulesV1() {
 		header.Extension = ir.HeaderExtension{
 			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: digest,
 		}
@@ -136,25 +119,25 @@ func (p *sendPlan) findChannelEnd(stream *outStream, channel string) *plannedSen
 	return nil
 }
 
-func (t *channelTable) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Header) *ir.Error {
+func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Header) *ir.Error {
 	switch {
-	case t.hasRulesV1():
-		return t.checkOutChannelV1(c, header.Channel)
+	case g.hasRulesV1():
+		return g.checkOutChannelV1(c, header.Channel)
 	case c.isClosed():
 		cause := "a message has failed"
 		if c.last > 0 {
-			cause = t.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last}) + " has failed"
-		} else if t.ledger.Incarnation > 0 {
+			cause = g.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last}) + " has failed"
+		} else if g.ledger.Incarnation > 0 {
 			cause += " or the ledger was restored"
 		}
 		return ir.Errorf(ir.CodeChannelClosed,
 			"%s, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
 			cause, header.Channel)
-	case t.restore.Unreconciled.Channels[c.owner]:
+	case g.state.Restore.Unreconciled.Channels[c.owner]:
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and lost blocks may have sent on any ordered channel "+
 			"of %[2]s; find what is missing, then run `hopgate ledger reconcile %[1]s --channels`",
-			t.ledger.Name, c.owner)
-	case !c.isCounted && t.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
+			g.ledger.Name, c.owner)
+	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
 			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",
 			c.owner, maxOwnedChannels)
@@ -167,39 +150,39 @@ func (c *outChannel) addMessage(header *ir.Header) {
 	c.unsettledCount++
 }
 
-func (t *channelTable) commitOrderedSend(send *plannedSend) {
-	if t.hasRulesV1() && send.header.ChannelSequence == 1 {
-		t.state.ChannelCount++
+func (g *Gateway) commitOrderedSend(send *plannedSend) {
+	if g.hasRulesV1() && send.header.ChannelSequence == 1 {
+		g.state.ChannelCount++
 	}
 	send.channel.addMessage(&send.header)
-	t.saveOutChannel(&send.channel)
+	g.saveOutChannel(&send.channel)
 }
 
 // settleOrdered closes the channel of a failed message, and forgets one whose messages have all executed.
-func (t *channelTable) settleOrdered(header *ir.Header, verdict ir.Verdict) {
+func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 	if isOrderedV1(header) && verdict.IsExecuted() {
 		return
 	}
-	c := t.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
+	c := g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
 	if !isOrderedV1(header) {
 		c.unsettledCount--
 	}
 	switch {
 	case verdict.IsExecuted():
-	case t.hasRulesV1():
+	case g.hasRulesV1():
 		c.next, c.last = 0, 0
 	case c.isClosed():
 		c.last = min(c.last, header.ID.Sequence)
 	default:
 		c.next, c.last = 0, header.ID.Sequence
 	}
-	if c.isClosed() && !t.hasRulesV1() { // a restore closes a channel without a failure
-		t.store.Set(addPrefix(prefixClosedChannel, c.name), []byte{1})
+	if c.isClosed() && !g.hasRulesV1() { // a restore closes a channel without a failure
+		g.store.Set(addPrefix(prefixClosedChannel, c.name), []byte{1})
 	}
 	if c.isClosed() || c.unsettledCount > 0 {
-		t.saveOutChannel(&c)
+		g.saveOutChannel(&c)
 	} else {
-		t.removeOutChannel(&c)
+		g.removeOutChannel(&c)
 	}
 }
 
@@ -215,39 +198,39 @@ func (s *outStream) cancelAfterFailure(message *savedMessage) {
 
 // deleteChannel removes the record of a closed channel, whose name is then free. It waits for every
 // outcome, because an undecided message could otherwise execute after a later one with the same channel name.
-func (t *channelTable) deleteChannel(client *registry.Client, operation *ir.DeleteChannel) *ir.Error {
+func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteChannel) *ir.Error {
 	if operation.Sender != client.Name && !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only its sender or an administrator may delete a channel")
 	}
-	stream := ir.Stream{Source: t.head.Ledger, Destination: operation.Destination, Application: operation.Application}
-	c := t.loadOutChannel(stream, operation.Sender, operation.Channel)
-	t.work.addWork(messageWork)
+	stream := ir.Stream{Source: g.config.Ledger, Destination: operation.Destination, Application: operation.Application}
+	c := g.loadOutChannel(stream, operation.Sender, operation.Channel)
+	g.work.addWork(messageWork)
 	switch {
 	case !c.isClosed():
 		return ir.Errorf(ir.CodeInvalidArgument, "%s has no closed channel %q of application %q to %s",
-			cmp.Or(operation.Sender, t.ledger.Name), operation.Channel, stream.Application,
-			t.registry.GetLedgerName(stream.Destination))
+			cmp.Or(operation.Sender, g.ledger.Name), operation.Channel, stream.Application,
+			g.registry.GetLedgerName(stream.Destination))
 	case c.unsettledCount > 0:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"channel %q has %d unsettled messages; delete it once they have settled",
 			operation.Channel, c.unsettledCount)
-	case t.streams.byID[stream].Settled.Watermark < t.streams.byID[stream].UnboundThrough:
+	case g.outStreams[stream].Settled.Watermark < g.outStreams[stream].UnboundThrough:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"the stream has unsettled messages from before the upgrade; delete the channel once they have settled")
 	}
-	t.removeOutChannel(&c)
-	t.store.Delete(addPrefix(prefixClosedChannel, c.name))
-	t.emit(&event.Event{
+	g.removeOutChannel(&c)
+	g.store.Delete(addPrefix(prefixClosedChannel, c.name))
+	g.emit(&event.Event{
 		Kind: event.ChannelDeleted, ID: ir.MessageID{Stream: stream, Sequence: c.last},
 		Message: event.Message{Sender: operation.Sender, Channel: operation.Channel},
 	})
 	return nil
 }
 
-func (t *channelTable) listClosedChannels(limit int) []inspect.ClosedChannel {
-	return listChannels(t.store, prefixClosedChannel, limit, func(name []byte) (closed inspect.ClosedChannel) {
+func (g *Gateway) listClosedChannels(limit int) []inspect.ClosedChannel {
+	return listChannels(g.store, prefixClosedChannel, limit, func(name []byte) (closed inspect.ClosedChannel) {
 		closed.Stream, closed.Sender, closed.Channel = decodeChannel(name)
-		closed.FailedSequence = t.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
+		closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
 		return closed
 	})
 }

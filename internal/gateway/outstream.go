@@ -9,23 +9,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// streamTable stores a source's unsettled messages, and the verdicts and digests of its settled ones.
-type streamTable struct {
-	*blockContext
-	state *streamState
-	// byID is an index of state.OutStreams.
-	byID map[ir.Stream]*outStream
-	// spareDigests is for reserveSlice.
-	spareDigests []ir.Hash
-}
-
-type streamState struct {
-	OutStreams []*outStream
-	// BacklogBytes is the size of the unsettled messages, and BacklogShares each owner's part of it.
-	BacklogBytes  uint64
-	BacklogShares backlogShares `json:",omitzero"`
-}
-
 // outStream is the source's side of a stream.
 type outStream struct {
 	Stream  ir.Stream
@@ -55,30 +38,29 @@ type outStream struct {
 	messages messageQueue
 }
 
-func (t *streamTable) attachOutStream(stream *outStream) {
-	records := t.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+func (g *Gateway) attachOutStream(stream *outStream) {
+	records := g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 	stream.messages = messageQueue{records: records, skipped: &stream.Settled.Unknown}
-	stream.Digests.attach(t.store, stream.Stream)
-	t.byID[stream.Stream] = stream
+	stream.Digests.attach(g.store, stream.Stream)
+	g.outStreams[stream.Stream] = stream
 }
 
-func (t *streamTable) openOutStream(id ir.Stream) *outStream {
-	if t.byID[id] == nil {
+func (g *Gateway) openOutStream(id ir.Stream) *outStream {
+	if g.outStreams[id] == nil {
 		stream := &outStream{Stream: id, LastAttemptNumber: 1}
-		t.state.OutStreams = append(t.state.OutStreams, stream)
-		t.attachOutStream(stream)
-		t.skipTo(stream, t.ledger.Incarnation.GetOffset()+1)
+		g.state.OutStreams = append(g.state.OutStreams, stream)
+		g.attachOutStream(stream)
+		g.skipTo(stream, g.ledger.Incarnation.GetOffset()+1)
 	}
-	return t.byID[id]
+	return g.outStreams[id]
 }
 
 // findOutStream returns the stream of a message that this ledger saved.
-func (t *streamTable) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
-	stream := t.byID[id.Stream]
+func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
+	stream := g.outStreams[id.Stream]
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() ||
 		stream.Settled.findUnknown(id.Sequence) != nil {
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", t.ledger.Name,
-			t.registry.FormatMessageID(id))
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.ledger.Name, g.registry.FormatMessageID(id))
 	}
 	return stream, nil
 }
@@ -117,18 +99,13 @@ func (m *savedMessage) decodeHeader() ir.Header {
 	return header
 }
 
-// loadMessage returns an unsettled message. It is inlined, so the result stays on the caller's stack.
-func (t *streamTable) loadMessage(stream *outStream, sequence uint64) *savedMessage {
-	message := t.readMessage(stream, sequence)
-	return &message
-}
-
-func (t *streamTable) readMessage(stream *outStream, sequence uint64) savedMessage {
+// loadMessage returns an unsettled message.
+func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage {
 	record := stream.messages.Read(sequence)
 	if record == nil {
-		record = t.store.Get(getMessageKey(prefixSpilled, stream.Stream, sequence))
+		record = g.store.Get(getMessageKey(prefixSpilled, stream.Stream, sequence))
 	}
-	t.work.addWork(messageWork + len(record))
+	g.work.addWork(messageWork + len(record))
 	reader := wire.NewReader(record)
 	first := inspect.AttemptStatus{
 		Number: 1,
@@ -137,20 +114,7 @@ func (t *streamTable) readMessage(stream *outStream, sequence uint64) savedMessa
 		Time:   ir.ReadTime(reader),
 		Path:   ir.ReadPath(reader),
 	}
-	message := savedMessage{sequence: sequence, first: first, header: reader.Blob(), payload: reader.Rest()}
+	message := &savedMessage{sequence: sequence, first: first, header: reader.Blob(), payload: reader.Rest()}
 	checkStored(reader.Finish())
 	return message
-}
-
-// findUnsettledMessage returns the stream and the route group of an unsettled message.
-func (t *streamTable) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
-	stream, err := t.findOutStream(id)
-	if err != nil {
-		return nil, nil, err
-	}
-	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
-		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
-			t.registry.FormatMessageID(id), verdict)
-	}
-	return stream, stream.findGroup(id.Sequence), nil
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"maps"
 
-	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -26,11 +25,10 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Totals:          g.state.Totals,
 		Refusals:        maps.Clone(g.state.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,
-		Congestion:      g.getHints(now).ListOwn(g.config.Ledger),
-		StalledChannels: g.receiver.listStalledChannels(maxListedChannels),
-		ClosedChannels:  g.channels.listClosedChannels(maxListedChannels),
-		Applications:    g.host.listApplications(),
-		DeferredStreams: g.waiting.listDeferredStreams(),
+		StalledChannels: g.listStalledChannels(maxListedChannels),
+		ClosedChannels:  g.listClosedChannels(maxListedChannels),
+		Applications:    g.listApplications(),
+		DeferredStreams: g.listDeferredStreams(),
 		History: inspect.History{
 			First: g.history.First(), Next: g.history.Next(), Bytes: g.history.Size(),
 			ArchiveCursor: g.state.ArchiveCursor, LimitBytes: g.getHistoryLimit(),
@@ -38,11 +36,9 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 	}
 	for _, link := range g.state.Outbound {
 		releaseDelay := routing.GetFloor(g.registry, ir.NewPath(link.Link)) + g.ledger.FinalityDelay + releaseSlack
-		first, next := link.GetTotalRange()
-		_, oldestTime := link.GetOldest()
 		overview.Outbound = append(overview.Outbound, inspect.OutboundLink{
-			Link: link.Link, First: first, Next: next, Bytes: link.GetStoredSize(), Packets: link.Packets,
-			OldestTime: oldestTime, Stalled: oldestTime != 0 && now.Sub(oldestTime) > releaseDelay,
+			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(), Packets: link.Packets,
+			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
 		})
 	}
 	for _, reverse := range g.registry.GetOutbound(g.config.Ledger) {
@@ -61,19 +57,11 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 	return overview
 }
 
-// getHints returns the hints of the last applied block, unless they have expired by the time now.
-func (g *Gateway) getHints(now ir.Time) congestion.Hints {
-	if now > g.state.Limiter.ExpiresAt.Add(g.ledger.FinalityDelay) {
-		return nil
-	}
-	return g.state.Limiter.Hints
-}
-
 func (g *Gateway) describeInbound(id ir.LinkID) inspect.InboundLink {
-	linkState := g.links.getLinkState(id)
+	linkState := g.newLinkState(id)
 	described := inspect.InboundLink{Link: id, Status: g.config.Protocols[linkState.Profile.Link.Protocol].GetStatus(linkState)}
-	if link := g.links.inbound[id]; link != nil {
-		described.Cursor = link.GetTotalCursor()
+	if link := g.inbound[id]; link != nil {
+		described.Cursor = link.getCursor()
 		described.AcceptedAt = link.AcceptedAt
 		described.Packets = link.Packets
 	}
@@ -87,13 +75,12 @@ func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 		ConflictSequence: stream.ConflictSequence,
 	}
 	if described.Unsettled > 0 {
-		described.OldestTime = g.streams.loadMessage(stream, stream.Settled.Watermark+1).first.Time
+		described.OldestTime = g.loadMessage(stream, stream.Settled.Watermark+1).first.Time
 	}
 	for _, group := range stream.Groups {
 		if group.NeedsResolution {
 			described.NeedsResolution += group.Unsettled.GetCardinality()
 		}
-		described.Queued += group.countQueued()
 		since := group.Retry.OverdueSince
 		if since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since

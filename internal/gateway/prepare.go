@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/sha256"
-	"sort"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -13,17 +12,8 @@ import (
 	"github.com/fallowmere/hopgate/verifier"
 )
 
-// preparedEntry is the blocks of one log entry. A verdict may depend on any of them.
-type preparedEntry struct {
-	blocks []statemachine.Block
-	// refreshed has the values of the last Prepare after a registry change, or is nil.
-	refreshed []any
-}
-
-// preparedBlock is a pure function of a block's entry and of the registry in its batch.
+// preparedBlock is a pure function of a block and of the registry in its batch.
 type preparedBlock struct {
-	entry        *preparedEntry
-	index        int // in entry.blocks
 	batch        *verifier.Batch
 	transactions []preparedTransaction
 }
@@ -42,56 +32,31 @@ type preparedTransaction struct {
 	packets        []preparedPacket     // one per packet of arrival
 	// forgedSignatureCount is the number of signatures in the hops of arrival that have an invalid one.
 	forgedSignatureCount int
-	// refusal is set by Apply.
-	refusal *ir.Error
 }
 
 type preparedPacket struct {
-	// terminal is nil for a transit packet: one whose path and ID both end at another ledger.
-	terminal *terminalPacket
-	// transitID is the ID that a transit packet claims.
-	transitID ir.MessageID
-}
-
-// terminalPacket is the chain checker's result.
-type terminalPacket struct {
+	// header has only its ID unless isTerminal is set.
 	header ir.Header
-	err    *ir.Error
+	// isTerminal is set if the packet's path or its ID ends at this ledger.
+	isTerminal bool
+	// err is the chain checker's refusal of a terminal packet.
+	err *ir.Error
 }
 
-// Prepare implements statemachine.Machine. The blocks of an entry are one verifier.Group.
+// Prepare implements statemachine.Machine. It verifies the signatures of all blocks in one batch.
 func (g *Gateway) Prepare(blocks ...statemachine.Block) []any {
-	group := g.newVerifier(g.sharedRegistry.Load()).NewGroup()
-	entry := &preparedEntry{blocks: blocks}
+	current := g.sharedRegistry.Load()
 	values := make([]any, len(blocks))
+	batches := make([]*verifier.Batch, len(blocks))
 	for index, block := range blocks {
-		prepared := g.decodeBlock(group.NewBatch(block.Time), block)
-		prepared.entry, prepared.index, values[index] = entry, index, prepared
+		batches[index] = g.newBatch(current, block.Time)
+		values[index] = g.decodeBlock(batches[index], block)
 	}
-	group.Verify()
+	verifier.VerifyBatches(g.config.Signatures, batches...)
 	for _, value := range values {
 		g.checkChains(value.(*preparedBlock))
 	}
 	return values
-}
-
-// refreshPrepared returns what Prepare gives for the block under the current registry.
-func (g *Gateway) refreshPrepared(prepared *preparedBlock) *preparedBlock {
-	if prepared.batch.Registry == g.registry {
-		return prepared
-	}
-	entry := prepared.entry
-	if entry.refreshed == nil || entry.refreshed[prepared.index].(*preparedBlock).batch.Registry != g.registry {
-		entry.refreshed = g.Prepare(entry.blocks...)
-	}
-	return entry.refreshed[prepared.index].(*preparedBlock)
-}
-
-func getBundleFormat(hasRulesV1 bool) ir.BundleFormat {
-	if hasRulesV1 {
-		return ir.UnlinkedFormat
-	}
-	return ir.LinkedFormat
 }
 
 func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *preparedBlock {
@@ -100,7 +65,7 @@ func (g *Gateway) decodeBlock(batch *verifier.Batch, block statemachine.Block) *
 		transaction := &prepared.transactions[index]
 		*transaction = g.decodeTransaction(batch, encoded)
 		if delivery, ok := transaction.decoded.(*ir.Delivery); ok && transaction.check.Err == nil {
-			g.openDelivery(batch, transaction, delivery, block)
+			g.openDelivery(batch, transaction, delivery, block.Time)
 			// A revocation makes the forgeries that hubs have queued free to refuse, so they do not slow their link.
 			if batch.HasInactiveHop() && !block.HasRulesV1 {
 				batch.SkipInactivePackets(transaction.listTerminalPackets())
@@ -127,7 +92,7 @@ func (g *Gateway) checkChains(prepared *preparedBlock) {
 	for index := range prepared.transactions {
 		transaction := &prepared.transactions[index]
 		for packetIndex := range transaction.packets {
-			if packet := transaction.packets[packetIndex].terminal; packet != nil {
+			if packet := &transaction.packets[packetIndex]; packet.isTerminal {
 				packet.header, packet.err = prepared.batch.CheckChain(transaction.arrival.Packets[packetIndex], g.config.Ledger)
 			}
 		}
@@ -137,7 +102,7 @@ func (g *Gateway) checkChains(prepared *preparedBlock) {
 
 func (t *preparedTransaction) listTerminalPackets() (packets []*ir.Packet) {
 	for index := range t.packets {
-		if t.packets[index].terminal != nil {
+		if t.packets[index].isTerminal {
 			packets = append(packets, t.arrival.Packets[index])
 		}
 	}
@@ -147,7 +112,7 @@ func (t *preparedTransaction) listTerminalPackets() (packets []*ir.Packet) {
 func (t *preparedTransaction) countForgedSignatures(batch *verifier.Batch) {
 	isCounted := map[*ir.Hop]bool{}
 	for index := range t.packets {
-		if packet := t.packets[index].terminal; packet == nil || packet.err == nil {
+		if t.packets[index].err == nil {
 			continue
 		}
 		for _, hop := range t.arrival.Packets[index].Hops() {
@@ -217,31 +182,22 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 }
 
 // openDelivery adds the delivery's own evidence, and every hop of the packets that end here.
-func (g *Gateway) openDelivery(
-	batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, block statemachine.Block,
-) {
-	arrival, err := getBundleFormat(block.HasRulesV1).OpenDelivery(delivery, g.network, block.Time)
+func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time) {
+	arrival, err := delivery.Open(g.network, now)
 	if err != nil {
 		prepared.check.Err = ir.AsError(err, ir.CodeMalformed)
 		return
 	}
 	prepared.arrival, prepared.check, prepared.packets = arrival, batch.AddHop(arrival.Hop), make([]preparedPacket, len(arrival.Packets))
-	// Packets are sorted by their remaining path, so those at its end come first.
-	endedCount := sort.Search(len(arrival.Packets), func(index int) bool {
-		return arrival.Packets[index].GetNextLink() != 0
-	})
-	terminals := make([]terminalPacket, endedCount)
 	for index, packet := range arrival.Packets {
 		checked := &prepared.packets[index]
-		if index < endedCount {
-			checked.terminal = &terminals[index]
-		} else if checked.transitID = readClaimedID(packet.Header); checked.transitID.Destination == g.config.Ledger {
-			checked.terminal = &terminalPacket{}
+		checked.isTerminal = packet.GetNextLink() == 0
+		if !checked.isTerminal {
+			checked.header.ID = readClaimedID(packet.Header)
+			checked.isTerminal = checked.header.ID.Destination == g.config.Ledger
 		}
-		if checked.terminal != nil {
+		if checked.isTerminal {
 			batch.AddPacket(packet)
-		} else {
-			batch.AddForwardedHop(arrival.Hop)
 		}
 	}
 }

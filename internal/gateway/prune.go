@@ -16,12 +16,14 @@ const (
 	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
 	// At that size the ledger refuses undecided messages, and their sources retry them.
 	archiveQuotaFactor = 64
+	// prefetchSlack is added to the records that a release prefetches, for the variance of small counts.
+	prefetchSlack = 16
 )
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
 func (g *Gateway) prune() {
 	if g.hasRulesV1() {
-		g.producers.expireProducers()
+		g.expireProducers()
 	}
 	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time && g.block.historyErr == nil {
 		return
@@ -32,20 +34,28 @@ func (g *Gateway) prune() {
 	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
-			statemachine.ReleaseAndPrefetch(stream.index, statemachine.SearchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
+			releaseAndPrefetch(stream.index, searchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
 				return stream.loadSpan(index).historyIndex >= g.history.First()
 			}))
 		}
 	}
 	for _, link := range g.state.Inbound {
-		link.PruneArrivals(retainedArrivals)
+		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
 	}
 	oldestHeight := g.state.Height - min(g.state.Height%ir.IncarnationSpan, retainedCheckpoints)
 	for _, link := range g.state.Outbound {
-		height, _ := link.GetOldest()
-		oldestHeight = min(oldestHeight, cmp.Or(height, oldestHeight))
+		oldestHeight = min(oldestHeight, cmp.Or(link.OldestHeight, oldestHeight))
 	}
 	g.checkpoints.Release(oldestHeight % ir.IncarnationSpan)
+}
+
+// releaseAndPrefetch releases the records below before, and prefetches those that the next release
+// is expected to read: one and a half times as many.
+func releaseAndPrefetch(queue statemachine.Queue, before uint64) {
+	if first := queue.First(); before > first {
+		queue.Release(before)
+		queue.Prefetch(before, (before-first)*3/2+prefetchSlack)
+	}
 }
 
 // trimQueue releases the oldest records below limit until queue holds at most maxBytes. It

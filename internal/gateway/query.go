@@ -5,38 +5,49 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// ListOutboxes implements linkquery.FinalState.
+// Query implements statemachine.Machine.
+func (g *Gateway) Query(request []byte) ([]byte, *ir.Error) { return linkquery.Serve(g, request) }
+
+// GetInbound implements linkquery.Server.
+func (g *Gateway) GetInbound(link ir.LinkID) linkquery.Inbound {
+	cursor := g.getCursor(link)
+	inbound := linkquery.Inbound{Final: cursor, Admitted: cursor}
+	if admitted := g.admission.links[link]; admitted != nil {
+		inbound.Admitted = max(cursor, admitted.cursor)
+	}
+	return inbound
+}
+
+// ListOutboxes implements linkquery.Server.
 func (g *Gateway) ListOutboxes() (outboxes []linkquery.Outbox) {
 	for _, link := range g.state.Outbound {
-		for _, outbox := range link.ListOutboxes() {
-			if first, next := outbox.GetRange(); first < next {
-				id := link.Link.Sublink(outbox.Sublink)
-				outboxes = append(outboxes, linkquery.Outbox{Sublink: id, First: first, Next: next})
-			}
+		if first, next := link.batches.First(), link.batches.Next(); first < next {
+			outboxes = append(outboxes, linkquery.Outbox{Link: link.Link, First: first, Next: next})
 		}
 	}
 	return outboxes
 }
 
-// ReadBatch implements linkquery.FinalState.
-func (g *Gateway) ReadBatch(id ir.SublinkID, sequence uint64) []byte {
-	if outbox := g.links.outbound[id.Link()].FindOutbox(id.Index()); outbox != nil {
-		return outbox.ReadBatch(sequence)
+// ReadBatch implements linkquery.Server.
+func (g *Gateway) ReadBatch(link ir.LinkID, sequence uint64) []byte {
+	if outbound := g.outbound[link]; outbound != nil {
+		return outbound.batches.Read(sequence)
 	}
 	return nil
 }
 
-// IsBatchCold implements linkquery.FinalState.
-func (g *Gateway) IsBatchCold(id ir.SublinkID, sequence uint64) bool {
-	if outbox := g.links.outbound[id.Link()].FindOutbox(id.Index()); outbox != nil {
-		return outbox.IsBatchCold(sequence)
+// PrefetchBatches implements linkquery.Server.
+func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
+	if outbound := g.outbound[link]; outbound != nil {
+		outbound.batches.Prefetch(first, count)
 	}
-	return false
 }
 
-// PrefetchBatches implements linkquery.FinalState.
-func (g *Gateway) PrefetchBatches(id ir.SublinkID, first, count uint64) {
-	if outbox := g.links.outbound[id.Link()].FindOutbox(id.Index()); outbox != nil {
-		outbox.PrefetchBatches(first, count)
+// QueryProtocol implements linkquery.Server.
+func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
+	profile, err := getInboundProfile(g.registry, g.config.Ledger, link)
+	if err != nil {
+		return nil, err
 	}
+	return g.config.Protocols[profile.Link.Protocol].Query(g.speculate(link, max(g.state.Time, g.admission.now)), request)
 }

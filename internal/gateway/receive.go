@@ -2,53 +2,130 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// receiver gives each verified message its one outcome, at once or after it has waited.
-type receiver struct {
-	*blockContext
-	state        *receiverState
-	inStreams    *inStreamTable
-	acknowledger *acknowledger
-	waiting      *waitingTable
-	host         *applicationHost
-	refusals     *refusalLog
-	restore      *restoreState
-}
-
-type receiverState struct {
-	// Draining lists the keys of the channelV1 records whose waiting messages may be decidable.
-	Draining [][]byte
-}
 
 // repeatLogInterval is the shortest time between two log entries for a stream's repeated attempts.
 // Retries repeat attempts in bulk, which must not push other refusals out of the log.
 const repeatLogInterval = ir.Second
 
-// receiveAttempt handles an attempt whose whole chain is verified. Nothing before this point touches
+// A stream's state is in memory forever. These limits bound what a source's stolen keys can add to it.
+const (
+	// maxUnregisteredStreams bounds a source's streams of applications that this ledger does not know.
+	// Only a settlement link opens them, so that a message expires even if a revision never arrives.
+	maxUnregisteredStreams = 16
+	// maxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.
+	maxSequenceLead = 1 << 32
+)
+
+// resultOverhead is the size that a stored result counts for its key.
+const resultOverhead = 32
+
+// inStream is the destination's side of a stream.
+type inStream struct {
+	Stream ir.Stream
+	// Decided is the replay state.
+	Decided verdictSet
+	// Digests has those of the decided messages, until long after the source has settled them.
+	Digests digestLog
+	// Unbound holds the sequences that were decided under rules version 1, and so have no digest.
+	Unbound sequenceSet
+	// SourceSettled is the watermark of the latest attempt, so a genuine attempt replaces a forged one.
+	SourceSettled uint64
+	// Results holds the sequences whose result is stored, until the source has settled them.
+	Results sequenceSet
+	// SettledResults is the part of Results that a result release has named.
+	SettledResults sequenceSet
+	// ResultBytes is the size of those results, and ChannelCount the number of channelV1 records.
+	ResultBytes, ChannelCount uint64
+	// ResultShares has the senders' shares while ResultBytes is near its limit.
+	ResultShares share.Reserve `json:",omitzero"`
+	Pending      []*pendingAcknowledgement
+	Waiting      waitingSets
+	// EarlyBytes is the size of the packets that wait on a channelV1.
+	EarlyBytes uint64
+	// HighestDecided is the highest sequence with a verdict.
+	HighestDecided uint64
+	RepeatLoggedAt ir.Time
+
+	// index locates decisions in the history; see decisionSpan.
+	index statemachine.Queue
+	// span is that of the current block.
+	span decisionSpan
+}
+
+func (g *Gateway) attachInStream(stream *inStream) {
+	stream.index = g.store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
+	stream.Digests.attach(g.store, stream.Stream)
+	g.inStreams[stream.Stream] = stream
+}
+
+func (g *Gateway) openInStream(id ir.Stream) *inStream {
+	if g.inStreams[id] == nil {
+		stream := &inStream{Stream: id}
+		g.state.InStreams = append(g.state.InStreams, stream)
+		g.attachInStream(stream)
+	}
+	return g.inStreams[id]
+}
+
+// checkStreamLimits says whether the replay state can take id.
+func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
+	stream := g.inStreams[id.Stream]
+	sequence := id.Sequence
+	if sequence > ir.IncarnationSpan &&
+		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
+		sequence -= g.getSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
+	}
+	if sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
+		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
+			id.Sequence, uint64(maxSequenceLead))
+	}
+	if stream != nil || g.registry.GetApplication(id.Application) != nil {
+		return nil
+	}
+	unregisteredCount := 0
+	for _, other := range g.state.InStreams {
+		if other.Stream.Source == id.Source && g.registry.GetApplication(other.Stream.Application) == nil {
+			unregisteredCount++
+		}
+	}
+	if unregisteredCount >= maxUnregisteredStreams {
+		return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d, like %d others from this source; install the revision that adds it",
+			id.Application, g.registry.Revision(), unregisteredCount)
+	}
+	return nil
+}
+
+// receivePacket handles a packet whose whole chain is verified. Nothing before this point touches
 // the state of a message's identity.
-func (r *receiver) receiveAttempt(packet *ir.Packet, header *ir.Header) *ir.Error {
+func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error {
 	attempt := &packet.Attempt
+	if attempt.Kind == ir.KindAcknowledge {
+		return g.receiveAcknowledgement(packet, header)
+	}
 	source := header.ID.Source
-	err := cmp.Or(r.checkSourceRestored(source), r.checkAttemptIncarnation(packet, source))
-	if err = cmp.Or(err, r.inStreams.checkStreamLimits(header.ID)); err != nil {
+	err := cmp.Or(g.checkSourceRestored(source), g.checkAttemptIncarnation(packet, source))
+	if err = cmp.Or(err, g.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
-	stream := r.inStreams.openInStream(header.ID.Stream)
+	stream := g.openInStream(header.ID.Stream)
 	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
-	r.inStreams.releaseResults(stream, attempt.Settled)
-	r.inStreams.closeEarlierIncarnations(stream, stream.SourceSettled)
+	g.releaseResults(stream, attempt.Settled)
+	g.closeEarlierIncarnations(stream, stream.SourceSettled)
 	if verdict := stream.Decided.get(header.ID.Sequence); verdict != 0 {
-		r.head.Totals.RepeatedAttempts++
-		r.acknowledger.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
-		if stream.RepeatLoggedAt.Add(repeatLogInterval) > r.head.Time {
+		g.state.Totals.RepeatedAttempts++
+		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
+		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.state.Time {
 			return nil
 		}
-		stream.RepeatLoggedAt = r.head.Time
+		stream.RepeatLoggedAt = g.state.Time
 		if digest, ok := stream.Digests.get(header.ID.Sequence); ok && digest != packet.Digest {
 			return ir.Errorf(ir.CodeDuplicateMessage,
 				"attempt %d has an id_conflict: the ID was decided for the digest %s",
@@ -57,24 +134,37 @@ func (r *receiver) receiveAttempt(packet *ir.Packet, header *ir.Header) *ir.Erro
 		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
-	if attempt.Kind == ir.KindExpire && r.head.Time <= header.Deadline {
-		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, r.head.Time)
+	if attempt.Kind == ir.KindExpire && g.state.Time <= header.Deadline {
+		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.state.Time)
 	}
-	if r.block.historyErr != nil {
-		return r.block.historyErr
+	if g.block.historyErr != nil {
+		return g.block.historyErr
 	}
-	return r.receiveUndecided(stream, packet, header)
+	return g.receiveUndecided(stream, packet, header)
+}
+
+// checkResultQuota says whether a message may execute and store a result. Results may be released
+// only up to the source's oldest unsettled message, so that one passes once every earlier result is released.
+func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
+	sequence, limit := header.ID.Sequence, g.limits.BacklogBytes
+	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
+		stream.ResultShares.Allows(g.getInboundOwner(header), resultOverhead, stream.ResultBytes, limit))
+	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
+		return nil
+	}
+	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of the stream's results are not settled, the limit is %d; the source will resend the message",
+		stream.ResultBytes, g.limits.BacklogBytes)
 }
 
 // findFailure returns the verdict that keeps a message from executing now, or 0.
-func (r *receiver) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
+func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 	switch {
-	case r.head.Time > header.Deadline:
+	case g.state.Time > header.Deadline:
 		return ir.VerdictExpired
 	case packet.Attempt.Kind == ir.KindCancel:
 		return ir.VerdictCancelled
 	}
-	record := r.registry.GetApplication(header.ID.Application)
+	record := g.registry.GetApplication(header.ID.Application)
 	if len(record.AllowedSources) > 0 && !slices.Contains(record.AllowedSources, header.ID.Source) ||
 		len(record.AllowedSenders) > 0 && header.Sender != "" && !slices.Contains(record.AllowedSenders, header.Sender) {
 		return ir.VerdictPolicyRefused
@@ -83,35 +173,35 @@ func (r *receiver) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict 
 }
 
 // decide gives an undecided message its one outcome.
-func (r *receiver) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
+func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
 	sequence := header.ID.Sequence
 	if outcome.Verdict.IsExecuted() {
-		r.head.Totals.Executed++
+		g.state.Totals.Executed++
 	} else {
-		r.head.Totals.Failed++
+		g.state.Totals.Failed++
 	}
 	stream.span.add(sequence, stream.Decided.Watermark)
 	stream.Decided.add(sequence, outcome.Verdict)
-	r.waiting.releaseSuccessor(stream, header)
+	g.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
 		size := resultOverhead + uint64(len(outcome.Result))
-		if !r.hasRulesV1() {
-			stream.ResultShares.Add(r.getInboundOwner(header), size, stream.ResultBytes, r.limits.BacklogBytes)
+		if !g.hasRulesV1() {
+			stream.ResultShares.Add(g.getInboundOwner(header), size, stream.ResultBytes, g.limits.BacklogBytes)
 		}
 		stream.ResultBytes += size
-		r.work.addWork(keyWork + len(outcome.Result))
-		r.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
+		g.work.addWork(keyWork + len(outcome.Result))
+		g.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
 	}
-	r.block.decisions = append(r.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
-	if pending := r.acknowledger.scheduleAcknowledgement(stream, &packet.Attempt); r.hasRulesV1() {
+	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
+	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.hasRulesV1() {
 		pending.Sequences.Add(sequence)
 	} else {
 		record := digestRecord{sequence: sequence, digest: packet.Digest, hasResult: len(outcome.Result) > 0}
 		stream.Digests.add(record)
 		pending.addDecision(record)
 	}
-	r.emit(&event.Event{
+	g.emit(&event.Event{
 		Kind:          event.Decided,
 		ID:            header.ID,
 		Attempt:       describeAttempt(packet),
@@ -121,4 +211,34 @@ func (r *receiver) decide(stream *inStream, packet *ir.Packet, header *ir.Header
 		Verdict:       outcome.Verdict,
 		EvidenceBytes: uint32(packet.GetEvidenceSize()),
 	})
+}
+
+// loadOutcome returns the outcome of sequence, without its result once the source has settled it.
+func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
+	outcome := ir.Outcome{Verdict: stream.Decided.get(sequence)}
+	if stream.Results.Contains(sequence) {
+		outcome.Result = g.store.Get(getMessageKey(prefixResult, stream.Stream, sequence))
+		g.work.addWork(keyWork + len(outcome.Result))
+	}
+	return outcome
+}
+
+// releaseResults drops stored results up to settled: a bounded number, and more than one packet adds.
+func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
+	defer g.work.setClass(g.work.setClass(workCleanup))
+	maxCount := 16
+	if g.work.isSpent() {
+		maxCount = 2
+	}
+	for range maxCount {
+		sequence := stream.takeSettledResult(settled)
+		if sequence == 0 {
+			return
+		}
+		g.work.addWork(2 * keyWork)
+		key := getMessageKey(prefixResult, stream.Stream, sequence)
+		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
+		stream.ResultShares.Resize(stream.ResultBytes, g.limits.BacklogBytes)
+		g.store.Delete(key)
+	}
 }

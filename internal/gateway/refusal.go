@@ -3,24 +3,9 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/share"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// refusalLog counts refusals and retains the recent ones.
-type refusalLog struct {
-	*blockContext
-	state *refusalState
-	queue statemachine.Queue
-}
-
-type refusalState struct {
-	Refusals map[ir.Code]uint64
-	// RefusalRate divides refusalLogRate.
-	RefusalRate share.Rate `json:",omitzero"`
-}
 
 // maxRefusals is the size of the refusal log's ring. The counters by code are never reset.
 const maxRefusals = 8192
@@ -29,7 +14,7 @@ const maxRefusals = 8192
 // each: a burst of an eighth of the ring, and then one per 10 s. The counters and the events have them all.
 const refusalLogCost = 10
 
-var refusalLogRate = share.RateLimit{PerSecond: 1, Burst: refusalLogCost * maxRefusals / 8}
+var refusalLogRate = rateLimit{perSecond: 1, burst: refusalLogCost * maxRefusals / 8}
 
 // isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
@@ -63,11 +48,10 @@ func getLink(transaction ir.Transaction) ir.LinkID {
 
 // describeRefusal returns the log entry for a refused transaction. A delivery is described by the
 // identity that its first packet claims.
-func (c *blockContext) describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
+func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
 	refusal := ir.Refusal{Err: *err, Link: getLink(transaction), Count: 1}
 	if delivery, ok := transaction.(*ir.Delivery); ok {
-		format := getBundleFormat(c.hasRulesV1())
-		if bundle, decodeErr := format.DecodeRawBundle(delivery.Body); decodeErr == nil && len(bundle.Packets) > 0 {
+		if bundle, decodeErr := ir.DecodeRawBundle(delivery.Body); decodeErr == nil && len(bundle.Packets) > 0 {
 			first := &bundle.Packets[0]
 			refusal.ID = readClaimedID(first.Header)
 			if err.Hop == 0 {
@@ -79,53 +63,53 @@ func (c *blockContext) describeRefusal(transaction ir.Transaction, err *ir.Error
 }
 
 // refusePacket logs the refusal of a packet, whose header has only its ID unless its chain is verified.
-func (l *refusalLog) refusePacket(packet *ir.Packet, header *ir.Header, err *ir.Error) {
+func (g *Gateway) refusePacket(packet *ir.Packet, header *ir.Header, err *ir.Error) {
 	hops := packet.Hops()
 	refusal := ir.Refusal{Err: *err, Link: hops[len(hops)-1].Link, ID: header.ID, Count: 1}
 	switch {
 	case err.Code != ir.CodeBacklogFull && err.Code != ir.CodeDuplicateMessage:
-		l.logRefusal(refusal)
+		g.logRefusal(refusal)
 	case packet.GetNextLink() == 0:
-		l.logClientRefusal(refusal, l.getInboundOwner(header))
+		g.logClientRefusal(refusal, g.getInboundOwner(header))
 	default:
-		l.logClientRefusal(refusal, l.registry.FormatLink(refusal.Link))
+		g.logClientRefusal(refusal, g.registry.FormatLink(refusal.Link))
 	}
 }
 
 // logClientRefusal is logRefusal within the share of owner, so that it cannot push others out of the ring.
-func (l *refusalLog) logClientRefusal(refusal ir.Refusal, owner string) {
-	rate, key := &l.state.RefusalRate, owner+" "+string(refusal.Err.Code)
-	if !rate.HasTokens(key, l.head.Time, refusalLogRate) {
-		l.countRefusal(&refusal)
+func (g *Gateway) logClientRefusal(refusal ir.Refusal, owner string) {
+	rate, key := &g.state.Shares.Refusals, owner+" "+string(refusal.Err.Code)
+	if !rate.hasTokens(key, g.state.Time, refusalLogRate) {
+		g.countRefusal(&refusal)
 		return
 	}
-	if !l.hasRulesV1() {
-		rate.TakeTokens(key, refusalLogCost, l.head.Time, refusalLogRate)
+	if !g.hasRulesV1() {
+		rate.takeTokens(key, refusalLogCost, g.state.Time, refusalLogRate)
 	}
-	l.logRefusal(refusal)
+	g.logRefusal(refusal)
 }
 
-func (l *refusalLog) countRefusal(refusal *ir.Refusal) {
-	l.state.Refusals[refusal.Err.Code] += refusal.Count
-	l.emit(&event.Event{Kind: event.Refused, Refusal: refusal})
+func (g *Gateway) countRefusal(refusal *ir.Refusal) {
+	g.state.Refusals[refusal.Err.Code] += refusal.Count
+	g.emit(&event.Event{Kind: event.Refused, Refusal: refusal})
 }
 
-func (l *refusalLog) logRefusal(refusal ir.Refusal) {
-	if index := l.queue.Append(refusal.Append(encodeFields(l.head.Height, uint64(l.head.Time)))); index > maxRefusals {
-		l.queue.Release(index - maxRefusals + 1)
+func (g *Gateway) logRefusal(refusal ir.Refusal) {
+	if index := g.refusals.Append(refusal.Append(encodeFields(g.state.Height, uint64(g.state.Time)))); index > maxRefusals {
+		g.refusals.Release(index - maxRefusals + 1)
 	}
-	l.countRefusal(&refusal)
+	g.countRefusal(&refusal)
 }
 
 // GetRefusalBounds implements inspect.Gateway.
 func (g *Gateway) GetRefusalBounds() (first, next uint64) {
-	return g.refusals.queue.First(), g.refusals.queue.Next()
+	return g.refusals.First(), g.refusals.Next()
 }
 
 // ListRefusals implements inspect.Gateway.
 func (g *Gateway) ListRefusals(after uint64, limit int) (refusals []inspect.Refusal) {
-	for index := max(min(after, g.refusals.queue.Next())+1, g.refusals.queue.First()); index < g.refusals.queue.Next() && len(refusals) < limit; index++ {
-		reader := wire.NewReader(g.refusals.queue.Read(index))
+	for index := max(min(after, g.refusals.Next())+1, g.refusals.First()); index < g.refusals.Next() && len(refusals) < limit; index++ {
+		reader := wire.NewReader(g.refusals.Read(index))
 		refusals = append(refusals, inspect.Refusal{
 			Index:   index,
 			Height:  reader.Uint(),

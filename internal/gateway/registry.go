@@ -42,7 +42,7 @@ func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
 			version, registry.RulesVersion)
 	}
 	for _, record := range current.Records().Applications {
-		if err := g.host.checkApplicationSupport(&record); err != nil {
+		if err := g.checkApplicationSupport(&record); err != nil {
 			return err
 		}
 	}
@@ -53,7 +53,7 @@ func (g *Gateway) setRegistry(current *registry.Registry) {
 	g.registry, g.ledger = current, current.GetLedger(g.config.Ledger)
 	g.limits = g.ledger.Limits.WithDefaults()
 	g.sharedRegistry.Store(current)
-	g.host.attachApplications()
+	g.attachApplications()
 }
 
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
@@ -99,12 +99,15 @@ func (g *Gateway) activateRegistry() {
 			stream.Waiting.recheckAll()
 		}
 	}
+	for _, link := range g.admission.links {
+		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys
+	}
 	for _, link := range g.state.Outbound {
 		if g.registry.GetProfile(link.Link).Link.Removed {
-			link.DropBatches(0)
+			link.release(link.batches.Next())
 		}
 	}
-	g.groups.refreshRoutes()
+	g.refreshRoutes()
 }
 
 // countInvalidations counts the restores and the revoked epochs. Each makes some verified attempts invalid.

@@ -117,19 +117,9 @@ func TestRateLimits(t *testing.T) {
 	results := f.alpha.Execute(repeatSend(101, newPinnedSend(0))...)
 	expectCode(t, results[99].Err, "")
 	expectCode(t, results[100].Err, ir.CodeRateLimited)
-	transaction := ir.ClientTransaction{Sequence: 1, Operations: repeatSend(1, newPinnedSend(0))}
-	expectCode(t, f.alpha.Submit(f.alpha.Sign(transaction), nil), ir.CodeOverloaded)
-	f.Run(ir.Second)
-	for index := range 50 { // retries skip the source's queue, so only the receiver limits them
-		f.alpha.Post(&ir.Retry{ID: results[99-index].Sent[0]}, &ir.Retry{ID: results[49-index].Sent[0]})
-		f.Step()
-	}
-	if totals := f.beta.GetOverview(f.Now).Totals; totals.Executed+totals.RepeatedAttempts > 120 {
-		t.Fatalf("beta has the totals %+v, expected at most 120 packets over the limited link in 4 s", totals)
-	}
-	for range 4 {
-		f.Settle(ir.Minute)
-		f.alpha.Send(100, newPinnedSend(0))
+	f.runLoad(4*ir.Second, 10, newPinnedSend(0))
+	if executed := f.beta.GetOverview(f.Now).Totals.Executed; executed > 120 {
+		t.Fatalf("%d messages passed the limited link in 4 s", executed)
 	}
 	expectEqual(t, "the execution count", f.Finish(2*ir.Minute).Executed, 500)
 }

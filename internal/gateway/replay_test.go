@@ -20,7 +20,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -138,20 +137,13 @@ func BenchmarkReplay(b *testing.B) {
 	b.ReportAllocs()
 	applications := []app.Application{inbox.Application{}}
 	network, flows := newReplayNetwork(b, applications)
-	replayBlocks(b, network, applications, loadRecording(b, network, flows), replayTickCount*replayMessagesPerTick)
-}
-
-// replayBlocks applies recording to one new follower per ledger, and reports the CPU time per message.
-func replayBlocks(
-	b *testing.B, network *gatewaytest.Network, applications []app.Application, recording []recordedLedger,
-	recordedCount int,
-) {
-	var prepareTime, applyTime, commitTime int64
+	recording := loadRecording(b, network, flows)
+	var prepareTime, applyTime int64
 	for range b.N {
 		followers, prepared, maxBlockCount := make([]*gateway.Gateway, len(recording)), make([][]any, len(recording)), 0
 		states := make([]storage.State, len(recording))
 		for index := range followers {
-			disk, err := datadir.Open(b.TempDir(), datadir.Options{})
+			disk, err := storage.Open(b.TempDir(), storage.Options{})
 			requireNoError(b, err)
 			b.Cleanup(func() { requireNoError(b, disk.Close()) })
 			states[index] = disk.State()
@@ -166,8 +158,7 @@ func replayBlocks(
 		b.StartTimer()
 		for blockIndex := range maxBlockCount {
 			if blockIndex%replayCommitInterval == 0 {
-				position := storage.Position{Index: uint64(blockIndex) + 1}
-				commitTime += measureCPU(b, func() { commitStates(b, states, position) })
+				commitStates(b, states, storage.Position{Index: uint64(blockIndex) + 1})
 			}
 			for index, follower := range followers {
 				if blockIndex >= len(recording[index].Blocks) {
@@ -187,8 +178,7 @@ func replayBlocks(
 		}
 		b.StopTimer()
 	}
-	messageCount := float64(b.N * recordedCount)
+	messageCount := float64(b.N * replayTickCount * replayMessagesPerTick)
 	b.ReportMetric(float64(prepareTime)/messageCount, "prepare-ns/message")
 	b.ReportMetric(float64(applyTime)/messageCount, "apply-ns/message")
-	b.ReportMetric(float64(commitTime)/messageCount, "commit-ns/message")
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/links"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -23,69 +22,80 @@ type attemptRequest struct {
 	Sequences sequenceSet
 }
 
+// findUnsettledMessage returns the stream and the route group of an unsettled message.
+func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+	stream, err := g.findOutStream(id)
+	if err != nil {
+		return nil, nil, err
+	}
+	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
+		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
+			g.registry.FormatMessageID(id), verdict)
+	}
+	return stream, stream.findGroup(id.Sequence), nil
+}
+
 // findOwnMessage returns the stream and the group of an unsettled message that client may cancel or retry.
-func (s *sender) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
-	stream, group, err := s.streams.findUnsettledMessage(id)
+func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+	stream, group, err := g.findUnsettledMessage(id)
 	if err == nil {
-		err = s.checkNotSuspended(group, id)
+		err = g.checkNotSuspended(group, id)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	sender := group.Sender
 	if group.Owner == "" {
-		sender = s.streams.loadMessage(stream, id.Sequence).decodeHeader().Sender
+		sender = g.loadMessage(stream, id.Sequence).decodeHeader().Sender
 	}
 	if !client.Administrator && client.Name != sender {
 		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
-			"only the sender of %s or an administrator may cancel or retry it", s.registry.FormatMessageID(id))
+			"only the sender of %s or an administrator may cancel or retry it", g.registry.FormatMessageID(id))
 	}
 	if group.IsRouteStale {
-		s.groups.refreshRoute(stream, group)
+		g.refreshRoute(stream, group)
 	}
 	return stream, group, nil
 }
 
 // cancelMessage turns the next and every later attempt of a message into a cancel attempt.
-func (s *sender) cancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
-	stream, group, err := s.findOwnMessage(client, id)
+func (g *Gateway) cancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
+	stream, group, err := g.findOwnMessage(client, id)
 	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && group.NoPath == nil {
-		// The group's timers repeat a refused attempt.
-		_ = s.retrier.requestAttempt(stream, group, id.Sequence, ir.Path{})
+		_ = g.requestAttempt(stream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
 	}
 	return err
 }
 
-func (s *sender) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Error {
-	stream, group, err := s.findOwnMessage(client, retry.ID)
+func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Error {
+	stream, group, err := g.findOwnMessage(client, retry.ID)
 	if err != nil {
 		return err
 	}
 	var pinned routing.Route
 	if err = group.NoPath; len(retry.Via) > 0 && !group.IsSettlement {
-		request := s.groups.newRouteRequest(stream, group)
+		request := g.newRouteRequest(stream, group)
 		request.Via = retry.Via
-		pinned, err = routing.Find(s.registry, request)
+		pinned, err = routing.Find(g.registry, request)
 	}
 	if err != nil {
 		return err
 	}
-	if !s.hasRulesV1() {
-		if err := s.checkSendRate(client.Name); err != nil {
+	if !g.hasRulesV1() {
+		if err := g.checkSendRate(client.Name); err != nil {
 			return err
 		}
-		s.chargeSendRate(client.Name)
+		g.chargeSendRate(client.Name)
 	}
-	return s.retrier.requestAttempt(stream, group, retry.ID.Sequence, pinned.Path)
+	return g.requestAttempt(stream, group, retry.ID.Sequence, pinned.Path)
 }
 
 // requestAttempt queues an attempt over path, or over the group's route if path is zero.
-func (r *retrier) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
-	if r.hasRulesV1() {
-		return r.makeRequestedAttempt(stream, group, sequence, path)
+func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
+	if g.hasRulesV1() {
+		return g.makeRequestedAttempt(stream, group, sequence, path)
 	}
-	link := cmp.Or(path, group.Route.Path)[0]
-	if err := r.outboxes.checkOutboundShare(link, group.Owner, links.PacketOverhead); err != nil {
+	if err := g.checkOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, packetOverhead); err != nil {
 		return err
 	}
 	index := slices.IndexFunc(group.Requests, func(request *attemptRequest) bool { return request.Path == path })
@@ -100,51 +110,41 @@ func (r *retrier) requestAttempt(stream *outStream, group *routeGroup, sequence 
 }
 
 // makeRequestedAttempts serves the group's requests until the block's budget is spent.
-func (r *retrier) makeRequestedAttempts(stream *outStream, group *routeGroup) {
-	for len(group.Requests) > 0 && !r.work.isSpent() {
+func (g *Gateway) makeRequestedAttempts(stream *outStream, group *routeGroup) {
+	for len(group.Requests) > 0 && !g.work.isSpent() {
 		request := group.Requests[0]
 		sequence := request.Sequences.Minimum()
 		if request.Sequences.Remove(sequence); request.Sequences.IsEmpty() {
 			group.Requests = slices.Delete(group.Requests, 0, 1)
 		}
-		r.work.addWork(keyWork)
+		g.work.addWork(keyWork)
 		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
-			_ = r.makeRequestedAttempt(stream, group, sequence, request.Path) // a refused attempt counts as lost
+			_ = g.makeRequestedAttempt(stream, group, sequence, request.Path) // a refused attempt counts as lost
 		}
 	}
 }
 
 // makeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.
-func (r *retrier) makeRequestedAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
-	attempt := r.startAttempt(stream, cmp.Or(path, group.Route.Path))
-	if err := r.repeatMessage(stream, group, r.streams.loadMessage(stream, sequence), attempt); err != nil {
+func (g *Gateway) makeRequestedAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
+	attempt := g.startAttempt(stream, cmp.Or(path, group.Route.Path))
+	if err := g.repeatMessage(stream, group, g.loadMessage(stream, sequence), attempt); err != nil {
 		return err
 	}
 	stream.Requested.Add(sequence)
 	record := attempt.Path.Append(encodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
-	r.store.Set(getMessageKey(prefixLastAttempt, stream.Stream, sequence), record)
+	g.store.Set(getMessageKey(prefixLastAttempt, stream.Stream, sequence), record)
 	return nil
 }
 
 // loadRequestedAttempt returns the last attempt that a client asked for, or the zero value.
-func (r *retrier) loadRequestedAttempt(stream *outStream, sequence uint64) inspect.AttemptStatus {
+func (g *Gateway) loadRequestedAttempt(stream *outStream, sequence uint64) inspect.AttemptStatus {
 	if !stream.Requested.Contains(sequence) {
 		return inspect.AttemptStatus{}
 	}
-	reader := wire.NewReader(r.store.Get(getMessageKey(prefixLastAttempt, stream.Stream, sequence)))
+	reader := wire.NewReader(g.store.Get(getMessageKey(prefixLastAttempt, stream.Stream, sequence)))
 	attempt := inspect.AttemptStatus{
 		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
 	}
 	checkStored(reader.Finish())
 	return attempt
-}
-
-// checkNotSuspended refuses a client's attempt of a message whose outcome is unknown.
-func (s *sender) checkNotSuspended(group *routeGroup, id ir.MessageID) *ir.Error {
-	if !group.NeedsResolution {
-		return nil
-	}
-	return ir.Errorf(ir.CodeInvalidArgument,
-		"the outcome of %s is unknown, and no attempt can change it; an administrator runs `hopgate resolve`",
-		s.registry.FormatMessageID(id))
 }

@@ -10,7 +10,7 @@ import (
 
 // suspendMessage moves a message whose outcome is unknown to its owner's group without timers. It
 // may have executed, so neither its deadline nor a client may fail it.
-func (s *settler) suspendMessage(stream *outStream, group *routeGroup, sequence uint64) {
+func (g *Gateway) suspendMessage(stream *outStream, group *routeGroup, sequence uint64) {
 	if group.NeedsResolution {
 		return
 	}
@@ -24,41 +24,51 @@ func (s *settler) suspendMessage(stream *outStream, group *routeGroup, sequence 
 	}
 	group.remove(sequence)
 	stream.Groups[index].Unsettled.Add(sequence)
-	s.emit(&event.Event{Kind: event.OutcomeUnknown, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}})
+	g.emit(&event.Event{Kind: event.OutcomeUnknown, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}})
 }
 
-func (s *settler) resolveMessage(client *registry.Client, resolve *ir.Resolve) *ir.Error {
+// checkNotSuspended refuses a client's attempt of a message whose outcome is unknown.
+func (g *Gateway) checkNotSuspended(group *routeGroup, id ir.MessageID) *ir.Error {
+	if !group.NeedsResolution {
+		return nil
+	}
+	return ir.Errorf(ir.CodeInvalidArgument,
+		"the outcome of %s is unknown, and no attempt can change it; an administrator runs `hopgate resolve`",
+		g.registry.FormatMessageID(id))
+}
+
+func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *ir.Error {
 	if !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may resolve a message")
 	}
-	stream, group, err := s.streams.findUnsettledMessage(resolve.ID)
+	stream, group, err := g.findUnsettledMessage(resolve.ID)
 	switch {
 	case err != nil:
 		return err
 	case !group.NeedsResolution:
 		return ir.Errorf(ir.CodeInvalidArgument, "the outcome of %s is not unknown; its destination decides it",
-			s.registry.FormatMessageID(resolve.ID))
+			g.registry.FormatMessageID(resolve.ID))
 	case len(resolve.Outcome.Result) > 0 && !resolve.Outcome.Verdict.IsExecuted():
 		return ir.Errorf(ir.CodeInvalidArgument, "the verdict %s has no result", resolve.Outcome.Verdict)
 	}
-	message := s.streams.loadMessage(stream, resolve.ID.Sequence)
+	message := g.loadMessage(stream, resolve.ID.Sequence)
 	header := message.decodeHeader()
 	stream.Resolved.Add(message.sequence)
-	s.emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
+	g.emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
 	// The callback cannot be repeated, so earlier operations of the transaction must not reduce its budget.
-	transactionLimit := s.work.transactionLimit
-	s.work.transactionLimit = s.work.getUsed() + maxHandlerWork
-	s.finishMessage(stream, group, message, &header, resolve.Outcome)
-	s.work.transactionLimit = transactionLimit
-	s.streams.releaseSettled(stream)
+	transactionLimit := g.work.transactionLimit
+	g.work.transactionLimit = g.work.getUsed() + maxHandlerWork
+	g.finishMessage(stream, group, message, &header, resolve.Outcome)
+	g.work.transactionLimit = transactionLimit
+	g.releaseSettled(stream)
 	return nil
 }
 
 // trackConflict updates ConflictSequence for a message that settles with verdict.
-func (s *settler) trackConflict(stream *outStream, sequence uint64, verdict ir.Verdict) {
+func (g *Gateway) trackConflict(stream *outStream, sequence uint64, verdict ir.Verdict) {
 	isLatest := sequence > stream.ConflictSequence && sequence >= stream.Settled.getUnknownEnd()
 	if verdict == ir.VerdictIDConflict {
-		s.head.Totals.IDConflicts++
+		g.state.Totals.IDConflicts++
 	} else {
 		sequence = 0
 	}

@@ -25,26 +25,26 @@ func getResponseKey(producerKey []byte, sequence uint64) []byte {
 }
 
 // storeResponse keeps the response to the producer's last transaction for a repeat of it.
-func (t *producerTable) storeResponse(p *producer, operationsHash ir.Hash, response []byte, hasRefusal bool) {
+func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []byte, hasRefusal bool) {
 	if p.isShared {
 		size := uint64(responseOverhead + len(response))
 		p.responseBytes += size
-		t.state.Shares.Responses.Add(p.sender, size)
+		g.state.Shares.Responses.Add(p.sender, size)
 	}
 	value := operationsHash[:]
 	if hasRefusal && len(response) >= minCompressedSize {
 		value, response = append(value, compressedMarker), s2.Encode(nil, response)
 	}
-	t.store.Set(getResponseKey(p.key, p.last), append(value, response...))
+	g.store.Set(getResponseKey(p.key, p.last), append(value, response...))
 }
 
-func (t *producerTable) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
-	stored := t.store.Get(getResponseKey(producerKey, sequence))
+func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
+	stored := g.store.Get(getResponseKey(producerKey, sequence))
 	if stored == nil {
 		return nil, ir.Errorf(ir.CodePruned,
 			"producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
 	}
-	t.work.addWork(getResponseSize(stored))
+	g.work.addWork(getResponseSize(stored))
 	response, isSame := bytes.CutPrefix(stored, operationsHash[:])
 	if !isSame {
 		return nil, ir.Errorf(ir.CodeIdempotencyConflict,
@@ -71,22 +71,22 @@ func getResponseSize(stored []byte) int {
 
 // releaseResponses deletes the producer's responses up to sequence through: more than one transaction
 // adds, and then as many as the budget allows. p.acknowledged says how far it came.
-func (t *producerTable) releaseResponses(p *producer, through uint64) {
-	defer t.work.setClass(t.work.setClass(workCleanup))
-	for count := 0; p.acknowledged < through && (count < 2 || !t.work.isSpent()); count++ {
-		if t.work.hasReached(2 * workLimits[workCleanup]) {
+func (g *Gateway) releaseResponses(p *producer, through uint64) {
+	defer g.work.setClass(g.work.setClass(workCleanup))
+	for count := 0; p.acknowledged < through && (count < 2 || !g.work.isSpent()); count++ {
+		if g.work.hasReached(2 * workLimits[workCleanup]) {
 			return
 		}
 		p.acknowledged++
 		key := getResponseKey(p.key, p.acknowledged)
-		t.work.addWork(keyWork)
+		g.work.addWork(keyWork)
 		if p.responseBytes > 0 {
-			size := getResponseSize(t.store.Get(key))
-			t.work.addWork(keyWork + size)
+			size := getResponseSize(g.store.Get(key))
+			g.work.addWork(keyWork + size)
 			released := min(p.responseBytes, uint64(responseOverhead+size))
 			p.responseBytes -= released
-			t.state.Shares.Responses.Release(p.sender, released)
+			g.state.Shares.Responses.Release(p.sender, released)
 		}
-		t.store.Delete(key)
+		g.store.Delete(key)
 	}
 }

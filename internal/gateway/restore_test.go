@@ -42,7 +42,7 @@ func TestWitnessKeepsTheLastCheckpointOfAnEarlierEpoch(t *testing.T) {
 		f.RotateKeys(ir.Hour, *f.Registry.GetValidators(alpha))
 		f.Run(5 * ir.Second)
 	}
-	answer := bytes.Join(f.hub.AnswerWitnessQuery(f.alpha.EncodeWitnessQuery(), f.hub.Admitter), nil)
+	answer := bytes.Join(f.hub.AnswerWitnessQuery(f.alpha.EncodeWitnessQuery()), nil)
 	for index, transaction := range transactions {
 		if !bytes.Contains(answer, transaction) {
 			t.Errorf("the answer lacks the checkpoint of epoch %d", index+1)

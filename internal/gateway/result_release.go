@@ -13,34 +13,34 @@ import (
 
 // getResultReleaseDistance returns how many sequences above the watermark need no release, because their
 // results fill at most a sixteenth of the destination's quota.
-func (s *settler) getResultReleaseDistance(stream *outStream) uint64 {
-	quota := s.registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
+func (g *Gateway) getResultReleaseDistance(stream *outStream) uint64 {
+	quota := g.registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
 	return quota / 16 / (resultOverhead + ir.MaxResultSize)
 }
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.
-func (s *settler) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
-	if len(sequences) == 0 || s.hasRulesV1() || s.outboxes.checkOutbound(path[0], ir.KindAcknowledge) != nil {
+func (g *Gateway) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
+	if len(sequences) == 0 || g.hasRulesV1() || g.checkOutbound(path[0], ir.KindAcknowledge) != nil {
 		return
 	}
 	slices.Sort(sequences)
 	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
-	s.outboxes.enqueuePacket(ir.NewPacket(s.network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
+	g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
 }
 
 // receiveResultRelease marks results for releaseResults. It needs the evidence that an attempt's watermark needs.
-func (t *inStreamTable) receiveResultRelease(packet *ir.Packet, header *ir.Header) *ir.Error {
+func (g *Gateway) receiveResultRelease(packet *ir.Packet, header *ir.Header) *ir.Error {
 	sequences, err := ir.DecodeResultRelease(packet.Payload)
 	if err != nil {
 		return ir.Errorf(ir.CodeMalformed, "result release: %v", err)
 	}
-	stream := t.byID[header.ID.Stream]
+	stream := g.inStreams[header.ID.Stream]
 	if stream == nil || stream.Results.IsEmpty() { // only a registered application has results
 		return nil
 	}
-	refusal := cmp.Or(t.checkAttemptIncarnation(packet, header.ID.Source),
-		t.block.batch.CheckPolicy(packet, &t.registry.GetApplication(header.ID.Application).Policy))
+	refusal := cmp.Or(g.checkAttemptIncarnation(packet, header.ID.Source),
+		g.block.batch.CheckPolicy(packet, &g.registry.GetApplication(header.ID.Application).Policy))
 	if refusal != nil {
 		return refusal
 	}

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"cmp"
 	"strings"
 	"testing"
 
@@ -99,65 +98,4 @@ func TestLaterProbeOfASlowPathCarriesManyMessages(t *testing.T) {
 	network.GetLedger("beta").Send(20, &ir.Send{Destination: rollup, Application: inbox.Name})
 	network.RunUntil(30*ir.Minute, "20 messages execute", func() bool { return len(attemptNumbers) == 20 })
 	expectEqual(t, "the attempt that executed the last message", attemptNumbers[19], 3)
-}
-
-func TestPathThatPassesAPartOfAResendIsKeptForABoundedTime(t *testing.T) {
-	for _, test := range []struct {
-		name       string
-		roundCount uint64
-		isAvoided  bool
-	}{{"a full outbox", 3, false}, {"a hub that trickles", 20, true}} {
-		t.Run(test.name, func(t *testing.T) {
-			f := newFixture(t)
-			// Probes have even numbers and pass. Each resend gets only its newest message through.
-			last := 64 + 2*test.roundCount
-			f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool {
-				number := packet.Attempt.Number
-				return number%2 == 0 || readHeader(packet).ID.Sequence+number/2 == last
-			}
-			f.alpha.Send(int(last), newSend(beta))
-			f.Finish(ir.Minute)
-			expectEqual(t, "the use of bypass", f.Ledgers[bypass-1].GetOverview(f.Now).Totals.Forwarded > 0, test.isAvoided)
-		})
-	}
-}
-
-func TestGroupReturnsToAPartlyWorkingPathAfterOneFailedProbe(t *testing.T) {
-	network := gatewaytest.New(t, 1, `
-ledgers: [{name: a, replicas: 4}, {name: z, replicas: 4}, {name: hub, replicas: 4},
-  {name: b, replicas: 4}, {name: c, replicas: 4}, {name: d, replicas: 4}]
-links:
-  - {between: [a, hub], protocol: light_client}
-  - {between: [hub, z], protocol: light_client}
-  - {between: [a, b], protocol: light_client}
-  - {between: [b, z], protocol: light_client}
-  - {between: [a, c], protocol: light_client}
-  - {between: [c, z], protocol: light_client}
-  - {between: [a, d], protocol: light_client}
-  - {between: [d, z], protocol: light_client}
-`, inbox.Application{})
-	const probeSize, messageCount = 64, 84
-	deadCount, maxDeadCount := 0, 0 // consecutive attempts over dead paths
-	attemptCount, passedCount, passedAt, preferred := 0, 0, ir.Time(0), ir.Path{}
-	// Only the preferred path works. It passes the last message, the first probe, and then one packet per second.
-	filterPacket := func(packet *ir.Packet) bool {
-		if preferred = cmp.Or(preferred, packet.Attempt.Path); packet.Attempt.Path != preferred {
-			deadCount++
-			maxDeadCount = max(maxDeadCount, deadCount)
-			return false
-		}
-		attemptCount, deadCount = attemptCount+1, 0
-		if attemptCount < messageCount || passedCount > probeSize && network.Now.Sub(passedAt) < ir.Second {
-			return false
-		}
-		passedCount, passedAt = passedCount+1, network.Now
-		return true
-	}
-	for _, name := range []string{"hub", "b", "c", "d"} {
-		network.GetLink(name, "z").Filter = filterPacket
-	}
-	send := &ir.Send{Destination: network.GetLedger("z").ID, Application: inbox.Name}
-	network.GetLedger("a").Send(messageCount, send)
-	network.RunUntil(10*ir.Minute, "all messages pass", func() bool { return passedCount >= messageCount })
-	expectEqual(t, "the most consecutive attempts over dead paths", maxDeadCount, 1)
 }

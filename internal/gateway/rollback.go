@@ -61,7 +61,7 @@ func (g *Gateway) dropRollbackEvidence() {
 // be that of a lost block.
 func (g *Gateway) isStopped() bool { return len(g.state.Rollbacks) > 0 || g.block.isIncarnationEnded }
 
-// CheckRollback implements inspect.Gateway and linkquery.FinalState.
+// CheckRollback implements inspect.Gateway and linkquery.Server.
 func (g *Gateway) CheckRollback() *ir.Error {
 	switch {
 	case len(g.state.Rollbacks) > 0:

@@ -1,15 +1,10 @@
 package gateway
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
 
-	"github.com/fallowmere/hopgate/internal/congestion"
 	"github.com/fallowmere/hopgate/internal/routing"
-	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -21,18 +16,6 @@ const (
 	// overflowChannel is the Channel of the group for the ordered channels that get no group of their own.
 	overflowChannel = "*"
 )
-
-// groupTable opens and drops the streams' route groups, and keeps their routes valid under the registry.
-type groupTable struct {
-	*blockContext
-	state   *groupState
-	streams *streamTable
-}
-
-type groupState struct {
-	// GroupShares counts the routeGroup.PoolCost of each owner's groups.
-	GroupShares share.Quota `json:",omitzero"`
-}
 
 // groupKey is what the messages of a group have in common.
 type groupKey struct {
@@ -67,37 +50,15 @@ type routeGroup struct {
 	IsRouteStale bool `json:",omitempty"`
 
 	// CheckAt is when checkGroup next has work to do, or ir.Never.
-	CheckAt   ir.Time
-	Retry     retryState
-	Failover  failoverState `json:"Detour"`
-	Expiry    expiryState
-	Requests  []*attemptRequest    `json:",omitempty"`
-	Queue     sendQueue            `json:",omitzero"`
-	Extension congestion.Extension `json:",omitzero"`
+	CheckAt  ir.Time
+	Retry    retryState
+	Failover failoverState `json:"Detour"`
+	Expiry   expiryState
+	Requests []*attemptRequest `json:",omitempty"`
 }
 
 func newRouteGroup(key groupKey) *routeGroup {
 	return &routeGroup{groupKey: key, CheckAt: ir.Never, Expiry: newExpiryState()}
-}
-
-// newGroupKey returns the key of send, without an owner.
-func newGroupKey(send *ir.Send) groupKey {
-	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
-	return groupKey{Policy: send.Policy, Via: send.Via, TimeoutClass: bits.Len64(uint64(timeout))}
-}
-
-func (k *groupKey) isEqual(other *groupKey) bool {
-	a, b := &k.Policy, &other.Policy
-	return k.hasSameOwner(other) && k.TimeoutClass == other.TimeoutClass && k.Channel == other.Channel &&
-		slices.Equal(k.Via, other.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
-		slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers)
-}
-
-func (k *groupKey) newRouteRequest(current *registry.Registry, stream ir.Stream) routing.Request {
-	return routing.Request{
-		Source: stream.Source, Destination: stream.Destination, Via: k.Via,
-		Policies: []*ir.Policy{&current.GetApplication(stream.Application).Policy, &k.Policy},
-	}
 }
 
 // getOwnerKey returns the key of the owner's groups that have no send options.
@@ -118,16 +79,19 @@ func getPolicySize(policy *ir.Policy) int {
 
 // matchGroup returns the stream's group with key, with a current route. Without one, it returns nil and
 // the number of the owner's groups.
-func (t *groupTable) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, ownedCount int) {
+func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, ownedCount int) {
 	for _, group := range stream.Groups {
 		if group.Owner != key.Owner {
 			continue
 		}
 		ownedCount++
-		t.work.addWork(2 * len(key.Policy.Protocols))
-		if group.isEqual(key) {
+		a, b := &group.Policy, &key.Policy
+		g.work.addWork(2 * len(b.Protocols))
+		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
+			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
+			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
 			if group.IsRouteStale {
-				t.refreshRoute(stream, group)
+				g.refreshRoute(stream, group)
 			}
 			return group, 0
 		}
@@ -136,29 +100,29 @@ func (t *groupTable) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup
 }
 
 // getPoolCost returns the PoolCost of a group with key whose owner has ownedCount others in the stream.
-func (t *groupTable) getPoolCost(key *groupKey, ownedCount int) uint64 {
+func (g *Gateway) getPoolCost(key *groupKey, ownedCount int) uint64 {
 	policyCost := uint64(getPolicySize(&key.Policy) / policyBytesPerGroup)
-	if t.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
+	if g.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
 		return 0
 	}
 	return 1 + policyCost
 }
 
-func (t *groupTable) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
+func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
 	group.PoolCost, stream.Groups = poolCost, append(stream.Groups, group)
-	t.state.GroupShares.Add(group.Owner, poolCost)
+	g.state.Shares.Groups.Add(group.Owner, poolCost)
 }
 
 // dropIdleGroups drops the stream's empty groups. It keeps free ones that remember a failed path, or
 // while the stream has few.
-func (t *groupTable) dropIdleGroups(stream *outStream) {
+func (g *Gateway) dropIdleGroups(stream *outStream) {
 	hasMany := len(stream.Groups) > freeGroups
 	stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool {
-		hasFailures := group.Failover.ForgetAt >= t.head.Time && !t.hasRulesV1()
+		hasFailures := group.Failover.ForgetAt >= g.state.Time && !g.hasRulesV1()
 		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() {
 			return false
 		}
-		t.state.GroupShares.Release(group.Owner, group.PoolCost)
+		g.state.Shares.Groups.Release(group.Owner, group.PoolCost)
 		return true
 	})
 }
@@ -167,53 +131,53 @@ func (t *groupTable) dropIdleGroups(stream *outStream) {
 // predecessor is in another group. A group probes with its oldest message, so one that waits for
 // another group would keep all others in shared from being retried. Such groups take at most half of
 // each limit, to leave room for those without which a send is refused. Further channels share one.
-func (t *groupTable) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
+func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
 	key := shared.groupKey
 	key.Channel = channel
-	group, ownedCount := t.matchGroup(stream, &key)
+	group, ownedCount := g.matchGroup(stream, &key)
 	if group != nil {
 		return group
 	}
-	poolCost := t.getPoolCost(&key, ownedCount)
+	poolCost := g.getPoolCost(&key, ownedCount)
 	hasRoom := ownedCount < maxGroups/2 &&
-		(poolCost == 0 || t.state.GroupShares.Allows(key.Owner, poolCost, groupPoolSize/2))
+		(poolCost == 0 || g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize/2))
 	switch {
-	case !hasRoom && t.hasRulesV1():
+	case !hasRoom && g.hasRulesV1():
 		return shared
 	case !hasRoom && channel != overflowChannel:
-		return t.openChannelGroup(stream, shared, overflowChannel)
+		return g.openChannelGroup(stream, shared, overflowChannel)
 	}
 	group = newRouteGroup(key)
 	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
 	group.Failover.Failures = slices.Clone(group.Failover.Failures)
-	t.addGroup(stream, group, poolCost)
+	g.addGroup(stream, group, poolCost)
 	return group
 }
 
 // openGroup returns the group with key, which has a path.
-func (t *groupTable) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.Error) {
-	group, ownedCount := t.matchGroup(stream, key)
+func (g *Gateway) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.Error) {
+	group, ownedCount := g.matchGroup(stream, key)
 	if group != nil {
 		return group, group.NoPath
 	}
-	poolCost := t.getPoolCost(key, ownedCount)
+	poolCost := g.getPoolCost(key, ownedCount)
 	switch {
 	case ownedCount >= maxGroups:
 		return nil, ir.Errorf(ir.CodeBacklogFull, "the stream has unsettled messages with %d different policies, "+
 			"paths and timeouts; reuse one or retry later", maxGroups)
-	case poolCost > 0 && !t.state.GroupShares.Allows(key.Owner, poolCost, groupPoolSize):
+	case poolCost > 0 && !g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize):
 		return nil, ir.Errorf(ir.CodeBacklogFull, "%q has used its share of the ledger's %d different policies, "+
 			"paths and timeouts; reuse one or retry later", key.Owner, groupPoolSize)
 	}
 	group = newRouteGroup(*key)
-	if t.refreshRoute(stream, group); group.NoPath == nil {
-		t.addGroup(stream, group, poolCost)
+	if g.refreshRoute(stream, group); group.NoPath == nil {
+		g.addGroup(stream, group, poolCost)
 	}
 	return group, group.NoPath
 }
 
 // openSettlementGroup returns the group to which the messages of origin move after their deadline.
-func (t *groupTable) openSettlementGroup(stream *outStream, origin *routeGroup) *routeGroup {
+func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *routeGroup {
 	for _, group := range stream.Groups {
 		if group.IsSettlement && group.hasSameOwner(&origin.groupKey) {
 			return group
@@ -221,34 +185,48 @@ func (t *groupTable) openSettlementGroup(stream *outStream, origin *routeGroup) 
 	}
 	group := newRouteGroup(origin.getOwnerKey())
 	path := ir.NewPath(ir.GetSettlementLink(stream.Stream.Source, stream.Stream.Destination))
-	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(t.registry, path)}
+	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
 	group.Preferred = group.Route
-	t.addGroup(stream, group, 0)
+	g.addGroup(stream, group, 0)
 	return group
 }
 
-func (t *groupTable) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
-	request := group.newRouteRequest(t.registry, stream.Stream)
-	request.CountSteps = func(stepCount int) { t.work.addWork(keyWork + stepWork*stepCount) }
-	return request
+func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
+	return routing.Request{
+		Source: stream.Stream.Source, Destination: stream.Stream.Destination, Via: group.Via,
+		Policies:   []*ir.Policy{&g.registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
+		CountSteps: func(stepCount int) { g.work.addWork(keyWork + stepWork*stepCount) },
+	}
 }
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
-func (t *groupTable) refreshRoute(stream *outStream, group *routeGroup) {
+func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 	group.IsRouteStale = false
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
-	request, before := t.newRouteRequest(stream, group), group.Route
+	request, before := g.newRouteRequest(stream, group), group.Route
 	isFailedOver := group.Route != group.Preferred
-	group.Preferred, group.NoPath = routing.FindPreferred(t.registry, request)
-	if !isFailedOver || !routing.IsAllowed(t.registry, request, group.Route.Path) {
+	group.Preferred, group.NoPath = routing.FindPreferred(g.registry, request)
+	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
 		group.Route = group.Preferred
 	}
 	if group.Route != before && !group.Unsettled.IsEmpty() {
 		group.Retry.Probe = nil
 		group.Retry.Resend = nil
-		group.CheckAt = t.head.Time
+		group.CheckAt = g.state.Time
+	}
+}
+
+// addToGroup starts the timers for a message that has just made an attempt on the group's path.
+func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
+	group.Unsettled.Add(message.sequence)
+	if group.CheckAt == ir.Never && group.NoPath == nil {
+		group.CheckAt = g.scheduleAt(g.state.Time.Add(g.getRoundTrip(stream, group.Route.Path)))
+	}
+	if !group.IsSettlement {
+		group.Expiry.At = min(group.Expiry.At, g.scheduleAt(deadline+1))
+		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.state.Time))
 	}
 }
 
@@ -257,17 +235,16 @@ func (group *routeGroup) remove(sequence uint64) {
 	group.Unsettled.Remove(sequence)
 	if group.Unsettled.IsEmpty() {
 		group.CheckAt, group.Retry, group.Expiry = ir.Never, retryState{}, newExpiryState()
-		group.Queue = sendQueue{}
 	}
 }
 
 // refreshRoutes adapts the groups to a revision, and leaves those beyond the budget to their timers.
-func (t *groupTable) refreshRoutes() {
-	defer t.work.setClass(t.work.setClass(workTimers))
-	for _, stream := range t.streams.state.OutStreams {
+func (g *Gateway) refreshRoutes() {
+	defer g.work.setClass(g.work.setClass(workTimers))
+	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
-			if group.IsRouteStale = true; !t.work.isSpent() {
-				t.refreshRoute(stream, group)
+			if group.IsRouteStale = true; !g.work.isSpent() {
+				g.refreshRoute(stream, group)
 			}
 		}
 	}

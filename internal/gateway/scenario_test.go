@@ -47,7 +47,7 @@ func TestRelayerResumesAfterPruning(t *testing.T) {
 func TestFrozenLightClientStallsOnlyItsLink(t *testing.T) {
 	f, link := newFixture(t), ir.LinkID(4) // from hub to beta
 	f.alpha.Send(1, newSend(beta))
-	f.RunUntil(ir.Minute, "the batch", func() bool { return f.hub.ReadBatch(link.Sublink(0), 1) != nil })
+	f.RunUntil(ir.Minute, "the batch", func() bool { return f.hub.ReadBatch(link, 1) != nil })
 	conflicting := f.ReadDelivery(link, 1)
 	conflicting.Sequence++
 	expectCode(t, f.beta.Submit(f.ReplaceBody(*conflicting, []byte{0}).Encode(), nil), "")

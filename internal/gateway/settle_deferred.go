@@ -12,24 +12,27 @@ const maxDeferredAcknowledgementBytes = 64 << 20
 
 // getDeferredQueue returns the verified acknowledgements that wait for a block's budget. They keep their
 // order, because the acknowledgement of a probe implies that all before it have been applied.
-func (s *settler) getDeferredQueue(stream *outStream) statemachine.Queue {
-	return s.store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+func (g *Gateway) getDeferredQueue(stream *outStream) statemachine.Queue {
+	return g.store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 }
 
 func (s *outStream) isSettling() bool { return s.DeferredCount > 0 }
 
 // receiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.
-func (s *settler) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
-	defer s.work.setClass(s.work.setClass(workSettlement))
-	id := ir.Stream{Source: s.head.Ledger, Destination: header.ID.Source, Application: header.ID.Application}
-	stream := s.streams.byID[id]
-	if stream == nil || !stream.isSettling() && !s.work.isSpent() {
+func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
+	if ir.IsResultRelease(packet.Payload) && !g.hasRulesV1() {
+		return g.receiveResultRelease(packet, header)
+	}
+	defer g.work.setClass(g.work.setClass(workSettlement))
+	id := ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}
+	stream := g.outStreams[id]
+	if stream == nil || !stream.isSettling() && !g.work.isSpent() {
 		var isComplete bool
-		if isComplete, refusal = s.applyAcknowledgement(stream, packet); isComplete {
+		if isComplete, refusal = g.applyAcknowledgement(stream, packet); isComplete {
 			return refusal
 		}
 	}
-	queue := s.getDeferredQueue(stream)
+	queue := g.getDeferredQueue(stream)
 	if queue.Size() >= maxDeferredAcknowledgementBytes {
 		return ir.Errorf(ir.CodeBacklogFull,
 			"%d bytes of the stream's acknowledgements wait to be applied; its messages will be retried", queue.Size())
@@ -40,31 +43,32 @@ func (s *settler) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (
 }
 
 // continueSettlement spends the rest of the block's budgets on deferred acknowledgements and on spilling.
-func (s *settler) continueSettlement() {
-	defer s.work.setClass(s.work.setClass(workSettlement))
-	for index := range s.streams.state.OutStreams {
-		stream := getRotated(s.streams.state.OutStreams, index, s.head.Height)
-		for stream.isSettling() && !s.work.isSpent() {
-			s.applyDeferredAcknowledgement(stream)
+func (g *Gateway) continueSettlement() {
+	defer g.work.setClass(g.work.setClass(workSettlement))
+	for index := range g.state.OutStreams {
+		stream := getRotated(g.state.OutStreams, index, g.state.Height)
+		for stream.isSettling() && !g.work.isSpent() {
+			g.applyDeferredAcknowledgement(stream)
 		}
 		if stream.IsSpilling {
-			s.streams.releaseSettled(stream)
+			g.releaseSettled(stream)
 		}
 	}
 }
 
 // applyDeferredAcknowledgement continues the oldest one. It checks the chain again, because a key may
 // have been revoked since.
-func (s *settler) applyDeferredAcknowledgement(stream *outStream) {
-	queue := s.getDeferredQueue(stream)
-	packets, err := ir.DecodeBundle(s.network, queue.Read(queue.First()))
+func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
+	queue := g.getDeferredQueue(stream)
+	packets, err := ir.DecodeBundle(g.network, queue.Read(queue.First()))
 	checkStored(err)
 	packet, isComplete := packets[0], true
-	s.work.addWork(hopWork * len(packet.Hops()))
-	s.block.batch.AddVerifiedPacket(packet)
-	_, refusal := s.block.batch.CheckChain(packet, s.head.Ledger)
+	g.work.addWork(hopWork * len(packet.Hops()))
+	g.block.batch.AddPacket(packet)
+	g.block.batch.Verify()
+	_, refusal := g.block.batch.CheckChain(packet, g.config.Ledger)
 	if refusal == nil {
-		isComplete, refusal = s.applyAcknowledgement(stream, packet)
+		isComplete, refusal = g.applyAcknowledgement(stream, packet)
 	}
 	if isComplete {
 		queue.Release(queue.First() + 1)
@@ -72,6 +76,6 @@ func (s *settler) applyDeferredAcknowledgement(stream *outStream) {
 		stream.Matched = nil
 	}
 	if refusal != nil {
-		s.refusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
+		g.refusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
 	}
 }

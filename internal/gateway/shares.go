@@ -8,11 +8,26 @@ import (
 // ledgerOwnerPrefix precedes the name of a ledger that is an owner. No client's name has a slash.
 const ledgerOwnerPrefix = "ledger/"
 
-// backlogShares counts the bytes of unsettled messages.
+// shares is each owner's part of the ledger's limits.
 //
 // The owner of a message is the client that sent it, or whose call made an application send it. A
 // message from an outcome callback has the owner of the settled message, and one from any other handler
 // belongs to its application. What was stored under rules version 1 has the owner "".
+type shares struct {
+	Backlog backlogShares `json:",omitzero"`
+	// Groups counts the routeGroup.PoolCost of each owner's groups.
+	Groups share.Quota `json:",omitzero"`
+	// Producers counts producers, and Responses the bytes of their stored responses.
+	Producers, Responses share.Quota `json:",omitzero"`
+	// Sends divides the ledger's RateLimit. The others divide retryRate, timerRate and extraWorkRate.
+	Sends, Retries, Timers, ExtraWork sharedRate `json:",omitzero"`
+	// RetryCredits has the retry tokens that each owner has earned by resends that settled.
+	RetryCredits share.Quota `json:",omitzero"`
+	// Refusals divides refusalLogRate.
+	Refusals sharedRate `json:",omitzero"`
+}
+
+// backlogShares counts the bytes of unsettled messages.
 type backlogShares struct {
 	Owners share.Quota
 	// Destinations has each owner's bytes for one destination.
@@ -65,9 +80,38 @@ func (b *backlogShares) checkBytes(owner string, destination ir.LedgerID, size, 
 
 // getInboundOwner returns who is charged for a verified message at its destination: its sender if that
 // is a known client, and otherwise its source. A source thus cannot invent owners to get more shares.
-func (c *blockContext) getInboundOwner(header *ir.Header) string {
-	if c.registry.GetClient(header.Sender) != nil {
+func (g *Gateway) getInboundOwner(header *ir.Header) string {
+	if g.registry.GetClient(header.Sender) != nil {
 		return header.Sender
 	}
-	return ledgerOwnerPrefix + c.registry.GetLedgerName(header.ID.Source)
+	return ledgerOwnerPrefix + g.registry.GetLedgerName(header.ID.Source)
+}
+
+func (g *Gateway) getSendRate() rateLimit {
+	return rateLimit{perSecond: int64(g.ledger.RateLimit), burst: int64(g.ledger.RateLimit)}
+}
+
+// checkSendRate says whether the ledger's RateLimit allows owner a send or a retry. A fan-out passes
+// as a whole, and later sends pay for it.
+func (g *Gateway) checkSendRate(owner string) *ir.Error {
+	switch limit, now := g.getSendRate(), g.state.Time; {
+	case limit.perSecond == 0,
+		g.hasRulesV1() && g.state.SendBudget.refill(now, limit.perSecond, limit.burst) > 0,
+		!g.hasRulesV1() && g.state.Shares.Sends.hasTokens(owner, now, limit):
+		return nil
+	default:
+		return ir.Errorf(ir.CodeRateLimited, "%s saves %d messages per second; retry later",
+			g.ledger.Name, limit.perSecond)
+	}
+}
+
+// chargeSendRate counts one send or retry of owner.
+func (g *Gateway) chargeSendRate(owner string) {
+	switch {
+	case g.ledger.RateLimit == 0:
+	case g.hasRulesV1():
+		g.state.SendBudget.add(-1)
+	default:
+		g.state.Shares.Sends.takeTokens(owner, 1, g.state.Time, g.getSendRate())
+	}
 }

@@ -3,9 +3,11 @@ package gateway
 import (
 	"encoding/binary"
 
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 )
 
 // stateVersion is the format version of state and of every key, value and queue record.
@@ -15,23 +17,32 @@ const stateVersion = 2
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
-	stateHead
-	sourceState
-	destinationState
-	linkTableState
-	producerState
-	hostState
-	refusalState
+	Version int
 	Network ir.Hash
-	// Digest is of the last applied block.
+	Ledger  ir.LedgerID
+	// Height, Time and Digest are of the last applied block.
+	Height uint64
+	Time   ir.Time
 	Digest ir.Hash
 
-	Chain ir.Chain
-	// StoredCovers has those of the log entry that is being applied.
-	StoredCovers ir.StoredCovers `json:",omitempty"`
+	ClockSteps protocol.ClockSteps `json:",omitzero"`
 
-	// ExtraWork divides extraWorkRate among clients.
-	ExtraWork share.Rate `json:",omitzero"`
+	Outbound   []*outboundLink
+	Inbound    []*inboundLink
+	OutStreams []*outStream
+	InStreams  []*inStream
+	// Draining lists the keys of the channelV1 records whose waiting messages may be decidable.
+	Draining [][]byte
+	// EarlyBytes has, per source, the size of the messages that wait for a predecessor.
+	EarlyBytes map[ir.LedgerID]*share.Quota
+	// OwnedChannels counts the outChannel records.
+	OwnedChannels share.Quota
+	Applications  map[string]*applicationState
+
+	BacklogBytes, ProducerCount, ChannelCount uint64
+	// SendBudget and RetryBudget apply under rules version 1.
+	SendBudget, RetryBudget tokenBucket
+	Shares                  shares `json:",omitzero"`
 	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
 	ArchiveCursor uint64
 	// ArchiveOwner is the ID of the only archive that may move ArchiveCursor, or empty if any may.
@@ -46,6 +57,9 @@ type state struct {
 	Restore   restoreState
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds
+
+	Totals   inspect.Totals
+	Refusals map[ir.Code]uint64
 }
 
 // First bytes of the Store's keys.
@@ -67,10 +81,10 @@ const (
 
 	prefixKeyspace       = 'A' // keyspace, name, the application's key after a migration
 	prefixClosedChannel  = 'O' // channel: its outChannel is closed
-	prefixWaiting        = 'W' // message: a waitingMessage that is in no queue
+	prefixWaiting        = 'W' // message: a waitingMessage
 	prefixDeferralReason = 'Y' // message: why its application has deferred it
 	prefixStall          = 'G' // channel: the number of its early messages, and since when it has had any
-	prefixEarlyPage      = 'E' // channel, channel sequence divided by earlyPageLength: an earlyPage
+	prefixSuccessor      = 'E' // channel, predecessor: the early message's sequence, the awaited channel sequence
 
 	prefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
 )
@@ -97,11 +111,7 @@ func getMessageKey(prefix byte, stream ir.Stream, sequence uint64) []byte {
 
 // encodeChannel returns the part of a key that names an ordered channel. It has no prefix.
 func encodeChannel(stream ir.Stream, sender, channel string) []byte {
-	return appendChannel(make([]byte, 0, 48), stream, sender, channel)
-}
-
-func appendChannel(key []byte, stream ir.Stream, sender, channel string) []byte {
-	return wire.AppendBytes(wire.AppendBytes(stream.Append(key), sender), channel)
+	return wire.AppendBytes(wire.AppendBytes(stream.Append(make([]byte, 0, 48)), sender), channel)
 }
 
 func addPrefix(prefix byte, key []byte) []byte {

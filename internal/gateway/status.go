@@ -10,12 +10,12 @@ import (
 
 // GetSourceStatus implements inspect.Gateway.
 func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Error) {
-	stream, err := g.streams.findOutStream(id)
+	stream, err := g.findOutStream(id)
 	if err != nil {
 		return inspect.SourceStatus{}, err
 	}
 	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
-		digest, _ := g.streams.findSentDigest(stream, id.Sequence)
+		digest, _ := g.findSentDigest(stream, id.Sequence)
 		return inspect.SourceStatus{
 			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest,
 			IsResolved: stream.Resolved.Contains(id.Sequence),
@@ -25,32 +25,25 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 }
 
 func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequence uint64) inspect.SourceStatus {
-	message := g.streams.loadMessage(stream, sequence)
-	first := group.Queue.getFirstAttempt(message)
+	message := g.loadMessage(stream, sequence)
 	status := inspect.SourceStatus{
-		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{first},
+		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{message.first},
 		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
-	status.Digest, _ = g.streams.findSentDigest(stream, sequence)
+	status.Digest, _ = g.findSentDigest(stream, sequence)
 	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()
 	last := group.getLastAttempt(message)
-	if requested := g.retrier.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
+	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
 		last = requested
 	}
 	if last.Number > 1 {
 		last.Kind = stream.getAttemptKind(sequence, last.Path)
 		status.Attempts = append(status.Attempts, last)
 	}
-	if last.Number == 0 { // no timeout runs in the queue
-		first.Time, last.Time = g.state.Time, g.state.Time
-	}
-	if bottleneck, ok := g.state.Limiter.FindBottleneck(g.registry, group.Owner, last.Path, last.Number == 0); ok {
-		status.Congestion = bottleneck.Describe(g.registry)
-	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.registry, last.Path))
-	status.SettleBy = last.Time.Add(g.retrier.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
-	status.OverdueAt = first.Time.Add(g.retrier.getRoundTrip(stream, first.Path) + g.ledger.FinalityDelay)
+	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
+	status.OverdueAt = message.first.Time.Add(g.getRoundTrip(stream, message.first.Path) + g.ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}
@@ -60,14 +53,14 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 // LocateDecision implements inspect.Gateway.
 func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
 	candidate := inspect.Candidate{ID: id, Registry: g.registry}
-	stream, status := g.inStreams.byID[id.Stream], &candidate.Status
+	stream, status := g.inStreams[id.Stream], &candidate.Status
 	if stream == nil {
 		return candidate
 	}
 	status.HighestDecided = max(stream.HighestDecided, stream.Decided.Watermark)
-	status.Outcome = g.inStreams.loadOutcome(stream, id.Sequence)
+	status.Outcome = g.loadOutcome(stream, id.Sequence)
 	if status.Outcome.Verdict == 0 {
-		g.receiver.describeWaiting(stream, id.Sequence, status)
+		g.describeWaiting(stream, id.Sequence, status)
 		return candidate
 	}
 	status.RetainedDigest, _ = stream.Digests.get(id.Sequence)
@@ -103,14 +96,26 @@ func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatu
 
 // BuildProof implements inspect.Gateway.
 func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
-	return g.findDecision(id).BuildProof(ir.Hash{}, g.config.Protocols, inspect.NewHistoryReader(g))
+	return g.findDecision(id).BuildProof(ir.Hash{})
+}
+
+func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
+	var time uint64
+	decodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
+	batch.Time = ir.Time(time)
+	return batch
 }
 
 // FindArrival implements inspect.Gateway.
 func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
-	if link := g.links.inbound[id]; link != nil {
-		if arrival := link.FindArrival(senderHeight); arrival.Accepted {
-			return arrival
+	if link := g.inbound[id]; link != nil {
+		isReached := func(index uint64) bool { return link.loadArrival(index).SenderHeight >= senderHeight }
+		if index := searchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
+			batch := link.loadArrival(index)
+			if batch.SenderHeight > senderHeight {
+				return inspect.Arrival{Accepted: true}
+			}
+			return inspect.Arrival{Accepted: true, Height: batch.Height, Time: batch.Time}
 		}
 	}
 	return inspect.Arrival{Blocked: g.getBlockedReason(id)}
@@ -119,8 +124,13 @@ func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival
 // ListArrivals implements inspect.Gateway.
 func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
 	list := inspect.ArrivalList{Blocked: g.getBlockedReason(id)}
-	if link := g.links.inbound[id]; link != nil {
-		list.Batches, list.IsTruncated = link.ListArrivals(limit)
+	if link := g.inbound[id]; link != nil {
+		first, next := link.arrivals.First(), link.arrivals.Next()
+		count := min(next-first, uint64(limit))
+		list.Batches, list.IsTruncated = make([]inspect.AcceptedBatch, count), count < next-first
+		for offset := range count {
+			list.Batches[offset] = link.loadArrival(next - count + offset)
+		}
 	}
 	return list
 }
@@ -136,5 +146,5 @@ func (g *Gateway) getBlockedReason(id ir.LinkID) string {
 	case g.ledger.Paused && !id.IsSettlement():
 		return g.ledger.Name + " is paused"
 	}
-	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.links.getLinkState(id)).Blocked
+	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id)).Blocked
 }

@@ -20,13 +20,13 @@ func (f *fixture) newForgedPacket(link ir.LinkID, kind ir.AttemptKind, applicati
 func (f *fixture) deliverForged(link ir.LinkID, packets ...*ir.Packet) {
 	f.t.Helper()
 	receiver := f.Ledgers[f.Registry.GetProfile(link).To.ID-1]
-	sequence := receiver.GetInbound(link.Sublink(0)).Final + 1
+	sequence := receiver.GetInbound(link).Final + 1
 	delivery, err := f.Deliver(link, forge.Position{Sequence: sequence, Height: sequence, Time: f.Now}, packets...)
 	if err != nil {
 		f.t.Fatal(err)
 	}
 	expectCode(f.t, receiver.Submit(delivery.Encode(), nil), "")
-	f.RunUntil(ir.Second, "the forged batch", func() bool { return receiver.GetInbound(link.Sublink(0)).Final == sequence })
+	f.RunUntil(ir.Second, "the forged batch", func() bool { return receiver.GetInbound(link).Final == sequence })
 }
 
 func TestStreamsOfUnregisteredApplicationsAreBounded(t *testing.T) {

@@ -11,14 +11,13 @@ import (
 
 // prefixedStore is the part of a store whose keys have a prefix.
 type prefixedStore struct {
-	store protocol.Store
-	// The spare capacity of prefix holds the key of one call, which store does not keep.
+	store  protocol.Store
 	prefix []byte
 }
 
-func (s prefixedStore) Get(key []byte) []byte { return s.store.Get(append(s.prefix, key...)) }
-func (s prefixedStore) Set(key, value []byte) { s.store.Set(append(s.prefix, key...), value) }
-func (s prefixedStore) Delete(key []byte)     { s.store.Delete(append(s.prefix, key...)) }
+func (s prefixedStore) Get(key []byte) []byte { return s.store.Get(slices.Concat(s.prefix, key)) }
+func (s prefixedStore) Set(key, value []byte) { s.store.Set(slices.Concat(s.prefix, key), value) }
+func (s prefixedStore) Delete(key []byte)     { s.store.Delete(slices.Concat(s.prefix, key)) }
 
 // getLimit treats a nil end as the end of the prefix.
 func (s prefixedStore) getLimit(end []byte) []byte {

@@ -7,14 +7,14 @@ import (
 )
 
 // computeSentDigest hashes an unsettled message, which takes a read of its payload.
-func (t *streamTable) computeSentDigest(stream *outStream, sequence uint64) ir.Hash {
-	message := t.loadMessage(stream, sequence)
-	return ir.HashMessage(t.network, message.header, sha256.Sum256(message.payload))
+func (g *Gateway) computeSentDigest(stream *outStream, sequence uint64) ir.Hash {
+	message := g.loadMessage(stream, sequence)
+	return ir.HashMessage(g.network, message.header, sha256.Sum256(message.payload))
 }
 
 // storeUnboundDigests stores the digests that matching an acknowledgement needs of messages that were
 // saved under rules version 1, as far as the budget allows. It reports whether all are stored.
-func (s *settler) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool {
+func (g *Gateway) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool {
 	if stream == nil || stream.Settled.Watermark >= stream.UnboundThrough {
 		return true
 	}
@@ -23,29 +23,29 @@ func (s *settler) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool
 		return true // matchAcknowledgement refuses it
 	}
 	// The limit excludes the search for missing digests, so that each block makes progress.
-	remaining := workLimits[workSettlement] - s.work.getUsed()
+	remaining := workLimits[workSettlement] - g.work.getUsed()
 	for _, group := range groups {
 		if group.Commitment == (ir.Hash{}) {
 			continue
 		}
-		for _, sequence := range s.listMissingDigests(stream, group.Ranges) {
+		for _, sequence := range g.listMissingDigests(stream, group.Ranges) {
 			if remaining <= 0 {
 				return false
 			}
-			start := s.work.getUsed()
-			stream.Digests.add(digestRecord{sequence: sequence, digest: s.streams.computeSentDigest(stream, sequence)})
-			remaining -= s.work.getUsed() - start
+			start := g.work.getUsed()
+			stream.Digests.add(digestRecord{sequence: sequence, digest: g.computeSentDigest(stream, sequence)})
+			remaining -= g.work.getUsed() - start
 		}
 	}
 	return true
 }
 
 // listMissingDigests returns the unsettled sequences of ranges that have no stored digest.
-func (s *settler) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange) (sequences []uint64) {
+func (g *Gateway) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange) (sequences []uint64) {
 	for _, outcomes := range ranges {
 		end := min(outcomes.First+outcomes.Count, stream.UnboundThrough+1)
 		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; sequence++ {
-			s.work.addWork(keyWork / 4)
+			g.work.addWork(keyWork / 4)
 			if stream.Settled.get(sequence) == 0 && stream.Digests.findRecord(sequence).sequence == 0 {
 				sequences = append(sequences, sequence)
 			}

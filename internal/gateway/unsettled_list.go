@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -47,12 +46,12 @@ func (g *Gateway) startScan(
 		return sequence
 	}
 	count := scan.sequences.GetCardinality()
-	rank := statemachine.SearchQueue(0, count, func(rank uint64) bool {
+	rank := searchQueue(0, count, func(rank uint64) bool {
 		if after.Height == 0 {
 			return true
 		}
 		id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
-		height := g.streams.loadMessage(stream, id.Sequence).first.Height
+		height := g.loadMessage(stream, id.Sequence).first.Height
 		return compareCursors(inspect.UnsettledCursor{Height: height, ID: id}, after) > 0
 	})
 	if rank == count {

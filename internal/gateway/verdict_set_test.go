@@ -47,9 +47,7 @@ func TestUnknownRangesKeepEarlierVerdicts(t *testing.T) {
 func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 	const first, last = 1 << 40, 1<<40 + maxDecidedAboveGap + 5
 	stream := &inStream{SourceSettled: first + 5}
-	g := &Gateway{}
-	g.state.InStreams = []*inStream{stream}
-	g.head = &stateHead{Version: stateVersion}
+	g := &Gateway{state: state{Version: stateVersion, InStreams: []*inStream{stream}}}
 	for sequence := uint64(first); sequence <= last; sequence++ {
 		stream.Decided.add(sequence, ir.VerdictExecuted)
 	}

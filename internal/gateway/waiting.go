@@ -9,19 +9,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// waitingTable stores, within quotas, the verified messages that cannot be decided yet.
-type waitingTable struct {
-	*blockContext
-	state        *waitingState
-	inStreams    *inStreamTable
-	acknowledger *acknowledger
-}
-
-type waitingState struct {
-	// EarlyBytes has, per source, the size of the messages that wait for a predecessor.
-	EarlyBytes map[ir.LedgerID]*share.Quota
-}
-
 const (
 	// maxDrainedPerBlock bounds the waiting messages that one loop of a block decides.
 	maxDrainedPerBlock = 1024
@@ -51,8 +38,6 @@ type waitingSets struct {
 	Awaited sequenceSet
 	// Ready holds the messages to examine next, which include all of waitBudget.
 	Ready sequenceSet
-	// Records has the messages of Early, Deferred and Ready.
-	Records waitingRecords
 }
 
 func (w *waitingSets) getReason(sequence uint64) waitReason {
@@ -83,37 +68,37 @@ type waitingMessage struct {
 }
 
 // loadWaiting returns the waiting message with sequence, or nil.
-func (t *waitingTable) loadWaiting(stream *inStream, sequence uint64) *waitingMessage {
+func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage {
 	reason := stream.Waiting.getReason(sequence)
 	if reason == 0 {
 		return nil
 	}
-	record := stream.Waiting.Records.getRecord(sequence)
+	record := g.store.Get(getMessageKey(prefixWaiting, stream.Stream, sequence))
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
-	packet, err := ir.DecodeStoredPacket(t.network, reader.Rest())
+	packets, err := ir.DecodeBundle(g.network, reader.Rest())
 	checkStored(err)
-	header, err := ir.DecodeHeader(packet.Header)
+	header, err := ir.DecodeHeader(packets[0].Header)
 	checkStored(err)
-	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packet, header: header}
+	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packets[0], header: header}
 }
 
 // getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
-func (t *waitingTable) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
+func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
 	if reason != waitPredecessor {
-		return &t.applications[stream.Application].state.Deferrals.Bytes, t.limits.DeferredBytes
+		return &g.applications[stream.Application].state.Deferrals.Bytes, g.limits.DeferredBytes
 	}
-	return openEntry(&t.state.EarlyBytes, stream.Source), t.limits.EarlyBytes
+	return openEntry(&g.state.EarlyBytes, stream.Source), g.limits.EarlyBytes
 }
 
 // storeWaiting keeps a verified message that has waited since the given time.
-func (t *waitingTable) storeWaiting(
+func (g *Gateway) storeWaiting(
 	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
 ) *ir.Error {
-	t.acknowledger.reportDeferral(stream, &packet.Attempt, header, reason)
-	owner := t.getInboundOwner(header)
-	record := ir.AppendStoredPacket(wire.AppendBytes(nil, owner), packet)
-	quota, limit := t.getWaitingQuota(stream.Stream, reason)
+	g.reportDeferral(stream, &packet.Attempt, header, reason)
+	owner := g.getInboundOwner(header)
+	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
+	quota, limit := g.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
 		awaited := "application " + header.ID.Application
 		if reason == waitPredecessor {
@@ -125,16 +110,16 @@ func (t *waitingTable) storeWaiting(
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence
-	stream.Waiting.Records.addRecord(sequence, record)
+	g.store.Set(getMessageKey(prefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:
 		stream.Waiting.Early.Add(sequence)
 		stream.Waiting.Awaited.Add(header.Extension.Predecessor)
-		t.getStalledChannel(header).addMessage(header, since)
+		g.getStalledChannel(header).addMessage(header, since)
 	case waitApplication:
 		stream.Waiting.Deferred.Add(sequence)
-		t.applications[header.ID.Application].state.Deferrals.Messages.addItem(t.head.Time)
-		t.storeDeferralReason(header.ID)
+		g.applications[header.ID.Application].state.Deferrals.Messages.addItem(g.state.Time)
+		g.storeDeferralReason(header.ID)
 	case waitBudget:
 		stream.Waiting.Ready.Add(sequence)
 	}
@@ -142,99 +127,100 @@ func (t *waitingTable) storeWaiting(
 }
 
 // removeWaiting undoes storeWaiting. It returns since when an early message's channel was stalled, or 0.
-func (t *waitingTable) removeWaiting(stream *inStream, message *waitingMessage) (stalledSince ir.Time) {
+func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stalledSince ir.Time) {
 	sequence := message.header.ID.Sequence
-	quota, _ := t.getWaitingQuota(stream.Stream, message.reason)
+	quota, _ := g.getWaitingQuota(stream.Stream, message.reason)
 	quota.Release(message.owner, message.size)
-	t.work.addWork(int(stream.Waiting.Records.removeRecord(sequence, message.size)))
+	g.store.Delete(getMessageKey(prefixWaiting, stream.Stream, sequence))
 	stream.Waiting.Ready.Remove(sequence)
 	if stream.Waiting.Deferred.CheckedRemove(sequence) {
-		t.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
-		t.store.Delete(getMessageKey(prefixDeferralReason, stream.Stream, sequence))
+		g.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
+		g.store.Delete(getMessageKey(prefixDeferralReason, stream.Stream, sequence))
 	}
 	if !stream.Waiting.Early.CheckedRemove(sequence) {
 		return 0
 	}
 	stream.Waiting.Awaited.Remove(message.header.Extension.Predecessor)
-	return t.getStalledChannel(&message.header).removeMessage(&message.header)
+	return g.getStalledChannel(&message.header).removeMessage(&message.header)
 }
 
 // receiveUndecided decides or stores a new attempt. It replaces a stored one, because its evidence is fresher.
-func (r *receiver) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
-	since := r.head.Time
-	if stored := r.waiting.loadWaiting(stream, header.ID.Sequence); stored != nil {
-		since = cmp.Or(r.waiting.removeWaiting(stream, stored), since)
+func (g *Gateway) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
+	since := g.state.Time
+	if stored := g.loadWaiting(stream, header.ID.Sequence); stored != nil {
+		since = cmp.Or(g.removeWaiting(stream, stored), since)
 	}
-	reason, err := r.tryDecision(stream, packet, header)
+	reason, err := g.tryDecision(stream, packet, header)
 	if reason == 0 {
 		return err
 	}
-	return r.waiting.storeWaiting(stream, packet, header, reason, since)
+	return g.storeWaiting(stream, packet, header, reason, since)
 }
 
 // checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.
-func (r *receiver) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
-	r.work.addWork(messageWork + len(packet.Payload) + hopWork*len(packet.Hops()))
-	r.block.batch.AddVerifiedPacket(packet)
-	_, err := r.block.batch.CheckChain(packet, r.head.Ledger)
+func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+	g.work.addWork(messageWork + len(packet.Payload) + hopWork*len(packet.Hops()))
+	g.block.batch.AddPacket(packet)
+	g.block.batch.Verify()
+	_, err := g.block.batch.CheckChain(packet, g.config.Ledger)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.checkSourceRestored(header.ID.Source), r.checkAttemptIncarnation(packet, header.ID.Source))
+	return cmp.Or(g.checkSourceRestored(header.ID.Source), g.checkAttemptIncarnation(packet, header.ID.Source))
 }
 
 // resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.
-func (r *receiver) resumeWaiting(stream *inStream, sequence uint64) bool {
-	message := r.waiting.loadWaiting(stream, sequence)
+func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
+	message := g.loadWaiting(stream, sequence)
 	stream.Waiting.Ready.Remove(sequence)
 	var reason waitReason
-	err := r.checkStoredPacket(message.packet, &message.header)
+	err := g.checkStoredPacket(message.packet, &message.header)
 	if err == nil && stream.Decided.get(sequence) == 0 {
-		reason, err = r.tryDecision(stream, message.packet, &message.header)
+		reason, err = g.tryDecision(stream, message.packet, &message.header)
 	}
 	if reason == message.reason {
 		if reason == waitApplication {
-			r.waiting.storeDeferralReason(message.header.ID)
+			g.storeDeferralReason(message.header.ID)
 		}
 		return false
 	}
-	r.waiting.removeWaiting(stream, message)
+	g.removeWaiting(stream, message)
 	if reason != 0 {
-		err = r.waiting.storeWaiting(stream, message.packet, &message.header, reason, r.head.Time)
+		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.state.Time)
 	}
 	if err != nil {
-		r.refusals.refusePacket(message.packet, &message.header, err)
+		g.refusePacket(message.packet, &message.header, err)
 	}
 	return true
 }
 
 // drainWaiting examines the waiting messages whose turn has come. The first stream rotates, so all share the budget.
-func (r *receiver) drainWaiting() {
-	defer r.work.setClass(r.work.setClass(workWaiting))
-	r.retryDeferredMessages()
-	r.drainChannelsV1()
+func (g *Gateway) drainWaiting() {
+	defer g.work.setClass(g.work.setClass(workWaiting))
+	g.retryDeferredMessages()
+	g.drainChannelsV1()
 	remaining := maxDrainedPerBlock
-	for index := range r.inStreams.state.InStreams {
-		stream := getRotated(r.inStreams.state.InStreams, index, r.head.Height)
-		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !r.work.isSpent(); remaining-- {
-			r.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
+	for index := range g.state.InStreams {
+		stream := getRotated(g.state.InStreams, index, g.state.Height)
+		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.isSpent(); remaining-- {
+			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}
 	}
 }
 
 // describeWaiting completes the status of an undecided message.
-func (r *receiver) describeWaiting(stream *inStream, sequence uint64, status *inspect.DestinationStatus) {
-	message := r.waiting.loadWaiting(stream, sequence)
+func (g *Gateway) describeWaiting(stream *inStream, sequence uint64, status *inspect.DestinationStatus) {
+	message := g.loadWaiting(stream, sequence)
 	if message == nil {
-		r.describeEarlyV1(stream.Stream, sequence, status)
+		g.describeEarlyV1(stream.Stream, sequence, status)
 		return
 	}
 	status.Packet = message.packet
 	switch message.reason {
 	case waitPredecessor:
-		status.BlockerSequence, status.WaitsFor = r.getStalledChannel(&message.header).findGap()
+		status.BlockerSequence, status.WaitsFor = g.getStalledChannel(&message.header).findGap()
 	case waitApplication:
-		status.DeferralReason = string(r.store.Get(getMessageKey(prefixDeferralReason, stream.Stream, sequence)))
+		status.DeferralReason = string(g.store.Get(getMessageKey(prefixDeferralReason, stream.Stream, sequence)))
 	case waitBudget:
 		status.DeferralReason = "earlier messages have used the block's work budget"
 	}

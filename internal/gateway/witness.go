@@ -73,6 +73,16 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 	return nil
 }
 
+func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
+	if certified.Checkpoint.Ledger == g.config.Ledger {
+		return g.checkRollbackEvidence(certified)
+	}
+	if err := g.state.Witness.checkNewer(certified); err != nil {
+		return err
+	}
+	return g.admission.witness.retainCheckpoint(certified)
+}
+
 func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
 	if certified.Checkpoint.Ledger == g.config.Ledger {
 		return g.applyRollbackEvidence(certified)
@@ -114,7 +124,7 @@ func (g *Gateway) EncodeWitnessQuery() []byte {
 
 // AnswerWitnessQuery implements statemachine.Witnessed. Revisions precede the checkpoints if the asking
 // ledger lacks one that restores it, or keys that may have certified the checkpoints.
-func (g *Gateway) AnswerWitnessQuery(query []byte, admitter statemachine.Admitter) (transactions [][]byte) {
+func (g *Gateway) AnswerWitnessQuery(query []byte) (transactions [][]byte) {
 	reader := wire.NewReader(query)
 	reader.Version(witnessQueryVersion)
 	id, revision, incarnation, epochCount := ir.ReadLedgerID(reader), reader.Uint(), reader.Uint(), reader.Uint()
@@ -132,7 +142,7 @@ func (g *Gateway) AnswerWitnessQuery(query []byte, admitter statemachine.Admitte
 	}
 	retained := g.state.Witness[id]
 	checkpoints := slices.Concat(
-		[][]byte{admitter.GetWitnessed(id), retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
+		[][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
 	return append(transactions, slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })...)
 }
 

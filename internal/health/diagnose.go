@@ -43,7 +43,6 @@ func Diagnose(observed Observation) []Finding {
 	for _, ledger := range records {
 		traffic = slices.Concat(
 			traffic,
-			d.diagnoseCongestion(&ledger),
 			d.diagnoseArchive(&ledger),
 			d.diagnoseApplications(&ledger),
 			d.diagnoseStreams(&ledger),

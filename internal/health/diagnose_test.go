@@ -112,11 +112,6 @@ func TestDiagnose(t *testing.T) {
 		{"evidence under revoked keys is no forgery", func(o observation) {
 			o.addRefusal(ir.CodeInactiveProfile, 0)
 		}, nil},
-		{"a limit names its ledger or link, and a delay alone is no congestion", func(o observation) {
-			link := &hopgatev1.Link{Id: 2, From: "A", To: "B"}
-			o.Ledgers["A"].Overview.Congestion = []*hopgatev1.Congestion{{DelayMs: 30000}}
-			o.Ledgers["B"].Overview.Congestion = []*hopgatev1.Congestion{{SourceRate: 90}, {Link: link, SourceRate: 50}}
-		}, []string{"degraded congestion B: congested", "degraded congestion A->B (light_client): congested"}},
 		{"an old forgery is over", func(o observation) { o.addRefusal(ir.CodeBrokenChain, time.Hour) }, nil},
 		{"a forged packet in a signed batch", func(o observation) {
 			o.addRefusal(ir.CodeBrokenChain, time.Minute)

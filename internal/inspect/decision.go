@@ -4,9 +4,7 @@ import (
 	"bytes"
 
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
-	"github.com/fallowmere/hopgate/verifier"
 )
 
 // Candidate is a message's state at its destination, and the next history record that may hold its decision.
@@ -38,9 +36,8 @@ type Decision struct {
 	Registry *registry.Registry
 	Status   DestinationStatus
 	// record has the decision at index. It is nil without a decision and after pruning.
-	record      *HistoryRecord
-	index       int
-	recordIndex uint64 // in the history
+	record *HistoryRecord
+	index  int
 }
 
 // FindDecision searches the history for a message's decision, on any goroutine. loadCandidate returns
@@ -60,7 +57,7 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 		}
 		if index := candidate.Record.findIndex(found.ID); index >= 0 {
 			history := candidate.Record.History
-			found.record, found.index, found.recordIndex = candidate.Record, index, candidate.History.First
+			found.record, found.index = candidate.Record, index
 			decided := history.Decisions[index]
 			found.Status.Outcome, found.Status.Packet = decided.Outcome, decided.Packet
 			found.Status.Height, found.Status.Time = history.Checkpoint.Height, history.Checkpoint.Time
@@ -72,9 +69,7 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 }
 
 // BuildProof is Gateway.BuildProof, on any goroutine. digest is as in DestinationStatus.Match.
-func (d *Decision) BuildProof(
-	digest ir.Hash, protocols protocol.Set, readRecord ir.HistoryReader,
-) (*ir.Proof, *ir.Error) {
+func (d *Decision) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 	if d.Status.Outcome.Verdict == 0 || d.Status.IsSkipped {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
 			d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))
@@ -86,28 +81,5 @@ func (d *Decision) BuildProof(
 	if err != nil {
 		return nil, ir.AsError(err, ir.CodeInternal)
 	}
-	journey, covers := tree.BuildJourney(d.index), d.record.History.ListCovers(d.recordIndex, readRecord)
-	switch err := verifier.ReplaceInvalidEvidence(d.Registry, protocols, journey, covers); {
-	case err == nil:
-		return &ir.Proof{Journey: journey}, nil
-	case err.Code == ir.CodePruned:
-		return d.buildStatusProof(digest)
-	default:
-		return nil, err
-	}
-}
-
-// NewHistoryReader returns the reader of gateway's history, for the goroutine that owns gateway.
-func NewHistoryReader(gateway Gateway) ir.HistoryReader {
-	return func(index uint64) ([]byte, error) {
-		return gateway.ReadLog(LogHistory, index-1, 0).GetRecord(index), nil
-	}
-}
-
-// GetRecord returns the page's first record if it has index, and otherwise nil.
-func (p Page) GetRecord(index uint64) []byte {
-	if p.First != index || len(p.Records) == 0 {
-		return nil
-	}
-	return p.Records[0]
+	return &ir.Proof{Journey: tree.BuildJourney(d.index)}, nil
 }

@@ -140,8 +140,6 @@ type SourceStatus struct {
 	OverdueAt ir.Time
 	// NoPath says why the source has no allowed path for another attempt, or is empty.
 	NoPath string
-	// Congestion names the ledger or link for which the message is queued, or one on its path that is late.
-	Congestion string
 }
 
 // DestinationStatus is a message at its destination. It has no Packet and no verdict if nothing arrived.
@@ -218,8 +216,6 @@ type Overview struct {
 	BacklogBytes uint64
 	Outbound     []OutboundLink
 	Inbound      []InboundLink
-	// Congestion has the hints that the ledger now gives about itself and the links into it.
-	Congestion []ir.CongestionHint
 	// Streams lists the outbound streams with unsettled messages or a ConflictSequence.
 	Streams []Stream
 	// StalledChannels lists up to 1,000 ordered channels with messages that wait for a predecessor.
@@ -281,8 +277,6 @@ type InboundLink struct {
 type Stream struct {
 	Stream    ir.Stream
 	Unsettled uint64
-	// Queued counts the unsettled messages that wait for their first attempt.
-	Queued uint64
 	// OldestTime is the block time of the oldest unsettled message.
 	OldestTime ir.Time
 	// OverdueSince is when the stream became overdue, or 0 if it is not.

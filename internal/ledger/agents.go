@@ -11,22 +11,17 @@ import (
 )
 
 const (
-	subscriptionLease  = 12 * time.Second
+	subscriptionLease  = 6 * time.Second
 	maxSubscriberCount = 4096
 	maxTopicCount      = 256
 )
 
-// subscriber is an agent that is told of a change of leader, and gets the publications on its topics.
+// subscriber is an agent that gets a leader's keep-alives and the publications on its topics.
 type subscriber struct {
 	agentRoute
 	topics            []byte
 	expiresAt, sentAt time.Duration
 	deferredFrames    [][]byte
-}
-
-// isWaiting reports whether s has a topic that is not deferred. Only such a subscriber gets keep-alives.
-func (s *subscriber) isWaiting() bool {
-	return slices.ContainsFunc(s.topics, func(topic byte) bool { return !statemachine.Topic(topic).IsDeferred() })
 }
 
 type topicData struct {
@@ -46,10 +41,6 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 				len(encoded), clientwire.MaxFrameSize)
 			encoded = clientwire.Reply{ID: request.ID, Err: refusal}.Encode()
 		}
-		// The deferred publications share the reply's socket write, and the reply reveals no gap in them.
-		if index := r.findSubscriber(from.name); index >= 0 {
-			r.sendDeferredFrames(r.subscribers[index])
-		}
 		r.sendToAgent(from, encoded)
 	}
 	switch {
@@ -67,7 +58,7 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			reply(nil, refusal)
 		}
 	case request.Kind == clientwire.KindQuery:
-		r.answerWhenCurrent(from, request.Time, reply, func() { reply(r.proposer.admitter.Query(request.Payload)) })
+		r.answerWhenCurrent(from, request.Time, reply, func() { reply(r.machine.Query(request.Payload)) })
 	case request.Kind == clientwire.KindCertify:
 		r.answerWhenCurrent(from, request.Time, reply, func() {
 			r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) {
@@ -106,15 +97,11 @@ func (r *Replica) encodeStatus() []byte {
 	return status.Encode()
 }
 
-func (r *Replica) findSubscriber(name string) int {
-	return slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == name })
-}
-
 func (r *Replica) subscribe(route agentRoute, topics []byte) error {
 	if len(topics) > maxTopicCount {
 		return fmt.Errorf("%d topics exceed the limit of %d", len(topics), maxTopicCount)
 	}
-	index := r.findSubscriber(route.name)
+	index := slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == route.name })
 	if index < 0 {
 		index = len(r.subscribers)
 		if index >= maxSubscriberCount {
@@ -133,20 +120,16 @@ func (r *Replica) sendToSubscriber(receiver *subscriber, frame []byte) {
 	r.sendToAgent(receiver.agentRoute, frame)
 }
 
-func (r *Replica) sendDeferredFrames(receiver *subscriber) {
-	for _, frame := range receiver.deferredFrames {
-		r.sendToSubscriber(receiver, frame)
-	}
-	receiver.deferredFrames = nil
-}
-
 // keepSubscribersAlive drops the expired subscribers and sends the deferred publications, or the status to a quiet one.
 func (r *Replica) keepSubscribersAlive() {
 	now := r.env.Elapsed()
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool { return now >= s.expiresAt })
 	for _, receiver := range r.subscribers {
-		r.sendDeferredFrames(receiver)
-		if now-receiver.sentAt >= heartbeatInterval && receiver.isWaiting() {
+		for _, frame := range receiver.deferredFrames {
+			r.sendToSubscriber(receiver, frame)
+		}
+		receiver.deferredFrames = nil
+		if now-receiver.sentAt >= heartbeatInterval {
 			r.sendToSubscriber(receiver, r.encodeStatus())
 		}
 	}
@@ -192,7 +175,7 @@ func (r *Replica) publish(ended *publication) {
 		for _, receiver := range r.subscribers {
 			switch {
 			case len(frame) > clientwire.MaxFrameSize || !slices.Contains(receiver.topics, byte(output.topic)):
-			case output.topic.IsDeferred():
+			case output.topic >= statemachine.FirstDeferredTopic:
 				receiver.deferredFrames = append(receiver.deferredFrames, frame)
 			default:
 				r.sendToSubscriber(receiver, frame)

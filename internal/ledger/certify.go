@@ -50,9 +50,6 @@ type publication struct {
 	topics      []topicData
 	certificate ir.Quorum
 	hasEnded    bool
-	blockTime   ir.Time
-	// appliedAt is a monotonic time.
-	appliedAt time.Duration
 }
 
 type certifier struct {
@@ -244,9 +241,7 @@ func (state *certifier) failAll(err *ir.Error) {
 // certifyBlock publishes a block's statement on a leader, and signs it on a preferred signer.
 func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) {
 	state := &r.certifier
-	// Signers do not wake for an interim block, so the leader asks them if one has output after all.
-	isPushed := !block.block.IsInterim
-	if isPushed && state.isSignerRequested && r.getQuorumTime()-block.finalAt < certifyTimeout {
+	if state.isSignerRequested && r.getQuorumTime()-block.finalAt < certifyTimeout {
 		r.sendSignature(signRequest{requester: r.leader, statement: result.Statement}, true)
 	}
 	if !r.isLeading() {
@@ -257,13 +252,10 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 	if len(queued.topics) == 0 {
 		return
 	}
-	queued.blockTime, queued.appliedAt = block.block.Time, r.env.Elapsed()
 	started, err := r.newCollection(result.Statement, func(certificate ir.Quorum, _ *ir.Error) {
 		queued.certificate, queued.hasEnded = certificate, true
 		for len(state.publications) > 0 && state.publications[0].hasEnded {
-			next := state.publications[0]
-			r.publish(next)
-			r.stages.RecordSigning(next.blockTime, r.env.Elapsed()-next.appliedAt)
+			r.publish(state.publications[0])
 			state.publications[0], state.publications = nil, state.publications[1:]
 		}
 	})
@@ -272,7 +264,7 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 		return
 	}
 	state.publications = append(state.publications, queued)
-	r.startCollection(started, isPushed)
+	r.startCollection(started, true)
 }
 
 func (r *Replica) isSignerRequested(peer *member) bool {

@@ -251,11 +251,8 @@ func (r *Replica) getQuorumTime() time.Duration { return r.env.Elapsed() + r.clo
 func (r *Replica) getLedgerTime() time.Duration { return r.env.Elapsed() + r.clock.ledgerOffset }
 
 // getNextBlockTime rounds up, so that a block's time is not before its transactions' arrival.
-func (r *Replica) getNextBlockTime() ir.Time { return r.getBlockTime(r.env.Elapsed()) }
-
-// getBlockTime returns the time of a block that takes no transaction after the monotonic time now.
-func (r *Replica) getBlockTime(now time.Duration) ir.Time {
-	offset := r.clock.stampOffset
+func (r *Replica) getNextBlockTime() ir.Time {
+	now, offset := r.env.Elapsed(), r.clock.stampOffset
 	if now < r.clock.warmupEnd {
 		offset = max(offset, r.clock.warmupOffset)
 	}

@@ -51,10 +51,9 @@ func (r *Replica) loadClockCorrections() (clockCorrections, ir.Time) {
 	for index := r.log.last.index; index > r.applied.index; index-- {
 		entries, err := r.log.Entries(index, index+1, maxBlockSize)
 		checkError(err)
-		blocks, corrections, err := decodeEntry(0, entries[0].GetData())
-		checkError(err)
-		if len(blocks) > 0 {
-			stored, blockTime = corrections, blocks[len(blocks)-1].Time
+		if data := entries[0].GetData(); len(data) > 0 {
+			block, corrections := decodeBlock(0, data)
+			stored, blockTime = corrections, block.Time
 			break
 		}
 	}

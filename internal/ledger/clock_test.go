@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -162,7 +162,7 @@ func TestRestartsOnSlowNetworkShortenNoWindow(t *testing.T) {
 			g.commitNext()
 			g.world.RunFor(3 * time.Second)
 			leader := g.waitForLeader()
-			leader.disk = storagetest.NewMemoryDisk(false)
+			leader.disk = storage.NewMemoryDisk(false)
 			g.start(leader)
 		}
 		setLinkDelays(0)
@@ -210,7 +210,7 @@ func TestSlowClockDoesNotHaltRestartedGroup(t *testing.T) {
 		g.repeat(3*time.Second, func() {
 			for _, replica := range g.replicas {
 				if replica.leader == replica.self {
-					g.world.Post(replica.name, func() { replica.runEvent(replica.abandonLeadership) })
+					g.world.Post(replica.name, func() { replica.runEvent(replica.handOverLeadership) })
 				}
 			}
 		})

@@ -1,31 +1,30 @@
 package ledger
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// maxReplayFactor times Config.CommitBytes of applied entries starts a commit, which bounds the replay at a start.
-const maxReplayFactor = 4
+// maxDirtyFactor times Config.CommitBytes of dirty state pauses Apply until a commit has finished.
+const maxDirtyFactor = 4
+
+// stateCommitSlack is how long a state commit may wait for an idle CPU.
+const stateCommitSlack = 300 * time.Millisecond
 
 // committer makes the machine's state durable in the background and compacts the log behind it.
 type committer struct {
 	// index is the last entry of the newest commit, which is still in progress if isRunning.
-	index uint64
-	// isDirty is set if something was applied after the start of that commit.
-	isDirty   bool
+	index     uint64
 	isRunning bool
-	// logBytes is the size of the entries that were applied since then.
-	logBytes uint64
 	// compactableIndex is the index of a finished commit for which the log is not compacted yet.
 	compactableIndex uint64
 	timer            deadline
 }
 
-// isCommitBehind reports whether Apply pauses because the next commit is due before the running one has finished.
-// The dirty state, the running commit's state and its database batch then take about Config.CommitBytes each.
 func (r *Replica) isCommitBehind() bool {
-	return r.committer.isRunning && r.log.state.GetDirtyBytes() > r.config.CommitBytes
+	return r.committer.isRunning && r.log.state.GetDirtyBytes() > maxDirtyFactor*r.config.CommitBytes
 }
 
 // scheduleStateCommit makes sure that a commit will include the applied entries. The jitter keeps
@@ -33,23 +32,19 @@ func (r *Replica) isCommitBehind() bool {
 func (r *Replica) scheduleStateCommit() {
 	c := &r.committer
 	switch {
-	case c.isRunning || !c.isDirty:
-	case r.log.state.GetDirtyBytes() >= r.config.CommitBytes || c.logBytes >= maxReplayFactor*r.config.CommitBytes:
+	case c.isRunning || c.index == r.applied.index:
+	case r.log.state.GetDirtyBytes() >= r.config.CommitBytes:
 		r.startStateCommit()
 	case c.timer.timer == nil:
-		jitter := r.config.CommitInterval
-		if r.counters.StateCommits > 0 { // The longest interval sets the size of the log.
-			jitter /= 4
-		}
-		delay := r.config.CommitInterval - jitter/2 + r.drawDuration(jitter)
+		delay := r.config.CommitInterval/2 + r.drawDuration(r.config.CommitInterval)
 		r.setDeadline(&c.timer, r.env.Elapsed()+delay, (*Replica).startStateCommit)
 	}
 }
 
 func (r *Replica) beginStateCommit() (write func() error, finish func()) {
 	r.committer.timer.stop()
-	r.committer.index, r.committer.isDirty = r.applied.index, false
-	r.committer.isRunning, r.committer.logBytes = true, 0
+	r.committer.index = r.applied.index
+	r.committer.isRunning = true
 	r.counters.StateCommits++
 	r.machine.Save()
 	return r.log.state.BeginCommit(r.applied.toPosition())
@@ -58,7 +53,7 @@ func (r *Replica) beginStateCommit() (write func() error, finish func()) {
 func (r *Replica) startStateCommit() {
 	generation := r.generation
 	write, finish := r.beginStateCommit()
-	r.offloadDiskJob(write, func(err error) {
+	r.offloadDiskJob(stateCommitSlack, write, func(err error) {
 		checkError(err)
 		finish()
 		if generation == r.generation {
@@ -79,13 +74,13 @@ func (r *Replica) compactLog() {
 	r.committer.compactableIndex = 0
 	if log.advanceBase(index, r.getNeededIndex(), r.config.LogSlackBytes, r.config.MaxLogBytes) {
 		baseIndex := log.baseIndex
-		r.offloadDiskJob(func() error { return log.compact(baseIndex) }, checkError)
+		r.offloadDiskJob(0, func() error { return log.compact(baseIndex) }, checkError)
 	}
 }
 
 // commitStateNow commits on the actor's thread, so that the next start replays nothing.
 func (r *Replica) commitStateNow() {
-	if r.node != nil && !r.committer.isRunning && r.committer.isDirty {
+	if r.node != nil && !r.committer.isRunning && r.committer.index != r.applied.index {
 		write, finish := r.beginStateCommit()
 		checkError(write())
 		finish()

@@ -14,7 +14,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 )
 
@@ -24,10 +23,9 @@ type Config struct {
 	// Replicas names the members' processes, in the order of their validator keys.
 	Replicas      []string
 	FinalityDelay ir.Duration
-	// BlockInterval is the time between two ticks of package schedule. The default is registry.DefaultBlockInterval.
+	// BlockInterval is the least time between two blocks that are neither full nor due earlier. The default is 50 ms.
+	// A leader that is short of CPU adds up to 110 ms.
 	BlockInterval ir.Duration
-	// TickGroup is the result of schedule.FindGroup.
-	TickGroup int
 	// Disk stays owned by the caller, who closes it once offloaded work has ended. One Log.Append
 	// at a time runs concurrently with the use of its State.
 	Disk    storage.Disk
@@ -48,14 +46,14 @@ type Config struct {
 	// can lose final blocks if one of that majority has an old disk. See journal/recovery-rule.md.
 	ForceRecovery bool
 
-	// EntrySpan is the longest time from the first block of a log entry to its replication. The blocks of an
-	// entry share an append, an fsync and a batch of signature checks. That delays no block, because it happens
-	// inside the finality delay. The default is what FinalityDelay leaves before Machine.Prepare, and at most 1 s.
-	EntrySpan time.Duration
+	// ReplicationInterval is the time within which blocks share one append and one fsync. That
+	// delays no block, because it happens inside the finality delay. The default is half of what
+	// FinalityDelay leaves before Machine.Prepare, and at most 480 ms.
+	ReplicationInterval time.Duration
 	// CommitInterval is the mean time from an applied block to the state commit that includes it.
-	// A longer one writes less, and leaves more log to keep and to replay. The default is 30 s.
+	// A longer one writes less, and leaves more log to keep and to replay. The default is 20 s.
 	CommitInterval time.Duration
-	// CommitBytes is the amount of dirty state that starts a commit early. The default is 32 MiB.
+	// CommitBytes is the amount of dirty state that starts a commit early. The default is 16 MiB.
 	CommitBytes uint64
 	// LogSlackBytes of log are kept behind the committed state. The default is 8 MiB.
 	LogSlackBytes uint64
@@ -67,23 +65,19 @@ type Config struct {
 	// MaxUncommittedBytes is the amount of uncommitted transactions at which clients are refused.
 	// Agents are refused at twice the amount. The default is 16 MiB.
 	MaxUncommittedBytes int
-	// BusyLogRate is the log's growth, in bytes per second, from which the short election timeout applies.
-	// Forwarding starts at forwardingRateFactor times as much. The default is 1 MiB.
-	BusyLogRate int
 	// SnapshotChunkBytes is the size of a snapshot's chunks. The default is 1 MiB.
 	SnapshotChunkBytes int
 }
 
 func (c *Config) setDefaults() {
-	c.BlockInterval = cmp.Or(c.BlockInterval, registry.DefaultBlockInterval)
-	c.EntrySpan = cmp.Or(c.EntrySpan, min(c.FinalityDelay.Std()-c.getPrepareLead()-commitLead, maxEntrySpan))
-	c.CommitInterval = cmp.Or(c.CommitInterval, 30*time.Second)
-	c.CommitBytes = cmp.Or(c.CommitBytes, 32<<20)
+	c.BlockInterval = cmp.Or(c.BlockInterval, 50)
+	c.ReplicationInterval = cmp.Or(c.ReplicationInterval, min((c.FinalityDelay.Std()-c.getPrepareLead())/2, 480*time.Millisecond))
+	c.CommitInterval = cmp.Or(c.CommitInterval, 20*time.Second)
+	c.CommitBytes = cmp.Or(c.CommitBytes, 16<<20)
 	c.LogSlackBytes = cmp.Or(c.LogSlackBytes, 8<<20)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 1<<30)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 64<<20)
 	c.MaxUncommittedBytes = cmp.Or(c.MaxUncommittedBytes, 16<<20)
-	c.BusyLogRate = cmp.Or(c.BusyLogRate, 1<<20)
 	c.SnapshotChunkBytes = min(cmp.Or(c.SnapshotChunkBytes, 1<<20), maxBlockSize)
 	if c.Verifier == nil {
 		c.Verifier = signature.NewVerifier(ir.MaxSigners)

@@ -39,7 +39,6 @@ type consensus struct {
 	readContext uint64
 	// proposedIndex is a leader's last index, including entries that Raft has not handed out yet.
 	proposedIndex uint64
-	logRate       rateMeter
 }
 
 // logWrite is one fsync and the messages that may be delivered after it.
@@ -92,10 +91,6 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 		if message.GetCommit() > r.log.last.index && message.GetTerm() >= r.hardState.Term {
 			return fmt.Errorf("heartbeat commits index %d beyond the last index %d", message.GetCommit(), r.log.last.index)
 		}
-	case pb.MsgApp:
-		if len(message.GetEntries()) > 0 {
-			r.fanout.lastRange, r.fanout.lastEntries = getEntryRange(message), message.GetEntries()
-		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if isCurrentTerm && r.leader == r.self {
 			if message.GetIndex() > r.log.last.index || getReadContext(message) > r.consensus.readContext {
@@ -141,7 +136,6 @@ func (r *Replica) processReady() {
 		}
 		if len(ready.Entries) > 0 {
 			r.log.accept(ready.Entries)
-			r.consensus.logRate.byteCount += getEncodedEntriesSize(ready.Entries)
 		}
 		if ready.SoftState != nil || isNewTerm {
 			r.handleLeaderChange(r.node.BasicStatus().Lead)
@@ -153,14 +147,6 @@ func (r *Replica) processReady() {
 			case pb.MsgStorageApply:
 				r.deliverEntries(message)
 			default:
-				if r.getForwarder(message) == nil {
-					r.sendRaftMessage(message)
-				}
-			}
-		}
-		// These follow the forwarders' own appends, whose entries they share.
-		for _, message := range ready.Messages {
-			if r.getForwarder(message) != nil {
 				r.sendRaftMessage(message)
 			}
 		}
@@ -183,15 +169,7 @@ func (r *Replica) sendRaftMessage(message *pb.Message) {
 		if r.isRedundant(peer, message) {
 			return
 		}
-		peer.follower.sentCommit = message.GetCommit()
-		if forwarder := r.getForwarder(message); forwarder != nil {
-			// sentAt stays, so that the follower gets its heartbeats directly.
-			r.sendThroughForwarder(forwarder, peer, message)
-			return
-		}
-		if peer.follower.sentAt = r.env.Elapsed(); len(message.GetEntries()) > 0 {
-			peer.follower.route.lastRange = getEntryRange(message)
-		}
+		peer.follower.sentAt, peer.follower.sentCommit = r.env.Elapsed(), message.GetCommit()
 		r.consensus.readContext = max(r.consensus.readContext, getReadContext(message))
 	}
 	r.env.Send(peer.name, appendRaftMessage(r.startPeerFrame(peer, frameRaft, getRaftMessageSize(message)), message))
@@ -210,7 +188,7 @@ func (r *Replica) isRedundant(peer *member, message *pb.Message) bool {
 		return !r.consensus.isProbing && message.GetIndex() == r.log.last.index
 	}
 	// A follower with a slow disk acknowledges appends late, but heartbeats at once.
-	return !r.election.isHeartbeatDue(peer.follower.sentAt, r.env.Elapsed()) && peer.follower.silentTickCount < 2
+	return r.env.Elapsed()-peer.follower.sentAt < heartbeatInterval*4/5 && peer.follower.silentTickCount < 2
 }
 
 // announceCommit sends the commit index to the followers that lack it for a block that they must
@@ -289,14 +267,12 @@ func (r *Replica) startLogWrite() {
 	}
 	c.isWriting = true
 	r.counters.LogSyncs++
-	r.load.logWrites.StartWrite(r.env.Elapsed())
-	r.offloadDiskJob(func() error { return log.write(state, write.entries) }, func(err error) {
+	r.offloadDiskJob(0, func() error { return log.write(state, write.entries) }, func(err error) {
 		checkError(err)
 		if generation != r.generation {
 			return
 		}
 		c.isWriting = false
-		r.load.logWrites.EndWrite(r.env.Elapsed())
 		c.writtenIndex = log.last.index
 		r.election.stalledTickCount = 0
 		if len(c.queued.entries) > 0 {

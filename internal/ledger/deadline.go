@@ -1,14 +1,15 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 )
 
 const (
-	never = schedule.Never
+	// never is a deadline that is not reached. Adding a clock value to it does not overflow.
+	never = time.Duration(math.MaxInt64 / 2)
 	// deadlineTolerance keeps small corrections of the quorum's clock from restarting timers.
 	deadlineTolerance = 100 * time.Microsecond
 )

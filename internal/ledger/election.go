@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -36,19 +37,6 @@ type election struct {
 	campaignCount        int
 	tickCount            uint64
 	stalledTickCount     int
-	// commitAtTick is a leader's commit index at its last heartbeat tick.
-	commitAtTick uint64
-	// The next message of the leader of contactTerm is late after contactDueAt.
-	contactTerm  uint64
-	contactDueAt time.Duration
-	extension    timeoutExtension
-	// leaderTerm is the last term whose leader was known.
-	leaderTerm uint64
-
-	// failure_detection.go uses these on a leader.
-	longTimeoutUntil, shortHeartbeatsUntil time.Duration
-	mayBeDeposed                           bool
-	extraHeartbeatTimer                    deadline
 }
 
 func (r *Replica) startElectionTimer() {
@@ -62,6 +50,13 @@ func (r *Replica) scheduleCampaign(delay time.Duration) {
 	r.setDeadline(&r.election.timer, r.election.campaignAt, (*Replica).handleElectionTimer)
 }
 
+func (r *Replica) recordLeaderContact() {
+	now := r.env.Elapsed()
+	r.election.campaignAt = now + r.election.timeout
+	r.election.leaseEnd = now + leaderLease
+	r.election.campaignCount = 0
+}
+
 // startFastElection reacts to a hint that the leader's process has ended. If the hint is wrong,
 // the other followers' leases defeat the pre-vote.
 func (r *Replica) startFastElection() {
@@ -69,12 +64,12 @@ func (r *Replica) startFastElection() {
 		return
 	}
 	r.election.leaseEnd = 0
-	r.scheduleCampaign(campaignStagger/5 + r.getCampaignStagger())
+	rank := (r.self.index - r.leader.index - 1 + len(r.members)) % len(r.members)
+	r.scheduleCampaign(campaignStagger/5 + time.Duration(rank)*campaignStagger)
 }
 
 func (r *Replica) handleElectionTimer() {
 	e, now := &r.election, r.env.Elapsed()
-	e.extension.recordStall(now-e.timer.at, now)
 	if now < e.campaignAt {
 		r.setDeadline(&e.timer, e.campaignAt, (*Replica).handleElectionTimer)
 		return
@@ -122,10 +117,6 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
 		r.counters.LeaderChanges++
-		if r.election.leaderTerm != r.hardState.Term {
-			r.election.leaderTerm = r.hardState.Term
-			r.leaderBalancer.RecordMove(r.env.Elapsed())
-		}
 		r.env.Logger().Info("new leader", "ledger", r.config.Ledger, "leader", r.leader.name, "term", r.hardState.Term)
 	}
 	r.certifier.isSignerRequested = false
@@ -136,7 +127,6 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 	if r.leader == r.self {
 		r.election.campaignCount = 0
 		r.election.leaseEnd = 0
-		r.election.longTimeoutUntil = r.env.Elapsed() + newLeaderHoldoff
 		r.consensus.readContext = 0
 		r.consensus.proposedIndex = r.log.last.index
 		r.election.timer.stop()
@@ -155,16 +145,11 @@ func (r *Replica) stopLeading() {
 		peer.follower = followerState{}
 	}
 	r.certifier.publications = nil
-	r.self.permitsShortTimeout, r.fanout = false, fanout{}
-	r.election.mayBeDeposed = false
-	r.election.extraHeartbeatTimer.stop()
-	r.endHandover()
 	r.stopProposer()
 	r.redirectSubscribers()
 }
 
 func (r *Replica) handleHeartbeatTimer() {
-	r.updateFailureDetection(r.election.timer.at)
 	r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
 	activeCount := 1
 	for _, peer := range r.peers {
@@ -184,20 +169,35 @@ func (r *Replica) handleHeartbeatTimer() {
 		r.election.stalledTickCount++
 		if r.election.stalledTickCount%maxStalledTickCount == 0 {
 			r.env.Logger().Warn("handing over the leadership because a log write is stalled", "ledger", r.config.Ledger)
-			r.abandonLeadership()
+			r.handOverLeadership()
 		}
 	}
 	r.updateQuorumClock()
 	r.stepLocal(pb.MsgBeat)
-	r.updateFollowerProgress()
-	r.planRoutes()
-	r.balanceRoles()
-	r.proposer.scheduler.SetUtilization(r.getMedianUtilization())
 	r.election.tickCount++
-	if r.election.tickCount%rosterTickCount == 0 && r.isLeading() {
-		r.shareRoster()
-	}
 	if r.election.tickCount%2 == 0 {
 		r.keepSubscribersAlive()
+	}
+}
+
+// handOverLeadership proposes the open block and makes the most advanced follower campaign at
+// once. The request follows the appends on the same connection.
+func (r *Replica) handOverLeadership() {
+	if r.node == nil || r.leader != r.self {
+		return
+	}
+	if len(r.proposer.transactions) > 0 {
+		r.closeBlock()
+	}
+	r.replicateBlocks()
+	r.processReady()
+	var successor, bestMatch uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != r.self.getRaftID() && progress.State == tracker.StateReplicate && progress.Match > bestMatch && r.members[id-1].follower.silentTickCount < 2 {
+			successor, bestMatch = id, progress.Match
+		}
+	})
+	if successor != raft.None {
+		r.sendRaftMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &successor, Term: new(r.hardState.Term)})
 	}
 }

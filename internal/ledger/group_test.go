@@ -14,7 +14,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/signature"
 )
@@ -27,7 +26,7 @@ const (
 type testReplica struct {
 	*Replica
 	name        string
-	disk        *storagetest.MemoryDisk
+	disk        *storage.MemoryDisk
 	isForced    bool
 	isDivergent bool
 	// savedTime is Config.SavedTime of the next start.
@@ -80,7 +79,7 @@ func newStoppedGroup(t testing.TB, size int, configure func(*Config)) *testGroup
 	for index := range size {
 		name := fmt.Sprintf("replica%d", index)
 		g.config.Replicas = append(g.config.Replicas, name)
-		g.replicas = append(g.replicas, &testReplica{name: name, disk: storagetest.NewMemoryDisk(true)})
+		g.replicas = append(g.replicas, &testReplica{name: name, disk: storage.NewMemoryDisk(true)})
 		for epoch := range g.keys {
 			g.keys[epoch] = append(g.keys[epoch], keyring.Add(signature.NewPrivateKey(signature.Seed{byte(index), byte(epoch)})))
 		}
@@ -333,7 +332,7 @@ func (g *testGroup) checkConvergence() {
 			return replica.Peek() != nil && replica.applied.height == uint64(len(g.blocks))
 		})
 		for _, transaction := range g.confirmed {
-			if _, err := replica.Peek().(*testMachine).Query([]byte(transaction)); err != nil {
+			if _, err := replica.Peek().Query([]byte(transaction)); err != nil {
 				g.t.Fatalf("%s lost a confirmed transaction: %v", replica.name, err)
 			}
 		}

@@ -49,26 +49,14 @@ func (m *testMachine) Save() {
 	m.store.Set([]byte("#state"), encoded)
 }
 
-// testTimings maps the first word of a transaction to its timing. FloorTimes are relative to the admission.
-var testTimings = map[string]statemachine.Timing{
-	"send":    {StartsMessages: true},
-	"claim":   {HasNoOutput: true, IsImmediate: true},
-	"transit": {OrderKey: 1},
-	"last":    {HasNoOutput: true, OrderKey: 1, FloorTimes: [ir.MaxHops]ir.Time{0: 500}},
-}
-
 func (m *testMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
 	if string(transaction) == "refuse" {
 		return statemachine.Admission{Err: ir.Errorf(ir.CodePaused, "refused")}
 	}
 	m.group.recordAdmission(transaction, blockTime)
-	if timing, ok := testTimings[strings.SplitN(string(transaction[:min(len(transaction), 16)]), " ", 2)[0]]; ok {
-		for hopCount, age := range timing.FloorTimes {
-			if age != 0 {
-				timing.FloorTimes[hopCount] = blockTime - age
-			}
-		}
-		return statemachine.Admission{Include: transaction, Timing: timing}
+	var delay ir.Duration
+	if _, err := fmt.Fscanf(bytes.NewReader(transaction), "due in %d", &delay); err == nil {
+		return statemachine.Admission{Include: transaction, DueAt: blockTime.Add(delay)}
 	}
 	var work int
 	_, _ = fmt.Fscanf(bytes.NewReader(transaction), "work %d", &work) // any other transaction has none
@@ -80,20 +68,17 @@ func (m *testMachine) GetSubmitter(transaction []byte) string {
 	return string(transaction[:max(bytes.IndexByte(transaction, '/'), 0)])
 }
 
-func (m *testMachine) NewAdmitter(pending []statemachine.Block) statemachine.Admitter {
+func (m *testMachine) ResetAdmission(pending []statemachine.Block) {
 	for offset, block := range pending {
 		if expected := m.height + uint64(offset) + 1; block.Height != expected {
 			m.group.t.Fatalf("pending block has height %d, expected %d", block.Height, expected)
 		}
 	}
-	return m
 }
 
-// Prepare hashes the bounds of the group too, so a replica that groups blocks differently has another digest.
 func (m *testMachine) Prepare(blocks ...statemachine.Block) (values []any) {
 	for _, block := range blocks {
-		data := bytes.Join(block.Transactions, []byte{0})
-		values = append(values, ir.Hash(sha256.Sum256(fmt.Append(data, block.Time, blocks[0].Height, len(blocks)))))
+		values = append(values, ir.Hash(sha256.Sum256(fmt.Appendf(bytes.Join(block.Transactions, []byte{0}), "%d", block.Time))))
 	}
 	return values
 }
@@ -160,7 +145,3 @@ func (m *testMachine) Query(request []byte) ([]byte, *ir.Error) {
 	}
 	return nil, ir.Errorf(ir.CodeUnknownMessage, "no transaction %q", request)
 }
-
-func (*testMachine) FinishBlock(ir.Time, statemachine.Result) {}
-func (*testMachine) GetWitnessed(ir.LedgerID) []byte          { return nil }
-func (*testMachine) ObserveLoad(statemachine.Load)            {}

@@ -5,12 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger/balance"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-const peerFrameVersion = 3
+const peerFrameVersion = 2
 
 // Kinds of the frames between members: their first byte.
 const (
@@ -25,10 +24,6 @@ const (
 	frameDigest
 	frameFromAgent
 	frameToAgent
-	framePing
-	frameRoster
-	frameForwardAppend
-	frameForwardedAppend
 )
 
 // member is a replica's view of a member of its ledger.
@@ -40,11 +35,8 @@ type member struct {
 	// servingIncarnation is what incarnation was when a leader was last known to serve.
 	servingIncarnation uint64
 	clock              memberClock
-	roundTrip          balance.RoundTrip
-	// appliedHeight, report and permitsShortTimeout are those of the member's last frame.
-	appliedHeight       uint64
-	report              balance.Report
-	permitsShortTimeout bool
+	// appliedHeight is the height in the member's last frame.
+	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
 	indexBeforeRestart uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
@@ -66,11 +58,6 @@ type followerState struct {
 	fenceIndex   uint64
 	isFenceAsked bool
 	upload       *snapshotUpload
-	// isInSync is set if the follower responds, and had at the last tick what was committed one tick earlier.
-	isInSync       bool
-	route          appendRoute
-	rosterVersion  uint64
-	signerBalancer balance.Balancer
 }
 
 func (m *member) getRaftID() uint64 { return uint64(m.index) + 1 }
@@ -91,14 +78,11 @@ type header struct {
 	clock                                  clockReading
 	// isSignerRequested asks a follower to send its signature of each block's statement unasked.
 	isSignerRequested bool
-	// permitsShortTimeout is a leader's promise of frequent heartbeats.
-	permitsShortTimeout bool
-	report              balance.Report
-	applied             heightDigest
+	applied           heightDigest
 }
 
 // maxHeaderSize bounds the encoding of a header and of the fixed fields of any frame.
-const maxHeaderSize = 300 + balance.MaxReportSize
+const maxHeaderSize = 299
 
 // startPeerFrame returns a frame for peer with its header and room for payloadSize more bytes.
 func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byte {
@@ -107,7 +91,6 @@ func (r *Replica) startPeerFrame(peer *member, kind byte, payloadSize int) []byt
 	frame = binary.LittleEndian.AppendUint64(frame, peer.incarnation)
 	frame = r.readClock(peer).append(frame)
 	frame = wire.AppendBool(frame, r.isSignerRequested(peer))
-	frame = r.self.report.Append(wire.AppendBool(frame, r.self.permitsShortTimeout))
 	return r.applied.getHeightDigest().append(frame)
 }
 
@@ -123,8 +106,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	reader.Version(peerFrameVersion)
 	received := header{
 		senderIncarnation: readUint64(reader), receiverIncarnation: readUint64(reader), clock: readClockReading(reader),
-		isSignerRequested: reader.Bool(), permitsShortTimeout: reader.Bool(), report: balance.ReadReport(reader),
-		applied: readHeightDigest(reader),
+		isSignerRequested: reader.Bool(), applied: readHeightDigest(reader),
 	}
 	if reader.Err() != nil || r.machine == nil {
 		return reader.Err()
@@ -132,18 +114,13 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	if peer.incarnation != received.senderIncarnation {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
 	}
-	peer.appliedHeight, peer.report = received.applied.height, received.report
-	peer.permitsShortTimeout = received.permitsShortTimeout
+	peer.appliedHeight = received.applied.height
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
 	now := r.env.Elapsed()
 	if suspendedTime := peer.clock.getSuspendedTime(received.clock, now); suspendedTime > 0 {
 		r.clock.limit.allowStep(suspendedTime, now)
 	}
 	peer.clock.addReading(received.clock, isForThisIncarnation, now)
-	if peer.clock.minSentAt > 0 {
-		peer.roundTrip.AddSample(now-peer.clock.minSentAt, now)
-	}
-	r.updateLoad(now)
 
 	var err error
 	switch {
@@ -160,14 +137,6 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	case kind == frameFromAgent || kind == frameToAgent:
 		err = r.receiveAgentFrame(peer, kind, reader)
 	case r.node == nil:
-	case kind == framePing:
-		err = r.receivePing(peer, reader)
-	case kind == frameRoster:
-		err = r.receiveRoster(peer, reader)
-	case kind == frameForwardAppend:
-		err = r.forwardAppend(peer, reader)
-	case kind == frameForwardedAppend:
-		err = r.receiveForwardedAppend(reader)
 	case kind == frameSignRequest:
 		err = r.receiveSignRequest(peer, reader)
 	case kind == frameSignature:

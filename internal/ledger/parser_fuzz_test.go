@@ -8,12 +8,12 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
-func FuzzDecodeEntry(f *testing.F) {
+func FuzzDecodeBlock(f *testing.F) {
 	f.Add([]byte{1, 7, 1, 2, 't', 'x'})
-	f.Add(encodeEntry([]statemachine.Block{{Time: 7, ClockStep: 3}, {Time: 8, Transactions: [][]byte{{1}}}}, nil, 0))
+	f.Add([]byte{formatVersion, 0, 7, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _, checkErr := scanEntry(data, false)
-		if _, _, decodeErr := scanEntry(data, true); (checkErr == nil) != (decodeErr == nil) {
+		_, checkErr := scanBlock(data, nil)
+		if _, decodeErr := scanBlock(data, &statemachine.Block{}); (checkErr == nil) != (decodeErr == nil) {
 			t.Errorf("checking gives %v, and decoding gives %v", checkErr, decodeErr)
 		}
 	})

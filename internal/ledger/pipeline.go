@@ -2,14 +2,11 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/internal/storage"
 )
 
 const (
@@ -23,34 +20,29 @@ const (
 	// maxApplyDelay is how long after finality a replica may apply a block that nobody waits for.
 	// The replica then applies the block with its next event, which saves a wake-up.
 	maxApplyDelay = 300 * time.Millisecond
-	// Bounds of the entries that are being prepared, and of the blocks prepared but not applied.
+	// One Prepare takes the committed blocks that follow its first one within these bounds.
+	maxGroupSpan  = 2500 * time.Millisecond
+	maxGroupBytes = 2 << 20
+	// Bounds of the groups that are being prepared, and of the blocks prepared but not applied.
 	maxPreparingCount = 8
-	maxPreparedCount  = 1024
+	maxPreparedCount  = 256
 	maxPreparedBytes  = 32 << 20
-	// pendingOverhead is the memory of a pending block besides its data.
+	// pendingOverhead is the memory of a pending entry besides its data.
 	pendingOverhead = 256
 )
 
-// pendingBlock is a committed block that is not applied yet, or an entry without blocks.
+// pendingBlock is a committed entry that is not applied yet.
 type pendingBlock struct {
 	position logPosition
-	// block is entryBlocks[entryOffset], or has height 0 if the entry has no blocks.
+	// block has height 0 if the entry is not a block.
 	block       statemachine.Block
-	entryBlocks []statemachine.Block
-	entryOffset int
-	// entryData is set in the first block of an entry that this session applies.
-	entryData   []byte
 	corrections clockCorrections
 	size        int
 	// finalAt is the quorum's time at which the block is final.
 	finalAt    time.Duration
 	prepared   any
 	isPrepared bool
-	// prepareTime is the block's part of the duration of Prepare.
-	prepareTime time.Duration
-	waiters     []waiter
-	// committedAt and preparedAt are the quorum's times at which those stages ended.
-	committedAt, preparedAt time.Duration
+	waiters    []waiter
 }
 
 // pipeline takes committed entries through Prepare to Apply.
@@ -89,43 +81,19 @@ func (r *Replica) getApplyLag() time.Duration {
 }
 
 func (r *Replica) deliverEntries(message *pb.Message) {
-	p, now := &r.pipeline, r.getQuorumTime()
+	p := &r.pipeline
 	for _, entry := range message.GetEntries() {
-		position, appliedCount := getEntryPosition(entry), 0
-		if position.index == r.applied.index+1 {
-			appliedCount = r.applied.entryOffset
-		}
-		blocks, corrections, err := decodeEntry(p.deliveredHeight-uint64(appliedCount), entry.GetData())
-		checkError(err)
-		if appliedCount > 0 && appliedCount >= len(blocks) {
-			checkError(fmt.Errorf("%w: the state includes %d blocks of entry %d, which has %d",
-				storage.ErrCorrupt, appliedCount, position.index, len(blocks)))
-		}
-		if len(blocks) == 0 {
-			p.addBlock(&pendingBlock{position: position})
-		}
-		for offset := appliedCount; offset < len(blocks); offset++ {
+		pending := &pendingBlock{position: getEntryPosition(entry), size: pendingOverhead + len(entry.GetData())}
+		if len(entry.GetData()) > 0 {
 			p.deliveredHeight++
-			p.addBlock(&pendingBlock{
-				position: position, block: blocks[offset], entryBlocks: blocks, entryOffset: offset,
-				corrections: corrections, finalAt: toClockValue(blocks[offset].Time.Add(r.config.FinalityDelay)),
-				committedAt: now, waiters: r.proposer.takeWaiters(position, r.env.Elapsed()),
-			})
-			if offset == appliedCount {
-				p.blocks[len(p.blocks)-1].entryData = entry.GetData()
-			}
+			pending.block, pending.corrections = decodeBlock(p.deliveredHeight, entry.GetData())
+			pending.finalAt = toClockValue(pending.block.Time.Add(r.config.FinalityDelay))
+			pending.waiters = r.proposer.takeWaiters(pending.position)
 		}
+		p.blocks = append(p.blocks, pending)
+		p.pendingBytes += pending.size
 	}
 	p.heldResponses = append(p.heldResponses, message.GetResponses()...)
-}
-
-func (p *pipeline) addBlock(pending *pendingBlock) {
-	pending.size = pendingOverhead
-	for _, transaction := range pending.block.Transactions {
-		pending.size += len(transaction)
-	}
-	p.blocks = append(p.blocks, pending)
-	p.pendingBytes += pending.size
 }
 
 // advancePipeline applies the final blocks, prepares the next ones and sets the timer.
@@ -160,29 +128,20 @@ func (r *Replica) canApply() bool {
 	return r.isHeadReady() && r.pipeline.blocks[0].finalAt <= r.getQuorumTime()
 }
 
-// getApplyWake returns the quorum's time by which the first pending block must be applied. Every event applies
-// the final blocks, so a follower wakes only for a block that it signs or that a reader waits for.
-func (r *Replica) getApplyWake() time.Duration {
-	blocks := r.pipeline.blocks
-	if r.leader == r.self || len(r.certifier.waitingRequests) > 0 || len(r.watchers) > 0 || r.reads.count > 0 {
-		return blocks[0].finalAt
+// getApplyDelay returns how late the timer for a final block may fire. Every event applies the final
+// blocks, so a replica that neither signs nor serves applies several at once, when an append arrives.
+func (r *Replica) getApplyDelay() time.Duration {
+	if r.leader == r.self || r.certifier.isSignerRequested || len(r.certifier.waitingRequests) > 0 || len(r.watchers) > 0 || r.reads.count > 0 {
+		return 0
 	}
-	wake := blocks[0].finalAt + maxApplyDelay
-	if r.certifier.isSignerRequested {
-		for _, pending := range blocks {
-			if !pending.block.IsInterim || pending.finalAt >= wake {
-				return min(wake, pending.finalAt)
-			}
-		}
-	}
-	return wake
+	return maxApplyDelay
 }
 
 // getPipelineWake returns the quorum's time at which the pipeline can advance without another event.
 func (r *Replica) getPipelineWake() time.Duration {
 	p, wake := &r.pipeline, never
 	if r.isHeadReady() {
-		wake = r.getApplyWake()
+		wake = p.blocks[0].finalAt + r.getApplyDelay()
 	}
 	if p.canStartPrepare() {
 		wake = min(wake, p.blocks[p.startedCount].finalAt-r.config.getPrepareLead())
@@ -190,34 +149,23 @@ func (r *Replica) getPipelineWake() time.Duration {
 	return wake
 }
 
-// startPrepares prepares the entries whose first block is due.
+// startPrepares prepares the blocks that are due, each with the committed blocks after it. Larger
+// groups need fewer wake-ups and verify signatures at a lower cost.
 func (r *Replica) startPrepares() {
 	p, machine := &r.pipeline, r.machine
 	for p.canStartPrepare() && p.blocks[p.startedCount].finalAt-r.config.getPrepareLead()-prepareSlack <= r.getQuorumTime() {
-		group := p.takeEntry()
-		blocks := group[0].entryBlocks
-		if len(blocks) == 0 {
-			group[0].isPrepared = true
-			continue
-		}
+		group, blocks, transactionCount := p.takeGroup()
 		var values []any
-		var prepareTime time.Duration
-		prepare := func() {
-			startedAt := r.env.Elapsed()
-			values = machine.Prepare(blocks...)
-			prepareTime = r.env.Elapsed() - startedAt
-		}
+		prepare := func() { values = machine.Prepare(blocks...) }
 		finish := func() {
-			now := r.getQuorumTime()
-			for _, pending := range group {
-				pending.prepared, pending.isPrepared, pending.preparedAt = values[pending.entryOffset], true, now
-				pending.prepareTime = prepareTime / time.Duration(len(blocks))
+			for index, pending := range group {
+				pending.prepared, pending.isPrepared = values[index], true
 			}
 			p.preparingCount--
 		}
 		p.preparingCount++
-		if slices.ContainsFunc(blocks, func(block statemachine.Block) bool { return len(block.Transactions) > 0 }) {
-			r.offload(prepare, finish)
+		if transactionCount > 0 {
+			r.offload(group[0].finalAt-r.config.getPrepareLead()/2-r.getQuorumTime(), prepare, finish)
 		} else {
 			prepare()
 			finish()
@@ -225,15 +173,22 @@ func (r *Replica) startPrepares() {
 	}
 }
 
-// takeEntry marks the pending blocks of the next entry as started, and returns them.
-func (p *pipeline) takeEntry() []*pendingBlock {
-	first := p.blocks[p.startedCount]
-	group := slices.Clone(p.blocks[p.startedCount:][:max(len(first.entryBlocks)-first.entryOffset, 1)])
-	p.startedCount += len(group)
-	for _, pending := range group {
+// takeGroup marks the next entries as started, and returns those that are blocks.
+func (p *pipeline) takeGroup() (group []*pendingBlock, blocks []statemachine.Block, transactionCount int) {
+	for endBytes := p.startedBytes + maxGroupBytes; p.canStartPrepare() && p.startedBytes < endBytes; p.startedCount++ {
+		pending := p.blocks[p.startedCount]
+		if len(group) > 0 && pending.finalAt > group[0].finalAt+maxGroupSpan {
+			break
+		}
 		p.startedBytes += pending.size
+		pending.isPrepared = pending.block.Height == 0
+		if !pending.isPrepared {
+			group = append(group, pending)
+			blocks = append(blocks, pending.block)
+			transactionCount += len(pending.block.Transactions)
+		}
 	}
-	return group
+	return group, blocks, transactionCount
 }
 
 func (r *Replica) applyBlock() {
@@ -242,21 +197,11 @@ func (r *Replica) applyBlock() {
 	var result statemachine.Result
 	if pending.block.Height > 0 {
 		// The lag of an earlier leader's block, or of one that a clock step made final, does not measure the CPU.
-		isMeasured := r.proposer.isActive && pending.position.term == r.hardState.Term && pending.finalAt > r.clock.steppedTo
-		lag, startedAt := r.getQuorumTime()-pending.finalAt, r.env.Elapsed()
-		if data := pending.entryData; data != nil {
-			r.log.state.BeginEntry(storage.Entry{Index: pending.position.index, Term: pending.position.term, Data: data})
-			r.committer.logBytes += uint64(len(data))
+		if r.proposer.isActive && pending.position.term == r.hardState.Term && pending.finalAt > r.clock.steppedTo {
+			r.recordApplyLag(r.getQuorumTime() - pending.finalAt)
 		}
 		// The block stays in the pipeline during Apply, so that a fault ends its waiters.
 		result = r.machine.Apply(pending.block, pending.prepared)
-		if r.proposer.isActive {
-			r.proposer.admitter.FinishBlock(pending.block.Time, result)
-		}
-		if isMeasured {
-			r.proposer.scheduler.RecordApplyLag(lag, startedAt)
-			r.proposer.load.addBlock(pending.block, lag, r.env.Elapsed()-startedAt, pending.prepareTime)
-		}
 		if len(pending.waiters) > 0 && len(result.Responses) != len(pending.block.Transactions) {
 			checkError(fmt.Errorf("the machine returned %d responses for %d transactions",
 				len(result.Responses), len(pending.block.Transactions)))
@@ -269,21 +214,13 @@ func (r *Replica) applyBlock() {
 		if pending.position.term == r.hardState.Term && !pending.block.PrecedesService {
 			r.recordRunningMembers()
 		}
-		if r.proposer.isActive {
-			r.stages.RecordApply(pending.block.Time, stage.BlockTimes{
-				FinalAt: pending.finalAt, CommittedAt: pending.committedAt, PreparedAt: pending.preparedAt,
-				AppliedAt: r.getQuorumTime(),
-			})
-		}
 		r.counters.BlocksApplied++
 		r.counters.TransactionsApplied += uint64(len(pending.block.Transactions))
 		if result.Statement != nil && r.recovery.isCurrent {
 			r.certifyBlock(pending, result)
 		}
 	}
-	if r.applied.entryOffset++; r.applied.entryOffset >= len(pending.entryBlocks) {
-		r.applied.logPosition, r.applied.entryOffset = pending.position, 0
-	}
+	r.applied.logPosition = pending.position
 	p.blocks[0], p.blocks = nil, p.blocks[1:]
 	p.startedCount--
 	p.startedBytes -= pending.size
@@ -291,11 +228,10 @@ func (r *Replica) applyBlock() {
 	for _, waiting := range pending.waiters {
 		waiting.done(result.Responses[waiting.position], nil)
 	}
-	r.committer.isDirty = true
 	r.scheduleStateCommit()
 	if pending.block.Height > 0 {
 		if r.proposer.isActive {
-			r.proposer.updateWake(r.machine, &pending.block)
+			r.proposer.wake = r.machine.GetNextWake()
 		}
 		r.answerWaitingSignRequests()
 		if r.config.OnBlock != nil {

@@ -3,7 +3,8 @@ package ledger
 import (
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/ledger/schedule"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -15,6 +16,9 @@ const (
 	maxClientApplyLag = time.Second
 	maxAgentApplyLag  = 3 * time.Second
 )
+
+// maxDeferral bounds the wait of a deferrable transaction for a block.
+const maxDeferral = 250 * time.Millisecond
 
 // waiter is a client that waits for the response to the transaction at position in its block.
 type waiter struct {
@@ -33,46 +37,46 @@ func failWaiters(waiters []waiter, err *ir.Error) {
 
 // proposal is a block that this leader has closed and that is not in the pipeline yet.
 type proposal struct {
-	// position and the monotonic time loggedAt are set when the block enters the log.
+	// position is set when the block enters the log.
 	position logPosition
-	loggedAt time.Duration
 	// finalAt is the quorum's time at which the block is due to be final.
 	finalAt time.Duration
 	// uncommittedBytes becomes 0 when the block is committed and on the leader's disk.
 	uncommittedBytes int
-	transactionCount int
 	waiters          []waiter
 }
 
 // proposer is a leader's block production.
 type proposer struct {
 	// isActive is set on a leader that is current and has the quorum's time.
-	isActive  bool
-	admitter  statemachine.Admitter
-	scheduler schedule.Scheduler
-	openBlock openBlock
-	plan      blockPlan
+	isActive bool
+	// transactions, size, work and waiters are the open block.
+	transactions [][]byte
+	size, work   int
+	waiters      []waiter
+	// deferredUntil is the monotonic time until which an open block of only deferrable transactions waits for others.
+	deferredUntil time.Duration
 
-	// The last len(openEntry.blocks) proposals are not in the log yet.
-	proposals []proposal
-	openEntry openEntry
+	// The last len(heldEntries) proposals wait for the next replication.
+	proposals   []proposal
+	heldEntries []*pb.Entry
+	// nextReplicationAt is the monotonic time until which closed blocks are held.
+	nextReplicationAt time.Duration
 	// uncommittedBytes includes the open block. uncommittedShares has each client's part of it.
 	uncommittedBytes  int
 	uncommittedShares share.Quota
-	// lastRegularTime is the time of the last block that is not interim.
-	lastBlockTime, lastRegularTime ir.Time
-	// wake is the machine's GetNextWake after the last applied block that no pending regular block
-	// supersedes, which has the time wakeReadAt.
-	wake, wakeReadAt ir.Time
-	// predictedWake is the machine's PredictWake, or 0.
-	predictedWake ir.Time
-	timer         deadline
-	load          loadSampler
+	lastBlockTime     ir.Time
+	// nextBlockAt is the monotonic time before which only a full block is closed.
+	nextBlockAt time.Duration
+	// lastBlockAt is the monotonic time at which the last block was closed.
+	lastBlockAt time.Duration
+	// meanApplyLag is the moving average of the time from a block's finality to the start of its Apply.
+	meanApplyLag time.Duration
+	// wake is the machine's GetNextWake after the last applied block.
+	wake  ir.Time
+	timer deadline
 
-	witnesses    *witnessPoll
-	loadReporter loadReporter
-	// reportedBlockTime is lastBlockTime at the last call of advanceLoadReports.
-	reportedBlockTime ir.Time
+	witnesses *witnessPoll
 }
 
 // Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
@@ -108,89 +112,57 @@ func (r *Replica) newNotLeaderError() *ir.Error {
 // agent's transaction.
 func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Error)) *ir.Error {
 	p := &r.proposer
-	if !p.isActive || r.handover.successor != nil {
+	if !p.isActive {
 		return r.newNotLeaderError()
 	}
 	if len(transaction) > ir.MaxTransactionSize {
 		return ir.Errorf(ir.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), ir.MaxTransactionSize)
 	}
-	now := r.env.Elapsed()
-	r.closeDueBlocks(now)
 	maxBytes := r.config.MaxUncommittedBytes
-	lag, maxLag := r.getApplyLag(), maxAgentApplyLag
+	lag, maxLag := r.getApplyLag(), maxClientApplyLag
 	if done == nil {
-		maxBytes *= 2
-	} else {
-		lag, maxLag = r.getBlockLag(), maxClientApplyLag
+		maxBytes, maxLag = 2*maxBytes, maxAgentApplyLag
+	} else if len(p.proposals) > 0 {
+		// With slow disks, the late blocks are uncommitted and so not in the pipeline.
+		lag = max(lag, r.getQuorumTime()-p.proposals[0].finalAt)
 	}
-	submitter := p.admitter.GetSubmitter(transaction)
+	submitter := r.machine.GetSubmitter(transaction)
 	if p.uncommittedBytes >= maxBytes || lag > maxLag ||
 		done != nil && !p.hasRoom(submitter, len(transaction), maxBytes) {
 		r.counters.OverloadRefusals++
-		err := ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
+		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
 			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
-		if err.RetryAfter = statemachine.MinRetryAfter; lag > maxLag {
-			err.RetryAfter = ir.Duration((min(lag-maxLag, maxLag) + maxLag/4).Milliseconds())
-		}
-		return err
 	}
-	admission := p.admitter.Admit(transaction, r.getBlockTime(now))
+	admission := r.machine.Admit(transaction, r.getNextBlockTime())
 	if admission.Include == nil {
 		if admission.Err == nil && done != nil {
 			return ir.Errorf(ir.CodeInternal, "the machine of ledger %d neither admitted nor refused the transaction", r.config.Ledger)
 		}
 		return admission.Err
 	}
-	if admission.Err != nil {
-		done = nil
+	size := getEncodedSize(admission.Include)
+	if p.size+size > maxBlockSize || p.work > 0 && p.work+admission.Work > statemachine.MaxBlockWork {
+		r.closeBlock()
 	}
-	if !admission.Timing.IsImmediate { // The finality delay starts no earlier than the end of Admit.
-		now = r.env.Elapsed()
-		r.closeDueBlocks(now)
+	if admission.Err == nil && done != nil {
+		p.waiters = append(p.waiters, waiter{
+			position: len(p.transactions), done: done, submitter: submitter, size: uint64(size),
+		})
+		p.uncommittedShares.Add(submitter, uint64(size))
 	}
-	r.addTransaction(&admission, waiter{done: done, submitter: submitter}, now)
-	return admission.Err
-}
-
-// addTransaction adds what the machine has admitted at the monotonic time now to the open block.
-func (r *Replica) addTransaction(admission *statemachine.Admission, waiting waiter, now time.Duration) {
-	p, timing, size := &r.proposer, &admission.Timing, getEncodedSize(admission.Include)
-	if open := &p.openBlock; open.size+size > maxBlockSize ||
-		open.work > 0 && open.work+admission.Work > statemachine.MaxBlockWork {
-		r.closeBlock(now, false)
+	if !admission.IsDeferrable {
+		p.deferredUntil = 0
+	} else if len(p.transactions) == 0 {
+		p.deferredUntil = r.env.Elapsed() + maxDeferral
 	}
-	if waiting.done != nil {
-		waiting.size = uint64(size)
-		p.uncommittedShares.Add(waiting.submitter, waiting.size)
-	}
+	p.transactions = append(p.transactions, admission.Include)
+	p.size += size
+	p.work += admission.Work
 	p.uncommittedBytes += size
-	timing.HasNoOutput = timing.HasNoOutput && !p.openBlock.isKeyHeld(timing.OrderKey)
-	p.openBlock.addTransaction(openTransaction{
-		data: admission.Include, work: admission.Work, waiter: waiting, isHeld: !timing.HasNoOutput,
-		hasMessages: admission.HasMessages, origin: admission.Origin, admittedAt: now,
-	}, timing.OrderKey, p.scheduler.AddTransaction(timing, admission.Work, now, r.getBlockTime(now)))
-	if timing.IsImmediate {
-		r.closeBlock(now, true)
+	if admission.DueAt != 0 {
+		r.advanceNextBlock(admission.DueAt)
 	}
-	r.planBlock(now)
-}
-
-// GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both
-// are 0 on any other replica.
-func (r *Replica) GetNextTick() (delay, interval time.Duration) {
-	if !r.proposer.isActive {
-		return 0, 0
-	}
-	scheduler, now := &r.proposer.scheduler, r.env.Elapsed()
-	return scheduler.GetNextTick(now) - now, scheduler.GetInterval()
-}
-
-// getBlockLag is getApplyLag with the uncommitted blocks, which are the late ones if the disks are slow.
-func (r *Replica) getBlockLag() time.Duration {
-	if proposals := r.proposer.proposals; len(proposals) > 0 {
-		return max(r.getApplyLag(), r.getQuorumTime()-proposals[0].finalAt)
-	}
-	return r.getApplyLag()
+	return admission.Err
 }
 
 // hasRoom reports whether the share of submitter takes size more bytes. It always takes one transaction.
@@ -202,14 +174,13 @@ func (p *proposer) hasRoom(submitter string, size, maxBytes int) bool {
 }
 
 // releaseUncommitted gives the bytes of a committed block back. It is idempotent.
-func (p *proposer) releaseUncommitted(committed *proposal, now time.Duration) {
+func (p *proposer) releaseUncommitted(committed *proposal) {
 	if committed.uncommittedBytes == 0 {
 		return
 	}
 	for _, waiting := range committed.waiters {
 		p.uncommittedShares.Release(waiting.submitter, waiting.size)
 	}
-	p.load.addCommit(committed, now)
 	p.uncommittedBytes -= committed.uncommittedBytes
 	committed.uncommittedBytes = 0
 }
@@ -227,93 +198,129 @@ func (r *Replica) advanceProposer() {
 		}
 		r.startProposer()
 	}
-	for index := range p.proposals[:len(p.proposals)-len(p.openEntry.blocks)] {
+	for index := range p.proposals[:len(p.proposals)-len(p.heldEntries)] {
 		if proposed := &p.proposals[index]; proposed.position.index <= min(r.hardState.Commit, r.consensus.writtenIndex) {
-			p.releaseUncommitted(proposed, r.env.Elapsed())
+			p.releaseUncommitted(proposed)
 		}
 	}
-	r.sampleLoad()
-	r.advanceBlockTimer()
+	if r.getProposalDeadline() <= r.env.Elapsed() {
+		r.closeBlock()
+	}
+	if r.getReplicationDeadline() <= r.env.Elapsed() {
+		r.replicateBlocks()
+	}
+	r.setDeadline(&p.timer, min(r.getProposalDeadline(), r.getReplicationDeadline()), nil)
+}
+
+// getReplicationDeadline leaves time for the block that is due then to close and replicate first.
+func (r *Replica) getReplicationDeadline() time.Duration {
+	if len(r.proposer.heldEntries) == 0 {
+		return never
+	}
+	return r.proposer.nextReplicationAt + r.getBlockInterval()/2
+}
+
+func (r *Replica) getProposalDeadline() time.Duration {
+	if p := &r.proposer; len(p.transactions) > 0 {
+		return min(max(p.nextBlockAt, p.deferredUntil), r.getEmptyBlockDeadline())
+	}
+	return r.getEmptyBlockDeadline()
+}
+
+func (r *Replica) getEmptyBlockDeadline() time.Duration {
+	switch p := &r.proposer; {
+	case r.clock.hasUnsavedStep:
+		return p.nextBlockAt
+	case p.witnesses.isWaiting():
+	case p.wake <= r.applied.time && r.applied.height > 0:
+		// Work is left over. More blocks do not help a replica that cannot keep up with them.
+		if r.getApplyLag() > maxClientApplyLag {
+			return never
+		}
+		return p.nextBlockAt
+	case p.wake > p.lastBlockTime || p.lastBlockTime == 0:
+		return max(p.nextBlockAt, r.toDeadline(toClockValue(p.wake)))
+	}
+	return never
 }
 
 // startProposer rebuilds the machine's admission state from the blocks that are not applied yet.
 func (r *Replica) startProposer() {
 	var blocks []statemachine.Block
-	lastBlockTime, height := r.applied.time, r.applied.height-uint64(r.applied.entryOffset)
+	lastBlockTime := r.applied.time
 	for index := r.applied.index + 1; index <= r.log.last.index; {
 		entries, err := r.log.Entries(index, r.log.last.index+1, maxBlockSize)
 		checkError(err)
 		for _, entry := range entries {
-			decoded, _, err := decodeEntry(height, entry.GetData())
-			checkError(err)
-			blocks, height = append(blocks, decoded...), height+uint64(len(decoded))
+			if len(entry.GetData()) > 0 {
+				block, _ := decodeBlock(r.applied.height+uint64(len(blocks))+1, entry.GetData())
+				blocks, lastBlockTime = append(blocks, block), block.Time
+			}
 		}
 		index += uint64(len(entries))
 	}
-	blocks, lastRegularTime := blocks[r.applied.entryOffset:], lastBlockTime
-	for _, block := range blocks {
-		if lastBlockTime = block.Time; !block.IsInterim {
-			lastRegularTime = block.Time
-		}
-	}
-	r.proposer = proposer{
-		admitter: r.machine.NewAdmitter(blocks),
-		isActive: true, scheduler: schedule.NewScheduler(r.config.BlockInterval.Std()),
-		plan: blockPlan{closeAt: never}, lastBlockTime: lastBlockTime, lastRegularTime: lastRegularTime,
-		wake: r.machine.GetNextWake(), wakeReadAt: r.applied.time,
-	}
+	r.machine.ResetAdmission(blocks)
+	r.proposer = proposer{isActive: true, lastBlockTime: lastBlockTime, wake: r.machine.GetNextWake()}
 	r.startWitnessPoll()
 	r.notifyWatchers()
 }
 
-// closeBlock makes a block, which may be empty, of the open transactions. All were admitted by the monotonic time now.
-func (r *Replica) closeBlock(now time.Duration, isInterim bool) {
-	p, blockTime := &r.proposer, r.getBlockTime(now)
-	p.plan.closeAt = never
-	needsRegular := p.openBlock.hasHeld || len(p.openBlock.transactions) == 0 || r.getEmptyBlockDeadline() <= now
-	p.scheduler.RecordBlock(now, isInterim)
-	isInterim = isInterim || !needsRegular
-	block := statemachine.Block{
-		Time: blockTime, Transactions: make([][]byte, 0, len(p.openBlock.transactions)), IsInterim: isInterim,
-		ClockStep: r.clock.skipped.getClockStep(p.lastBlockTime), PrecedesService: p.witnesses.isWaiting(),
-	}
-	closed := proposal{finalAt: toClockValue(blockTime.Add(r.config.FinalityDelay))}
-	p.openBlock.takeTransactions(isInterim, func(taken *openTransaction) {
-		if taken.waiter.done != nil {
-			taken.waiter.position = len(block.Transactions)
-			closed.waiters = append(closed.waiters, taken.waiter)
-		}
-		if taken.hasMessages {
-			r.stages.RecordAdmission(taken.origin, taken.admittedAt)
-		}
-		block.Transactions = append(block.Transactions, taken.data)
-		closed.transactionCount++
-		closed.uncommittedBytes += getEncodedSize(taken.data)
+// closeBlock gives the open block, which may be empty, its time.
+func (r *Replica) closeBlock() {
+	p := &r.proposer
+	block := statemachine.Block{Time: r.getNextBlockTime(), Transactions: p.transactions}
+	block.ClockStep = r.clock.skipped.getClockStep(p.lastBlockTime)
+	block.PrecedesService = p.witnesses.isWaiting()
+	p.lastBlockTime = block.Time
+	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(block, r.clock.corrections, p.size)})
+	p.proposals = append(p.proposals, proposal{
+		finalAt:          toClockValue(p.lastBlockTime.Add(r.config.FinalityDelay)),
+		uncommittedBytes: p.size,
+		waiters:          p.waiters,
 	})
-	if p.lastBlockTime = blockTime; !isInterim {
-		p.lastRegularTime = blockTime
-	}
-	if p.openEntry.size+closed.uncommittedBytes > maxBlockSize {
-		r.replicateBlocks()
-	}
-	p.openEntry.addBlock(block, closed.uncommittedBytes, now, r.config.EntrySpan)
-	p.proposals = append(p.proposals, closed)
-	r.stages.RecordClose(blockTime, now)
-	r.counters.BlocksProposed++
-	if r.clock.hasUnsavedStep || p.openEntry.isFull(r.config.MaxUncommittedBytes) {
-		r.replicateBlocks()
-	}
 	r.clock.hasUnsavedStep = false
+	clear(p.transactions)
+	p.transactions = p.transactions[:0]
+	p.size, p.work = 0, 0
+	p.waiters = nil
+	p.lastBlockAt = r.env.Elapsed()
+	p.nextBlockAt = p.lastBlockAt + r.getBlockInterval()
+	r.counters.BlocksProposed++
+	if r.env.Elapsed() >= p.nextReplicationAt || getDataSize(p.heldEntries) >= maxAppendBytes/2 {
+		r.replicateBlocks()
+	}
 }
 
-// takeWaiters returns the clients that wait for the next block of the committed entry at position.
-func (p *proposer) takeWaiters(position logPosition, now time.Duration) []waiter {
+// replicateBlocks puts the held blocks into the log together.
+func (r *Replica) replicateBlocks() {
+	p := &r.proposer
+	if len(p.heldEntries) == 0 {
+		return
+	}
+	firstIndex := r.proposeEntries(p.heldEntries...)
+	held := p.proposals[len(p.proposals)-len(p.heldEntries):]
+	for offset := range held {
+		held[offset].position = logPosition{term: r.hardState.Term, index: firstIndex + uint64(offset)}
+	}
+	p.heldEntries, p.nextReplicationAt = nil, r.env.Elapsed()+r.config.ReplicationInterval
+}
+
+// proposeEntries appends entries to a leader's log and returns the index of the first.
+func (r *Replica) proposeEntries(entries ...*pb.Entry) uint64 {
+	checkError(r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.self.getRaftID()), Entries: entries}))
+	firstIndex := r.consensus.proposedIndex + 1
+	r.consensus.proposedIndex += uint64(len(entries))
+	return firstIndex
+}
+
+// takeWaiters returns the clients that wait for the committed entry at position.
+func (p *proposer) takeWaiters(position logPosition) []waiter {
 	if len(p.proposals) == 0 || p.proposals[0].position != position {
 		return nil
 	}
 	taken := p.proposals[0]
 	p.proposals[0], p.proposals = proposal{}, p.proposals[1:]
-	p.releaseUncommitted(&taken, now)
+	p.releaseUncommitted(&taken)
 	return taken.waiters
 }
 
@@ -329,9 +336,7 @@ func (r *Replica) stopProposer() {
 			failWaiters(proposed.waiters, r.newUnavailableError("stopped leading, so the transaction may or may not take effect"))
 		}
 	}
-	for _, open := range stopped.openBlock.transactions {
-		if open.waiter.done != nil {
-			open.waiter.done(nil, r.newNotLeaderError())
-		}
+	if len(stopped.waiters) > 0 {
+		failWaiters(stopped.waiters, r.newNotLeaderError())
 	}
 }

@@ -18,12 +18,8 @@ const (
 )
 
 func getRaftMessageSize(message *pb.Message) int {
-	return len(message.GetContext()) + getEncodedEntriesSize(message.GetEntries())
-}
-
-// getEncodedEntriesSize returns an upper bound.
-func getEncodedEntriesSize(entries []*pb.Entry) (size int) {
-	for _, entry := range entries {
+	size := len(message.GetContext())
+	for _, entry := range message.GetEntries() {
 		size += maxEntryOverhead + len(entry.GetData())
 	}
 	return size
@@ -32,19 +28,12 @@ func getEncodedEntriesSize(entries []*pb.Entry) (size int) {
 // appendRaftMessage omits the sender and the receiver, which the transport authenticates, and the
 // entries' indices, which follow from the message's.
 func appendRaftMessage(frame []byte, message *pb.Message) []byte {
-	return appendRaftEntries(appendRaftHead(frame, message), message.GetEntries())
-}
-
-func appendRaftHead(frame []byte, message *pb.Message) []byte {
 	frame = wire.AppendBool(append(frame, byte(message.GetType())), message.GetReject())
 	for _, value := range [...]uint64{message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint()} {
 		frame = wire.AppendUint(frame, value)
 	}
-	return wire.AppendUint(wire.AppendBytes(frame, message.GetContext()), len(message.GetEntries()))
-}
-
-func appendRaftEntries(frame []byte, entries []*pb.Entry) []byte {
-	for _, entry := range entries {
+	frame = wire.AppendUint(wire.AppendBytes(frame, message.GetContext()), len(message.GetEntries()))
+	for _, entry := range message.GetEntries() {
 		frame = wire.AppendBytes(wire.AppendUint(frame, entry.GetTerm()), entry.GetData())
 	}
 	return frame
@@ -117,7 +106,7 @@ func hasValidShape(message *pb.Message) bool {
 			if len(entry.GetData()) == 0 {
 				continue
 			}
-			if _, _, err := scanEntry(entry.GetData(), false); err != nil {
+			if _, err := scanBlock(entry.GetData(), nil); err != nil {
 				return false
 			}
 		}

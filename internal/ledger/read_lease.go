@@ -13,18 +13,13 @@ import (
 func (r *Replica) hasReadLease() bool {
 	finalityDelay := r.config.FinalityDelay.Std()
 	minConfirmedAt := r.env.Elapsed() - finalityDelay + finalityDelay/driftDivisor + readClockMargin
-	return r.proposer.isActive && r.isConfirmedSince(minConfirmedAt)
-}
-
-// isConfirmedSince reports whether a majority has followed this leader after the monotonic time minConfirmedAt.
-func (r *Replica) isConfirmedSince(minConfirmedAt time.Duration) bool {
 	confirmedCount := 1
 	for _, peer := range r.peers {
 		if peer.follower.confirmedAt > max(minConfirmedAt, 0) {
 			confirmedCount++
 		}
 	}
-	return confirmedCount >= r.majority
+	return r.proposer.isActive && confirmedCount >= r.majority
 }
 
 // readByLease is Read without the Raft round while this replica has a read lease. Unless a block is due, it

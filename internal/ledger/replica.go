@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/fallowmere/hopgate/internal/actor"
-	"github.com/fallowmere/hopgate/internal/ledger/balance"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
-	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
@@ -32,10 +31,8 @@ type Replica struct {
 	watchers       []*func()
 	subscribers    []*subscriber
 	counters       Counters
-	// stages has only what the replica did as a leader.
-	stages   stage.Recorder
-	clock    quorumClock
-	recovery recovery
+	clock          quorumClock
+	recovery       recovery
 	// diskJobCount is the number of offloaded jobs that use the disk.
 	diskJobCount int
 	// replaceDisk is set while the replica is suspended. It runs when diskJobCount is 0.
@@ -66,12 +63,6 @@ type session struct {
 	reads     readBarriers
 	digests   digestHistory
 	download  *snapshotDownload
-
-	load           loadMonitor
-	leaderBalancer balance.Balancer
-	handover       handover
-	roster         roster
-	fanout         fanout
 }
 
 var _ actor.Actor = (*Replica)(nil)
@@ -112,8 +103,6 @@ func (r *Replica) Receive(from string, frame []byte) {
 			err = r.forwardRequest(from, frame)
 		} else if clientwire.IsWitnessFrame(frame) {
 			err = r.proposer.witnesses.receiveFrame(from, frame)
-		} else if clientwire.IsLoadFrame(frame) {
-			err = r.receiveLoadFrame(from, frame)
 		} else if peer := r.findPeer(from); peer != nil {
 			err = r.receivePeerFrame(peer, frame)
 		} else {
@@ -158,9 +147,6 @@ func (r *Replica) Inspect(visit func(machine statemachine.Machine)) (isComplete 
 	return isComplete
 }
 
-// GetStages returns the recorder of the stages of overhead. The caller must not keep it beyond the current event.
-func (r *Replica) GetStages() *stage.Recorder { return &r.stages }
-
 // WatchBlocks calls changed after each applied block and each change of role or leader, until
 // cancel is called.
 func (r *Replica) WatchBlocks(changed func()) (cancel func()) {
@@ -177,7 +163,7 @@ func (r *Replica) WatchBlocks(changed func()) (cancel func()) {
 // requests. It does not close the disk. It must not be called from one of the replica's callbacks.
 func (r *Replica) Close() {
 	r.runEvent(func() {
-		r.abandonLeadership()
+		r.handOverLeadership()
 		r.commitStateNow()
 		r.isStopped = true
 		r.discardSession()
@@ -237,10 +223,7 @@ func (r *Replica) runEvent(handle func()) {
 		r.advancePipeline()
 		r.updateRecovery()
 		r.advanceReads()
-		r.advanceLoadReports()
 		r.advanceProposer()
-		r.advanceHandover()
-		r.announceLeadership()
 		if !r.hasNestedEvent && !r.node.HasReady() {
 			break
 		}
@@ -290,9 +273,9 @@ func (r *Replica) discardSession() {
 }
 
 // offload runs work concurrently, then done unless the session was discarded in between.
-func (r *Replica) offload(work, done func()) {
+func (r *Replica) offload(slack time.Duration, work, done func()) {
 	generation := r.generation
-	r.env.Offload(work, func() {
+	r.env.Offload(slack, work, func() {
 		if generation == r.generation {
 			r.runEvent(done)
 		}
@@ -301,10 +284,10 @@ func (r *Replica) offload(work, done func()) {
 
 // offloadDiskJob runs work, which uses the disk, concurrently and then done. The disk is not
 // replaced in between, but the session may be discarded.
-func (r *Replica) offloadDiskJob(work func() error, done func(err error)) {
+func (r *Replica) offloadDiskJob(slack time.Duration, work func() error, done func(err error)) {
 	var err error
 	r.diskJobCount++
-	r.env.Offload(func() { err = work() }, func() {
+	r.env.Offload(slack, func() { err = work() }, func() {
 		r.diskJobCount--
 		r.runEvent(func() { done(err) })
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/ledger/ledgerclient"
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -112,7 +112,7 @@ func TestFullBlocksAreSplit(t *testing.T) {
 func TestIdleLedgerOnlySendsHeartbeats(t *testing.T) {
 	t.Parallel()
 	t.Run("10 s", func(t *testing.T) { checkIdleLedger(t, 10*time.Second, 20*time.Second) })
-	t.Run("default", func(t *testing.T) { checkIdleLedger(t, 0, 46*time.Second) })
+	t.Run("default", func(t *testing.T) { checkIdleLedger(t, 0, 31*time.Second) })
 }
 
 // checkIdleLedger expects only heartbeats from commitTimeout after the last block on.
@@ -133,9 +133,9 @@ func checkIdleLedger(t *testing.T, commitInterval, commitTimeout time.Duration) 
 
 func TestFramesAndSignaturesPerBlock(t *testing.T) {
 	t.Parallel()
-	// An entry spans at most 190 ms, and takes one append and one announcement of the commit index.
-	t.Run("40 ms", func(t *testing.T) { checkCostOf100Blocks(t, 40, 100/5+2, 100/5) })
-	t.Run("50 ms", func(t *testing.T) { checkCostOf100Blocks(t, 50, 100/4+2, 100/4) })
+	t.Run("40 ms", func(t *testing.T) { checkCostOf100Blocks(t, 40, 100/3+2, 0) })
+	// With a replication interval of 115 ms, 8 blocks of 50 ms take 3 appends and 2 announcements of the commit index.
+	t.Run("default", func(t *testing.T) { checkCostOf100Blocks(t, 0, 100*3/8+2, 100*2/8) })
 }
 
 func checkCostOf100Blocks(t *testing.T, blockInterval ir.Duration, maxAppendCount, maxAnnouncementCount int) {
@@ -271,9 +271,9 @@ type stalledEnvironment struct {
 	isStalled bool
 }
 
-func (e *stalledEnvironment) Offload(work, done func()) {
+func (e *stalledEnvironment) Offload(slack time.Duration, work, done func()) {
 	if !e.isStalled {
-		e.Environment.Offload(work, done)
+		e.Environment.Offload(slack, work, done)
 	}
 }
 
@@ -411,7 +411,7 @@ func TestFailedWriteStopsReplica(t *testing.T) {
 	follower := g.getOthers(g.waitForLeader())[0]
 	follower.disk.FailWrite(1)
 	g.commitNext()
-	if err := g.world.GetFailure(follower.name); !errors.Is(err, storagetest.ErrInjected) {
+	if err := g.world.GetFailure(follower.name); !errors.Is(err, storage.ErrInjected) {
 		t.Fatalf("the failure is %v", err)
 	}
 }
@@ -468,7 +468,7 @@ func TestMalformedFramesAreDropped(t *testing.T) {
 	g.checkConvergence()
 	g.world.RunFor(time.Second)
 	g.commitNext()
-	g.replicas[3].disk = storagetest.NewMemoryDisk(false)
+	g.replicas[3].disk = storage.NewMemoryDisk(false)
 	g.start(g.replicas[3])
 	g.checkConvergence()
 	g.world.Filter = nil

@@ -51,7 +51,7 @@ func (r *Replica) writeChunk(peer *member, chunk snapshotChunk) {
 	download := r.download
 	download.isWriting = true
 	var position storage.Position
-	r.offloadDiskJob(func() error {
+	r.offloadDiskJob(0, func() error {
 		_, err := download.writer.Write(chunk.data)
 		if err == nil && chunk.isLast {
 			position, err = download.writer.Seal()

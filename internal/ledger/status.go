@@ -40,12 +40,10 @@ type Counters struct {
 	OverloadRefusals uint64
 	Elections        uint64
 	LeaderChanges    uint64
-	// Handovers counts the transfers of the leadership that this replica has started because of its load.
-	Handovers    uint64
-	LogSyncs     uint64
-	StateCommits uint64
-	Signatures   uint64
-	Certificates uint64
+	LogSyncs         uint64
+	StateCommits     uint64
+	Signatures       uint64
+	Certificates     uint64
 	// SignatureTimeouts counts the certificates for which the preferred signers were too slow.
 	SignatureTimeouts  uint64
 	SnapshotsSent      uint64
@@ -115,15 +113,6 @@ func (r *Replica) GetStatus() Status {
 		status.OwnClockOffset = ir.Duration((r.readWallClock() - r.getLedgerTime()).Milliseconds())
 	}
 	return status
-}
-
-// GetLeader returns Status.LeaderName and Status.Leader, without the cost of the other fields. A leader that may have
-// been replaced names none.
-func (r *Replica) GetLeader() (name string, isSelf bool) {
-	if r.leader == nil || r.election.mayBeDeposed {
-		return "", false
-	}
-	return r.leader.name, r.isLeading()
 }
 
 func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {

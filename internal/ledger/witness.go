@@ -82,7 +82,7 @@ func (r *Replica) startWitnessPoll() {
 		p.witnesses = append(p.witnesses, &polledWitness{Witness: witness})
 	}
 	r.proposer.witnesses = p
-	p.offerTransactions(machine.AnswerWitnessQuery(machine.EncodeWitnessQuery(), r.proposer.admitter))
+	p.offerTransactions(machine.AnswerWitnessQuery(machine.EncodeWitnessQuery()))
 	p.sendQueries()
 }
 
@@ -157,9 +157,8 @@ func (p *witnessPoll) offerTransactions(transactions [][]byte) (isUpToDate bool)
 		}
 		// A transaction may be refused only because a pending one is not final yet. The revision with a
 		// certificate's epoch may be pending from an earlier leader, so that pendingCount lacks it.
-		// An overload or a handover refuses it before the machine has seen it.
 		isUpToDate = isUpToDate && p.pendingCount == 0 &&
-			!slices.Contains([]ir.Code{ir.CodeUnknownEpoch, ir.CodeOverloaded, ir.CodeNotLeader}, refusal.Code)
+			refusal.Code != ir.CodeOverloaded && refusal.Code != ir.CodeUnknownEpoch
 	}
 	return isUpToDate
 }
@@ -191,7 +190,7 @@ func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
 	case received.Kind == clientwire.KindWitnessAnswer:
 		return p.receiveAnswer(from, received.Items)
 	}
-	transactions := p.machine.AnswerWitnessQuery(received.Items[0], p.replica.proposer.admitter)
+	transactions := p.machine.AnswerWitnessQuery(received.Items[0])
 	p.replica.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: transactions}.Encode())
 	return nil
 }

@@ -1,7 +1,6 @@
 package linkquery
 
 import (
-	"github.com/fallowmere/hopgate/internal/pacing"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -77,32 +76,32 @@ func (c *Client) GetRevision(number uint64, done func(signed []byte, err *ir.Err
 	call(c, wire.AppendUint([]byte{Version, kindRevision}, number), (*wire.Reader).Rest, done)
 }
 
-// GetInbound returns the ledger's progress on each of sublinks.
-func (c *Client) GetInbound(sublinks []ir.SublinkID, done func([]Inbound, *ir.Error)) {
-	callEach(c, kindInbound, sublinks, func(reader *wire.Reader) Inbound {
-		return Inbound{Final: reader.Uint(), Admitted: reader.Uint(), Allowance: pacing.ReadAllowance(reader)}
+// GetInbound returns the ledger's progress on each of links.
+func (c *Client) GetInbound(links []ir.LinkID, done func([]Inbound, *ir.Error)) {
+	callEach(c, kindInbound, links, func(reader *wire.Reader) Inbound {
+		return Inbound{Final: reader.Uint(), Admitted: reader.Uint()}
 	}, done)
 }
 
 // ListOutboxes returns the ledger's outboxes that are not empty.
 func (c *Client) ListOutboxes(done func([]Outbox, *ir.Error)) {
 	call(c, []byte{Version, kindOutboxes}, readList(func(reader *wire.Reader) Outbox {
-		return Outbox{Sublink: ir.ReadSublinkID(reader), First: reader.Uint(), Next: reader.Uint()}
+		return Outbox{Link: ir.LinkID(reader.Uint32()), First: reader.Uint(), Next: reader.Uint()}
 	}), done)
 }
 
-func encodeRange(kind byte, id ir.SublinkID, first uint64, count int) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{Version, kind}, id), first), count)
+func encodeRange(kind byte, link ir.LinkID, first uint64, count int) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{Version, kind}, link), first), count)
 }
 
 // ReadBatches returns up to count consecutive batches from sequence first on, with their
 // checkpoints' roots. It returns fewer at the end of the outbox and after about a mebibyte.
-func (c *Client) ReadBatches(id ir.SublinkID, first uint64, count int, done func([]*ir.Delivery, *ir.Error)) {
+func (c *Client) ReadBatches(link ir.LinkID, first uint64, count int, done func([]*ir.Delivery, *ir.Error)) {
 	sequence := first
-	call(c, encodeRange(kindBatches, id, first, count), readList(func(reader *wire.Reader) *ir.Delivery {
+	call(c, encodeRange(kindBatches, link, first, count), readList(func(reader *wire.Reader) *ir.Delivery {
 		delivery, err := decodeBatch(reader.Blob())
-		if err != nil || delivery.GetSublinkID() != id || delivery.Sequence != sequence {
-			reader.Fail("invalid delivery for batch %d of link %d", sequence, id.Link())
+		if err != nil || delivery.Link != link || delivery.Sequence != sequence {
+			reader.Fail("invalid delivery for batch %d of link %d", sequence, link)
 		}
 		sequence++
 		return delivery
@@ -110,8 +109,8 @@ func (c *Client) ReadBatches(id ir.SublinkID, first uint64, count int, done func
 }
 
 // ReadPositions is like ReadBatches, but returns only each batch's checkpoint.
-func (c *Client) ReadPositions(id ir.SublinkID, first uint64, count int, done func([]ir.Checkpoint, *ir.Error)) {
-	call(c, encodeRange(kindPositions, id, first, count), readList(ir.ReadCheckpoint), done)
+func (c *Client) ReadPositions(link ir.LinkID, first uint64, count int, done func([]ir.Checkpoint, *ir.Error)) {
+	call(c, encodeRange(kindPositions, link, first, count), readList(ir.ReadCheckpoint), done)
 }
 
 // GetHeaders returns the ledger's answer about each of heights.

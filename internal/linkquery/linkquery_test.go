@@ -47,25 +47,21 @@ func (s *stubServer) CheckRollback() *ir.Error { return nil }
 
 func (s *stubServer) Query(request []byte, done func([]byte, *ir.Error)) { done(Serve(s, request)) }
 func (s *stubServer) GetRegistry() *registry.Registry                    { return s.registry }
-func (s *stubServer) GetInbound(link ir.SublinkID) Inbound {
-	return Inbound{Final: uint64(link), Admitted: 9}
-}
-func (s *stubServer) ListOutboxes() []Outbox { return nil }
+func (s *stubServer) GetInbound(link ir.LinkID) Inbound                  { return Inbound{uint64(link), 9} }
+func (s *stubServer) ListOutboxes() []Outbox                             { return nil }
 
 func (s *stubServer) QueryProtocol(_ ir.LinkID, request []byte) ([]byte, *ir.Error) {
 	return request, nil
 }
 
-func (s *stubServer) ReadBatch(_ ir.SublinkID, sequence uint64) []byte {
+func (s *stubServer) ReadBatch(_ ir.LinkID, sequence uint64) []byte {
 	if sequence-1 >= uint64(len(s.deliveries)) {
 		return nil
 	}
 	return s.deliveries[sequence-1].Encode()
 }
 
-func (*stubServer) IsBatchCold(ir.SublinkID, uint64) bool { return false }
-
-func (s *stubServer) PrefetchBatches(_ ir.SublinkID, first, count uint64) {
+func (s *stubServer) PrefetchBatches(_ ir.LinkID, first, count uint64) {
 	s.prefetches = append(s.prefetches, [2]uint64{first, count})
 }
 
@@ -83,8 +79,8 @@ func TestReadsAreBoundedAndCarryTheRoot(t *testing.T) {
 	server, client := newStubServer(t, 300<<10, slices.Repeat([]ir.LinkID{committeeLink}, 8)...)
 	var deliveries []*ir.Delivery
 	var positions []ir.Checkpoint
-	client.ReadBatches(committeeLink.Sublink(0), 2, 64, func(read []*ir.Delivery, _ *ir.Error) { deliveries = read })
-	client.ReadPositions(committeeLink.Sublink(0), 7, 64, func(read []ir.Checkpoint, _ *ir.Error) { positions = read })
+	client.ReadBatches(committeeLink, 2, 64, func(read []*ir.Delivery, _ *ir.Error) { deliveries = read })
+	client.ReadPositions(committeeLink, 7, 64, func(read []ir.Checkpoint, _ *ir.Error) { positions = read })
 	if len(deliveries) != 4 || deliveries[3].Sequence != 5 || deliveries[3].Checkpoint != server.checkpoint {
 		t.Errorf("read %d batches, expected sequences 2 to 5 with their checkpoint", len(deliveries))
 	}

@@ -23,7 +23,7 @@ const maxPublishedBytes = 8 << 20
 
 // Batch is one batch of a publication.
 type Batch struct {
-	Sublink  ir.SublinkID
+	Link     ir.LinkID
 	Sequence uint64
 	// Delivery is nil if only the position is published.
 	Delivery *ir.Delivery
@@ -56,8 +56,7 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 		if !hasWindow && len(data)+len(delivery.Body) <= maxPublishedBytes {
 			encoded = delivery.Append(encoded)
 		}
-		data = wire.AppendUint(wire.AppendUint(data, delivery.GetSublinkID()), delivery.Sequence)
-		data = wire.AppendBytes(data, encoded)
+		data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, delivery.Link), delivery.Sequence), encoded)
 	}
 	if len(data) == headerSize && topic != TopicBatches {
 		return nil
@@ -67,11 +66,11 @@ func Publish(current *registry.Registry, topic statemachine.Topic, deliveries []
 
 func readBatches(reader *wire.Reader, checkpoint ir.Checkpoint) (batches []Batch) {
 	for reader.Remaining() > 0 {
-		batch := Batch{Sublink: ir.ReadSublinkID(reader), Sequence: reader.Uint()}
+		batch := Batch{Link: ir.LinkID(reader.Uint32()), Sequence: reader.Uint()}
 		if encoded := reader.Blob(); len(encoded) > 0 {
 			delivery, err := ir.DecodeDelivery(encoded)
-			if err != nil || delivery.GetSublinkID() != batch.Sublink || delivery.Sequence != batch.Sequence {
-				reader.Fail("invalid delivery for batch %d of link %d", batch.Sequence, batch.Sublink.Link())
+			if err != nil || delivery.Link != batch.Link || delivery.Sequence != batch.Sequence {
+				reader.Fail("invalid delivery for batch %d of link %d", batch.Sequence, batch.Link)
 				return nil
 			}
 			delivery.Checkpoint, batch.Delivery = checkpoint, delivery

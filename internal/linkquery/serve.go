@@ -26,8 +26,6 @@ const (
 	MaxItemCount = 2048
 	// maxReadBytes is the size of the batches after which a request reads no further one.
 	maxReadBytes = 1 << 20
-	// maxColdCount bounds the disk reads of a relayer's page, which block the replica. The next page is prefetched.
-	maxColdCount = 8
 )
 
 // Presence says whether a ledger has the checkpoint at a height.
@@ -59,13 +57,12 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 		}
 	case kindInbound:
 		for count := readItemCount(reader); count > 0 && reader.Err() == nil; count-- {
-			inbound := server.GetInbound(ir.ReadSublinkID(reader))
+			inbound := server.GetInbound(ir.LinkID(reader.Uint32()))
 			response = wire.AppendUint(wire.AppendUint(response, inbound.Final), inbound.Admitted)
-			response = inbound.Allowance.Append(response)
 		}
 	case kindOutboxes:
 		for _, outbox := range server.ListOutboxes() {
-			response = wire.AppendUint(wire.AppendUint(wire.AppendUint(response, outbox.Sublink), outbox.First), outbox.Next)
+			response = wire.AppendUint(wire.AppendUint(wire.AppendUint(response, outbox.Link), outbox.First), outbox.Next)
 		}
 	case kindBatches, kindPositions:
 		response, refusal = serveBatches(server, reader, response, kind == kindPositions)
@@ -96,17 +93,11 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 func readItemCount(reader *wire.Reader) uint64 { return reader.Bounded(MaxItemCount) }
 
 func serveBatches(server Server, reader *wire.Reader, response []byte, isPositionOnly bool) ([]byte, *ir.Error) {
-	id := ir.ReadSublinkID(reader)
+	link := ir.LinkID(reader.Uint32())
 	sequence := reader.Uint()
 	count := readItemCount(reader)
-	coldCount := 0
 	for readBytes, first := 0, sequence; sequence-first < count && readBytes < maxReadBytes; sequence++ {
-		if !isPositionOnly && server.IsBatchCold(id, sequence) {
-			if coldCount++; coldCount > maxColdCount {
-				break
-			}
-		}
-		encoded := server.ReadBatch(id, sequence)
+		encoded := server.ReadBatch(link, sequence)
 		if encoded == nil {
 			break
 		}
@@ -117,13 +108,13 @@ func serveBatches(server Server, reader *wire.Reader, response []byte, isPositio
 		}
 		delivery, err := decodeBatch(encoded)
 		if err != nil {
-			return nil, ir.Errorf(ir.CodeInternal, "batch %d of link %d: %v", sequence, id.Link(), err)
+			return nil, ir.Errorf(ir.CodeInternal, "batch %d of link %d: %v", sequence, link, err)
 		}
 		response = delivery.Checkpoint.Append(response)
 	}
 	// An active relayer asks for the following batches next. A standby asks for only one.
 	if !isPositionOnly && count > 1 {
-		server.PrefetchBatches(id, sequence, count)
+		server.PrefetchBatches(link, sequence, count)
 	}
 	return response, nil
 }

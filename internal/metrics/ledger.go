@@ -30,7 +30,7 @@ type ledgerState struct {
 
 // takeSnapshot runs on the actor.
 func (c collector) takeSnapshot() snapshot {
-	taken := snapshot{status: c.Replica.GetStatus(), stages: c.Replica.GetStages().Histograms}
+	taken := snapshot{status: c.Replica.GetStatus()}
 	c.Replica.Inspect(func(machine statemachine.Machine) {
 		gateway, isOpen := machine.(inspect.Gateway)
 		if !isOpen {
@@ -65,7 +65,6 @@ func (s *ledgerState) emit(output emitter) {
 	s.emitTotals(output)
 	s.emitBacklog(output)
 	s.emitLinks(output)
-	s.emitCongestion(output)
 	s.emitChannels(output)
 	s.emitApplications(output)
 	s.emitHistory(output)
@@ -100,9 +99,9 @@ func (s *ledgerState) emitBacklog(output emitter) {
 	output.emitGauge("backlog_bytes", "Size of the unsettled messages.", float64(s.BacklogBytes))
 	output.emitGauge("backlog_limit_bytes", "Size of the unsettled messages at which sends are refused.", float64(s.limits.BacklogBytes))
 	type backlog struct {
-		messageCount, queuedCount uint64
-		oldestAge, overdueAge     float64
-		hasNoPath                 bool
+		messageCount          uint64
+		oldestAge, overdueAge float64
+		hasNoPath             bool
 	}
 	backlogs := map[ir.LedgerID]backlog{}
 	var unknownCount uint64
@@ -112,15 +111,12 @@ func (s *ledgerState) emitBacklog(output emitter) {
 		backlogs[stream.Stream.Destination] = backlog{
 			messageCount: merged.messageCount + stream.Unsettled, oldestAge: max(merged.oldestAge, s.getAge(stream.OldestTime)),
 			overdueAge: max(merged.overdueAge, s.getAge(stream.OverdueSince)), hasNoPath: merged.hasNoPath || stream.NoPath != "",
-			queuedCount: merged.queuedCount + stream.Queued,
 		}
 	}
 	output.emitGauge("unknown_outcomes", "Unsettled messages that wait for an administrator.", float64(unknownCount))
 	for id, merged := range backlogs {
 		destination := output.withLabels(prometheus.Labels{"destination": s.registry.GetLedgerName(id)})
 		destination.emitGauge("backlog_messages", "Unsettled messages.", float64(merged.messageCount))
-		destination.emitGauge("backlog_queued_messages", "Messages that wait for their first attempt.",
-			float64(merged.queuedCount))
 		destination.emitGauge("backlog_oldest_age_seconds", "Age of the oldest unsettled message.", merged.oldestAge)
 		destination.emitGauge("backlog_overdue_seconds", "How long messages have been overdue, or 0.", merged.overdueAge)
 		destination.emitFlag("backlog_no_path", "1 if messages have no allowed path for another attempt.", merged.hasNoPath)

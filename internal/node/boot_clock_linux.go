@@ -4,7 +4,6 @@ import (
 	"os"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,10 +16,6 @@ func readBootClock() (bootTime, error) {
 		return bootTime{}, err
 	}
 	var elapsed unix.Timespec
-	// Unlike unix.ClockGettime, a raw call does not wake the Go runtime's monitor thread.
-	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&elapsed)), 0)
-	if errno != 0 {
-		return bootTime{}, os.NewSyscallError("clock_gettime", errno)
-	}
-	return bootTime{id: string(id), elapsed: time.Duration(elapsed.Nano())}, nil
+	err = unix.ClockGettime(unix.CLOCK_BOOTTIME, &elapsed)
+	return bootTime{id: string(id), elapsed: time.Duration(elapsed.Nano())}, err
 }

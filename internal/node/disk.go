@@ -8,7 +8,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/datadir"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -20,15 +19,14 @@ var errUnknownOwner = errors.New("the log has only refusal reports, which name n
 func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) {
 	path, current := n.Directory.GetDataDirectory(n.Name), n.newest.Load()
 	open := func(store statemachine.Store) (statemachine.Machine, error) { return n.openGateway(id, current, store) }
-	options := datadir.Options{
+	options := storage.Options{
 		CacheBytes: limits.diskCacheBytes,
-		Throttle:   &n.diskThrottle,
 		Identity:   storage.Identity{Network: current.Network(), Ledger: id, Replica: n.Name},
 		CheckUnnamed: func(log storage.Log, state storage.State) (bool, error) {
 			return checkUnnamedDisk(open, log, state)
 		},
 	}
-	disk, err := datadir.Open(path, options)
+	disk, err := storage.Open(path, options)
 	if errors.Is(err, storage.ErrForeign) {
 		return nil, fmt.Errorf("%w; restore this replica's own directory, "+
 			"or move this one away to recover from the other replicas", err)
@@ -39,13 +37,13 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 	n.wasDiskErased = true
 	n.logger.Error("erasing the corrupt data directory to recover from the other replicas",
 		"directory", path, "error", err)
-	if err := datadir.Erase(path, options.Identity); err != nil {
+	if err := storage.Erase(path, options.Identity); err != nil {
 		return nil, err
 	}
-	return datadir.Open(path, options)
+	return storage.Open(path, options)
 }
 
-// checkUnnamedDisk implements datadir.Options.CheckUnnamed for the ledger whose machine open creates.
+// checkUnnamedDisk implements storage.Options.CheckUnnamed for the ledger whose machine open creates.
 //
 // A committed state names its network and ledger. Without one the log starts at the first block, and a leader
 // has admitted each of its transactions. Their signatures bind the network and the ledger, so no other ledger
@@ -62,27 +60,23 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 	}
 	var isProved, hasTransaction bool
 	var refusal *ir.Error
-	admitter := machine.NewAdmitter(nil)
-	err = ledger.ScanEntries(log, func(blocks []statemachine.Block) bool {
-		for offset, prepared := range machine.Prepare(blocks...) {
-			block := blocks[offset]
-			for _, encoded := range block.Transactions {
-				hasTransaction = true
-				bindsNetwork, bindsLedger := classifyTransaction(encoded)
-				if !bindsNetwork {
-					continue
-				}
-				if err := admitter.Admit(encoded, block.Time).Err; err != nil {
-					refusal = cmp.Or(refusal, err)
-					continue
-				}
-				keepsLog, isProved = true, bindsLedger
-				if isProved {
-					return false
-				}
+	err = ledger.ScanBlocks(log, func(block statemachine.Block) bool {
+		for _, encoded := range block.Transactions {
+			hasTransaction = true
+			bindsNetwork, bindsLedger := classifyTransaction(encoded)
+			if !bindsNetwork {
+				continue
 			}
-			admitter.FinishBlock(block.Time, machine.Apply(block, prepared))
+			if err := machine.Admit(encoded, block.Time).Err; err != nil {
+				refusal = cmp.Or(refusal, err)
+				continue
+			}
+			keepsLog, isProved = true, bindsLedger
+			if isProved {
+				return false
+			}
 		}
+		machine.Apply(block, machine.Prepare(block)[0])
 		return true
 	})
 	switch {

@@ -19,7 +19,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -48,6 +47,7 @@ type node struct {
 	credentials *keys.Credentials
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
+	jobs        jobRunner
 	reports     *reporter
 	// wasDiskErased is set before the runtime starts.
 	wasDiskErased bool
@@ -57,10 +57,8 @@ type node struct {
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// clockOffset is a time.Duration.
-	clockOffset  atomic.Int64
-	diskThrottle diskfile.Throttle
-	haltedLinks  atomic.Pointer[[]ir.LinkID]
-	machineLoad  atomic.Pointer[actor.MachineLoad]
+	clockOffset atomic.Int64
+	haltedLinks atomic.Pointer[[]ir.LinkID]
 }
 
 // Run runs the process until ctx ends, which is a graceful stop, or until the process fails. It
@@ -122,9 +120,8 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
-	threads := startThreadScaler(limits.threadCount)
-	n.background.Go(func() { manageMemory(ctx, limits.heapGrowthPercent) })
-	n.background.Go(func() { n.measureLoad(ctx, threads) })
+	n.configureThreads(limits)
+	n.background.Go(func() { manageMemory(ctx, limits.heapFloorBytes) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
 	}
@@ -149,9 +146,9 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err e
 	blocked := n.loadFaults()
 	n.reports = &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
-		ServeClient: n.reports.serveReport, GetMachineLoad: n.getMachineLoad,
-		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
-		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,
+		ServeClient: n.reports.serveReport,
+		Name:        n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
+		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {
 		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
 		return linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}

@@ -17,10 +17,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
@@ -46,15 +44,13 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	}
 	defer listener.Close()
 	var replica *ledger.Replica
-	var timeChanges <-chan savedTime
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk)
-		timeChanges = watchLedgerTime(env, replica)
 		return replica
 	}); err != nil {
 		return err
 	}
-	n.background.Go(func() { n.saveTimes(ctx, timeChanges) })
+	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })
 	server := n.newAPIServer(record.ID, replica)
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
@@ -89,8 +85,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 	return ledger.NewReplica(env, ledger.Config{
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, SavedTime: n.loadSavedTime(),
-		TickGroup: schedule.FindGroup(current, record.ID),
-		Disk:      disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
+		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -108,10 +103,10 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	for _, application := range n.Applications {
 		applicationNames = append(applicationNames, application.Name())
 	}
-	metricSources := metrics.Config{
+	scrapes := metrics.NewHandler(metrics.Config{
 		Ledger: id, Replica: replica, Overhead: &n.overhead, RunEvent: n.runEvent,
 		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry,
-	}
+	})
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		if err := n.runEvent(request.Context(), func() { status = replica.GetStatus() }); err != nil {
@@ -127,8 +122,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	return api.NewServer(api.Config{
 		OnRefusal: n.reports.countRefusal,
 		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
-		Protocols:      n.Protocols,
-		OnStreamUpdate: func(delay time.Duration) { replica.GetStages().Histograms[stage.Reading].Observe(delay) },
+		Protocols: n.Protocols,
 		RecoveryHandlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),
 			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
@@ -136,9 +130,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			}),
 		},
 		Handlers: map[string]http.Handler{
-			"GET " + api.MetricsPath:    metrics.NewHandler(metricSources),
-			"GET " + stage.Path:         metrics.NewStageHandler(metricSources),
-			"GET " + netdir.StatusPath:  serveStatus,
+			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
 			"POST " + netdir.ClockPath:  n.newClockHandler(replica),
 			api.ProfilePath:             http.HandlerFunc(pprof.Index),
 			api.ProfilePath + "profile": http.HandlerFunc(pprof.Profile),

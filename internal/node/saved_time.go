@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -88,38 +87,30 @@ func (n *node) loadSavedTime() *ledger.TimeBounds {
 	return saved.getBounds(now)
 }
 
-// watchLedgerTime returns the times to save. It uses the actor's timer, because a Go timer would also wake the
-// runtime's monitor thread.
-func watchLedgerTime(env actor.Environment, replica *ledger.Replica) <-chan savedTime {
-	changes := make(chan savedTime, 1)
+// keepTimeSaved keeps the saved time up to date until ctx or the runtime ends.
+func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
 	var saved savedTime
-	var compareTimes func()
-	compareTimes = func() {
-		bounds, isKnown := replica.GetTimeBounds()
-		now, err := readBootClock()
-		if err != nil {
-			return
-		}
-		if current := (savedTime{at: now, bounds: bounds}); isKnown && len(changes) == 0 && !saved.agreesWith(current) {
-			saved = current
-			changes <- current
-		}
-		env.After(savedTimeInterval, compareTimes)
-	}
-	env.After(savedTimeInterval, compareTimes)
-	return changes
-}
-
-// saveTimes writes each of changes until ctx ends.
-func (n *node) saveTimes(ctx context.Context, changes <-chan savedTime) {
-	for {
+	for ticks := time.Tick(savedTimeInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case changed := <-changes:
-			if err := atomicfile.Write(n.getSavedTimePath(), changed.encode(), 0o600); err != nil {
-				n.logger.Warn("cannot save the ledger's time", "error", err)
-			}
+		case <-ticks:
+		}
+		var current savedTime
+		var isKnown bool
+		var clockErr error
+		if n.runEvent(ctx, func() {
+			current.bounds, isKnown = replica.GetTimeBounds()
+			current.at, clockErr = readBootClock()
+		}) != nil || clockErr != nil {
+			return
+		}
+		if !isKnown || saved.agreesWith(current) {
+			continue
+		}
+		saved = current
+		if err := atomicfile.Write(n.getSavedTimePath(), saved.encode(), 0o600); err != nil {
+			n.logger.Warn("cannot save the ledger's time", "error", err)
 		}
 	}
 }

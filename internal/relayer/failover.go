@@ -14,8 +14,6 @@ const (
 	// lagTimeout is how long after a batch should be deliverable, per preceding relayer, a standby
 	// takes over a link that advances but has not reached that batch.
 	lagTimeout = 5 * time.Second
-	// A primary that delivers minDrainCount batches in that time, and twice as many as are added, is not slow.
-	minDrainCount = 256
 	// noticeInterval is the least time between a primary's yield notices for one link.
 	noticeInterval = 500 * time.Millisecond
 	// A standby that must take over again within falseNoticePeriod of a notice ignores the primary's
@@ -34,64 +32,47 @@ type failover struct {
 	// The receiver should have admitted the batches below lagSequence at lagDeadline.
 	lagSequence uint64
 	lagDeadline time.Duration
-	// lagBase and lagNext are base and next when lagDeadline was set.
-	lagBase, lagNext uint64
-}
 
-// contention ends the periods in which two relayers deliver one link.
-type contention struct {
 	nextNoticeAt, falseNoticeUntil, distrustUntil time.Duration
 }
 
 // checkLag reports whether the link advances too slowly, and then restarts the timeout.
-func (l *sublink) checkLag(hasAdvanced bool, now time.Duration) bool {
+func (l *link) checkLag(hasAdvanced bool, now time.Duration) bool {
 	timeout := time.Duration(l.sender.rank) * lagTimeout
 	if l.base >= l.lagSequence {
 		// The admission of a batch may wait for its claim's finality and window.
 		l.lagSequence, l.lagDeadline = l.next, now+timeout
-		l.lagBase, l.lagNext = l.base, l.next
 		if window := l.profile.Link.ChallengeWindow; window > 0 {
 			l.lagDeadline += (window + l.profile.To.FinalityDelay).Std()
 		}
 	}
-	if l.pace.IsLimited && l.lagDeadline < now+timeout {
-		l.lagDeadline, l.lagBase, l.lagNext = now+timeout, l.base, l.next
-	}
 	if !hasAdvanced || now < l.lagDeadline {
 		return false
 	}
-	isDraining := l.base >= l.lagBase+max(minDrainCount, 2*(l.next-l.lagNext))
-	l.lagDeadline, l.lagBase, l.lagNext = now+timeout, l.base, l.next
-	return !isDraining
+	l.lagDeadline = now + timeout
+	return true
 }
 
 // watchProgress makes a standby take over once the link stalls behind a deliverable batch, or lags.
-// Neither counts while the receiver sets the pace, because a second relayer would only add load.
-func (l *sublink) watchProgress(hasAdvanced bool) {
+func (l *link) watchProgress(hasAdvanced bool) {
 	isBehind, now := l.base < l.next, l.host.Env.Elapsed()
 	l.isStalled = isBehind && l.wasBehind && !hasAdvanced
 	l.wasBehind = isBehind
-	if l.pace.IsLimited {
-		l.readyAt = now + maxBackoff // the primary may have been refused just now
-	}
-	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady &&
-		now-l.readyAt >= time.Duration(l.sender.rank)*takeoverDelay
+	isOverdue := l.isStalled && len(l.entries) > 0 && l.entries[0].isReady && now-l.readyAt >= time.Duration(l.sender.rank)*takeoverDelay
 	if isLagging := l.checkLag(hasAdvanced, now); !l.isServed() || !isOverdue && !isLagging {
 		return
 	}
 	if now < l.falseNoticeUntil {
 		l.distrustUntil = now + distrustPeriod
 	}
-	l.host.Env.Logger().Info("taking over a stalled link", "link", l.getName(), "sequence", l.base)
-	for _, served := range l.sublinks {
-		served.window = min(served.window, lossWindow)
-	}
+	l.host.Env.Logger().Info("taking over a stalled link", "link", l.host.Registry().FormatLink(l.id), "sequence", l.base)
+	l.window = min(l.window, lossWindow)
 	l.setActive(true)
 }
 
 // handleContention runs when another relayer delivered a batch first. A standby yields. The primary
 // tells the standbys to, because one that always wins the race sees no contention itself.
-func (l *sublink) handleContention() {
+func (l *link) handleContention() {
 	now := l.host.Env.Elapsed()
 	if l.sender.rank > 0 {
 		l.yield()
@@ -99,8 +80,8 @@ func (l *sublink) handleContention() {
 	}
 	if now >= l.nextNoticeAt {
 		l.nextNoticeAt = now + noticeInterval
-		frame := wire.AppendUint(agent.StartFrame(agent.FrameYield), l.profile.ID)
-		for _, standby := range l.sender.relayers[1:] {
+		frame := wire.AppendUint(agent.StartFrame(agent.FrameYield), l.id)
+		for _, standby := range l.profile.From.Relayers[1:] {
 			l.host.Env.Send(standby, frame)
 		}
 		l.requestPoll()
@@ -115,6 +96,6 @@ func (l *link) handleYieldNotice() {
 }
 
 func (l *link) yield() {
-	l.host.Env.Logger().Info("yielding a link to another relayer", "link", l.getName())
+	l.host.Env.Logger().Info("yielding a link to another relayer", "link", l.host.Registry().FormatLink(l.id))
 	l.setActive(false)
 }

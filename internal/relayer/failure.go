@@ -31,10 +31,10 @@ func (f *failure) recordError(err *ir.Error, isRefusal bool, now time.Duration) 
 func (r *relayer) listFailures() (failures []probe.LinkFailure) {
 	now := r.host.Env.Elapsed()
 	for _, served := range r.senders {
-		for _, l := range served.sublinks {
+		for _, l := range served.links {
 			if last := l.lastFailure; last.isCurrent(now) && l.first < l.next {
 				failures = append(failures, probe.LinkFailure{
-					Link: l.id.Link(), IsRefusal: last.isRefusal, Error: last.err, Age: now - last.firstAt,
+					Link: l.id, IsRefusal: last.isRefusal, Error: last.err, Age: now - last.firstAt,
 				})
 			}
 		}

@@ -24,8 +24,6 @@ const (
 type entry struct {
 	delivery *ir.Delivery
 	request  *agent.Request
-	// delay is for how long the batch had been deliverable when it was last due for submission.
-	delay ir.Duration
 	// isReady is set once the receiver would accept the delivery.
 	isReady, isDropped bool
 }
@@ -42,24 +40,24 @@ type queue struct {
 
 func (q *queue) getQueueEnd() uint64 { return q.base + uint64(len(q.entries)) }
 
-func (l *sublink) hasRoom() bool {
+func (l *link) hasRoom() bool {
 	return len(l.entries) == 0 ||
 		l.isActive && len(l.entries) < maxEntryCount && l.queuedBytes < maxLinkQueuedBytes && l.sender.relayer.queuedBytes < maxQueuedBytes
 }
 
-func (l *sublink) addQueuedBytes(size int) {
+func (l *link) addQueuedBytes(size int) {
 	l.queuedBytes += size
 	l.sender.relayer.queuedBytes += size
 }
 
-func (l *sublink) enqueue(delivery *ir.Delivery) {
+func (l *link) enqueue(delivery *ir.Delivery) {
 	added := &entry{delivery: delivery}
 	l.entries = append(l.entries, added)
 	l.addQueuedBytes(len(delivery.Body))
 	l.requestEvidence(added)
 }
 
-func (l *sublink) dropEntries(count int) {
+func (l *link) dropEntries(count int) {
 	for index, dropped := range l.entries[:count] {
 		l.addQueuedBytes(-len(dropped.delivery.Body))
 		dropped.isDropped = true
@@ -70,12 +68,12 @@ func (l *sublink) dropEntries(count int) {
 	l.sentCount = max(l.sentCount-count, 0)
 }
 
-func (l *sublink) clearQueue() {
+func (l *link) clearQueue() {
 	l.dropEntries(len(l.entries))
 	l.takeBackSubmissions()
 }
 
-func (l *sublink) requestEvidence(waiting *entry) {
+func (l *link) requestEvidence(waiting *entry) {
 	if waiting.isDropped {
 		return
 	}
@@ -95,7 +93,7 @@ func (l *sublink) requestEvidence(waiting *entry) {
 			l.lastFailure.recordError(err, false, now)
 			if now >= l.nextWarningAt {
 				l.nextWarningAt = now + warningInterval
-				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.getName(), "error", err)
+				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.host.Registry().FormatLink(l.id), "error", err)
 			}
 			// Another relayer may have delivered the batch, after which the sender no longer certifies it.
 			l.isPollDue = true
@@ -107,7 +105,7 @@ func (l *sublink) requestEvidence(waiting *entry) {
 
 // readOutbox reads the batches that no publication has brought. A standby reads only the batch
 // behind which the link has stalled.
-func (l *sublink) readOutbox() {
+func (l *link) readOutbox() {
 	first := l.getQueueEnd()
 	if l.isReading || l.isReadDelayed || first >= l.next || len(l.entries)-l.sentCount > readThreshold || !l.hasRoom() || !l.isActive && !l.isStalled {
 		return

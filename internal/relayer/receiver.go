@@ -10,17 +10,14 @@ import (
 type receiver struct {
 	host      *agent.Host
 	ledger    *agent.Ledger
-	sublinks  []*sublink
+	links     []*link
 	isPolling bool
-	tickCount int
-	// hasPolledEarly is set from pollEarly until the next tick.
-	hasPolledEarly bool
 }
 
 // poll is what a link had done when its progress was requested. The leader handles requests in
 // order, so its answer accounts for every batch below sentEnd.
 type poll struct {
-	link           *sublink
+	link           *link
 	round, sentEnd uint64
 }
 
@@ -41,7 +38,7 @@ func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
 }
 
 func (r *receiver) handleNewLeader() {
-	for _, served := range r.sublinks {
+	for _, served := range r.links {
 		// The primary could not deliver without a leader, so a standby's timeout starts again.
 		served.readyAt = r.host.Env.Elapsed()
 		served.isPollDue = served.isPollDue || served.final+1 < served.next
@@ -50,29 +47,8 @@ func (r *receiver) handleNewLeader() {
 }
 
 func (r *receiver) handleTick() {
-	r.tickCount++
-	for _, served := range r.sublinks {
+	for _, served := range r.links {
 		served.isReadDelayed = false
-	}
-	if r.hasPolledEarly {
-		r.hasPolledEarly = false
-		r.pollLinks()
-	} else {
-		r.pollUnconfirmed()
-	}
-}
-
-// pollEarly makes the poll of the next tick now. After a submission, the poll shares its socket write and the
-// leader's wake-up.
-func (r *receiver) pollEarly() {
-	if !r.hasPolledEarly {
-		r.hasPolledEarly = true
-		r.pollUnconfirmed()
-	}
-}
-
-func (r *receiver) pollUnconfirmed() {
-	for _, served := range r.sublinks {
 		served.isPollDue = served.isPollDue || served.needsPolling()
 	}
 	r.pollLinks()
@@ -84,8 +60,8 @@ func (r *receiver) pollLinks() {
 		return
 	}
 	var polls []poll
-	var ids []ir.SublinkID
-	for _, served := range r.sublinks {
+	var ids []ir.LinkID
+	for _, served := range r.links {
 		if served.isPollDue && served.isServed() && len(ids) < linkquery.MaxItemCount {
 			served.isPollDue = false
 			polls = append(polls, poll{link: served, round: served.round, sentEnd: served.base + uint64(served.sentCount)})

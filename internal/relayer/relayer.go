@@ -15,8 +15,7 @@ import (
 const tickInterval = 500 * time.Millisecond
 
 type relayer struct {
-	host  *agent.Host
-	order *agent.Order
+	host *agent.Host
 	// sources maps protocol names to their sources of evidence.
 	sources   map[string]agent.Source
 	senders   []*sender
@@ -30,7 +29,6 @@ type relayer struct {
 // to their sources of evidence.
 func Install(host *agent.Host, sources map[string]agent.Source) {
 	installed := &relayer{host: host, sources: sources, receivers: map[ir.LedgerID]*receiver{}, links: map[ir.LinkID]*link{}}
-	installed.order = agent.NewOrder(host, installed.applyOrder)
 	host.WatchRegistry(installed.applyRegistry)
 	host.ListLinkFailures = installed.listFailures
 	host.Handle(agent.FrameYield, installed.handleYield)
@@ -46,7 +44,7 @@ func (r *relayer) applyRegistry() {
 		if index < 0 {
 			index, r.senders = len(r.senders), append(r.senders, newSender(r, record.ID))
 		}
-		r.senders[index].setRelayers(r.order.ArrangeMembers(record.Relayers))
+		r.senders[index].setRank(rank)
 		// Connecting now keeps the search for a leader out of the first delivery.
 		for _, profile := range r.host.Registry().GetOutbound(record.ID) {
 			if rank >= 0 && !profile.Link.Removed {
@@ -56,16 +54,9 @@ func (r *relayer) applyRegistry() {
 	}
 }
 
-func (r *relayer) applyOrder() {
-	for _, served := range r.senders {
-		served.setRelayers(r.order.ArrangeMembers(r.host.Registry().GetLedger(served.ledger.ID).Relayers))
-		served.listOutboxes()
-	}
-}
-
 func (r *relayer) handleYield(from string, reader *wire.Reader) {
 	contested := r.links[ir.LinkID(reader.Uint32())]
-	if reader.Finish() == nil && contested != nil && contested.sender.rank > 0 && from == contested.sender.relayers[0] {
+	if reader.Finish() == nil && contested != nil && contested.sender.rank > 0 && from == contested.profile.From.Relayers[0] {
 		contested.handleYieldNotice()
 	}
 }

@@ -21,16 +21,16 @@ type release struct {
 }
 
 // startRelease polls the receiver, whose answer leads to finishRelease.
-func (l *sublink) startRelease() {
-	if l.first < l.next && l.isServed() && !l.sender.isStopped {
+func (l *link) startRelease() {
+	if l.first < l.next && l.isServed() {
 		l.isReleaseDue = true
 		l.requestPoll()
 	}
 }
 
 // submitOutboxStart makes the receiver skip the batches that a false cursor has released.
-func (l *sublink) submitOutboxStart() {
-	start := ir.OutboxStart{Link: l.id.Link(), Sublink: l.id.Index(), Sequence: l.first}
+func (l *link) submitOutboxStart() {
+	start := ir.OutboxStart{Link: l.id, Sequence: l.first}
 	l.sender.ledger.Certify(start, func(certificate ir.Quorum, err *ir.Error) {
 		if err == nil {
 			l.receiver.ledger.Submit(&ir.SkipTransaction{Start: start, Certificate: certificate}, nil)
@@ -38,7 +38,7 @@ func (l *sublink) submitOutboxStart() {
 	})
 }
 
-func (l *sublink) finishRelease() {
+func (l *link) finishRelease() {
 	if !l.isReleaseDue {
 		return
 	}
@@ -57,7 +57,7 @@ func (l *sublink) finishRelease() {
 	if !l.isActive && now-l.releasableSince < finalityDelay+standbyReleaseDelay || l.final == l.releasedCursor && now < l.releaseRetryAt {
 		return
 	}
-	cursor := ir.Cursor{Link: l.id.Link(), Sublink: l.id.Index(), Sequence: l.final}
+	cursor := ir.Cursor{Link: l.id, Sequence: l.final}
 	l.releasedCursor = l.final
 	l.releaseRetryAt = now + finalityDelay + releaseInterval/2
 	l.receiver.ledger.Certify(cursor, func(certificate ir.Quorum, err *ir.Error) {

@@ -22,18 +22,14 @@ const (
 type sender struct {
 	relayer *relayer
 	ledger  *agent.Ledger
-	// relayers is the order of the ledger's relayers, and rank this one's index in it, or -1 if it is not listed.
-	relayers []string
-	rank     int
-	links    []*link
-	sublinks []*sublink
+	// rank is the relayer's index in the ledger's Relayers, or -1 if it is no longer listed.
+	rank  int
+	links []*link
 	// unsubscribe is nil without a subscription.
 	unsubscribe func()
 	// hasListing is set once the outboxes were listed: an unknown link's outbox was empty then.
 	hasListing, isListing bool
-	// isStopped is set while the ledger reports a rollback, which may have emptied its outboxes.
-	isStopped bool
-	tickCount int
+	tickCount             int
 
 	// submittedRevision is the last revision that was submitted, and revisionDueAt the time of the
 	// next submission, or 0 while the ledger is up to date.
@@ -46,13 +42,13 @@ type sender struct {
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
 	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
-	created.witnessFeed = newWitnessFeed(r)
+	created.witnessFeed = witnessFeed{relayer: r}
 	created.restoreFeed = restoreFeed{host: r.host, restored: created.ledger}
 	created.ledger.WatchLeader(func() { created.witnessFeed.resubmit(created.ledger) })
 	created.ledger.WatchLeader(created.listOutboxes)
 	r.host.Repeat(tickInterval, created.handleTick)
 	r.host.Repeat(releaseInterval, func() {
-		for _, served := range created.sublinks {
+		for _, served := range created.links {
 			served.startRelease()
 		}
 	})
@@ -63,13 +59,12 @@ func (s *sender) getFinalityDelay() time.Duration {
 	return s.relayer.host.Registry().GetLedger(s.ledger.ID).FinalityDelay.Std()
 }
 
-// setRelayers applies a new registry.
-func (s *sender) setRelayers(relayers []string) {
-	rank := slices.Index(relayers, s.relayer.host.Env.Name())
+// setRank applies a new registry.
+func (s *sender) setRank(rank int) {
 	hasChanged := rank != s.rank
-	s.relayers, s.rank = relayers, rank
+	s.rank = rank
 	for _, served := range s.links {
-		served.profile = s.relayer.host.Registry().GetProfile(served.profile.ID)
+		served.profile = s.relayer.host.Registry().GetProfile(served.id)
 		if hasChanged || !served.isServed() {
 			served.setActive(rank == 0 && served.isServed())
 		}
@@ -90,48 +85,33 @@ func (s *sender) updateSubscription() {
 }
 
 // getLink returns the state of an outbound link, or nil if the relayer cannot serve it yet.
-func (s *sender) getLink(id ir.LinkID) *link {
+func (s *sender) getLink(id ir.LinkID) (served *link, isNew bool) {
 	r := s.relayer
-	served := r.links[id]
+	served = r.links[id]
 	if served != nil && served.sender == s {
-		return served
+		return served, false
 	}
 	profile := r.host.Registry().GetProfile(id)
 	if profile == nil || profile.From.ID != s.ledger.ID || r.sources[profile.Link.Protocol] == nil {
-		return nil
+		return nil, false
 	}
 	served = &link{
+		id:       id,
 		profile:  profile,
 		host:     r.host,
 		sender:   s,
 		receiver: r.getReceiver(profile.To.ID),
 		source:   r.sources[profile.Link.Protocol],
+		window:   maxWindow,
 	}
 	served.isActive = s.rank == 0 && served.isServed()
-	r.links[id], s.links = served, append(s.links, served)
-	return served
-}
-
-// getSublink is getLink for a sublink.
-func (s *sender) getSublink(id ir.SublinkID) (served *sublink, isNew bool) {
-	parent := s.getLink(id.Link())
-	if parent == nil {
-		return nil, false
-	}
-	for _, served := range parent.sublinks {
-		if served.id == id {
-			return served, false
-		}
-	}
-	served = &sublink{link: parent, id: id, window: maxWindow}
-	parent.sublinks, s.sublinks = append(parent.sublinks, served), append(s.sublinks, served)
-	parent.receiver.sublinks = append(parent.receiver.sublinks, served)
+	r.links[id], s.links, served.receiver.links = served, append(s.links, served), append(served.receiver.links, served)
 	return served, true
 }
 
 func (s *sender) handlePublication(publication linkquery.Publication) {
 	for _, batch := range publication.Batches {
-		served, isNew := s.getSublink(batch.Sublink)
+		served, isNew := s.getLink(batch.Link)
 		if served == nil {
 			continue
 		}
@@ -150,9 +130,9 @@ func (s *sender) handleTick() {
 	if s.rank < 0 {
 		return
 	}
-	// The primary polls only for a missed publication, and for the progress of a rollout.
+	// The primary polls only for a missed publication.
 	s.tickCount++
-	if s.rank > 0 || s.tickCount%2 == 0 || s.ledger.Revision < s.relayer.host.Registry().Revision() {
+	if s.rank > 0 || s.tickCount%2 == 0 {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
 	}
@@ -165,7 +145,7 @@ func (s *sender) listOutboxes() {
 	s.isListing = true
 	s.ledger.ListOutboxes(func(outboxes []linkquery.Outbox, err *ir.Error) {
 		s.isListing = false
-		if s.isStopped = err != nil && err.Code == ir.CodeRolledBack; s.isStopped {
+		if err != nil && err.Code == ir.CodeRolledBack {
 			// A stopped ledger answers only for its revisions, one of which may end the stop.
 			s.ledger.FetchRevision()
 			s.submitRevision()
@@ -174,16 +154,16 @@ func (s *sender) listOutboxes() {
 			return
 		}
 		s.hasListing = true
-		isListed := make(map[ir.SublinkID]bool, len(outboxes))
+		isListed := make(map[ir.LinkID]bool, len(outboxes))
 		for _, outbox := range outboxes {
-			if served, _ := s.getSublink(outbox.Sublink); served != nil {
-				isListed[outbox.Sublink] = true
+			if served, _ := s.getLink(outbox.Link); served != nil {
+				isListed[outbox.Link] = true
 				served.setOutbox(outbox.First, outbox.Next)
 			}
 		}
-		for _, served := range s.sublinks {
+		for _, served := range s.links {
 			if !isListed[served.id] {
-				served.first, served.releasableSince = served.next, 0
+				served.first = served.next
 			}
 		}
 		s.submitRevision()

@@ -26,8 +26,6 @@ type adversary struct {
 	captured []*ir.Delivery
 	// conflictingLinks got an authentic checkpoint that may contradict a genuine one, which freezes a light client.
 	conflictingLinks []ir.LinkID
-	// corruptedDigests are of messages that a hub has forwarded with invalid signatures and a cover.
-	corruptedDigests []ir.Hash
 }
 
 // compromise adds a ledger to list for a while. It prefers the ledgers that forward.
@@ -71,8 +69,6 @@ func (s *simulation) filterFrame(_, _ string, frame []byte) bool {
 		return false
 	case slices.Contains(a.forgingHubs, sender) && s.drawChance(70):
 		s.submitAttack(delivery, true)
-	case slices.Contains(a.forgingHubs, sender) && s.drawChance(50):
-		s.attackCovers(delivery)
 	case slices.Contains(a.droppingHubs, sender) && s.drawChance(70):
 		s.rewriteBatch(delivery)
 	case slices.Contains(a.lyingRelayers, sender):
@@ -88,9 +84,8 @@ func (s *simulation) isAlternate(link ir.LinkID) bool {
 
 // submitForgery submits forged in place of genuine.
 func (s *simulation) submitForgery(name string, genuine, forged *ir.Delivery) {
-	// Several batches of a link share a checkpoint only in a burst or on different sublinks.
-	sharesCheckpoint := s.plan.hasBursts || genuine.Overlap.Siblings != 0
-	if !genuine.Link.IsSettlement() && (forged.Checkpoint.Time != genuine.Checkpoint.Time || sharesCheckpoint) {
+	// Only in a burst do several batches of a link share a checkpoint.
+	if !genuine.Link.IsSettlement() && (forged.Checkpoint.Time != genuine.Checkpoint.Time || s.plan.hasBursts) {
 		s.adversary.conflictingLinks = append(s.adversary.conflictingLinks, genuine.Link&^1)
 	}
 	s.count("attack/" + name)
@@ -113,9 +108,6 @@ func (s *simulation) relayDishonestly(delivery *ir.Delivery) bool {
 	case "repeat":
 		s.submitOnLink(delivery.Link, delivery.Encode())
 		s.submitOnLink(other.Link, other.Encode())
-		moved := *other
-		moved.Sublink = (moved.Sublink + 1) % ir.SublinkCount
-		s.submitOnLink(moved.Link, moved.Encode())
 	case "reorder":
 		s.World.After(s.drawDuration(2*time.Second), func() { s.submitOnLink(delivery.Link, delivery.Encode()) })
 		return false
@@ -125,7 +117,7 @@ func (s *simulation) relayDishonestly(delivery *ir.Delivery) bool {
 		s.submitOnLink(delivery.Link, encoded)
 	case "splice":
 		spliced := *drawElement(s, other, delivery)
-		spliced.Link, spliced.Sublink = delivery.Link, delivery.Sublink
+		spliced.Link = delivery.Link
 		spliced.Sequence = delivery.Sequence
 		spliced.Body = other.Body
 		spliced.PacketsRoot = other.PacketsRoot
@@ -149,16 +141,17 @@ func (s *simulation) listFinalTransitPackets(delivery *ir.Delivery) []*ir.Packet
 	})
 }
 
-// drawEarlierDelivery returns a captured delivery on the sublink of delivery, possibly that one.
+// drawEarlierDelivery returns a captured delivery on the link of delivery, possibly that one.
 func (s *simulation) drawEarlierDelivery(delivery *ir.Delivery) *ir.Delivery {
 	return drawElement(s, slices.DeleteFunc(slices.Clone(s.adversary.captured), func(other *ir.Delivery) bool {
-		return other.GetSublinkID() != delivery.GetSublinkID() || other.Sequence > delivery.Sequence
+		return other.Link != delivery.Link || other.Sequence > delivery.Sequence
 	})...)
 }
 
 // signReplacement returns an authentic batch at the position of delivery, with as many of packets as fit.
 func (s *simulation) signReplacement(delivery *ir.Delivery, packets ...*ir.Packet) *ir.Delivery {
-	replacement, err := s.getForge().Deliver(delivery.Link, forge.GetPosition(delivery), packets...)
+	position := forge.Position{Sequence: delivery.Sequence, Height: delivery.Checkpoint.Height, Time: delivery.Checkpoint.Time}
+	replacement, err := s.getForge().Deliver(delivery.Link, position, packets...)
 	if err != nil && len(packets) > 1 {
 		return s.signReplacement(delivery, packets[:len(packets)/2]...)
 	}
@@ -206,8 +199,8 @@ func (s *simulation) drawWaitingBatch(includesLink func(ir.LinkID) bool) *ir.Del
 			continue
 		}
 		for _, outbox := range state.ListOutboxes() {
-			for sequence := outbox.First; sequence < outbox.Next && includesLink(outbox.Sublink.Link()); sequence++ {
-				batches = append(batches, state.ReadBatch(outbox.Sublink, sequence))
+			for sequence := outbox.First; sequence < outbox.Next && includesLink(outbox.Link); sequence++ {
+				batches = append(batches, state.ReadBatch(outbox.Link, sequence))
 			}
 		}
 	}

@@ -31,11 +31,7 @@ func (s *simulation) recordEvent(machine *monitoredMachine, block *blockRecord, 
 		status, _ := machine.GetSourceStatus(e.ID)
 		s.truth.recordSave(block, e, status.Digest)
 	case event.Attempted:
-		if e.Attempt.Number == 1 {
-			s.count("run/queued_messages")
-		} else {
-			s.count("retried/" + e.Attempt.Kind.String())
-		}
+		s.count("retried/" + e.Attempt.Kind.String())
 	case event.Forwarded:
 		s.count("run/forwards")
 	case event.Decided:

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -54,11 +53,9 @@ func listFaults() []fault {
 		{"forging_hub", func(s *simulation) bool { return s.compromise(&s.adversary.forgingHubs) }},
 		{"dropping_hub", func(s *simulation) bool { return s.compromise(&s.adversary.droppingHubs) }},
 		{"halted_ledger_outbound", func(s *simulation) bool { return s.compromise(&s.adversary.haltedLedgers) }},
-		{"false_hints", (*simulation).giveFalseHints},
 		{"premature_delivery", (*simulation).deliverPrematurely},
 		{"conflicting_checkpoints", (*simulation).reportConflict},
 		{"false_link_position", (*simulation).forgeLinkPosition},
-		{"false_delay_report", (*simulation).reportFalseDelays},
 		{"false_claim", (*simulation).postFalseClaim},
 		{"false_challenge", (*simulation).postFalseChallenge},
 	}
@@ -118,7 +115,7 @@ func (s *simulation) scheduleRestart(name string, delay time.Duration) {
 
 func (s *simulation) handleProcessFailure(name string, err error) {
 	switch {
-	case errors.Is(err, storagetest.ErrInjected):
+	case errors.Is(err, storage.ErrInjected):
 		s.count("run/failed_writes")
 		s.scheduleRestart(name, s.drawDuration(time.Second))
 	case errors.Is(err, storage.ErrForeign) && s.Disks[name] == s.foreignDisk:

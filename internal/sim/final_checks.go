@@ -55,8 +55,8 @@ func (s *simulation) findDivergence() string {
 		}
 		for _, outbox := range state.ListOutboxes() {
 			// Repeated attempts behind the real window would keep a run going for another hour.
-			if s.operator.registry.GetProfile(outbox.Sublink.Link()).Link.ChallengeWindow != realWindow {
-				return fmt.Sprintf("the outbox of %s holds batches %d to %d", s.operator.registry.FormatLink(outbox.Sublink.Link()), outbox.First, outbox.Next-1)
+			if s.operator.registry.GetProfile(outbox.Link).Link.ChallengeWindow != realWindow {
+				return fmt.Sprintf("the outbox of %s holds batches %d to %d", s.operator.registry.FormatLink(outbox.Link), outbox.First, outbox.Next-1)
 			}
 		}
 	}

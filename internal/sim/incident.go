@@ -14,7 +14,6 @@ import (
 
 const (
 	// Of incidentSeedInterval consecutive seeds, one ends with a rollback and one with a key theft.
-	// The others end with a hub that lies about its load, if they have one that can be avoided.
 	incidentSeedInterval = 4
 	// repairInterval is the time between two checks by the operator.
 	repairInterval = 2 * time.Second
@@ -32,8 +31,6 @@ func (s *simulation) runIncident() {
 		isRepaired = s.runRollback()
 	case 2:
 		isRepaired = s.runTheft()
-	default:
-		isRepaired = s.runLyingHub()
 	}
 	if isRepaired {
 		s.repeatReleases()

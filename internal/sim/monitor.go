@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/event"
-	"github.com/fallowmere/hopgate/internal/admission"
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -63,10 +61,8 @@ type ledgerState struct {
 	decided   []decision
 	clock     ledgerClock
 
-	// falseHint is zero unless the ledger lies about its load.
-	falseHint falseHint
 	// backups are earlier copies of the replicas' disks.
-	backups map[string]*storagetest.MemoryDisk
+	backups map[string]*storage.MemoryDisk
 	// hasLostData marks the replicas that may have lost data and not recovered since.
 	hasLostData map[string]bool
 }
@@ -75,7 +71,7 @@ func newLedgerState(id ir.LedgerID, name string) *ledgerState {
 	return &ledgerState{
 		id: id, name: name, machines: map[string]*monitoredMachine{}, blocks: []*blockRecord{{}},
 		decisions: map[ir.MessageID]decision{}, clock: newLedgerClock(),
-		backups: map[string]*storagetest.MemoryDisk{}, hasLostData: map[string]bool{},
+		backups: map[string]*storage.MemoryDisk{}, hasLostData: map[string]bool{},
 	}
 }
 
@@ -94,28 +90,16 @@ type monitoredMachine struct {
 	simulation *simulation
 	ledger     *ledgerState
 	replica    string
-	// admitter is that of the replica's last term as leader, or nil.
-	admitter *admission.Admitter
 	// isCorrupt makes the next Apply meet corrupt data.
 	isCorrupt bool
 }
 
-type monitoredAdmitter struct {
-	*admission.Admitter
-	machine *monitoredMachine
-}
-
-func (m *monitoredMachine) NewAdmitter(pending []statemachine.Block) statemachine.Admitter {
-	m.admitter = m.Gateway.NewAdmitter(pending).(*admission.Admitter)
-	return monitoredAdmitter{Admitter: m.admitter, machine: m}
-}
-
-func (a monitoredAdmitter) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
-	admitted := a.Admitter.Admit(transaction, blockTime)
-	if admitted.Include != nil {
-		a.machine.simulation.recordAdmission(a.machine.ledger, admitted.Include, blockTime)
+func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
+	admission := m.Gateway.Admit(transaction, blockTime)
+	if admission.Include != nil {
+		m.simulation.recordAdmission(m.ledger, admission.Include, blockTime)
 	}
-	return admitted
+	return admission
 }
 
 func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statemachine.Result {
@@ -133,9 +117,6 @@ func (s *simulation) observeHistory(_ *registry.Registry, history *ir.History) {
 }
 
 func (s *simulation) configureReplica(name string, config *ledger.Config) {
-	if s.hasMachines() {
-		config.BusyLogRate = 1
-	}
 	if s.plan.hasSmallLogs {
 		config.CommitInterval = drawElement(s, 200*time.Millisecond, time.Second)
 		config.LogSlackBytes = 1

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/verifier"
 )
 
@@ -19,7 +18,6 @@ const (
 
 // checkDecisionProofs verifies the proofs of some of the decisions of l.
 func (s *simulation) checkDecisionProofs(l *ledgerState) {
-	s.checkCoveredProofs(l)
 	for _, d := range drawPermutation(s, l.decided)[:min(len(l.decided), proofsPerLedger)] {
 		report, err := s.verifyProof(l, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			return state.BuildProof(d.message.id)
@@ -64,7 +62,7 @@ func (m *messageRecord) buildDestinationProof(state inspect.Gateway) (*ir.Proof,
 	if err != nil {
 		return nil, err
 	}
-	return found.BuildProof(m.digest, standard.NewSet(), inspect.NewHistoryReader(state))
+	return found.BuildProof(m.digest)
 }
 
 func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.Error) {

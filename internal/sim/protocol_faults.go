@@ -90,13 +90,13 @@ func (s *simulation) forgeLinkPosition() bool {
 	profile := s.operator.registry.GetProfile(genuine.Link)
 	sequence := genuine.Sequence + drawElement[uint64](s, 0, 3, 1<<40)
 	if s.drawChance(50) {
-		cursor := ir.Cursor{Link: genuine.Link, Sublink: genuine.Sublink, Sequence: sequence}
+		cursor := ir.Cursor{Link: genuine.Link, Sequence: sequence}
 		s.submitOnLink(genuine.Link.Reverse(), (&ir.CursorTransaction{
 			Cursor:      cursor,
 			Certificate: requireValue(s.getForge().Certify(profile.To.ID, cursor)),
 		}).Encode())
 	} else {
-		start := ir.OutboxStart{Link: genuine.Link, Sublink: genuine.Sublink, Sequence: sequence + 1}
+		start := ir.OutboxStart{Link: genuine.Link, Sequence: sequence + 1}
 		s.submitOnLink(genuine.Link, (&ir.SkipTransaction{
 			Start:       start,
 			Certificate: requireValue(s.getForge().Certify(profile.From.ID, start)),

@@ -40,7 +40,6 @@ const (
 	CheckRevokedKeys     Check = "revoked_keys"
 	CheckForeignDisk     Check = "foreign_disk"
 	CheckRemedy          Check = "remedy_failed"
-	CheckFalseHints      Check = "held_by_false_hints"
 	CheckAuditIncomplete Check = "audit_incomplete"
 )
 

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -51,7 +51,7 @@ type simulation struct {
 	// savedTimes has the last savedTime of each replica, if the plan has any.
 	savedTimes map[string]savedTime
 	// foreignDisk is the last disk on which startOnForeignDisk started a replica.
-	foreignDisk *storagetest.MemoryDisk
+	foreignDisk *storage.MemoryDisk
 
 	workload  workload
 	operator  operator
@@ -126,9 +126,6 @@ func (s *simulation) runPhases() {
 
 func (s *simulation) runPhase() {
 	s.isFaulty = true
-	if s.hasMachines() {
-		s.startMachineFaults()
-	}
 	s.scheduleDuringPhase(s.plan.requestInterval, s.makeRequest)
 	s.scheduleDuringPhase(s.plan.requestInterval, s.readStatus)
 	if len(s.plan.faults) > 0 {

@@ -95,12 +95,11 @@ func (s *simulation) newForgedDeliveries(packets []*ir.Packet, count, lead uint6
 	l, link := s.theft.ledger, packets[0].GetNextLink()
 	receiver := s.getLedger(s.operator.registry.GetProfile(link).To.ID)
 	leader := receiver.machines[s.GetLeader(receiver.id)]
-	if leader == nil || leader.admitter == nil {
+	if leader == nil {
 		return nil
 	}
-	next := leader.admitter.GetInbound(link.Sublink(0)).Admitted + 1
 	for index := range count {
-		deliveries = append(deliveries, ir.NewDeliveries(link, next+index, packets)...)
+		deliveries = append(deliveries, ir.NewDeliveries(link, leader.GetInbound(link).Admitted+1+index, packets)...)
 	}
 	ir.SealCheckpoint(&ir.Checkpoint{
 		Ledger: l.id, Height: l.getLastBlock().height + 1 + lead*farFuture,

@@ -4,10 +4,7 @@
 // signs or answers is final.
 package statemachine
 
-import (
-	"github.com/fallowmere/hopgate/internal/stage"
-	"github.com/fallowmere/hopgate/ir"
-)
+import "github.com/fallowmere/hopgate/ir"
 
 // Block is a committed list of transactions. Heights are dense and start at 1. Times never
 // decrease. Transactions are immutable: the machine may keep references into them.
@@ -21,9 +18,6 @@ type Block struct {
 	// PrecedesService marks a block of a leader that still waits for its witnesses. The state may be
 	// rolled back, so the machine applies only the block's transactions.
 	PrecedesService bool
-	// IsInterim marks a block between two regular ones, with only transactions that are not expected to
-	// produce output. The machine leaves its periodic work to the next regular block.
-	IsInterim bool
 	// HasRulesV1 is set for a block that a release with rules version 1 wrote. Another replica may have
 	// applied and signed it under those rules, so it must have exactly that effect. All such blocks
 	// precede the others in a log.
@@ -41,12 +35,10 @@ const FirstDeferredTopic Topic = 128
 type Result struct {
 	// Responses has one element per transaction, for the client that submitted it.
 	Responses [][]byte
-	// Applied is what Admitter.FinishBlock needs to know about the transactions.
-	Applied any
 	// Statement is the block's checkpoint if it must be certified and published at once, else nil.
 	Statement []byte
 	// Publish returns what subscribers of topic receive with the certified Statement, or nil for
-	// nothing. It is set with Statement and is valid until the next Apply.
+	// nothing. It is set with Statement and stays valid after later blocks.
 	Publish func(topic Topic) []byte
 	// HeightOffset is added to the block's height in its publications. It increases when a ledger is
 	// restored after a rollback, so that subscribers do not drop them as repeats.
@@ -64,11 +56,11 @@ type Admission struct {
 	Include []byte
 	// Err is the refusal for the submitter, or nil.
 	Err *ir.Error
-	// Timing is that of Include.
-	Timing Timing
-	// HasMessages is set if the wait of Include for its block is overhead. Origin is then set for a batch.
-	HasMessages bool
-	Origin      stage.Origin
+	// DueAt, unless 0, is the block time after which Include is late. The leader may close the block
+	// early for it.
+	DueAt ir.Time
+	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
+	IsDeferrable bool
 	// Work estimates what Include adds to Result.Work.
 	Work int
 }
@@ -87,18 +79,17 @@ type Validators struct {
 // Machine is a deterministic state machine. Only Prepare may run concurrently with other methods.
 // A method that meets a storage failure panics with a Fault.
 type Machine interface {
-	Executor
-	Endorser
-	// NewAdmitter returns the Admitter for a leader's term. pending are the blocks that are in its log but
-	// not yet applied, oldest first.
-	NewAdmitter(pending []Block) Admitter
-}
-
-// Executor applies the log. Its results depend on the log alone.
-type Executor interface {
-	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns one
-	// value per block. blocks are exactly those of one log entry, on every replica and in every replay, even if
-	// the state already includes the first few. So a value may depend on the other blocks.
+	// Admit screens a transaction on the leader, in the order in which it would enter the log. It
+	// changes only the leader's local view of the transactions that are not final yet.
+	Admit(transaction []byte, now ir.Time) Admission
+	// GetSubmitter returns the client that a transaction names, without checking it. Admit accepts
+	// the transaction only if that client has signed it.
+	GetSubmitter(transaction []byte) string
+	// ResetAdmission rebuilds that view on a new leader from the blocks that are in its log but
+	// not yet applied, oldest first. The leader calls it before the first Admit of its term.
+	ResetAdmission(pending []Block)
+	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns
+	// one value per block, which does not depend on the other blocks; only its cost does.
 	Prepare(blocks ...Block) []any
 	// Apply executes a final block with the value that Prepare returned for it.
 	Apply(block Block, prepared any) Result
@@ -107,35 +98,16 @@ type Executor interface {
 	// it is not after the last applied block's time, work is left over, and the leader proposes a
 	// block at every block interval.
 	GetNextWake() ir.Time
-	// Save writes the state that the machine keeps in memory to its Store. The ledger calls it
-	// before each Store commit; replicas may do so at different heights.
-	Save()
-}
-
-// Endorser says what a validator may sign.
-type Endorser interface {
 	// Endorse returns the digest to sign for statement if the state proves it. A statement that is
 	// endorsed once is true forever.
 	Endorse(statement []byte) (digest ir.Hash, ok bool)
 	// GetValidators returns the current signing keys.
 	GetValidators() Validators
-}
-
-// Admitter is a leader's view of the transactions that are not applied yet. It only reads the machine's state.
-type Admitter interface {
-	// Admit screens a transaction. It enters the log in that order, except as its Timing allows.
-	Admit(transaction []byte, now ir.Time) Admission
-	// GetSubmitter returns the client that a transaction names, without checking it. Admit accepts
-	// the transaction only if that client has signed it.
-	GetSubmitter(transaction []byte) string
-	// FinishBlock follows the Apply of each block.
-	FinishBlock(blockTime ir.Time, result Result)
-	// ObserveLoad says how busy the leader is, several times per second.
-	ObserveLoad(load Load)
 	// Query answers an agent's read-only request.
 	Query(request []byte) ([]byte, *ir.Error)
-	// GetWitnessed returns the last admitted transaction with a certified statement of neighbour, or nil.
-	GetWitnessed(neighbour ir.LedgerID) []byte
+	// Save writes the state that the machine keeps in memory to its Store. The ledger calls it
+	// before each Store commit; replicas may do so at different heights.
+	Save()
 }
 
 // Open creates a machine from store, which is empty or holds what a machine saved.

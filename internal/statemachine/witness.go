@@ -16,5 +16,5 @@ type Witnessed interface {
 	EncodeWitnessQuery() []byte
 	// AnswerWitnessQuery returns the transactions that the asking ledger should offer to its machine,
 	// which verifies them. A leader also passes it its own query.
-	AnswerWitnessQuery(query []byte, admitter Admitter) (transactions [][]byte)
+	AnswerWitnessQuery(query []byte) (transactions [][]byte)
 }

@@ -1,7 +1,4 @@
-// Package storage is the contract of a replica's disk, which holds the Raft log and the machine's state.
-//
-// The subpackage datadir implements it in a directory, from the packages wal, keyvalue and queue. The
-// subpackage storagetest implements it in memory. docs/storage.md has the formats.
+// Package storage keeps a replica's Raft log and its machine's state on disk.
 package storage
 
 import (
@@ -24,6 +21,13 @@ type Entry struct {
 // HardState is Raft's durable vote and a lower bound of the commit index.
 type HardState struct{ Term, Vote, Commit uint64 }
 
+// Position identifies the last log entry that a committed state includes.
+type Position struct {
+	Index, Term uint64
+	// Metadata is the ledger's own state at Index.
+	Metadata []byte
+}
+
 // Log is the durable Raft log. Entries are in (GetBase index, GetLastIndex].
 type Log interface {
 	// GetHardState returns the last appended hard state.
@@ -39,7 +43,7 @@ type Log interface {
 	// Append stores state and entries, which replace any entries from entries[0].Index on. With
 	// sync it returns after one fsync has made them, and everything before, durable.
 	Append(state HardState, entries []Entry, sync bool) error
-	// Compact allows the entries up to index to be dropped. The base stays lower while the state refers to them.
+	// Compact allows the entries up to index to be dropped. The base may stay lower.
 	Compact(index uint64) error
 	// GetSize returns the bytes of the entries after index.
 	GetSize(index uint64) uint64
@@ -50,9 +54,6 @@ type State interface {
 	statemachine.Store
 	// GetPosition returns the position of the last durable commit; zero on an empty disk.
 	GetPosition() Position
-	// BeginEntry says that the following writes apply entry, to whose bytes derived records may refer. It must
-	// be committed and durable in the disk's log, and follow the entries of earlier calls. Its Data must not change.
-	BeginEntry(entry Entry)
 	// GetDirtyBytes returns the memory held by writes since the last BeginCommit.
 	GetDirtyBytes() uint64
 	// BeginCommit freezes the writes so far as the state at position. The caller runs write on

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -10,65 +9,56 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 )
 
-// MemoryStore is a Store without a disk. Stored values and records are immutable, so clones share them.
-type MemoryStore struct {
-	pairs        *btree.Map[string, []byte]
-	queues       map[string]*memoryQueue
-	writtenBytes uint64
+// memoryStore is a Store without a disk. Stored values and records are immutable, so clones share them.
+type memoryStore struct {
+	pairs      *btree.Map[string, []byte]
+	queues     map[string]*memoryQueue
+	dirtyBytes uint64
 }
 
 // NewMemoryStore returns an empty Store that lives in memory.
-func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{pairs: new(btree.Map[string, []byte]), queues: map[string]*memoryQueue{}}
+func NewMemoryStore() statemachine.Store { return newMemoryStore() }
+
+func newMemoryStore() *memoryStore {
+	return &memoryStore{pairs: new(btree.Map[string, []byte]), queues: map[string]*memoryQueue{}}
 }
 
-// Clone returns an independent copy in time proportional to the number of queues.
-func (s *MemoryStore) Clone() *MemoryStore {
-	clone := &MemoryStore{pairs: s.pairs.Copy(), queues: make(map[string]*memoryQueue, len(s.queues))}
+// clone returns an independent copy in time proportional to the number of queues.
+func (s *memoryStore) clone() *memoryStore {
+	clone := &memoryStore{pairs: s.pairs.Copy(), queues: make(map[string]*memoryQueue, len(s.queues))}
 	for name, queue := range s.queues {
-		clone.queues[name] = &memoryQueue{
-			store:   clone,
-			first:   queue.first,
-			size:    queue.size,
-			records: slices.Clip(queue.records),
-		}
+		clone.queues[name] = &memoryQueue{store: clone, first: queue.first, size: queue.size, records: slices.Clip(queue.records)}
 	}
 	return clone
 }
 
-// Get implements statemachine.Store.
-func (s *MemoryStore) Get(key []byte) []byte {
+func (s *memoryStore) Get(key []byte) []byte {
 	value, _ := s.pairs.Get(string(key))
 	return value
 }
 
-// Set implements statemachine.Store.
-func (s *MemoryStore) Set(key, value []byte) {
-	RequireNonEmpty("value", value)
+func (s *memoryStore) Set(key, value []byte) {
+	requireNonEmpty("value", value)
 	s.pairs.Set(string(key), slices.Clip(bytes.Clone(value)))
-	s.writtenBytes += uint64(len(key) + len(value))
+	s.dirtyBytes += uint64(len(key) + len(value))
 }
 
-// Delete implements statemachine.Store.
-func (s *MemoryStore) Delete(key []byte) {
+func (s *memoryStore) Delete(key []byte) {
 	s.pairs.Delete(string(key))
-	s.writtenBytes += uint64(len(key))
+	s.dirtyBytes += uint64(len(key))
 }
 
-// Scan implements statemachine.Store.
-func (s *MemoryStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
+func (s *memoryStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	s.pairs.Ascend(string(start), func(key string, value []byte) bool {
-		return IsBefore(key, end) && visit([]byte(key), value)
+		return isBefore(key, end) && visit([]byte(key), value)
 	})
 }
 
-// Prefetch implements statemachine.Store.
-func (*MemoryStore) Prefetch(_, _ []byte, _ int) {}
+func (*memoryStore) Prefetch(_, _ []byte, _ int) {}
 
-// Queue implements statemachine.Store.
-func (s *MemoryStore) Queue(name string) statemachine.Queue { return s.getQueue(name) }
+func (s *memoryStore) Queue(name string) statemachine.Queue { return s.getQueue(name) }
 
-func (s *MemoryStore) getQueue(name string) *memoryQueue {
+func (s *memoryStore) getQueue(name string) *memoryQueue {
 	queue := s.queues[name]
 	if queue == nil {
 		queue = &memoryQueue{store: s, first: 1}
@@ -77,35 +67,24 @@ func (s *MemoryStore) getQueue(name string) *memoryQueue {
 	return queue
 }
 
-// ListQueues returns the sorted names of the queues.
-func (s *MemoryStore) ListQueues() []string { return slices.Sorted(maps.Keys(s.queues)) }
-
-// GetWrittenBytes returns the size of all writes since the store was created or cloned.
-func (s *MemoryStore) GetWrittenBytes() uint64 { return s.writtenBytes }
-
-// RestoreQueue returns the empty queue called name, whose next record gets the index first.
-func (s *MemoryStore) RestoreQueue(name string, first uint64) statemachine.Queue {
+func (s *memoryStore) restoreQueue(name string, first uint64) statemachine.Queue {
 	queue := s.getQueue(name)
 	queue.first = first
 	return queue
 }
 
 type memoryQueue struct {
-	store       *MemoryStore
+	store       *memoryStore
 	first, size uint64
 	records     [][]byte
 }
 
 func (q *memoryQueue) Append(record []byte) uint64 {
-	RequireNonEmpty("record", record)
+	requireNonEmpty("record", record)
 	q.records = append(q.records, slices.Clip(bytes.Clone(record)))
 	q.size += uint64(len(record))
-	q.store.writtenBytes += uint64(len(record))
+	q.store.dirtyBytes += uint64(len(record))
 	return q.Next() - 1
-}
-
-func (q *memoryQueue) AppendDerived(record []byte, _ statemachine.Derivation) uint64 {
-	return q.Append(record)
 }
 
 func (q *memoryQueue) Read(index uint64) []byte {
@@ -119,8 +98,7 @@ func (q *memoryQueue) Locate(index uint64) statemachine.RecordRange {
 	return statemachine.NewLoadedRange(q.Read(index))
 }
 
-func (*memoryQueue) NeedsLogRead(uint64) bool { return false }
-func (*memoryQueue) Prefetch(_, _ uint64)     {}
+func (*memoryQueue) Prefetch(_, _ uint64) {}
 
 func (q *memoryQueue) First() uint64 { return q.first }
 func (q *memoryQueue) Next() uint64  { return q.first + uint64(len(q.records)) }

@@ -31,8 +31,6 @@ type Options struct {
 	BasePort int
 	// Hosts are the machines; none puts every process on LocalHost. Extend ignores it.
 	Hosts []Host
-	// Flows is the traffic for which processes are placed on Hosts; none is uniform traffic. Extend ignores it.
-	Flows []Flow
 }
 
 // Network is a new network with all its private keys.
@@ -99,28 +97,15 @@ func Build(topology *Topology, options Options) (*Network, error) {
 	if err := b.assignAgents(topology); err != nil {
 		return nil, err
 	}
-	// The loads depend on routes, which need a registry, so the first placement has none.
-	err := b.buildRegistry(network, nil)
-	if err == nil && len(options.Hosts) > 0 {
-		var loads map[string]float64
-		if loads, err = EstimateLoads(network.Registry, options.Flows); err == nil {
-			err = b.buildRegistry(network, loads)
-		}
+	if err := placeProcesses(&b.added, options.Hosts, cmp.Or(options.BasePort, DefaultBasePort)); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	network.Manifest.Records = b.added
+	var err error
+	if network.Registry, err = registry.New(network.Manifest); err != nil {
 		return nil, err
 	}
 	return network, nil
-}
-
-// buildRegistry places the processes by their loads, and sets the records and the registry of network.
-func (b *builder) buildRegistry(network *Network, loads map[string]float64) error {
-	err := placeProcesses(&b.added, b.options.Hosts, loads, cmp.Or(b.options.BasePort, DefaultBasePort))
-	if err == nil {
-		network.Manifest.Records = b.added
-		network.Registry, err = registry.New(network.Manifest)
-	}
-	return err
 }
 
 // Extend returns the records and keys that add ledgers and links to current. New links use the

@@ -29,6 +29,13 @@ type GenerateOptions struct {
 	Skew float64
 }
 
+// Flow is an ordered pair's share of the traffic.
+type Flow struct {
+	Source, Destination string
+	Weight              float64
+	Ordered             bool
+}
+
 // Generate returns a topology of the standard protocols, and flows whose weights add up to 1. Hubs
 // form a full mesh, cores link to hubs and each other, and edges and rollups link to hubs and cores.
 // Every flow has a path of at most four hops. Only a hub's link count grows with the network.

@@ -4,8 +4,22 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
+)
+
+// Expected CPU load of a process, in arbitrary units, with its share of the network stack
+// (journal/multi-machine.md).
+const (
+	replicaBaseLoad = 4.0
+	// replicaLinkLoad is per link of the ledger; hubFactor accounts for a hub's transit traffic.
+	replicaLinkLoad = 1.0
+	hubFactor       = 2.0
+	// leaderFactor applies to a ledger's first replica, which normally wins the first election.
+	leaderFactor = 1.5
+	// relayerLoadShare is a primary's load relative to a replica of the ledger.
+	relayerLoadShare = 0.5
+	// signerLinkLoad is per link direction that the process signs for.
+	signerLinkLoad = 0.25
 )
 
 // QuorumGroup is a set of processes that stops if more than Tolerance of them are down.
@@ -34,6 +48,38 @@ func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
 	return groups
 }
 
+// estimateLoads returns the expected load of each process.
+func estimateLoads(records *registry.Records) map[string]float64 {
+	loads := map[string]float64{}
+	members := map[string][]string{}
+	for _, keySet := range records.KeySets {
+		members[keySet.Name] = keySet.Members
+	}
+	linkCounts := CountLinks(records.Links)
+	hubs := FindHubs(records)
+	for _, ledger := range records.Ledgers {
+		load := replicaBaseLoad + replicaLinkLoad*float64(linkCounts[ledger.ID])
+		if hubs[ledger.ID] {
+			load *= hubFactor
+		}
+		for _, replica := range members[ledger.Validators] {
+			loads[replica] = load
+		}
+		loads[members[ledger.Validators][0]] *= leaderFactor
+		loads[ledger.Relayers[0]] += relayerLoadShare * load
+	}
+	for _, link := range records.Links {
+		for _, keySets := range link.KeySets {
+			for _, keySet := range keySets {
+				for _, member := range members[keySet] {
+					loads[member] += signerLinkLoad
+				}
+			}
+		}
+	}
+	return loads
+}
+
 // placementGroup counts a group's placed members.
 type placementGroup struct {
 	QuorumGroup
@@ -48,54 +94,16 @@ type candidate struct {
 	siteExcess int
 	// neighborCount is the number of members of the process's groups on the host.
 	neighborCount int
-	// hubExcess is the number of the process's groups that the failure of two hub leaders' hosts could then stop.
-	hubExcess   int
-	loadPerCore float64
+	loadPerCore   float64
 }
 
-// hostState is what has been placed on a host.
-type hostState struct {
-	load float64
-	hubs []ir.LedgerID
-}
-
-// mayLeadDifferentHubs reports whether the two hosts can have the leaders of two hubs.
-func mayLeadDifferentHubs(left, right hostState) bool {
-	return len(left.hubs) > 0 && len(right.hubs) > 0 &&
-		(len(left.hubs) > 1 || len(right.hubs) > 1 || left.hubs[0] != right.hubs[0])
-}
-
-func (g *placementGroup) isStoppedWithHubLeaders(added *Host, states map[*Host]hostState) bool {
-	for other, count := range g.hostCounts {
-		if other != added && count+g.hostCounts[added] >= g.Tolerance &&
-			mayLeadDifferentHubs(states[added], states[other]) {
-			return true
-		}
-	}
-	return false
-}
-
-func mapReplicasToHubs(records *registry.Records) map[string]ir.LedgerID {
-	hubs, byKeySet, byReplica := FindHubs(records), map[string]ir.LedgerID{}, map[string]ir.LedgerID{}
-	for _, ledger := range records.Ledgers {
-		byKeySet[ledger.Validators] = ledger.ID
-	}
-	for _, keySet := range records.KeySets {
-		if id := byKeySet[keySet.Name]; hubs[id] {
-			for _, member := range keySet.Members {
-				byReplica[member] = id
-			}
-		}
-	}
-	return byReplica
-}
-
-// placeProcesses sets the host and addresses of every process. It takes the hubs' replicas and then the other
-// processes, each in order of decreasing load, so that the hubs get the largest machines.
-func placeProcesses(records *registry.Records, hosts []Host, loads map[string]float64, basePort int) error {
+// placeProcesses sets the host and addresses of every process. It takes the processes in order of
+// decreasing load, so that the hubs get the largest machines.
+func placeProcesses(records *registry.Records, hosts []Host, basePort int) error {
 	chosen := map[string]*Host{}
 	if len(hosts) > 0 {
-		states, hubs := map[*Host]hostState{}, mapReplicasToHubs(records)
+		loads := estimateLoads(records)
+		hostLoads := map[*Host]float64{}
 		groups := map[string][]*placementGroup{}
 		for _, group := range ListQuorumGroups(records) {
 			placed := &placementGroup{QuorumGroup: group, hostCounts: map[*Host]int{}, siteCounts: map[string]int{}}
@@ -104,19 +112,14 @@ func placeProcesses(records *registry.Records, hosts []Host, loads map[string]fl
 			}
 		}
 		for _, process := range slices.SortedStableFunc(slices.Values(records.Processes), func(left, right registry.Process) int {
-			return cmp.Or(cmp.Compare(min(hubs[right.Name], 1), min(hubs[left.Name], 1)),
-				cmp.Compare(loads[right.Name], loads[left.Name]))
+			return cmp.Compare(loads[right.Name], loads[left.Name])
 		}) {
-			host, err := chooseHost(process.Name, loads[process.Name], groups[process.Name], hosts, states)
+			host, err := chooseHost(process.Name, loads[process.Name], groups[process.Name], hosts, hostLoads)
 			if err != nil {
 				return err
 			}
 			chosen[process.Name] = host
-			state := states[host]
-			if state.load += loads[process.Name]; hubs[process.Name] != 0 {
-				state.hubs = append(state.hubs, hubs[process.Name])
-			}
-			states[host] = state
+			hostLoads[host] += loads[process.Name]
 			for _, group := range groups[process.Name] {
 				group.hostCounts[host]++
 				group.siteCounts[host.Site]++
@@ -136,27 +139,21 @@ func placeProcesses(records *registry.Records, hosts []Host, loads map[string]fl
 
 // chooseHost returns the best host whose failure stops none of groups. A group that tolerates no
 // failure gets one member per host.
-func chooseHost(
-	name string, load float64, groups []*placementGroup, hosts []Host, states map[*Host]hostState,
-) (*Host, error) {
+func chooseHost(name string, load float64, groups []*placementGroup, hosts []Host, hostLoads map[*Host]float64) (*Host, error) {
 	var best candidate
 	var fullGroup *placementGroup
 	for index := range hosts {
 		host := &hosts[index]
-		current := candidate{host: host, loadPerCore: (states[host].load + load) / float64(max(1, host.Cores))}
+		current := candidate{host: host, loadPerCore: (hostLoads[host] + load) / float64(max(1, host.Cores))}
 		for _, group := range groups {
 			if group.hostCounts[host] >= max(1, group.Tolerance) {
 				fullGroup, current.host = group, nil
 			}
 			current.siteExcess += max(0, group.siteCounts[host.Site]+1-group.Tolerance)
 			current.neighborCount += group.hostCounts[host]
-			if group.isStoppedWithHubLeaders(host, states) {
-				current.hubExcess++
-			}
 		}
 		if current.host != nil && (best.host == nil || cmp.Or(current.siteExcess-best.siteExcess,
-			current.neighborCount-best.neighborCount, current.hubExcess-best.hubExcess,
-			cmp.Compare(current.loadPerCore, best.loadPerCore)) < 0) {
+			current.neighborCount-best.neighborCount, cmp.Compare(current.loadPerCore, best.loadPerCore)) < 0) {
 			best = current
 		}
 	}

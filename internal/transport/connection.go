@@ -77,7 +77,6 @@ func (r *Runtime) receiveFrames(remote *peer, current *connection) {
 			if err != nil && remote.connection == current {
 				r.handleReadError(remote, err)
 			}
-			r.runImmediateTimers()
 		})
 		clear(frames)
 	}

@@ -42,11 +42,11 @@ type Config struct {
 	// GetGeneration returns the lowest valid certificate generation of the peer called name. It is
 	// called from any goroutine, also before each read and write, so it must be fast. Nil is always 0.
 	GetGeneration func(name string) uint32
+	// RunJob calls the work of Environment.Offload on its goroutine. It is optional.
+	RunJob func(slack time.Duration, work func())
 	// ServeClient, if set, gets each connection with a client's certificate, on a goroutine of its own. ctx ends
 	// with the runtime. runEvent runs a callback as an event and waits for it, or skips it after that end.
 	ServeClient func(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func()))
-	// GetMachineLoad implements Environment.GetMachineLoad. Nil is always the zero value.
-	GetMachineLoad func() actor.MachineLoad
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no
@@ -88,7 +88,6 @@ type Runtime struct {
 	jobs        chan func()
 	// idleWorkerCount is the number of goroutines that wait for jobs.
 	idleWorkerCount atomic.Int32
-	runningJobCount atomic.Int32
 	failure         atomic.Pointer[error]
 	blocked         atomic.Pointer[blockedPeers]
 	counters        counters
@@ -112,31 +111,29 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	alarm, err := newAlarm()
-	if err != nil {
-		return nil, fmt.Errorf("start the transport of %s: %w", config.Name, err)
+	if config.RunJob == nil {
+		config.RunJob = func(_ time.Duration, work func()) { work() }
 	}
 	r := &Runtime{
 		config: config, startTime: time.Now(), incarnation: rand.Uint64(),
 		posts:  make(chan func(), postQueueSize),
 		jobs:   make(chan func()),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		timers: timerQueue{alarm: alarm, alarmTime: notArmed},
+		timers: newTimerQueue(),
 		peers:  map[string]*peer{},
 		writer: bufio.NewWriterSize(nil, maxRecordSize),
 	}
 	if config.ListenAddress != "" {
+		var err error
 		listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
 		listenConfig.SetMultipathTCP(false) // Multipath sockets lack TCP_USER_TIMEOUT.
 		if r.listener, err = listenConfig.Listen(context.Background(), "tcp", config.ListenAddress); err != nil {
-			alarm.close()
 			return nil, fmt.Errorf("start the transport of %s: %w", config.Name, err)
 		}
 	}
 	r.context, r.cancel = context.WithCancel(context.Background())
 	r.runEvent(func() {
-		r.goroutines.Go(r.runTimers)
-		r.goroutines.Go(r.runPosts)
+		r.goroutines.Go(r.runScheduler)
 		if r.listener != nil {
 			r.goroutines.Go(r.acceptConnections)
 			r.addTimer(config.IdleTimeout, r.closeIdleConnections)
@@ -235,20 +232,13 @@ func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }
 
-func (e environment) Offload(work, done func()) {
+func (e environment) Offload(slack time.Duration, work, done func()) {
 	if r := e.runtime; !r.isStopped {
 		r.startJob(func() {
-			work()
+			r.config.RunJob(slack, work)
 			r.runEvent(done)
 		})
 	}
-}
-
-func (e environment) GetMachineLoad() actor.MachineLoad {
-	if getLoad := e.runtime.config.GetMachineLoad; getLoad != nil {
-		return getLoad()
-	}
-	return actor.MachineLoad{}
 }
 
 func (e environment) Fail(err error) {

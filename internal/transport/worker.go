@@ -1,11 +1,5 @@
 package transport
 
-import (
-	"runtime"
-
-	"github.com/fallowmere/hopgate/internal/transport/rawsocket"
-)
-
 // maxIdleWorkerCount goroutines are kept for offloaded work, because a new one must grow its stack.
 const maxIdleWorkerCount = 2
 
@@ -16,19 +10,10 @@ func (r *Runtime) startJob(job func()) {
 	default:
 		r.goroutines.Go(func() {
 			for ; job != nil; job = r.waitForJob() {
-				r.runJob(job)
+				job()
 			}
 		})
 	}
-}
-
-// runJob keeps events running while jobs occupy every processor.
-func (r *Runtime) runJob(job func()) {
-	defer r.runningJobCount.Add(-1)
-	if int(r.runningJobCount.Add(1)) >= runtime.GOMAXPROCS(0) {
-		rawsocket.EnablePreemption()
-	}
-	job()
 }
 
 // waitForJob returns nil if the worker is not needed.

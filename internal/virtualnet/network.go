@@ -16,10 +16,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/agents"
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/internal/ledger/schedule"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
-	"github.com/fallowmere/hopgate/internal/storage/storagetest"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -56,7 +54,7 @@ type Network struct {
 	// Signatures is shared by all processes, so that each signature is verified once.
 	Signatures *signature.Verifier
 	// Disks maps replicas' names to their disks. A caller may replace one while its replica is down.
-	Disks map[string]*storagetest.MemoryDisk
+	Disks map[string]*storage.MemoryDisk
 
 	options  Options
 	replicas map[string]*ledger.Replica
@@ -80,7 +78,7 @@ func New(description *topology.Topology, options Options) (*Network, error) {
 		World:      actortest.NewWorld(options.Seed, options.World),
 		Protocols:  buildOptions.Protocols,
 		Signatures: signature.NewVerifier(signature.DefaultCacheSize),
-		Disks:      map[string]*storagetest.MemoryDisk{},
+		Disks:      map[string]*storage.MemoryDisk{},
 		options:    options,
 		members:    map[ir.LedgerID][]string{},
 		replicas:   map[string]*ledger.Replica{},
@@ -101,7 +99,7 @@ func New(description *topology.Topology, options Options) (*Network, error) {
 func (n *Network) Add(name string, current *registry.Registry) {
 	n.registries[name] = current
 	if current.GetProcess(name).Role == registry.RoleReplica {
-		n.Disks[name] = storagetest.NewMemoryDisk(true)
+		n.Disks[name] = storage.NewMemoryDisk(true)
 	}
 	if n.options.GetClockOffset != nil {
 		n.World.SetClockOffset(name, n.options.GetClockOffset(name))
@@ -137,7 +135,6 @@ func (n *Network) newReplica(env actor.Environment) *ledger.Replica {
 			config.Replicas = members
 			config.FinalityDelay = record.FinalityDelay
 			config.BlockInterval = record.BlockInterval
-			config.TickGroup = schedule.FindGroup(current, record.ID)
 			n.members[record.ID] = members
 		}
 	}

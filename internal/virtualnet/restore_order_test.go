@@ -17,7 +17,7 @@ func TestRestoreDropsBatchesThatFollowTheReceiversCursor(t *testing.T) {
 	n.exchangeMessages()
 	n.signRestore(beta)
 	link := n.Registry.GetOutbound(alpha)[0].ID
-	cursor := ir.Cursor{Link: link, Sequence: n.GetGateway(beta).GetCursor(link.Sublink(0))}
+	cursor := ir.Cursor{Link: link, Sequence: n.GetGateway(beta).GetInbound(link).Final}
 	n.requireCode("", alpha, &ir.CursorTransaction{Cursor: cursor, Certificate: n.forgeCertificate(beta, cursor)})
 	id := n.saveMessage(alpha, "before the restore")
 	if first := n.GetGateway(alpha).ListOutboxes()[0].First; id.Sequence != 2 || first != ir.IncarnationSpan+1 {

@@ -44,8 +44,7 @@ func (Protocol) CheckDelivery(link *protocol.Link, _ ir.Checkpoint) *ir.Error {
 	if link.Profile.ID.IsSettlement() {
 		return nil
 	}
-	current := loadState(link)
-	return current.checkFrozen()
+	return loadState(link).checkFrozen()
 }
 
 // AcceptDelivery implements protocol.Protocol.
@@ -54,17 +53,14 @@ func (Protocol) AcceptDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *i
 		return nil
 	}
 	current := loadState(link)
-	if checkpoint == current.last[link.Sublink] {
+	switch {
+	case checkpoint == current.last:
 		return nil
+	case checkpoint.Height < current.last.Height || areConflicting(current.last, checkpoint):
+		// Batches are in height order, so a lower height contradicts the last checkpoint too.
+		return current.freeze(link, current.last, checkpoint)
 	}
-	for sublink, last := range current.last {
-		// A sublink's batches are in height order, so a lower height contradicts its last checkpoint too.
-		isReordered := ir.Sublink(sublink) == link.Sublink && checkpoint.Height < last.Height
-		if last.Ledger != 0 && (isReordered || areConflicting(last, checkpoint)) {
-			return current.freeze(link, last, checkpoint)
-		}
-	}
-	current.last[link.Sublink] = checkpoint
+	current.last = checkpoint
 	current.save(link)
 	return nil
 }

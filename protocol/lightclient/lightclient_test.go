@@ -6,7 +6,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/lightclient"
 	"github.com/fallowmere/hopgate/protocol/protocoltest"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 type step = protocoltest.Step
@@ -23,7 +22,7 @@ func showConflict(first, second ir.Checkpoint, expected ir.Code) step {
 
 func TestLinkState(t *testing.T) {
 	genuine, forged, later, future := newHeader(5, 50, 1), newHeader(5, 50, 2), newHeader(6, 50, 3), newHeader(4, 900, 4)
-	foreign, deliverOn := forged, protocoltest.DeliverOnSublink
+	foreign := forged
 	foreign.Ledger++
 	for _, test := range []struct {
 		name        string
@@ -35,9 +34,6 @@ func TestLinkState(t *testing.T) {
 		{"two roots at one height", []step{deliver(genuine, ""), deliver(forged, ir.CodeLinkFrozen), deliver(later, ir.CodeLinkFrozen)}, true, 0},
 		{"decreasing time", []step{deliver(future, ""), deliver(genuine, ir.CodeLinkFrozen)}, true, 0},
 		{"decreasing height", []step{deliver(later, ""), deliver(genuine, ir.CodeLinkFrozen)}, true, 0},
-		{"lower height on another sublink", []step{deliverOn(1, 5, later, ""), deliver(genuine, ""), deliver(later, "")}, false, 0},
-		{"lower height on the same sublink", []step{deliverOn(3, 1, later, ""), deliverOn(3, 1, genuine, ir.CodeLinkFrozen)}, true, 0},
-		{"two roots on two sublinks", []step{deliverOn(1, 5, genuine, ""), deliver(forged, ir.CodeLinkFrozen)}, true, 0},
 		{"unfreeze forgets a forged header", []step{deliver(future, ""), deliver(genuine, ir.CodeLinkFrozen), unfreeze, deliver(genuine, "")}, false, 0},
 		{"proof", []step{showConflict(genuine, forged, ""), showConflict(genuine, forged, ir.CodeDuplicateBatch), deliver(genuine, ir.CodeLinkFrozen)}, true, 1},
 		{"old proof", []step{showConflict(genuine, forged, ""), unfreeze, showConflict(forged, genuine, ir.CodeDuplicateBatch), deliver(genuine, "")}, false, 1},
@@ -91,31 +87,5 @@ func TestSettlementLinkHasNoState(t *testing.T) {
 	first, second := newHeader(5, 50, 1), newHeader(5, 50, 2)
 	if err := link.Run(deliver(first, ""), deliver(second, ""), showConflict(first, second, ir.CodeInvalidArgument)); err != nil || len(link.Entries) > 0 {
 		t.Errorf("error %v with %d stored entries", err, len(link.Entries))
-	}
-}
-
-func TestRevocationDiscardsTheCheckpointsOfAllSublinks(t *testing.T) {
-	revoke := step{Run: func(link *protocoltest.Link) *ir.Error {
-		link.Profile.Validators.Epochs = append(link.Profile.Validators.Epochs, registry.Epoch{Revoked: true})
-		return nil
-	}}
-	useRulesV1 := step{Run: func(link *protocoltest.Link) *ir.Error { link.HasRulesV1 = true; return nil }}
-	// forged conflicts with no genuine checkpoint until the sender's time passes 900.
-	forged, early, late := newHeader(1<<30, 900, 1), newHeader(5, 50, 2), newHeader(6, 901, 3)
-	deliverOn := protocoltest.DeliverOnSublink
-	for name, steps := range map[string][]step{
-		"no revocation":  {deliverOn(15, 1, forged, ""), deliver(early, ""), deliver(late, ir.CodeLinkFrozen)},
-		"unused sublink": {deliverOn(15, 1, forged, ""), deliver(early, ""), revoke, deliver(late, "")},
-		"idle sublink 0": {deliver(forged, ""), revoke, deliverOn(1, 1, early, ""), deliver(late, "")},
-		"second theft":   {revoke, deliverOn(15, 1, forged, ""), revoke, deliver(late, "")},
-		"later conflict": {revoke, deliverOn(15, 1, forged, ""), deliver(late, ir.CodeLinkFrozen)},
-		"frozen link": {
-			deliver(forged, ""), deliver(early, ir.CodeLinkFrozen), revoke, deliver(late, ir.CodeLinkFrozen),
-		},
-		"rules version 1": {useRulesV1, deliver(forged, ""), revoke, deliver(early, ir.CodeLinkFrozen)},
-	} {
-		if err := protocoltest.NewLink(lightclient.Protocol{}).Run(steps...); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }

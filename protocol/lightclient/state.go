@@ -12,9 +12,8 @@ var stateKey = []byte{'s'}
 
 // state is the receiver's view of the sender's chain.
 type state struct {
-	// last has the checkpoint of each sublink's last accepted batch. It is zero at first, and after a freeze,
-	// a restore or a revocation.
-	last [ir.SublinkCount]ir.Checkpoint
+	// last is the checkpoint of the last accepted batch; it is zero at first, after a freeze and after a restore.
+	last ir.Checkpoint
 	// frozenReason is empty unless the link is frozen.
 	frozenReason string
 	frozenAt     ir.Time
@@ -23,50 +22,34 @@ type state struct {
 	freezeCount   uint64
 }
 
-func loadState(link *protocol.Link) (loaded state) {
+func loadState(link *protocol.Link) *state {
 	encoded := link.Store.Get(stateKey)
 	if encoded == nil {
-		return loaded
+		return &state{}
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(version)
-	loaded.last[0], loaded.frozenReason = ir.ReadCheckpoint(reader), string(reader.Blob())
-	loaded.frozenAt, loaded.unfreezeCount, loaded.freezeCount = ir.ReadTime(reader), reader.Uint32(), reader.Uint()
-	var revokedCount uint64
-	if reader.Remaining() > 0 { // A record of rules version 1 ends here.
-		revokedCount = reader.Uint()
-	}
-	for reader.Remaining() > 0 {
-		sublink := reader.Bounded(uint64(ir.SublinkCount - 1))
-		loaded.last[sublink] = ir.ReadCheckpoint(reader)
-	}
-	// A forged checkpoint on an idle sublink would freeze the link long after the revocation of its keys.
-	if uint64(link.Profile.Validators.CountRevokedEpochs()) > revokedCount && !link.HasRulesV1 {
-		clear(loaded.last[:])
+	loaded := &state{
+		last:          ir.ReadCheckpoint(reader),
+		frozenReason:  string(reader.Blob()),
+		frozenAt:      ir.ReadTime(reader),
+		unfreezeCount: reader.Uint32(),
+		freezeCount:   reader.Uint(),
 	}
 	if link.Profile.GetUnfreezeCount() > loaded.unfreezeCount {
 		loaded.frozenReason, loaded.frozenAt = "", 0
 	}
 	// A checkpoint of an earlier incarnation may be of a lost block, so it bounds neither the height nor the time
 	// of the sender's next one. The registry decides this, because stolen keys can certify any height.
-	for sublink := range loaded.last {
-		if loaded.last[sublink].GetIncarnation() < link.Profile.From.Incarnation {
-			loaded.last[sublink] = ir.Checkpoint{}
-		}
+	if loaded.last.GetIncarnation() < link.Profile.From.Incarnation {
+		loaded.last = ir.Checkpoint{}
 	}
 	return loaded
 }
 
 func (s *state) save(link *protocol.Link) {
-	encoded := wire.AppendBytes(s.last[0].Append(append(make([]byte, 0, 64), version)), s.frozenReason)
-	encoded = wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, s.frozenAt), s.unfreezeCount), s.freezeCount)
-	encoded = wire.AppendUint(encoded, link.Profile.Validators.CountRevokedEpochs())
-	for sublink := 1; sublink < len(s.last); sublink++ {
-		if s.last[sublink].Ledger != 0 {
-			encoded = s.last[sublink].Append(wire.AppendUint(encoded, sublink))
-		}
-	}
-	link.Store.Set(stateKey, encoded)
+	encoded := wire.AppendBytes(s.last.Append(append(make([]byte, 0, 64), version)), s.frozenReason)
+	link.Store.Set(stateKey, wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, s.frozenAt), s.unfreezeCount), s.freezeCount))
 }
 
 func (s *state) checkFrozen() *ir.Error {
@@ -83,7 +66,7 @@ func getConflictKey(checkpoint ir.Checkpoint) []byte { return checkpoint.Append(
 func (s *state) freeze(link *protocol.Link, first, second ir.Checkpoint) *ir.Error {
 	s.frozenReason = fmt.Sprintf("the validators of %s signed conflicting checkpoints: height %d, time %d, root %.16s and height %d, time %d, root %.16s",
 		link.Profile.From.Name, first.Height, first.Time, first.Root, second.Height, second.Time, second.Root)
-	clear(s.last[:])
+	s.last = ir.Checkpoint{}
 	s.frozenAt = link.Now
 	s.unfreezeCount = link.Profile.GetUnfreezeCount()
 	s.freezeCount++

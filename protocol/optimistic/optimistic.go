@@ -68,8 +68,6 @@ func (Protocol) CheckDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *ir
 	case status.State == StateChallenged:
 		return ir.Errorf(ir.CodeClaimChallenged, "the claim of height %d is challenged; only the certificate of %s reinstates it",
 			checkpoint.Height, link.Profile.From.Name)
-	case status.State == StatePassed && !current.hasPassed(checkpoint):
-		// Another sublink has delivered a batch of the checkpoint.
 	case !status.State.IsValid():
 		return ir.Errorf(ir.CodeClaimMissing, "no valid claim of height %d has time %d and root %.16s",
 			checkpoint.Height, checkpoint.Time, checkpoint.Root)
@@ -87,18 +85,11 @@ func (Protocol) AcceptDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *i
 		return nil
 	}
 	if delivered, ok := current.loadClaim(checkpoint); ok {
-		if link.Overlap.OpenHeight == 0 {
-			current.deleteClaim(delivered)
-		} else {
-			delivered.state = StatePassed
-			current.saveClaim(delivered)
-		}
+		current.deleteClaim(delivered)
 		current.pruneLog(delivered.logIndex)
 	}
-	if link.Overlap.OpenHeight == 0 {
-		current.delivered = checkpoint
-	}
-	current.passedHeight = max(current.passedHeight, link.Overlap.GetPassedHeight(checkpoint.Height))
+	current.delivered = checkpoint
+	current.passedHeight = checkpoint.Height
 	current.deliveryCount++
 	if current.deliveryCount%sweepInterval == 0 {
 		current.sweepClaims()

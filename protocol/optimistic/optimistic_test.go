@@ -48,7 +48,7 @@ func certify(checkpoint ir.Checkpoint, expected ir.Code) step {
 func TestLinkState(t *testing.T) {
 	first, second, forged, foreign := newCheckpoint(5, 1), newCheckpoint(6, 1), newCheckpoint(5, 2), newCheckpoint(5, 1)
 	foreign.Ledger++
-	future, third, deliverOn := first, newCheckpoint(7, 1), protocoltest.DeliverOnSublink
+	future := first
 	future.Time = startTime + 5000
 	for _, test := range []struct {
 		name        string
@@ -66,16 +66,6 @@ func TestLinkState(t *testing.T) {
 		{name: "overlapping windows, which a repeat does not restart", steps: []step{
 			claim(0, 0, "", first), advance(100), claim(1, 0, "", first, second), advance(window - 100),
 			deliver(first, ""), deliver(second, ir.CodeWindowOpen), advance(100), deliver(second, ""), deliver(first, ir.CodeClaimMissing),
-		}},
-		{name: "a claim lasts until every sublink has passed it", steps: []step{
-			claim(0, 0, "", first, second, third), advance(window),
-			deliverOn(1, 5, second, ""), deliverOn(0, 0, first, ""), deliverOn(1, 5, second, ""), deliverOn(0, 0, first, ""),
-			deliverOn(0, 6, second, ""), deliverOn(1, 0, third, ""), deliverOn(0, 0, second, ir.CodeClaimMissing),
-		}},
-		{name: "another sublink's delivery replaces neither a claim nor a window", steps: []step{
-			claim(0, 0, "", third), advance(window), deliverOn(1, 5, third, ""), challenge(third, ir.CodeDuplicateBatch),
-			deliver(first, ir.CodeClaimMissing), claim(0, 0, "", first), deliver(first, ir.CodeWindowOpen),
-			advance(window), deliver(forged, ir.CodeClaimMissing), deliver(first, ""),
 		}},
 		{name: "a challenge voids the claim", reportCount: 1, steps: []step{
 			challenge(forged, ir.CodeDuplicateBatch), claim(0, 0, "", forged), challenge(forged, ""), challenge(forged, ir.CodeDuplicateBatch),

@@ -44,11 +44,9 @@ type proposerState struct {
 // state is a link's fixed-size record, with access to its claims.
 type state struct {
 	link *protocol.Link
-	// delivered is the checkpoint of the last accepted batch without an overlap. The claim of a batch with
-	// one is stored in StatePassed until passedHeight reaches it, because a later batch may need it.
+	// delivered is the checkpoint of the last accepted batch.
 	delivered ir.Checkpoint
-	// passedHeight is the height up to which no claim is accepted: every sublink has reached it.
-	// It is 0 after an unfreeze.
+	// passedHeight is the height up to which no claim is accepted: that of delivered, or 0 after an unfreeze.
 	passedHeight uint64
 	// unfreezeCount is the link's UnfreezeCount that the record reflects. The claims up to staleHeight
 	// with a log index below staleIndex were passed before an unfreeze, so no watcher could challenge them.
@@ -185,14 +183,9 @@ func (s *state) listClaims(first, last uint64) (claims []claim) {
 	return claims
 }
 
-// hasPassed reports whether no claim of checkpoint is accepted any more.
-func (s *state) hasPassed(checkpoint ir.Checkpoint) bool {
-	precedesRestore := checkpoint.GetIncarnation() < s.link.Profile.From.Incarnation
-	return checkpoint.Height <= s.passedHeight || checkpoint == s.delivered || precedesRestore
-}
-
 func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
-	if s.hasPassed(checkpoint) {
+	precedesRestore := checkpoint.GetIncarnation() < s.link.Profile.From.Incarnation
+	if checkpoint.Height <= s.passedHeight || checkpoint == s.delivered || precedesRestore {
 		return Status{State: StatePassed}
 	}
 	stored, ok := s.loadClaim(checkpoint)
@@ -213,11 +206,11 @@ func (s *state) prefetchClaims() {
 
 // sweepClaims deletes the false, void and unused claims that the deliveries have passed.
 func (s *state) sweepClaims() {
-	claims := s.listClaims(s.sweptHeight, s.passedHeight)
+	claims := s.listClaims(s.sweptHeight, s.delivered.Height)
 	for _, stored := range claims {
 		s.deleteClaim(stored)
 	}
-	s.sweptHeight = s.passedHeight
+	s.sweptHeight = s.delivered.Height
 	if len(claims) == maxSweepCount {
 		s.sweptHeight = claims[maxSweepCount-1].checkpoint.Height
 	}

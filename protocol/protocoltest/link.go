@@ -95,15 +95,7 @@ type Step struct {
 
 // Deliver returns the step that delivers checkpoint.
 func Deliver(checkpoint ir.Checkpoint, expected ir.Code) Step {
-	return DeliverOnSublink(0, 0, checkpoint, expected)
-}
-
-// DeliverOnSublink is Deliver for a batch of sublink whose overlap has openHeight.
-func DeliverOnSublink(sublink ir.Sublink, openHeight uint64, checkpoint ir.Checkpoint, expected ir.Code) Step {
-	return Step{Expected: expected, Run: func(link *Link) *ir.Error {
-		link.Sublink, link.Overlap = sublink, ir.Overlap{OpenHeight: openHeight}
-		return link.Deliver(checkpoint)
-	}}
+	return Step{Run: func(link *Link) *ir.Error { return link.Deliver(checkpoint) }, Expected: expected}
 }
 
 // Execute returns the step that executes body.

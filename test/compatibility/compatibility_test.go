@@ -19,7 +19,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/internal/storage/datadir"
+	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -85,7 +85,7 @@ func startLedger(t *testing.T, genesis *registry.Registry, directory string) (st
 	open := newOpener(genesis, record.ID)
 	replicas := make([]*ledger.Replica, len(members))
 	for index, name := range members {
-		disk := must(datadir.Open(filepath.Join(directory, name), datadir.Options{}))
+		disk := must(storage.Open(filepath.Join(directory, name), storage.Options{}))
 		t.Cleanup(func() { disk.Close() })
 		world.Start(name, func(env actor.Environment) actor.Actor {
 			replicas[index] = ledger.NewReplica(env, ledger.Config{

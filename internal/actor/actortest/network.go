@@ -88,8 +88,6 @@ func (i *incarnation) Send(to string, frame []byte) {
 		return
 	}
 	outbound.isConnected = true
-	i.chargeOperation(world.elapsed)
-	outbound.lastArrival = max(outbound.lastArrival, world.elapsed+world.drawSendDelay(i.process, receiver))
 	sent := event{kind: kindFrame, sender: i, peer: receiver, target: receiver.current, frame: frame}
 	if world.drawOutcome(world.options.ReorderRate) {
 		world.schedule(max(world.elapsed, outbound.lastArrival)+world.drawDuration(world.options.ReorderDelay), sent)

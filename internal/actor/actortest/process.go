@@ -17,8 +17,6 @@ type process struct {
 	clockOffset  time.Duration
 	isPoweredOff bool
 	failure      error
-	machine      *Machine // nil without resource limits
-	usage        cpuUsage
 }
 
 // incarnation is one run of a process, from Start until it stops. It implements actor.Environment.
@@ -134,17 +132,16 @@ func (i *incarnation) After(delay time.Duration, callback func()) actor.Timer {
 }
 
 // Offload runs work and done as two events, so that a crash can fall before or between them.
-func (i *incarnation) Offload(work, done func()) {
-	i.scheduleOffloadStep(i.getOffloadDelay(), func() {
+func (i *incarnation) Offload(_ time.Duration, work, done func()) {
+	i.scheduleOffloadStep(func() {
 		work()
-		i.scheduleOffloadStep(0, done)
+		i.scheduleOffloadStep(done)
 	})
 }
 
-func (i *incarnation) scheduleOffloadStep(extraDelay time.Duration, step func()) {
+func (i *incarnation) scheduleOffloadStep(step func()) {
 	world := i.world
-	delay := extraDelay + world.drawDuration(world.options.OffloadDelay)
-	world.schedule(world.elapsed+delay, event{target: i, callback: step})
+	world.schedule(world.elapsed+world.drawDuration(world.options.OffloadDelay), event{target: i, callback: step})
 }
 
 func (i *incarnation) Fail(err error) {

@@ -14,10 +14,8 @@ const (
 // event is a scheduled action. Every kind but kindTimer is recycled after it has run; a timer is
 // not, because its owner may call Stop at any later time.
 type event struct {
-	// isCharged is set once the event has waited for its machine's CPU.
-	isCharged bool
-	kind      eventKind
-	callback  func()
+	kind     eventKind
+	callback func()
 	// target is the incarnation that handles the event. It is nil for a callback of the World and
 	// for a frame that was sent while the receiver was down.
 	target *incarnation

@@ -43,17 +43,16 @@ type World struct {
 	// OnFail, if set, is called after a process has stopped through Environment.Fail.
 	OnFail func(name string, err error)
 
-	options      Options
-	random       *rand.Rand
-	elapsed      time.Duration
-	queue        eventQueue
-	sequence     uint64
-	freeEvents   []*event
-	processes    []*process
-	byName       map[string]*process
-	traceHash    uint64
-	eventCount   uint64
-	machineCount uint32
+	options    Options
+	random     *rand.Rand
+	elapsed    time.Duration
+	queue      eventQueue
+	sequence   uint64
+	freeEvents []*event
+	processes  []*process
+	byName     map[string]*process
+	traceHash  uint64
+	eventCount uint64
 }
 
 // NewWorld returns a World without processes.
@@ -138,9 +137,6 @@ func (w *World) runNextEvent(deadline time.Duration) bool {
 		}
 		if target := scheduled.target; target != nil && target.isPaused {
 			target.deferred = append(target.deferred, next)
-			continue
-		}
-		if w.waitForCPU(next) {
 			continue
 		}
 		current := *scheduled

@@ -6,12 +6,14 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
 const (
+	// claimInterval is the least time between two claim transactions on a link.
+	// The checkpoints within it share one signature, and their windows start up to that much later.
+	claimInterval = 60 * time.Millisecond
 	// auditInterval is the time between the queries that confirm a link's claims.
 	auditInterval = 500 * time.Millisecond
 	// outboxPollInterval is the time between the polls that find batches whose publication was missed.
@@ -20,27 +22,17 @@ const (
 
 // proposer claims the checkpoints of its links' batches, as the primary or as a standby.
 type proposer struct {
-	host          *agent.Host
-	checker       *agent.Checker
-	order         *agent.Order
-	links         []*proposerLink
-	linksByID     map[ir.LinkID]*proposerLink
-	subscriptions map[ir.LedgerID]subscription
+	host      *agent.Host
+	checker   *agent.Checker
+	links     []*proposerLink
+	linksByID map[ir.LinkID]*proposerLink
 
 	isFlushScheduled bool
-}
-
-type subscription struct {
-	topic  statemachine.Topic
-	cancel func()
+	nextFlushAt      time.Duration
 }
 
 func installProposer(host *agent.Host) {
-	installed := &proposer{
-		host: host, checker: agent.NewChecker(host),
-		linksByID: map[ir.LinkID]*proposerLink{}, subscriptions: map[ir.LedgerID]subscription{},
-	}
-	installed.order = agent.NewOrder(host, installed.applyOrder)
+	installed := &proposer{host: host, checker: agent.NewChecker(host), linksByID: map[ir.LinkID]*proposerLink{}}
 	serveAssignments(host, optimistic.RoleProposer, installed.checker, installed.addLink)
 }
 
@@ -49,52 +41,25 @@ func (p *proposer) addLink(assignment agent.Assignment) {
 		endpoint:    newEndpoint(p.host, assignment.Profile),
 		proposer:    p,
 		memberIndex: assignment.MemberIndex,
+		isActive:    assignment.MemberIndex == 0,
 	}
-	link.isActive = link.isFirst()
 	if sender := link.sender; !slices.ContainsFunc(p.links, func(other *proposerLink) bool { return other.sender == sender }) {
 		poll := func() { p.pollOutboxes(sender) }
+		sender.Subscribe(linkquery.TopicWindowed, p.handlePublication)
 		sender.WatchLeader(poll)
 		p.host.Repeat(outboxPollInterval, poll)
 	}
 	p.links, p.linksByID[link.id] = append(p.links, link), link
-	p.updateSubscription(link.sender)
-	link.receiver.WatchLeader(link.rescanTails)
+	link.receiver.WatchLeader(link.rescanTail)
 	p.host.Repeat(auditInterval, link.handleTick)
-}
-
-// applyOrder activates the links on which this proposer is now the first. The previous one yields to its claims.
-func (p *proposer) applyOrder() {
-	for _, link := range p.links {
-		if !link.isActive && link.isFirst() {
-			link.setActive(true)
-			link.auditClaims()
-		}
-	}
-}
-
-// updateSubscription selects the deferred topic while the proposer is a standby on all links out of sender.
-func (p *proposer) updateSubscription(sender *agent.Ledger) {
-	topic := linkquery.TopicWindowedDeferred
-	if slices.ContainsFunc(p.links, func(link *proposerLink) bool { return link.sender == sender && link.isActive }) {
-		topic = linkquery.TopicWindowed
-	}
-	previous, isSubscribed := p.subscriptions[sender.ID]
-	if previous.topic == topic {
-		return
-	}
-	if isSubscribed {
-		previous.cancel()
-	}
-	p.subscriptions[sender.ID] = subscription{topic: topic, cancel: sender.Subscribe(topic, p.handlePublication)}
 }
 
 func (p *proposer) pollOutboxes(sender *agent.Ledger) {
 	sender.ListOutboxes(func(outboxes []linkquery.Outbox, _ *ir.Error) {
 		for _, outbox := range outboxes {
-			if link := p.linksByID[outbox.Sublink.Link()]; link != nil && link.sender == sender {
-				followed := link.getOutbox(outbox.Sublink)
-				followed.first = outbox.First
-				followed.advanceOutbox(outbox.Next)
+			if link := p.linksByID[outbox.Link]; link != nil && link.sender == sender {
+				link.first = outbox.First
+				link.advanceOutbox(outbox.Next)
 			}
 		}
 	})
@@ -103,8 +68,8 @@ func (p *proposer) pollOutboxes(sender *agent.Ledger) {
 func (p *proposer) handlePublication(publication linkquery.Publication) {
 	isNeeded := false
 	for _, batch := range publication.Batches {
-		if link := p.linksByID[batch.Sublink.Link()]; link != nil && link.sender.ID == publication.Checkpoint.Ledger {
-			link.getOutbox(batch.Sublink).addPublished(batch.Sequence, publication.Checkpoint)
+		if link := p.linksByID[batch.Link]; link != nil && link.sender.ID == publication.Checkpoint.Ledger {
+			link.addPublished(batch.Sequence, publication.Checkpoint)
 			isNeeded = isNeeded || link.isActive
 		}
 	}
@@ -114,14 +79,15 @@ func (p *proposer) handlePublication(publication linkquery.Publication) {
 	}
 }
 
-// scheduleFlush claims after the current burst of events, whose certificates are verified in one batch.
+// scheduleFlush claims on all links at once, so that certificates are verified in one batch and
+// claims share the receivers' blocks.
 func (p *proposer) scheduleFlush() {
 	if p.isFlushScheduled {
 		return
 	}
 	p.isFlushScheduled = true
-	p.host.Env.After(0, func() {
-		p.isFlushScheduled = false
+	p.host.Env.After(max(p.nextFlushAt-p.host.Env.Elapsed(), 0), func() {
+		p.isFlushScheduled, p.nextFlushAt = false, p.host.Env.Elapsed()+claimInterval
 		p.checker.Flush()
 		for _, link := range p.links {
 			link.submitClaims()

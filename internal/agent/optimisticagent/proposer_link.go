@@ -4,20 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
 const (
 	// takeoverDelay is how long a checkpoint stays unclaimed per preceding proposer before a standby claims it.
-	// The standby learns of the checkpoint up to 400 ms late.
-	takeoverDelay = 600 * time.Millisecond
+	takeoverDelay = time.Second
 	// standbyDelay lets a primary that is back claim first, which makes an active standby yield.
-	standbyDelay = 30 * time.Millisecond
+	standbyDelay = claimInterval + 30*time.Millisecond
 	// headProbeTickCount is the number of ticks between checks that the receiver's next batch is claimed.
 	headProbeTickCount = 10
-	// idleAuditTickCount is the number of ticks between audits without candidates, which find removed proposers.
-	idleAuditTickCount = 4
 	// tailLength is the number of newest batches whose claims are checked after a restart or a leader change.
 	tailLength = 128
 	// scanPageSize is the number of positions that one request reads from the outbox.
@@ -47,14 +45,44 @@ type proposerLink struct {
 	// proposers is the receiver's last answer, or nil.
 	proposers []optimistic.Proposer
 
-	outboxes                []*proposerOutbox
-	candidates              []*candidate
-	isAuditing, isPostponed bool
-	tickCount               int
+	// The outbox is [first, next); next is 0 until it is known.
+	first, next uint64
+	candidates  []*candidate
+	// The positions in [scanNext, scanEnd) are still to be read; the first is a probe if isScanProbe.
+	scanNext, scanEnd uint64
+	isScanProbe       bool
+
+	isScanning, isAuditing bool
+	tickCount              int
 }
 
 func (l *proposerLink) isStopped() bool {
 	return l.getProfile().Link.Removed || l.proposers != nil && l.proposers[l.memberIndex].IsRemoved
+}
+
+// advanceOutbox notes that the outbox ends at next, and scans the batches that were not published.
+func (l *proposerLink) advanceOutbox(next uint64) {
+	switch known := l.next; {
+	case known == 0:
+		l.next = next
+		l.rescanTail()
+	case next > known:
+		l.next = next
+		l.extendScan(known, next, false)
+	}
+}
+
+func (l *proposerLink) addPublished(sequence uint64, checkpoint ir.Checkpoint) {
+	l.advanceOutbox(sequence)
+	l.next = max(l.next, sequence+1)
+	if len(l.candidates) >= optimistic.MaxCheckpoints {
+		l.extendScan(sequence, sequence+1, false)
+		return
+	}
+	l.addCandidate(&candidate{checkpoint: checkpoint, isDue: true})
+	if l.proposers == nil {
+		l.auditClaims()
+	}
 }
 
 func (l *proposerLink) addCandidate(added *candidate) {
@@ -64,22 +92,109 @@ func (l *proposerLink) addCandidate(added *candidate) {
 	}
 }
 
+// rescanTail checks the newest claims, which a restart or a lost leader may have dropped.
+func (l *proposerLink) rescanTail() {
+	l.extendScan(max(l.next, tailLength+1)-tailLength, l.next, l.next > tailLength+1)
+}
+
+func (l *proposerLink) extendScan(first, end uint64, isProbe bool) {
+	if first >= end {
+		return
+	}
+	if l.scanNext >= l.scanEnd || first < l.scanNext {
+		l.scanNext, l.isScanProbe = first, isProbe
+	}
+	l.scanEnd = max(l.scanEnd, end)
+	l.scanOutbox()
+}
+
+// getHead returns the sequence of the batch that the receiver admits next.
+func (l *proposerLink) getHead(done func(sequence uint64, err *ir.Error)) {
+	l.receiver.GetInbound([]ir.LinkID{l.id}, func(inbound []linkquery.Inbound, err *ir.Error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		done(inbound[0].Admitted+1, nil)
+	})
+}
+
+// scanOutbox reads the next page of the scan, without the batches that are delivered.
+func (l *proposerLink) scanOutbox() {
+	if l.isScanning || l.scanNext >= l.scanEnd || len(l.candidates) > optimistic.MaxCheckpoints/2 || l.isStopped() {
+		return
+	}
+	l.isScanning = true
+	l.getHead(func(head uint64, err *ir.Error) {
+		l.scanNext = max(l.scanNext, head)
+		first := l.scanNext
+		if err != nil || first >= l.scanEnd {
+			l.isScanning = false
+			return
+		}
+		l.sender.ReadPositions(l.id, first, int(min(l.scanEnd-first, scanPageSize)), func(checkpoints []ir.Checkpoint, _ *ir.Error) {
+			l.isScanning = false
+			if len(checkpoints) == 0 || l.scanNext != first {
+				return
+			}
+			for index, checkpoint := range checkpoints {
+				l.addCandidate(&candidate{checkpoint: checkpoint, isProbe: index == 0 && l.isScanProbe})
+			}
+			l.scanNext = first + uint64(len(checkpoints))
+			l.isScanProbe = false
+			l.auditClaims()
+		})
+	})
+}
+
+// probeHead finds a claim that is missing although it was seen, or that a faulty proposer skipped.
+func (l *proposerLink) probeHead() {
+	l.getHead(func(head uint64, err *ir.Error) {
+		if err != nil {
+			return
+		}
+		l.first = max(l.first, head)
+		if head >= l.next || len(l.candidates) >= optimistic.MaxCheckpoints {
+			return
+		}
+		l.sender.ReadPositions(l.id, head, 1, func(checkpoints []ir.Checkpoint, _ *ir.Error) {
+			if len(checkpoints) == 1 {
+				l.checkHeadClaim(head, checkpoints[0])
+			}
+		})
+	})
+}
+
+// checkHeadClaim adds a probe if the claim of the batch head is missing and the receiver still waits
+// for that batch. A leader's speculative view can also report a claim that was just delivered as
+// missing, which must not cause a scan of the whole outbox.
+func (l *proposerLink) checkHeadClaim(head uint64, checkpoint ir.Checkpoint) {
+	l.queryStatuses([]ir.Checkpoint{checkpoint}, func(response optimistic.StatusResponse, err *ir.Error) {
+		if err != nil || response.Claims[0].State != optimistic.StateMissing {
+			return
+		}
+		l.getHead(func(current uint64, err *ir.Error) {
+			isCandidate := slices.ContainsFunc(l.candidates, func(other *candidate) bool { return other.checkpoint == checkpoint })
+			if err == nil && current == head && !isCandidate {
+				l.addCandidate(&candidate{checkpoint: checkpoint, isProbe: true})
+			}
+		})
+	})
+}
+
 func (l *proposerLink) handleTick() {
 	if l.getProfile().Link.Removed {
 		return
 	}
 	l.tickCount++
-	isWaiting := false
-	for _, outbox := range l.outboxes {
-		isWaiting = isWaiting || outbox.first < outbox.next
-		if outbox.first < outbox.next && l.tickCount%headProbeTickCount == 0 && !l.isStopped() {
-			outbox.probeHead()
-		}
+	isWaiting := l.first < l.next
+	if isWaiting && l.tickCount%headProbeTickCount == 0 && !l.isStopped() {
+		l.probeHead()
 	}
-	if isWaiting && l.tickCount%idleAuditTickCount == 0 || l.isActive && len(l.candidates) > 0 || l.isOverdue(1) {
+	if isWaiting || len(l.candidates) > 0 {
 		l.auditClaims()
 	}
-	l.scanOutboxes()
+	l.scanOutbox()
 }
 
 // auditClaims drops the candidates that are claimed and makes the others due.
@@ -110,63 +225,34 @@ func (l *proposerLink) auditClaims() {
 				audited.isDue = audited.isDue || !wasDue[index]
 				continue
 			}
-			if status.State.IsValid() && l.isPrecededBy(status.Proposer) {
-				l.setActive(false)
+			if status.State.IsValid() && status.Proposer < l.memberIndex {
+				l.isActive = false
 			}
 			l.candidates[index] = nil
 		}
 		l.candidates = slices.DeleteFunc(l.candidates, func(kept *candidate) bool { return kept == nil || l.isStopped() })
 		l.updateRole()
 		if needsFullScan {
-			for _, outbox := range l.outboxes {
-				outbox.extendScan(1, outbox.next, false)
-			}
+			l.extendScan(1, l.next, false)
 		}
-		l.scanOutboxes()
+		l.scanOutbox()
 	})
-}
-
-// getOrderIndex returns the index in the current order of the proposer with memberIndex.
-func (l *proposerLink) getOrderIndex(memberIndex int) int {
-	members := l.getProfile().KeySets[optimistic.RoleProposer].Members
-	if memberIndex >= len(members) {
-		return memberIndex
-	}
-	return slices.Index(l.proposer.order.ArrangeMembers(members), members[memberIndex])
-}
-
-func (l *proposerLink) isFirst() bool { return l.getOrderIndex(l.memberIndex) == 0 }
-
-func (l *proposerLink) isPrecededBy(memberIndex int) bool {
-	return l.getOrderIndex(memberIndex) < l.getOrderIndex(l.memberIndex)
 }
 
 // getRank returns the number of proposers before this one that are not removed.
 func (l *proposerLink) getRank() (rank int) {
-	for index, other := range l.proposers {
-		if !other.IsRemoved && l.isPrecededBy(index) {
+	for _, other := range l.proposers[:l.memberIndex] {
+		if !other.IsRemoved {
 			rank++
 		}
 	}
 	return rank
 }
 
-// isOverdue reports whether the oldest candidate has waited for the takeover of the standby with rank.
-func (l *proposerLink) isOverdue(rank int) bool {
-	return len(l.candidates) > 0 && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay
-}
-
-func (l *proposerLink) setActive(isActive bool) {
-	if l.isActive != isActive {
-		l.isActive = isActive
-		l.proposer.updateSubscription(l.sender)
-	}
-}
-
 func (l *proposerLink) updateRole() {
 	rank, hasCandidate := l.getRank(), len(l.candidates) > 0
-	if !l.isActive && (rank == 0 || l.isOverdue(rank)) {
-		l.setActive(true)
+	if !l.isActive && (rank == 0 || hasCandidate && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay) {
+		l.isActive = true
 		l.host.Env.Logger().Info("taking over the claims of a link", "link", l.host.Registry().FormatLink(l.id))
 	}
 	if l.isActive && hasCandidate {
@@ -176,7 +262,7 @@ func (l *proposerLink) updateRole() {
 
 // submitClaims claims the due candidates whose certificates are verified.
 func (l *proposerLink) submitClaims() {
-	if !l.isActive || len(l.candidates) == 0 || l.proposers == nil || l.isStopped() {
+	if !l.isActive || l.proposers == nil || l.isStopped() {
 		return
 	}
 	var checkpoints []ir.Checkpoint
@@ -185,7 +271,7 @@ func (l *proposerLink) submitClaims() {
 		switch {
 		case !due.isDue || due.isConfirming:
 		case len(checkpoints) == optimistic.MaxCheckpoints || isStandby && l.host.Env.Elapsed()-due.addedAt < standbyDelay:
-			l.postponeClaims()
+			l.proposer.scheduleFlush()
 		case l.host.IsValidatorEpochValid(l.sender.ID, due.verifiedEpoch) || l.proposer.checker.Has(due.checkpoint):
 			checkpoints = append(checkpoints, due.checkpoint)
 			due.isDue = false
@@ -195,16 +281,6 @@ func (l *proposerLink) submitClaims() {
 	}
 	if len(checkpoints) > 0 {
 		l.submitSigned(optimistic.RoleProposer, l.memberIndex, optimistic.NewClaim(l.proposers[l.memberIndex].Generation, checkpoints))
-	}
-}
-
-func (l *proposerLink) postponeClaims() {
-	if !l.isPostponed {
-		l.isPostponed = true
-		l.host.Env.After(standbyDelay, func() {
-			l.isPostponed = false
-			l.proposer.scheduleFlush()
-		})
 	}
 }
 

@@ -11,15 +11,16 @@ import (
 )
 
 const (
-	// A claim's signatures are collected at the last multiple of collectionInterval that is signatureLead before
-	// it matures, so that a signer gets the requests of all links in one socket write.
-	signatureLead      = 300 * time.Millisecond
-	collectionInterval = 500 * time.Millisecond
+	// signatureLead is how long before a claim matures its signatures are collected.
+	signatureLead = 300 * time.Millisecond
 	// maturityMargin covers the error of the relayer's estimate of the receiver's time.
 	maturityMargin = 3 * time.Millisecond
 	// A claim that is missing or challenged is polled four times per window, within these limits.
 	minClaimPollInterval = 50 * time.Millisecond
 	maxClaimPollInterval = time.Second
+	// estimatePeriod is how long after a claim is final its leader may still report the maturity
+	// that it estimated at admission, which is later than the real one.
+	estimatePeriod = ir.Second
 )
 
 type source struct {
@@ -81,6 +82,14 @@ func (l *sourceLink) queryClaims() {
 	})
 }
 
+// isEstimate reports whether status may have an estimated maturity, and there is time to ask again.
+func (l *sourceLink) isEstimate(status optimistic.Status) bool {
+	profile, now := l.getProfile(), l.receiver.GetBlockTime()
+	postedAt := status.MaturesAt.Add(-profile.Link.ChallengeWindow)
+	return now >= postedAt.Add(-estimatePeriod) && now < postedAt.Add(profile.To.FinalityDelay+estimatePeriod) &&
+		status.MaturesAt.Sub(now).Std() > l.getPollInterval()+2*signatureLead
+}
+
 // handleStatus schedules the end of request and returns true, or returns false to ask again.
 func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Status) bool {
 	switch status.State {
@@ -88,6 +97,9 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 		return false
 	case optimistic.StateChallenged:
 		l.submitCertificate(request.Checkpoint)
+		return false
+	}
+	if l.isEstimate(status) {
 		return false
 	}
 	// A passed claim has no maturity: a further batch of its checkpoint is deliverable now.
@@ -101,8 +113,7 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 	if request.IsProbe {
 		finish(nil)
 	} else {
-		collectAt := (maturesAt - signatureLead).Truncate(collectionInterval)
-		env.After(max(collectAt-env.Elapsed(), 0), func() { l.collectEvidence(request, finish) })
+		env.After(max(remaining-signatureLead, 0), func() { l.collectEvidence(request, finish) })
 	}
 	return true
 }

@@ -40,7 +40,7 @@ func installWatcher(host *agent.Host) {
 	isSubscribed := map[ir.LedgerID]bool{}
 	isServed := map[ir.LinkID]bool{}
 	observe := func(publication linkquery.Publication) {
-		if slices.ContainsFunc(publication.Batches, func(batch linkquery.Batch) bool { return isServed[batch.Sublink.Link()] }) {
+		if slices.ContainsFunc(publication.Batches, func(batch linkquery.Batch) bool { return isServed[batch.Link] }) {
 			checker.Observe(publication.Checkpoint, publication.Certificate)
 		}
 	}

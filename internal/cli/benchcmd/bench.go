@@ -26,7 +26,7 @@ func NewCommands(c *command.Context) []*cobra.Command {
 func newBenchCommand(c *command.Context) *cobra.Command {
 	var options bench.Options
 	var flowsPath, tracePath, shard, measurementsPath string
-	var payloadBytes, senderCount int
+	var payloadBytes int
 	benchCommand := &cobra.Command{
 		Use:   "bench ([--flows FILE] --rate N --duration D | --trace FILE)",
 		Short: "Generate open-loop load, audit it and report overhead and cost",
@@ -50,7 +50,6 @@ func newBenchCommand(c *command.Context) *cobra.Command {
 	flags.BoolVar(&options.NoCommitInbox, "no-commit-inbox", false, "leave the messages in the inboxes")
 	flags.BoolVar(&options.RefuseWhenOverloaded, "refuse-when-overloaded", false, "do not buffer sends while their source is overloaded")
 	flags.StringVar(&shard, "shard", "1/1", "i/n: send from, and audit, part i of n of the sources")
-	flags.IntVar(&senderCount, "sending-shards", 0, "only this many shards send; the others measure their machines")
 	flags.StringVar(&measurementsPath, "measurements", "", "also write the histograms to this file, for bench merge")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 0, clockToleranceUsage)
 	for _, name := range []string{"flows", "rate", "duration", "seed", "payload-bytes"} {
@@ -66,7 +65,6 @@ func newBenchCommand(c *command.Context) *cobra.Command {
 		if options.Shard, err = bench.ParseShard(shard); err != nil {
 			return command.UsageErrorf("%v", err)
 		}
-		options.Shard.SenderCount, options.OwnsRuntime = senderCount, true
 		for input, path := range map[*io.Reader]string{&options.Flows: flowsPath, &options.Trace: tracePath} {
 			if path != "" {
 				file, err := c.OpenInput(path)

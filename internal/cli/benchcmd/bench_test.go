@@ -3,7 +3,6 @@ package benchcmd_test
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,8 +36,7 @@ func TestBenchAndAuditOnRealProcesses(t *testing.T) {
 	}
 	merged := testnet.RunJSON[bench.Report](network, "bench", "merge", paths[0], paths[1])[0]
 	if merged.Sent < 300 || merged.Executed != merged.Sent || merged.Audit.GetVerdict() != audit.VerdictClean ||
-		merged.ByHops["2"].Messages == 0 || merged.Overhead.Max == bench.Infinite || merged.EvidenceBytes == 0 ||
-		merged.Stages.All.Messages != merged.Messages {
+		merged.ByHops["2"].Messages == 0 || merged.Overhead.Max == bench.Infinite || merged.EvidenceBytes == 0 {
 		t.Error(merged.FormatText())
 	}
 	if inbox := network.MustRun("inbox", "--ledger", "a", "--json"); !strings.Contains(inbox, `"b/a/inbox/1"`) {
@@ -73,35 +71,6 @@ func TestBenchAndAuditOnRealProcesses(t *testing.T) {
 	}
 	if audited = testnet.RunJSON[audit.Report](network, "audit")[0]; audited.Pending == 0 {
 		t.Error(audited.FormatText())
-	}
-}
-
-func TestStagesNameAHaltedLink(t *testing.T) {
-	network := testnet.Start(t, testnet.Options{Topology: lineTopology})
-	network.MustRun("chaos", "halt", "a", "b", "--one-way")
-	finished := make(chan testnet.Result)
-	go func() {
-		trace := `{"at_us":0,"source":"a","destination":"c","payload_bytes":64}`
-		finished <- network.RunWithInput(trace, "bench", "--trace", "-", "--no-wait-settled", "--json")
-	}()
-	for testnet.RunJSON[audit.Report](network, "audit")[0].Pending == 0 {
-		select {
-		case result := <-finished:
-			t.Fatalf("bench ended before its message was pending: %+v", result)
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
-	time.Sleep(3 * time.Second)
-	network.MustRun("chaos", "heal")
-	var report bench.Report
-	if result := <-finished; json.Unmarshal([]byte(result.Stdout), &report) != nil || report.Executed != 1 {
-		t.Fatalf("got %+v, expected one execution", result)
-	}
-	// The histogram of the overhead has three significant digits.
-	slowest := report.Stages.Slowest
-	if cause := slowest.Causes[0]; cause.Stage != "relay" || cause.Location != "a->b" || cause.Milliseconds < 2000 ||
-		math.Abs(slowest.Mean/report.Overhead.Max-1) > 0.002 {
-		t.Error(report.FormatText())
 	}
 }
 

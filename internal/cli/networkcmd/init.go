@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +21,6 @@ import (
 // initFlags are the flags that init and up share.
 type initFlags struct {
 	topologyPath, preset, hostsPath string
-	flowsPath                       string
 	basePort                        int
 	challengeWindow, blockInterval  time.Duration
 	spreadTolerance                 time.Duration
@@ -37,11 +35,9 @@ func addInitFlags(target *cobra.Command) *initFlags {
 	flags.StringVar(&f.topologyPath, "topology", "", "topology `file`, YAML or JSON")
 	flags.StringVar(&f.preset, "preset", defaultInitFlags.preset, "built-in topology: demo or fallowmere")
 	flags.StringVar(&f.hostsPath, "hosts", "", "`file` of the machines to place the processes on (default: this machine, on loopback)")
-	flags.StringVar(&f.flowsPath, "flows", "",
-		"CSV `file` of the expected traffic, for placement on --hosts (default: the preset's, or uniform)")
 	flags.IntVar(&f.basePort, "base-port", defaultInitFlags.basePort, "first port on each machine")
 	flags.DurationVar(&f.challengeWindow, "challenge-window", 0, "replace the window of every optimistic link")
-	flags.DurationVar(&f.blockInterval, "block-interval", 0, "replace every ledger's time between blocks")
+	flags.DurationVar(&f.blockInterval, "block-interval", 0, "replace every ledger's least time between blocks")
 	flags.DurationVar(&f.spreadTolerance, "spread-tolerance", 0, "replace the floor that every ledger may add to spread load over more paths")
 	flags.Uint64Var(&f.historyBytes, "history-bytes", 0, "replace every ledger's bound on the history kept for proofs")
 	flags.Uint64Var(&f.eventBytes, "event-bytes", 0, "replace every ledger's bound on its event log")
@@ -103,23 +99,6 @@ func (f *initFlags) loadTopology() (description *topology.Topology, err error) {
 	return description, nil
 }
 
-func (f *initFlags) loadFlows() ([]topology.Flow, error) {
-	switch {
-	case f.flowsPath == "" && f.topologyPath == "" && strings.EqualFold(f.preset, topology.PresetFallowmere):
-		return topology.ParseFlows(strings.NewReader(topology.FallowmereFlows))
-	case f.flowsPath == "":
-		return nil, nil
-	case f.hostsPath == "":
-		return nil, command.UsageErrorf("--flows needs --hosts")
-	}
-	file, err := os.Open(f.flowsPath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return topology.ParseFlows(file)
-}
-
 func (f *initFlags) buildNetwork(c *command.Context) (network *topology.Network, err error) {
 	if f.basePort < 1 || f.basePort > 65535 {
 		return nil, command.UsageErrorf("--base-port is %d, expected 1 to 65535", f.basePort)
@@ -133,9 +112,6 @@ func (f *initFlags) buildNetwork(c *command.Context) (network *topology.Network,
 		if options.Hosts, err = parseFile(f.hostsPath, topology.ParseHosts); err != nil {
 			return nil, err
 		}
-	}
-	if options.Flows, err = f.loadFlows(); err != nil {
-		return nil, err
 	}
 	description, err := f.loadTopology()
 	if err != nil {

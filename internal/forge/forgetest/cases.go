@@ -117,7 +117,7 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	n = New(tb)
 	n.Rotate(0, "e-validator")
 	add("status_after_revision", n.proveStatus(ir.VerdictExpired))
-	return slices.Concat(cases, listValidHistoryCases(tb), listValidLinkCases(New(tb)))
+	return append(cases, listValidHistoryCases(tb)...)
 }
 
 // listValidHistoryCases returns proofs after each kind of change to the registry.
@@ -170,7 +170,7 @@ func ListInvalidCases(tb testing.TB) []Case {
 	return slices.Concat(
 		listAttestationCases(tb), listRevisionCases(tb), listRecordCases(tb), listExcerptCases(tb), listForkCases(tb),
 		listAttemptCases(n), listHopCases(n), listPolicyCases(n), listOutcomeCases(n), listVerdictCases(n),
-		listStatusCases(n), listJSONCases(n), listAttackCases(n), listLinkCases(tb),
+		listStatusCases(n), listJSONCases(n), listAttackCases(n),
 	)
 }
 
@@ -186,8 +186,6 @@ func listAttackCases(n *Network) (cases []Case) {
 		{"cross_execution_splice", 2}, {"substituted_profile", 1}, {"wrong_registry_version", 4}, {"fake_verifier", 4}, {"wrong_endpoint", 4},
 		{"zero_height", 4}, {"evidence_with_own_key", 4}, {"below_threshold", 4}, {"repeated_signer", 4}, {"forged_history", 1},
 		{"omitted_history", 1}, {"foreign_network", 4}, {"foreign_role", 4}, {"skipped_window", 3},
-		{"altered_ancestry", 1}, {"removed_ancestry", 1}, {"backdated_ancestor", 1},
-		{"forged_ancestor", 1}, {"forged_anchor", 1},
 	} {
 		attack, _ := forge.FindAttack(expected.name)
 		delivery, err := n.BuildAttack(attack, material)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/event"
-	"github.com/fallowmere/hopgate/internal/admission"
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -20,7 +19,6 @@ const reopenInterval = 4
 // Ledger is a leader's gateway and a shadow that is saved and reopened at random blocks.
 type Ledger struct {
 	*gateway.Gateway
-	*admission.Admitter
 	ID ir.LedgerID
 	// IsDown stops the ledger's blocks and all relaying to and from it.
 	IsDown bool
@@ -59,12 +57,7 @@ func newLedger(n *Network, config gateway.Config, shadowApplications []app.Appli
 	l := &Ledger{ID: config.Ledger, network: n, shadowConfig: config, shadowStore: storage.NewMemoryStore()}
 	l.shadowConfig.Applications = shadowApplications
 	l.Gateway, l.shadow = l.openGateway(config, storage.NewMemoryStore()), l.openGateway(l.shadowConfig, l.shadowStore)
-	l.resetAdmitter(nil)
 	return l
-}
-
-func (l *Ledger) resetAdmitter(pending []statemachine.Block) {
-	l.Admitter = l.NewAdmitter(pending).(*admission.Admitter)
 }
 
 func (l *Ledger) openGateway(config gateway.Config, store statemachine.Store) *gateway.Gateway {
@@ -76,18 +69,18 @@ func (l *Ledger) openGateway(config gateway.Config, store statemachine.Store) *g
 // Submit offers a transaction for the next block and returns the refusal at admission. Otherwise
 // done, unless nil, gets the final response.
 func (l *Ledger) Submit(transaction []byte, done func(ir.Response)) *ir.Error {
-	admitted := l.Admit(transaction, l.network.Now)
-	if admitted.Err != nil {
+	admission := l.Admit(transaction, l.network.Now)
+	if admission.Err != nil {
 		done = nil
 	}
-	if admitted.Include != nil {
-		if l.open.work > 0 && l.open.work+admitted.Work > statemachine.MaxBlockWork {
+	if admission.Include != nil {
+		if l.open.work > 0 && l.open.work+admission.Work > statemachine.MaxBlockWork {
 			l.proposeBlock()
 		}
-		l.open.work += admitted.Work
-		l.Include(admitted.Include, done)
+		l.open.work += admission.Work
+		l.Include(admission.Include, done)
 	}
-	return admitted.Err
+	return admission.Err
 }
 
 // Include adds a transaction to the next block without admission.
@@ -106,14 +99,14 @@ func (l *Ledger) ChangeLeader() {
 	for _, proposed := range l.pending {
 		blocks = append(blocks, proposed.block)
 	}
-	l.resetAdmitter(blocks)
+	l.ResetAdmission(blocks)
 }
 
 // DiscardPending drops the blocks that are not final, as a new leader that lacks them does.
 func (l *Ledger) DiscardPending() {
 	l.last.Height -= uint64(len(l.pending))
 	l.open, l.pending, l.waiterCount = proposal{}, nil, 0
-	l.resetAdmitter(nil)
+	l.ResetAdmission(nil)
 }
 
 func (l *Ledger) proposeBlock() {
@@ -144,7 +137,6 @@ func (l *Ledger) applyFinalBlocks() {
 		proposed := l.pending[0]
 		l.pending = l.pending[1:]
 		result := l.Apply(proposed.block, proposed.prepared)
-		l.FinishBlock(proposed.block.Time, result)
 		l.compareShadow(proposed.block, result)
 		l.auditEvents()
 		if l.OnBlock != nil {

@@ -23,14 +23,6 @@ type Link struct {
 	// Filter, if set, makes the sender faulty: it seals its batches again with only the accepted packets.
 	Filter func(*ir.Packet) bool
 
-	sublinks [ir.SublinkCount]*sublink
-}
-
-type sublink struct {
-	*Link
-	index ir.Sublink
-	// filtered has the batches that Filter has replaced and that are not in queue yet, by sequence.
-	filtered map[uint64]*ir.Delivery
 	// queue holds the batches after the receiver's final cursor, as they are relayed.
 	queue              []queuedBatch
 	relayAt, releaseAt ir.Time
@@ -61,30 +53,16 @@ func (n *Network) GetLinkByID(id ir.LinkID) *Link {
 	return n.links[id]
 }
 
-func (n *Network) getSublink(id ir.SublinkID) *sublink {
-	link := n.GetLinkByID(id.Link())
-	if link.sublinks[id.Index()] == nil {
-		link.sublinks[id.Index()] = &sublink{Link: link, index: id.Index(), filtered: map[uint64]*ir.Delivery{}}
-	}
-	return link.sublinks[id.Index()]
-}
-
-// ReadDelivery returns a batch of the link's sublink 0 with its evidence.
+// ReadDelivery returns a batch of an outbox with its evidence.
 func (n *Network) ReadDelivery(link ir.LinkID, sequence uint64) *ir.Delivery {
-	return n.ReadSublinkDelivery(link.Sublink(0), sequence)
-}
-
-// ReadSublinkDelivery returns a batch of an outbox with its evidence.
-func (n *Network) ReadSublinkDelivery(id ir.SublinkID, sequence uint64) *ir.Delivery {
-	delivery := n.readBatch(id, sequence)
+	delivery := n.readBatch(link, sequence)
 	n.addEvidence(delivery)
 	return delivery
 }
 
-func (n *Network) readBatch(id ir.SublinkID, sequence uint64) *ir.Delivery {
-	link := id.Link()
+func (n *Network) readBatch(link ir.LinkID, sequence uint64) *ir.Delivery {
 	sender := n.Ledgers[n.Registry.GetProfile(link).From.ID-1]
-	delivery, err := ir.DecodeDelivery(sender.ReadBatch(id, sequence))
+	delivery, err := ir.DecodeDelivery(sender.ReadBatch(link, sequence))
 	n.check(err)
 	delivery.Checkpoint, err = delivery.ComputeCheckpoint()
 	n.check(err)
@@ -108,7 +86,7 @@ func (n *Network) ReplaceBody(delivery ir.Delivery, body []byte) *ir.Delivery {
 		position := forge.Position{Sequence: delivery.Sequence, Height: delivery.Checkpoint.Height, Time: delivery.Checkpoint.Time}
 		sealed, err := n.Deliver(delivery.Link, position, packets...)
 		n.check(err)
-		delivery.PacketsRoot, body = sealed.PacketsRoot, sealed.Body
+		return sealed
 	}
 	checkpoint := delivery.Checkpoint
 	delivery.Body = body
@@ -123,32 +101,12 @@ func (n *Network) filterBatch(delivery *ir.Delivery, accepts func(*ir.Packet) bo
 	return n.ReplaceBody(*delivery, ir.EncodeBundle(slices.DeleteFunc(packets, func(packet *ir.Packet) bool { return !accepts(packet) })))
 }
 
-// filterCheckpoint seals the batches of all sublinks under one root, since two would freeze a light client.
-func (n *Network) filterCheckpoint(delivery *ir.Delivery, accepts func(*ir.Packet) bool) {
-	var siblings []*ir.Delivery
-	for _, outbox := range n.Ledgers[delivery.Checkpoint.Ledger-1].ListOutboxes() {
-		for sequence := outbox.Next - 1; sequence >= outbox.First && outbox.Sublink.Link() == delivery.Link; sequence-- {
-			sibling := n.readBatch(outbox.Sublink, sequence)
-			if sibling.Checkpoint.Height < delivery.Checkpoint.Height {
-				break
-			}
-			if sibling.Checkpoint == delivery.Checkpoint {
-				siblings = append(siblings, n.filterBatch(sibling, accepts))
-			}
-		}
-	}
-	ir.SealCheckpoint(new(delivery.Checkpoint), siblings, nil)
-	for _, sibling := range siblings {
-		n.getSublink(sibling.GetSublinkID()).filtered[sibling.Sequence] = sibling
-	}
-}
-
 func (n *Network) relayOutboxes(sender *Ledger) {
 	for _, outbox := range sender.ListOutboxes() {
-		link := n.getSublink(outbox.Sublink)
-		profile := sender.GetRegistry().GetProfile(link.ID)
+		link := n.GetLinkByID(outbox.Link)
+		profile := sender.GetRegistry().GetProfile(outbox.Link)
 		if receiver := n.Ledgers[profile.To.ID-1]; !link.IsCut && !receiver.IsDown {
-			inbound := receiver.GetInbound(outbox.Sublink)
+			inbound := receiver.GetInbound(link.ID)
 			if inbound.Final+1 < outbox.First {
 				n.relayOutboxStart(link, sender, receiver, outbox.First)
 				continue
@@ -156,7 +114,7 @@ func (n *Network) relayOutboxes(sender *Ledger) {
 			n.fillQueue(link, receiver, outbox, inbound.Final)
 			n.deliverQueue(link, receiver, inbound.Admitted)
 			if inbound.Final >= outbox.First && link.releaseAt <= n.Now {
-				cursor := ir.Cursor{Link: link.ID, Sublink: link.index, Sequence: inbound.Final}
+				cursor := ir.Cursor{Link: link.ID, Sequence: inbound.Final}
 				_ = sender.Submit((&ir.CursorTransaction{
 					Cursor:      cursor,
 					Certificate: receiver.certify(cursor),
@@ -167,10 +125,10 @@ func (n *Network) relayOutboxes(sender *Ledger) {
 	}
 }
 
-func (n *Network) relayOutboxStart(link *sublink, sender, receiver *Ledger, first uint64) {
+func (n *Network) relayOutboxStart(link *Link, sender, receiver *Ledger, first uint64) {
 	link.queue = nil
 	if link.releaseAt <= n.Now {
-		start := ir.OutboxStart{Link: link.ID, Sublink: link.index, Sequence: first}
+		start := ir.OutboxStart{Link: link.ID, Sequence: first}
 		_ = receiver.Submit((&ir.SkipTransaction{
 			Start:       start,
 			Certificate: sender.certify(start),
@@ -183,8 +141,8 @@ func (n *Network) relayOutboxStart(link *sublink, sender, receiver *Ledger, firs
 func (n *Network) getNextRelayTime(sender *Ledger) ir.Time {
 	next := ir.Never
 	for _, outbox := range sender.ListOutboxes() {
-		link := n.getSublink(outbox.Sublink)
-		profile := sender.GetRegistry().GetProfile(link.ID)
+		link := n.GetLinkByID(outbox.Link)
+		profile := sender.GetRegistry().GetProfile(outbox.Link)
 		switch {
 		case link.IsCut || n.Ledgers[profile.To.ID-1].IsDown:
 		case uint64(len(link.queue)) != outbox.Next-outbox.First || link.queue[0].delivery.Sequence != outbox.First:
@@ -197,19 +155,15 @@ func (n *Network) getNextRelayTime(sender *Ledger) ir.Time {
 }
 
 // fillQueue reads the new batches of an outbox, and claims them if the link has a window.
-func (n *Network) fillQueue(link *sublink, receiver *Ledger, outbox linkquery.Outbox, cursor uint64) {
+func (n *Network) fillQueue(link *Link, receiver *Ledger, outbox linkquery.Outbox, cursor uint64) {
 	for len(link.queue) > 0 && link.queue[0].delivery.Sequence <= cursor {
 		link.queue = link.queue[1:]
 	}
 	profile := n.Registry.GetProfile(link.ID)
 	for sequence := cursor + 1 + uint64(len(link.queue)); sequence < outbox.Next; sequence++ {
-		batch := queuedBatch{delivery: n.readBatch(outbox.Sublink, sequence)}
-		if link.Filter != nil && link.filtered[sequence] == nil {
-			n.filterCheckpoint(batch.delivery, link.Filter)
-		}
-		if filtered := link.filtered[sequence]; filtered != nil {
-			batch.delivery = filtered
-			delete(link.filtered, sequence)
+		batch := queuedBatch{delivery: n.readBatch(link.ID, sequence)}
+		if link.Filter != nil {
+			batch.delivery = n.filterBatch(batch.delivery, link.Filter)
 		}
 		if window := profile.Link.ChallengeWindow; window > 0 {
 			n.postClaim(receiver, profile, batch.delivery.Checkpoint)
@@ -226,7 +180,7 @@ func (n *Network) postClaim(receiver *Ledger, profile *registry.Profile, checkpo
 	_ = receiver.Submit((&ir.ProtocolTransaction{Link: profile.ID, Body: claim.Encode(signer)}).Encode(), nil) // batches may share a claim
 }
 
-func (n *Network) deliverQueue(link *sublink, receiver *Ledger, admitted uint64) {
+func (n *Network) deliverQueue(link *Link, receiver *Ledger, admitted uint64) {
 	for _, batch := range link.queue {
 		if batch.delivery.Sequence <= admitted {
 			continue

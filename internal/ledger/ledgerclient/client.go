@@ -187,12 +187,8 @@ func (c *Client) startRequest(kind clientwire.Kind, payload []byte, done func([]
 	c.nextID++
 	c.queuedBytes += len(started.frame)
 	c.requests = append(c.requests, started)
-	if !c.hasLeader {
-		return
-	}
-	c.sendRequest(started)
-	if kind == clientwire.KindQuery && c.env.Elapsed()-c.renewedAt >= minRenewalInterval {
-		c.sendSubscription()
+	if c.hasLeader {
+		c.sendRequest(started)
 	}
 }
 

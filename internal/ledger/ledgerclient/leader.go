@@ -9,13 +9,10 @@ import (
 )
 
 const (
-	// A client that expects a frame asks for the leader's status at the last tick before maxSilentTickCount.
+	// A leader sends a frame to each subscriber at least every 600 ms, and forgets it after 6 s.
 	connectedTickInterval = 400 * time.Millisecond
 	maxSilentTickCount    = 3
-	// A subscription, which the leader forgets after 12 s, is renewed with the first query after minRenewalInterval.
-	// The renewal and the status then need no socket writes of their own.
-	minRenewalInterval = 400 * time.Millisecond
-	maxRenewalInterval = 4 * time.Second
+	renewalInterval       = 2 * time.Second
 	// The search interval grows by minSearchInterval with every second pass over the replicas.
 	minSearchInterval = 50 * time.Millisecond
 	maxSearchInterval = 400 * time.Millisecond
@@ -35,8 +32,6 @@ type leaderSearch struct {
 	hasFollowedHint bool
 	silentTickCount int
 	renewedAt       time.Duration
-	// isStatusDue is set from a renewal until the target's next status.
-	isStatusDue bool
 	// searchStartedAt is the monotonic time of the current search's first attempt.
 	searchStartedAt time.Duration
 	// proxy names the replica through which the leader is reached, or is empty. It applies only with hasLeader.
@@ -73,7 +68,7 @@ func (c *Client) stopTimer() {
 
 func (c *Client) scheduleTick() {
 	c.stopTimer()
-	interval := actor.GetDelayToPhase(c.env, connectedTickInterval, 0)
+	interval := connectedTickInterval
 	if !c.hasLeader {
 		interval = min(minSearchInterval*time.Duration(1+c.attemptCount/(2*len(c.replicas))), maxSearchInterval)
 	}
@@ -87,23 +82,13 @@ func (c *Client) handleTick() {
 		return
 	}
 	c.silentTickCount++
-	if !c.expectsFrame() {
-		c.silentTickCount = 0
-	}
 	switch {
 	case !c.hasLeader || c.silentTickCount >= maxSilentTickCount:
 		c.askNextReplica()
-	case c.silentTickCount == maxSilentTickCount-1 || c.env.Elapsed()-c.renewedAt >= maxRenewalInterval:
+	case c.env.Elapsed()-c.renewedAt >= renewalInterval:
 		c.sendSubscription()
 	}
 	c.scheduleTick()
-}
-
-// expectsFrame reports whether the leader's silence is a sign of its failure. It sends a frame at least every
-// 600 ms to the subscribers of a topic that is not deferred, and to other clients only answers.
-func (c *Client) expectsFrame() bool {
-	return c.isStatusDue || c.queuedBytes > 0 ||
-		slices.ContainsFunc(c.subscriptions, func(s *subscription) bool { return !s.topic.IsDeferred() })
 }
 
 func (c *Client) startSearch() {
@@ -141,7 +126,7 @@ func (c *Client) sendSubscription() {
 			topics = append(topics, byte(subscriber.topic))
 		}
 	}
-	c.renewedAt, c.isStatusDue = c.env.Elapsed(), true
+	c.renewedAt = c.env.Elapsed()
 	c.sendToTarget(clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}.Encode())
 	if c.hasProxy() {
 		// An answer ends the use of the proxy.
@@ -151,7 +136,6 @@ func (c *Client) sendSubscription() {
 
 func (c *Client) handleStatus(replicaIndex int, proxy string, status clientwire.Status) {
 	leaderIndex := int(status.Leader) - 1
-	c.isStatusDue = c.isStatusDue && replicaIndex != c.target
 	isSearchLate := c.attemptCount > 0 && c.env.Elapsed()-c.searchStartedAt >= proxyDelay
 	if isSearchLate && leaderIndex >= 0 && leaderIndex != replicaIndex && proxy == "" {
 		c.sendThroughProxy(c.replicas[replicaIndex], leaderIndex, c.encodeProbe())
@@ -190,14 +174,16 @@ func (c *Client) scheduleRelease() {
 }
 
 func (c *Client) adoptLeader(leaderIndex int, proxy string, term uint64) {
+	isOtherRoute := leaderIndex != c.target || proxy != "" || c.proxy != ""
 	c.target, c.proxy, c.term, c.hasLeader = leaderIndex, proxy, term, true
 	c.attemptCount = 0
 	c.silentTickCount = 0
 	c.hasFollowedHint = false
 	c.scheduleRelease()
 	if c.timer != nil {
-		// A new leader also sends its status unasked, without having the subscription.
-		c.sendSubscription()
+		if isOtherRoute {
+			c.sendSubscription()
+		}
 		c.scheduleTick()
 	}
 	for _, pending := range c.requests {

@@ -225,14 +225,9 @@ type SubmitStreamResponse struct {
 	// means that this submission has no effect.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// In a heartbeat: the ledger's registry revision.
-	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// With a response: the time from the transaction's admission to the leader's next tick, and between ticks.
-	// A busy ledger puts new messages into a block at each tick, so a client needs one transaction per tick.
-	// A heartbeat has the current tick_interval_us.
-	TickWaitUs     uint32 `protobuf:"varint,5,opt,name=tick_wait_us,json=tickWaitUs,proto3" json:"tick_wait_us,omitempty"`
-	TickIntervalUs uint32 `protobuf:"varint,6,opt,name=tick_interval_us,json=tickIntervalUs,proto3" json:"tick_interval_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -289,20 +284,6 @@ func (x *SubmitStreamResponse) GetError() *Error {
 func (x *SubmitStreamResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
-	}
-	return 0
-}
-
-func (x *SubmitStreamResponse) GetTickWaitUs() uint32 {
-	if x != nil {
-		return x.TickWaitUs
-	}
-	return 0
-}
-
-func (x *SubmitStreamResponse) GetTickIntervalUs() uint32 {
-	if x != nil {
-		return x.TickIntervalUs
 	}
 	return 0
 }
@@ -1986,7 +1967,6 @@ type GetOverviewResponse struct {
 	Restore *Restore `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Absent unless the ledger has an archive cursor.
 	Archive       *ArchiveState `protobuf:"bytes,17,opt,name=archive,proto3" json:"archive,omitempty"`
-	Congestion    []*Congestion `protobuf:"bytes,18,rep,name=congestion,proto3" json:"congestion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2140,77 +2120,6 @@ func (x *GetOverviewResponse) GetArchive() *ArchiveState {
 	return nil
 }
 
-func (x *GetOverviewResponse) GetCongestion() []*Congestion {
-	if x != nil {
-		return x.Congestion
-	}
-	return nil
-}
-
-// Congestion is what a ledger that is late tells the sources.
-type Congestion struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A link into the ledger. Absent for the ledger as a whole.
-	Link *Link `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
-	// The longest recent wait of a batch on the link, or of a block on the ledger.
-	DelayMs uint64 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	// The messages per second that each source may send through it, or 0 for no limit.
-	SourceRate    uint64 `protobuf:"varint,3,opt,name=source_rate,json=sourceRate,proto3" json:"source_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Congestion) Reset() {
-	*x = Congestion{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Congestion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Congestion) ProtoMessage() {}
-
-func (x *Congestion) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Congestion.ProtoReflect.Descriptor instead.
-func (*Congestion) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Congestion) GetLink() *Link {
-	if x != nil {
-		return x.Link
-	}
-	return nil
-}
-
-func (x *Congestion) GetDelayMs() uint64 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
-}
-
-func (x *Congestion) GetSourceRate() uint64 {
-	if x != nil {
-		return x.SourceRate
-	}
-	return 0
-}
-
 type ArchiveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block time of the oldest retained record that the archive lacks. Absent if it lacks none.
@@ -2224,7 +2133,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2145,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2158,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
@@ -2287,7 +2196,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2208,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2221,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -2357,7 +2266,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2278,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2291,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -2429,7 +2338,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2350,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2363,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -2476,7 +2385,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2397,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2410,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -2526,7 +2435,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2447,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2460,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2571,7 +2480,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2492,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2505,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2646,15 +2555,12 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xd5\x01\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\x89\x01\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\x12 \n" +
-	"\ftick_wait_us\x18\x05 \x01(\rR\n" +
-	"tickWaitUs\x12(\n" +
-	"\x10tick_interval_us\x18\x06 \x01(\rR\x0etickIntervalUs\"(\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
@@ -2754,7 +2660,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\xdf\a\n" +
+	"\x12GetOverviewRequest\"\xa7\a\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -2773,19 +2679,10 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x12-\n" +
 	"\brollback\x18\x0f \x01(\v2\x11.hopgate.v1.ErrorR\brollback\x12-\n" +
 	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x122\n" +
-	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x126\n" +
-	"\n" +
-	"congestion\x18\x12 \x03(\v2\x16.hopgate.v1.CongestionR\n" +
-	"congestion\x1a;\n" +
+	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"n\n" +
-	"\n" +
-	"Congestion\x12$\n" +
-	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x19\n" +
-	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1f\n" +
-	"\vsource_rate\x18\x03 \x01(\x04R\n" +
-	"sourceRate\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
 	"\fArchiveState\x12;\n" +
 	"\voldest_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12#\n" +
@@ -2857,7 +2754,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                             // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
@@ -2895,112 +2792,108 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
 	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
-	(*Congestion)(nil),                   // 36: hopgate.v1.Congestion
-	(*ArchiveState)(nil),                 // 37: hopgate.v1.ArchiveState
-	(*Restore)(nil),                      // 38: hopgate.v1.Restore
-	(*SequenceRange)(nil),                // 39: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),         // 40: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 41: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 42: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 43: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 44: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 45: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 46: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 47: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 48: google.protobuf.Timestamp
-	(*Header)(nil),                       // 49: hopgate.v1.Header
-	(*Attempt)(nil),                      // 50: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 51: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 52: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 53: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 54: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 55: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 56: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 57: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 58: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                // 59: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),             // 60: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),               // 61: hopgate.v1.DeferredStream
-	(*Link)(nil),                         // 62: hopgate.v1.Link
+	(*ArchiveState)(nil),                 // 36: hopgate.v1.ArchiveState
+	(*Restore)(nil),                      // 37: hopgate.v1.Restore
+	(*SequenceRange)(nil),                // 38: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),         // 39: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),        // 40: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),      // 41: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),     // 42: hopgate.v1.GetReplicaStatusResponse
+	nil,                                  // 43: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),              // 44: hopgate.v1.OperationResult
+	(*Error)(nil),                        // 45: hopgate.v1.Error
+	(*SourceStatus)(nil),                 // 46: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),        // 47: google.protobuf.Timestamp
+	(*Header)(nil),                       // 48: hopgate.v1.Header
+	(*Attempt)(nil),                      // 49: hopgate.v1.Attempt
+	(*Hop)(nil),                          // 50: hopgate.v1.Hop
+	(*Refusal)(nil),                      // 51: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                   // 52: hopgate.v1.InboxEntry
+	(*Totals)(nil),                       // 53: hopgate.v1.Totals
+	(*OutboundLink)(nil),                 // 54: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                  // 55: hopgate.v1.InboundLink
+	(*Stream)(nil),                       // 56: hopgate.v1.Stream
+	(*StalledChannel)(nil),               // 57: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                // 58: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),             // 59: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),               // 60: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	45, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	46, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	47, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	48, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	49, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	50, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	51, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	48, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	48, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	44, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	45, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	46, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	47, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	48, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	49, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	50, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	47, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	47, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
 	12, // 9: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	47, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	52, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	53, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	53, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	46, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	51, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	52, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	52, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
 	0,  // 14: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
 	0,  // 15: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	48, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	54, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	44, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	55, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	56, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	57, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	58, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	59, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	60, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	61, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	46, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	38, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	37, // 28: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	36, // 29: hopgate.v1.GetOverviewResponse.congestion:type_name -> hopgate.v1.Congestion
-	62, // 30: hopgate.v1.Congestion.link:type_name -> hopgate.v1.Link
-	48, // 31: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	48, // 32: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	39, // 33: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 34: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 35: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 36: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 37: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 38: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 39: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 40: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 41: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 42: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 43: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 44: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 45: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 46: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 47: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 48: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 49: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 50: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	40, // 51: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	42, // 52: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 53: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 54: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 55: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 56: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 57: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 58: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 59: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 60: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 61: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 62: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 63: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 64: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 65: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 66: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 67: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 68: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 69: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	41, // 70: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	43, // 71: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	47, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	53, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	43, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	54, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	55, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	56, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	57, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	58, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	59, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	60, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	45, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	37, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	36, // 28: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	47, // 29: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	47, // 30: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	38, // 31: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 32: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 33: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 34: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 35: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 36: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 37: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 38: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 39: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 40: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 41: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 42: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 43: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 44: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 45: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 46: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 47: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 48: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	39, // 49: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	41, // 50: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 51: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 52: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 53: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 54: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 55: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 56: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 57: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 58: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 59: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 60: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 61: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 62: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 63: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 64: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 65: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 66: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 67: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	40, // 68: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	42, // 69: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -3016,7 +2909,7 @@ func file_hopgate_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

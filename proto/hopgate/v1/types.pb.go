@@ -30,9 +30,7 @@ type Error struct {
 	Hop    uint32 `protobuf:"varint,2,opt,name=hop,proto3" json:"hop,omitempty"`
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With the code not_leader: the leader's process name, if it is known.
-	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	// With the code overloaded: the time after which the request is likely to be accepted, or 0 if it is unknown.
-	RetryAfterMs  uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Leader        string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,13 +91,6 @@ func (x *Error) GetLeader() string {
 		return x.Leader
 	}
 	return ""
-}
-
-func (x *Error) GetRetryAfterMs() uint32 {
-	if x != nil {
-		return x.RetryAfterMs
-	}
-	return 0
 }
 
 // Link is one direction of a link.
@@ -414,8 +405,7 @@ type SourceStatus struct {
 	// Empty until the source has learned the outcome.
 	Verdict string  `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Header  *Header `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
-	// The first attempt and, if there is a later one, the last. A message that is queued at its source has one
-	// with the number 0 and the intended path.
+	// The first attempt and, if there is a later one, the last.
 	Attempts   []*Attempt `protobuf:"bytes,4,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Cancelling bool       `protobuf:"varint,5,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// When the last attempt's outcome is final if nothing fails.
@@ -433,9 +423,7 @@ type SourceStatus struct {
 	// When the source should have learned the outcome of the first attempt. Retries do not move it.
 	OverdueAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=overdue_at,json=overdueAt,proto3" json:"overdue_at,omitempty"`
 	// Set once the destination has reported the message, or one before it on its channel, as deferred.
-	Deferred bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
-	// Names the ledger or link for which the message is queued at its source, or one on its path that is late.
-	Congestion    string `protobuf:"bytes,14,opt,name=congestion,proto3" json:"congestion,omitempty"`
+	Deferred      bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,13 +547,6 @@ func (x *SourceStatus) GetDeferred() bool {
 		return x.Deferred
 	}
 	return false
-}
-
-func (x *SourceStatus) GetCongestion() string {
-	if x != nil {
-		return x.Congestion
-	}
-	return ""
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1609,13 +1590,12 @@ var File_hopgate_v1_types_proto protoreflect.FileDescriptor
 const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16hopgate/v1/types.proto\x12\n" +
-	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x83\x01\n" +
+	"hopgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"]\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\rR\x03hop\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"v\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\"v\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1641,7 +1621,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\x9a\x04\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xfa\x03\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1660,10 +1640,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\bresolved\x18\v \x01(\bR\bresolved\x129\n" +
 	"\n" +
 	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\x12\x1a\n" +
-	"\bdeferred\x18\r \x01(\bR\bdeferred\x12\x1e\n" +
-	"\n" +
-	"congestion\x18\x0e \x01(\tR\n" +
-	"congestion\"\x80\x01\n" +
+	"\bdeferred\x18\r \x01(\bR\bdeferred\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +

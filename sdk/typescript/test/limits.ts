@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { Client, HopgateError } from "../src/index.js";
+import { Client } from "../src/index.js";
 
 const [directory = "", executable = "", firstPort = ""] = process.argv.slice(2);
 const OPTIONS = { timeout: 180_000 };
@@ -51,22 +51,6 @@ test("a cursor that would skip inbox entries is refused", OPTIONS, async (contex
   await assert.rejects(readNext(1n), { code: "pruned" });
   await assert.rejects(readNext(4n), { code: "cursor_ahead" });
   assert.equal((await readNext(2n)).value?.cursor, 3n);
-});
-
-test("a send waits for the time to retry, or fails with it", OPTIONS, async (context) => {
-  await runCommand("link", "set", "beta", "gamma", "--rate-limit", "50");
-  const client = await openClient(context);
-  const shortTimeoutClient = await Client.open(directory, { requestTimeoutMs: 1000 });
-  context.after(() => {
-    shortTimeoutClient.close();
-  });
-  const message = { destination: "beta", payload: "" };
-  await client.sendBatch("gamma", new Array<typeof message>(400).fill(message));
-  await assert.rejects(
-    shortTimeoutClient.send("gamma", message),
-    (error) => error instanceof HopgateError && error.retryAfterMs > 1000 && error.detail.includes("link gamma->beta"),
-  );
-  assert.equal(await client.send("gamma", message), "gamma/beta/inbox/401");
 });
 
 test("a reader cannot write", OPTIONS, async (context) => {

@@ -11,7 +11,6 @@ const MAX_TIMEOUT_EXTENSIONS = 8;
 /** Node.js counts queued request bodies, and refuses responses above its default of 10 MB. */
 const MAX_SESSION_MEGABYTES = 1024;
 const END_STREAM_FLAG = 2;
-const RETRY_AFTER_FIELD = 5;
 
 /** A failed exchange with one replica. */
 export class ReplicaError extends HopgateError {
@@ -36,16 +35,13 @@ interface RpcError {
 function convertRpcError({ code, message = "", details }: RpcError): ReplicaError {
   const reader = new Reader(Buffer.from(details?.find(({ type }) => type === "hopgate.v1.Error")?.value ?? "", "base64"));
   const texts: (string | undefined)[] = [];
-  const numbers: (number | undefined)[] = [];
   while (reader.remaining > 0) {
     const tag = reader.readByte();
-    if ((tag & 7) === 0) numbers[tag >> 3] = Number(reader.readUint());
+    if ((tag & 7) === 0) reader.readUint();
     else texts[tag >> 3] = decodeText(reader.readBytes());
   }
   const [, hopgateCode = code === "resource_exhausted" ? "too_large" : "unavailable", , detail = message, leader] = texts;
-  const error = new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
-  error.retryAfterMs = numbers[RETRY_AFTER_FIELD] ?? 0;
-  return error;
+  return new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
 }
 
 function encodeEnvelope(message: Buffer): Buffer {

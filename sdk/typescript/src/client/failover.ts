@@ -76,12 +76,6 @@ export class ReplicaSet {
       } catch (error) {
         if (error instanceof ReplicaError) onFailure?.(error);
         if (!isRetryable(error)) throw error;
-        if (error.retryAfterMs > 0) {
-          if (performance.now() + error.retryAfterMs > deadline) throw error;
-          // If the client is closed meanwhile, #selectEndpoint reports that.
-          await sleep(error.retryAfterMs, undefined, { signal: this.closed }).catch(() => undefined);
-          continue;
-        }
         if (performance.now() > deadline) {
           throw new HopgateError(
             error.code === "not_leader" ? "unavailable" : error.code,

@@ -57,7 +57,7 @@ export async function explainPending(
 ): Promise<Explanation & Pick<Pending, "late">> {
   if (atDestination) return { ...atDestination, late: true };
   const [first, latest = first] = source.attempts ?? [];
-  let onPath = latest?.number ? await walkPath(getRegistry, latest, find) : {};
+  let onPath = latest ? await walkPath(getRegistry, latest, find) : {};
   const isOverdue = hasPassed(source.overdueAt) || hasPassed(source.settleBy);
   if (isOverdue && onPath.blockedBy === "finality" && first && first !== latest) {
     // A new attempt is not late until it reaches the fault that blocks the first.
@@ -73,8 +73,6 @@ export async function explainPending(
   });
   if (hasPassed(source.header?.deadline)) return addCause("deadline", "the deadline has passed");
   if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
-  if (latest && !latest.number) return addCause("congestion", ["queued at its source", source.congestion].filter(Boolean).join("; "));
-  if (source.congestion && onPath.blockedBy === "relay") return addCause("congestion", source.congestion);
   if (!isOverdue) return { ...onPath, late: isPathFault };
   const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";
   return addCause(keepsBlocker ? onPath.blockedBy : "retry", "the outcome is overdue and the source retries");

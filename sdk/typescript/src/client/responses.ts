@@ -22,8 +22,6 @@ export interface RawLink {
   to: string;
 }
 export interface RawAttempt {
-  /** Absent while the message is queued at its source. */
-  number?: string;
   path: RawLink[];
   height: string;
   time: string;
@@ -39,7 +37,6 @@ interface RawSourceStatus {
   settleBy?: string;
   overdueAt?: string;
   noPath?: string;
-  congestion?: string;
 }
 
 /** The responses by method. */
@@ -96,7 +93,6 @@ export type Blocker =
   | "channel_predecessor"
   | "retry"
   | "no_path"
-  | "congestion"
   | "deadline"
   | "application"
   | "operator";

@@ -1,8 +1,6 @@
 /** A coded refusal. The codes are those of the specification and the API. */
 export class HopgateError extends Error {
   override name = "HopgateError";
-  /** With `overloaded`: the milliseconds after which the request is likely to be accepted, or 0 if that is unknown. */
-  retryAfterMs = 0;
 
   /** `hop` counts from 1, and is 0 if the error names no hop. */
   constructor(

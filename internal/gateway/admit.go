@@ -1,0 +1,283 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// Limits on the refusal reports that a leader puts into blocks. What exceeds them is counted into
+// the next report of the same code and link.
+const (
+	reportsPerSecond, reportBurst           = 1, 32
+	totalReportsPerSecond, totalReportBurst = 100, 512
+)
+
+// A link's budget of signatures in forged upstream hops, which only a block's verification finds.
+// Beyond it the link's batches wait, so that they cannot take the CPU from the other links.
+const forgedSignaturesPerSecond, forgedSignatureBurst = 2000, 8000
+
+// admission is the leader's view of the transactions that are in its log but not applied. It only
+// decides what enters a block. Apply checks everything again and never reads it.
+type admission struct {
+	// now is the time of the last admission.
+	now   ir.Time
+	links map[ir.LinkID]*linkAdmission
+	// producers maps a producer's key to its last admitted sequence.
+	producers map[string]uint64
+	clients   clientAdmission
+	// witness has the neighbours' admitted checkpoints.
+	witness witnessState
+	// registry has the admitted revisions, or is nil.
+	registry     *registry.Registry
+	reports      map[reportKey]*reportLimit
+	reportBudget tokenBucket
+}
+
+type linkAdmission struct {
+	// cursor is the link's cursor once the pending batches are applied.
+	cursor         uint64
+	pendingBatches []uint64
+	packetBudget   tokenBucket
+	forgeryBudget  tokenBucket
+	speculation
+}
+
+type reportKey struct {
+	link ir.LinkID
+	code ir.Code
+}
+
+type reportLimit struct {
+	budget tokenBucket
+	count  uint64
+}
+
+func (g *Gateway) getLinkAdmission(id ir.LinkID) *linkAdmission {
+	link := g.admission.links[id]
+	if link == nil {
+		link = &linkAdmission{}
+		g.admission.links[id] = link
+	}
+	link.cursor = max(link.cursor, g.getCursor(id))
+	return link
+}
+
+func (l *linkAdmission) addBatch(sequence uint64) {
+	l.pendingBatches = append(l.pendingBatches, sequence)
+	if sequence == l.cursor+1 {
+		l.cursor++
+	}
+}
+
+// ResetAdmission implements statemachine.Machine.
+func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
+	g.admission = admission{links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{}}
+	for _, block := range pending {
+		batch := g.newBatch(g.registry, block.Time) // never verified: a leader admitted these transactions
+		for _, encoded := range block.Transactions {
+			prepared := g.decodeTransaction(batch, encoded)
+			switch transaction := prepared.decoded.(type) {
+			case *ir.ClientTransaction:
+				// A refusal here only means that Apply will refuse it too.
+				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time)
+			case *ir.Delivery:
+				g.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
+			case *ir.ProtocolTransaction:
+				g.getLinkAdmission(transaction.Link).addChange(prepared.linkChange, block.Time)
+			case *ir.RevisionTransaction:
+				_ = g.admitRevision(transaction.Revision)
+			}
+		}
+	}
+}
+
+// Admit implements statemachine.Machine.
+func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
+	g.admission.now = now
+	batch := g.newBatch(g.registry, now)
+	prepared := g.decodeTransaction(batch, encoded)
+	batch.Verify()
+	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
+	var dueAt ir.Time
+	work := prepared.estimatedWork
+	if err == nil {
+		switch transaction := prepared.decoded.(type) {
+		case *ir.ClientTransaction:
+			if err = g.checkClientLoad(transaction.Sender, now); err == nil {
+				err = g.admitClientTransaction(transaction, work, now)
+			}
+		case *ir.Delivery:
+			if err = g.checkDelivery(batch, transaction, now); err == nil {
+				dueAt, work = g.admitDelivery(transaction, now)
+			}
+		case *ir.CursorTransaction:
+			err = g.checkCursor(transaction.Cursor, now)
+		case *ir.SkipTransaction:
+			err = cmp.Or(g.checkOutboxStart(transaction.Start, now), g.checkPause(transaction.Start.Link))
+		case *ir.ProtocolTransaction:
+			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
+		case *ir.CheckpointTransaction:
+			if err = g.admitCheckpoint(transaction); err == nil {
+				isOwn := transaction.Checkpoint.Ledger == g.config.Ledger
+				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
+			}
+		case *ir.StreamEndsTransaction:
+			err = g.checkStreamEnds(&transaction.StreamEnds)
+		case *ir.RevisionTransaction:
+			err = g.admitRevision(transaction.Revision)
+		case *ir.RefusalReport:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
+		}
+	}
+	if err == nil {
+		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
+	}
+	return statemachine.Admission{Include: g.reportRefusal(prepared.decoded, err, now), Err: err}
+}
+
+func (g *Gateway) checkPause(link ir.LinkID) *ir.Error {
+	if g.registry.GetProfile(link).Link.Paused || g.ledger.Paused && !link.IsSettlement() {
+		return ir.Errorf(ir.CodePaused, "%s or its receiver is paused", g.registry.FormatLink(link))
+	}
+	return nil
+}
+
+// checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
+func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, now ir.Time) *ir.Error {
+	link := g.getLinkAdmission(delivery.Link)
+	record := g.registry.GetProfile(delivery.Link).Link
+	if err := cmp.Or(checkSequence(delivery, link.cursor), g.checkPause(delivery.Link)); err != nil {
+		return err
+	}
+	if limit := int64(record.RateLimit); limit > 0 && link.packetBudget.refill(now, limit, limit) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.registry.FormatLink(delivery.Link), limit)
+	}
+	if link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
+			g.registry.FormatLink(delivery.Link), forgedSignaturesPerSecond)
+	}
+	checkpoint, err := delivery.ComputeCheckpoint()
+	if err != nil {
+		return ir.AsError(err, ir.CodeMalformed)
+	}
+	result := batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
+	batch.Verify()
+	if result.Err != nil {
+		return result.Err
+	}
+	return g.config.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint)
+}
+
+// admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
+func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
+	link := g.getLinkAdmission(delivery.Link)
+	bundle, _ := ir.DecodeRawBundle(delivery.Body) // a malformed body costs what decoded of it
+	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
+		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
+	}
+	link.addBatch(delivery.Sequence)
+	return g.getBatchDueTime(delivery, &bundle, now), estimateWork(len(delivery.Body), len(bundle.Packets))
+}
+
+func (a *admission) chargeForgeries(id ir.LinkID, signatureCount int, now ir.Time) {
+	if link := a.links[id]; link != nil && signatureCount > 0 {
+		link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst)
+		link.forgeryBudget.add(-int64(signatureCount))
+	}
+}
+
+// finishDelivery removes an applied delivery from the view. After a refusal, the view's cursor
+// falls back to what the remaining pending batches will reach from cursor.
+func (a *admission) finishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
+	link := a.links[id]
+	if link == nil || len(link.pendingBatches) == 0 {
+		return
+	}
+	pending := link.pendingBatches[1:]
+	link.pendingBatches, link.isStale = pending, true
+	if err != nil {
+		link.cursor, link.pendingBatches = cursor, nil
+		for _, sequence := range pending {
+			link.addBatch(sequence)
+		}
+	}
+}
+
+func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, work int, now ir.Time) *ir.Error {
+	key := encodeProducer(transaction)
+	last, ok := g.admission.producers[string(key)]
+	if !ok {
+		if err := g.checkProducerIncarnation(transaction, now); err != nil {
+			return err
+		}
+		last = g.loadProducer(key, transaction).last
+	}
+	if err := checkClientTransaction(transaction, last, now); err != nil {
+		return err
+	}
+	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
+	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
+	if transaction.Sequence > last { // a repeat is included too, so that Apply returns its stored response
+		g.admission.producers[string(key)] = transaction.Sequence
+	}
+	return nil
+}
+
+func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, work int, err *ir.Error) {
+	a.clients.pending.Release(transaction.Sender, uint64(work))
+	if len(a.producers) == 0 {
+		return
+	}
+	// A gap is the consequence of an earlier refusal, which has reset the producer already. A refused
+	// repeat has no effect on the sequences that are pending behind it.
+	isReset := err != nil && err.Code != ir.CodeSequenceGap && err.Code != ir.CodePruned && err.Code != ir.CodeIdempotencyConflict
+	key := string(encodeProducer(transaction))
+	if last, ok := a.producers[key]; ok && (last <= transaction.Sequence || isReset) {
+		delete(a.producers, key)
+	}
+}
+
+func (g *Gateway) admitRevision(signed []byte) *ir.Error {
+	current := g.registry
+	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > current.Revision() {
+		current = admitted
+	}
+	next, err := extendRegistry(current, signed)
+	if err == nil {
+		err = g.checkSupport(next)
+	}
+	if err == nil {
+		g.admission.registry = next
+	}
+	return err
+}
+
+// reportRefusal returns the transaction that logs a refusal at admission, or nil.
+func (g *Gateway) reportRefusal(transaction ir.Transaction, err *ir.Error, now ir.Time) []byte {
+	if !isLogged(transaction, err) {
+		return nil
+	}
+	key := reportKey{link: getLink(transaction), code: err.Code}
+	if g.registry.GetProfile(key.link) == nil || key.link.IsSettlement() {
+		key.link = 0 // keeps the number of keys bounded
+	}
+	limit := g.admission.reports[key]
+	if limit == nil {
+		limit = &reportLimit{}
+		g.admission.reports[key] = limit
+	}
+	limit.count++
+	if limit.budget.refill(now, reportsPerSecond, reportBurst) <= 0 ||
+		g.admission.reportBudget.refill(now, totalReportsPerSecond, totalReportBurst) <= 0 {
+		return nil
+	}
+	limit.budget.add(-1)
+	g.admission.reportBudget.add(-1)
+	report := ir.RefusalReport{Refusal: describeRefusal(transaction, err)}
+	report.Refusal.Count, limit.count = limit.count, 0
+	return report.Encode()
+}

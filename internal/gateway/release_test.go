@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func TestReleaseFindsTheOldestBatchWithAndWithoutItsTimestamp(t *testing.T) {
+	const batchCount, skippedCount = 6, 100
+	g := &Gateway{store: storage.NewMemoryStore(), outbound: map[ir.LinkID]*outboundLink{}}
+	link := &outboundLink{Link: 2, SkippedCount: skippedCount}
+	g.attachOutbound(link)
+	for height := uint64(1); height <= batchCount; height++ {
+		delivery := &ir.Delivery{Link: link.Link, Sequence: link.batches.Next(), Body: []byte{1}}
+		ir.SealCheckpoint(&ir.Checkpoint{Ledger: 1, Height: height, Time: ir.Time(10 * height)}, []*ir.Delivery{delivery}, nil)
+		if height <= batchCount/2 {
+			link.batches.Append(delivery.Append(nil))
+		} else {
+			g.appendBatch(delivery)
+		}
+	}
+	for height := uint64(2); height <= batchCount+1; height++ {
+		link.release(skippedCount + height)
+		if expected := height % (batchCount + 1); link.OldestHeight != expected || link.OldestTime != ir.Time(10*expected) {
+			t.Errorf("oldest height %d and time %d, expected %d and %d", link.OldestHeight, link.OldestTime, expected, 10*expected)
+		}
+	}
+	if size := link.timestamps.Size(); size != 0 {
+		t.Errorf("an empty outbox has %d bytes of timestamps", size)
+	}
+}
+
+func TestSearchQueueFromStartFindsEveryIndex(t *testing.T) {
+	const first = 3
+	for next := uint64(first); next < 40; next++ {
+		for expected := uint64(first); expected <= next; expected++ {
+			actual := searchQueueFromStart(first, next, func(index uint64) bool {
+				if index < first || index >= next {
+					t.Fatalf("read index %d outside [%d, %d)", index, first, next)
+				}
+				return index >= expected
+			})
+			if actual != expected {
+				t.Fatalf("index %d in [%d, %d), expected %d", actual, first, next, expected)
+			}
+		}
+	}
+}

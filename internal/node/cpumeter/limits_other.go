@@ -1,5 +1,0 @@
-//go:build !linux
-
-package cpumeter
-
-func readLimits() map[string]limit { return nil }

@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// readFiles returns the sorted paths of the files under path, and adds their data to contents.
+func readFiles(t tester, fs vfs.FS, path string, contents map[string][]byte) (paths []string) {
+	info, err := fs.Stat(path)
+	requireNoError(t, err)
+	if !info.IsDir() {
+		file, err := fs.Open(path)
+		requireNoError(t, err)
+		contents[path], err = io.ReadAll(file)
+		requireNoError(t, errors.Join(err, file.Close()))
+		return []string{path}
+	}
+	names, err := fs.List(path)
+	requireNoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		paths = append(paths, readFiles(t, fs, filepath.Join(path, name), contents)...)
+	}
+	return paths
+}
+
+func writeFile(t tester, fs vfs.FS, path string, data []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write(data)
+	requireNoError(t, errors.Join(err, file.Close()))
+}
+
+// A flipped byte is either outside the data in use or reported as corruption.
+func TestFlippedBytesNeverChangeResults(t *testing.T) {
+	t.Parallel()
+	original, random := vfs.NewCrashableMem(), newRandom(1)
+	disk := openSmallDisk(t, original)
+	_, err := runSteps(disk, append(makeRounds(4), makeRounds(1)[:3]...))
+	requireNoError(t, err)
+	expected := describeDisk(disk)
+	requireNoError(t, disk.Close())
+	contents, detections := map[string][]byte{}, map[string]int{}
+	for _, path := range readFiles(t, original, testDirectory, contents) {
+		data := contents[path]
+		for offset := 0; offset < len(data); offset += 1 + random.IntN(1+min(offset/4, len(data)/20)) {
+			fs, damaged := original.CrashClone(vfs.CrashCloneCfg{}), bytes.Clone(data)
+			damaged[offset] ^= 1 << random.IntN(8)
+			writeFile(t, fs, path, damaged)
+			err := catchFault(func() error {
+				disk, err := Open(testDirectory, makeSmallOptions(fs))
+				if err != nil {
+					return err
+				}
+				defer disk.Close()
+				if actual := describeDisk(disk); actual != expected {
+					t.Fatalf("%s, offset %d: the disk reads as:\n%s\nexpected:\n%s", path, offset, actual, expected)
+				}
+				return nil
+			})
+			if err == nil {
+				continue
+			}
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("%s, offset %d: error %q does not wrap ErrCorrupt", path, offset, err)
+			}
+			detections[filepath.Ext(path)]++
+			requireNoError(t, eraseDirectory(testDirectory, Options{fs: fs}))
+		}
+	}
+	for _, extension := range []string{"", ".log", ".data", ".sst"} {
+		requireEqual(t, "damage detected in files with extension "+extension, detections[extension] > 0, true)
+	}
+}
+
+func TestMissingFilesAreCorruption(t *testing.T) {
+	t.Parallel()
+	original := vfs.NewCrashableMem()
+	disk := openSmallDisk(t, original)
+	_, err := runSteps(disk, makeRounds(2))
+	requireNoError(t, errors.Join(err, disk.Close()))
+	for _, name := range []string{manifestName, "00000001.generation", "00000001.generation/log", "00000001.generation/keys", "00000001.generation/queues"} {
+		fs := original.CrashClone(vfs.CrashCloneCfg{})
+		requireNoError(t, fs.RemoveAll(filepath.Join(testDirectory, name)))
+		if _, err := Open(testDirectory, makeSmallOptions(fs)); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("without %s: error %v does not wrap ErrCorrupt", name, err)
+		}
+		requireNoError(t, eraseDirectory(testDirectory, Options{fs: fs}))
+		disk := openSmallDisk(t, fs)
+		requireEqual(t, "erased disk", describeDisk(disk), describeDisk(NewMemoryDisk(false)))
+		requireNoError(t, disk.Close())
+	}
+}
+
+func TestUnknownVersionIsNotCorruption(t *testing.T) {
+	fs := vfs.NewMem()
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: fs}))
+	writeFile(t, fs, filepath.Join(testDirectory, manifestName), appendChecksum([]byte(manifestMagic+"\x07future fields"), 0))
+	_, err := Open(testDirectory, makeSmallOptions(fs))
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 7") {
+		t.Fatalf("error %v, expected one that names format version 7", err)
+	}
+}
+
+func TestDamagedSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
+	source, random := NewMemoryDisk(false), newRandom(1)
+	for range 3 {
+		source.State().Queue("a").Append(makeBytes(random, targetFrameSize))
+	}
+	requireNoError(t, commitState(source.State(), Position{Index: 5, Term: 2}))
+	stream := readSnapshot(t, source)
+	damagedStreams := [][]byte{nil, stream[:len(stream)-1], stream[:len(stream)-frameHeaderSize-1], append(bytes.Clone(stream), 0)}
+	for _, offset := range []int{0, 3, 4, 9, 100, len(stream) / 2, len(stream) - 1} {
+		damaged := bytes.Clone(stream)
+		damaged[offset] ^= 0x80
+		damagedStreams = append(damagedStreams, damaged)
+	}
+	for _, disk := range []Disk{NewMemoryDisk(false), openSmallDisk(t, vfs.NewMem())} {
+		expected := describeDisk(disk)
+		for index, damaged := range damagedStreams {
+			if err := installSnapshot(disk, damaged); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("stream %d: error %v does not wrap ErrCorrupt", index, err)
+			}
+		}
+		requireEqual(t, "disk after refusals", describeDisk(disk), expected)
+		requireNoError(t, installSnapshot(disk, stream))
+		requireEqual(t, "installed state", describeState(disk.State()), describeState(source.State()))
+		requireNoError(t, disk.Close())
+	}
+}

@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// ErrInjected is returned by the writes of a MemoryDisk after FailWrite.
+var ErrInjected = errors.New("injected write failure")
+
+// MemoryDisk is a deterministic Disk for simulation. It starts no goroutine. A commit's write
+// function may overlap with calls to the Store, but not with other calls to the disk.
+type MemoryDisk struct {
+	isGenesis bool
+	// identity is zero until CheckOwner.
+	identity Identity
+	log      *memoryLog
+	state    *memoryState
+	// committed is the immutable state at position.
+	committed *memoryStore
+	position  Position
+	staged    *memorySnapshotWriter
+
+	writeCount, failingWrite int
+	hasFailed                bool
+}
+
+// NewMemoryDisk returns an empty disk, which is formatted for a new ledger if genesis is set.
+func NewMemoryDisk(genesis bool) *MemoryDisk {
+	disk := &MemoryDisk{isGenesis: genesis}
+	disk.load(newMemoryStore(), Position{}, logImage{})
+	return disk
+}
+
+func (d *MemoryDisk) load(committed *memoryStore, position Position, image logImage) {
+	d.committed, d.position, d.staged = committed, position, nil
+	d.log = newMemoryLog(d, image)
+	d.state = &memoryState{memoryStore: committed.clone(), disk: d}
+}
+
+// CheckOwner is the check of Open: it stores identity on a new disk, and fails with ErrForeign on a disk, or
+// the clone of a disk, that has another.
+func (d *MemoryDisk) CheckOwner(identity Identity) error {
+	d.identity = cmp.Or(d.identity, identity)
+	return checkIdentity(d.identity, identity)
+}
+
+// Crash simulates a power loss and a restart. It drops uncommitted state and keeps a prefix of the
+// unsynced log writes, drawn from random; a nil random keeps none. It also cancels FailWrite.
+func (d *MemoryDisk) Crash(random *rand.Rand) {
+	keptWrites := 0
+	if random != nil {
+		keptWrites = random.IntN(len(d.log.recoverable))
+	}
+	d.load(d.committed, d.position, d.log.recoverable[keptWrites])
+	d.failingWrite, d.hasFailed = 0, false
+}
+
+// Clone returns an independent disk with the synced log and the committed state, like a backup.
+func (d *MemoryDisk) Clone() *MemoryDisk {
+	clone := &MemoryDisk{isGenesis: d.isGenesis, identity: d.identity}
+	clone.load(d.committed, d.position, d.log.recoverable[0])
+	return clone
+}
+
+// FailWrite makes the n-th write from now (1 is the next), and every later one, fail with
+// ErrInjected until Crash. Append, Compact, a commit's write, ClearGenesis, Seal, Install and
+// Reset are one write each.
+func (d *MemoryDisk) FailWrite(n int) { d.failingWrite = d.writeCount + n }
+
+// GetWriteCount returns the number of attempted writes.
+func (d *MemoryDisk) GetWriteCount() int { return d.writeCount }
+
+// HasFailed reports whether a write has failed since the last Crash.
+func (d *MemoryDisk) HasFailed() bool { return d.hasFailed }
+
+func (d *MemoryDisk) countWrite() error {
+	d.writeCount++
+	d.hasFailed = d.hasFailed || d.writeCount == d.failingWrite
+	if d.hasFailed {
+		return ErrInjected
+	}
+	return nil
+}
+
+// write applies one atomic, durable change unless the write fails.
+func (d *MemoryDisk) write(apply func()) error {
+	if err := d.countWrite(); err != nil {
+		return err
+	}
+	apply()
+	return nil
+}
+
+// Log implements Disk.
+func (d *MemoryDisk) Log() Log { return d.log }
+
+// State implements Disk.
+func (d *MemoryDisk) State() State { return d.state }
+
+// IsGenesis implements Disk.
+func (d *MemoryDisk) IsGenesis() bool { return d.isGenesis }
+
+// ClearGenesis implements Disk.
+func (d *MemoryDisk) ClearGenesis() error { return d.write(func() { d.isGenesis = false }) }
+
+// Reset implements Disk.
+func (d *MemoryDisk) Reset() error {
+	return d.write(func() {
+		d.isGenesis = false
+		d.load(newMemoryStore(), Position{}, logImage{})
+	})
+}
+
+// Close implements Disk. Call Crash to use the disk again.
+func (d *MemoryDisk) Close() error { return nil }
+
+// OpenSnapshot implements Disk.
+func (d *MemoryDisk) OpenSnapshot() (Position, io.ReadCloser, error) {
+	var stream bytes.Buffer
+	encoder := newSnapshotEncoder(&stream, d.identity, d.position)
+	d.committed.pairs.Scan(func(key string, value []byte) bool {
+		encoder.addPair([]byte(key), value)
+		return true
+	})
+	for _, name := range slices.Sorted(maps.Keys(d.committed.queues)) {
+		if queue := d.committed.queues[name]; queue.Next() > 1 {
+			encoder.addQueue(name, queue.first)
+			for _, record := range queue.records {
+				encoder.addRecord(record)
+			}
+		}
+	}
+	return d.position, io.NopCloser(&stream), encoder.finish()
+}
+
+// ReceiveSnapshot implements Disk.
+func (d *MemoryDisk) ReceiveSnapshot() (SnapshotWriter, error) {
+	store := newMemoryStore()
+	decoder := snapshotDecoder{target: store, identity: d.identity}
+	d.staged = &memorySnapshotWriter{snapshotDecoder: decoder, disk: d, store: store}
+	return d.staged, nil
+}
+
+type memoryState struct {
+	*memoryStore
+	disk *MemoryDisk
+}
+
+func (s *memoryState) GetPosition() Position { return s.disk.position }
+func (s *memoryState) GetDirtyBytes() uint64 { return s.dirtyBytes }
+
+func (s *memoryState) BeginCommit(position Position) (write func() error, finish func()) {
+	frozen := s.clone()
+	s.dirtyBytes = 0
+	position.Metadata = bytes.Clone(position.Metadata)
+	return func() error {
+		if s.disk.state != s {
+			return errors.New("storage: the disk was reopened during the commit")
+		}
+		return s.disk.write(func() { s.disk.committed, s.disk.position = frozen, position })
+	}, func() {}
+}
+
+type memorySnapshotWriter struct {
+	snapshotDecoder
+	disk     *MemoryDisk
+	store    *memoryStore
+	isSealed bool
+}
+
+func (w *memorySnapshotWriter) Seal() (Position, error) {
+	position, err := w.finish()
+	if err != nil {
+		return Position{}, err
+	}
+	return position, w.disk.write(func() { w.isSealed = true })
+}
+
+func (w *memorySnapshotWriter) Install(state HardState) error {
+	if !w.isSealed || w.disk.staged != w {
+		return errSnapshotNotStaged
+	}
+	return w.disk.write(func() {
+		w.disk.isGenesis = false
+		w.disk.load(w.store, w.position, logImage{hardState: state, baseIndex: w.position.Index, baseTerm: w.position.Term})
+	})
+}
+
+func (w *memorySnapshotWriter) Abort() { w.isSealed = false }

@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configures Open. The zero value is right for a replica.
+type Options struct {
+	// CacheBytes bounds each read cache: database blocks, chunk index entries and queue records.
+	// The default is 8 MiB.
+	CacheBytes int
+	// Identity is the directory's owner. A directory that names another one is refused with ErrForeign.
+	Identity Identity
+	// CheckUnnamed, if set, examines a directory of format version 1, which names no owner, before it gets
+	// Identity. After an error the directory is unchanged. Unless keepsLog is true, only its term is kept.
+	CheckUnnamed func(Log, State) (keepsLog bool, err error)
+
+	isReadOnly bool
+
+	// Tests replace the file system and shrink the sizes.
+	fs vfs.FS
+	// chunkBytes is the size up to which a queue's records share a checksum and an index entry.
+	chunkBytes int
+	// dataFileBytes is the size at which a queue data file is closed.
+	dataFileBytes int64
+	// minSegmentBytes is the size of the log segments of an idle replica.
+	minSegmentBytes int64
+}
+
+func (o Options) applyDefaults() Options {
+	o.CacheBytes = cmp.Or(max(o.CacheBytes, 0), 8<<20)
+	o.chunkBytes = cmp.Or(o.chunkBytes, 16<<10)
+	o.dataFileBytes = cmp.Or(o.dataFileBytes, 32<<20)
+	o.minSegmentBytes = cmp.Or(o.minSegmentBytes, 512<<10)
+	if o.fs == nil {
+		o.fs = vfs.Default
+	}
+	return o
+}
