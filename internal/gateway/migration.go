@@ -11,6 +11,11 @@ const stateVersionV1 = 1
 // hasRulesV1 reports whether rules version 1 apply to the current block. Only Apply needs to ask.
 func (g *Gateway) hasRulesV1() bool { return g.state.Version == stateVersionV1 }
 
+// hasRulesV3 reports whether rules version 3 apply to the current block. A revision activates them, from the block
+// after its own, so a replay switches at the same height. A change to what a block computes, even to an error's
+// text, must depend on such a test.
+func (g *Gateway) hasRulesV3() bool { return g.ledger.HasRulesV3() }
+
 // needsMigration reports whether a previous release wrote the last applied block.
 func (g *Gateway) needsMigration() bool { return g.hasRulesV1() && g.state.Height > 0 }
 

@@ -198,7 +198,7 @@ func (b *builder) addLedgersAndLinks(topology *Topology) {
 		b.added.Ledgers = append(b.added.Ledgers, registry.Ledger{
 			ID: b.lastLedgerID, Name: ledger.Name, FinalityDelay: ledger.FinalityDelay, BlockInterval: ledger.BlockInterval,
 			Validators: validators, NoTransit: ledger.NoTransit, SpreadTolerance: ledger.SpreadTolerance,
-			RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits),
+			RateLimit: ledger.RateLimit, Limits: registry.Limits(ledger.Limits), RulesVersion: registry.RulesVersion,
 		})
 	}
 	linkKeys := map[string]bool{}
