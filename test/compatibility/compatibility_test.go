@@ -3,6 +3,7 @@ package compatibility
 
 import (
 	"archive/zip"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,7 +86,15 @@ func startLedger(t *testing.T, genesis *registry.Registry, directory string) (st
 	open := newOpener(genesis, record.ID)
 	replicas := make([]*ledger.Replica, len(members))
 	for index, name := range members {
-		disk := must(storage.Open(filepath.Join(directory, name), storage.Options{}))
+		path := filepath.Join(directory, name)
+		disk, err := storage.Open(path, storage.Options{})
+		if errors.Is(err, storage.ErrForeign) { // The earliest archives name no owner.
+			identity := storage.Identity{Network: genesis.Network(), Ledger: record.ID, Replica: name}
+			disk, err = storage.Open(path, storage.Options{Identity: identity})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 		t.Cleanup(func() { disk.Close() })
 		world.Start(name, func(env actor.Environment) actor.Actor {
 			replicas[index] = ledger.NewReplica(env, ledger.Config{

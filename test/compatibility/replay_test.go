@@ -21,7 +21,18 @@ const reopenInterval = 7
 //
 // The logs are those of the simulator's seeds at commit 2c549c8, with testdata/blocks/record.patch applied.
 func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
-	archive := must(zip.OpenReader("testdata/blocks/rules-1.zip"))
+	replayArchive(t, "testdata/blocks/rules-1.zip", true)
+}
+
+// TestBlocksOfRulesV2KeepTheirEffect does the same for commit ea271bc, with testdata/blocks/record-2.patch
+// applied. Its seeds include restores, key thefts and clock steps, but no fault `full_application`,
+// which depends on the simulator's own handlers.
+func TestBlocksOfRulesV2KeepTheirEffect(t *testing.T) {
+	replayArchive(t, "testdata/blocks/rules-2.zip", false)
+}
+
+func replayArchive(t *testing.T, path string, hasRulesV1 bool) {
+	archive := must(zip.OpenReader(path))
 	t.Cleanup(func() { archive.Close() })
 	for _, run := range must(fs.ReadDir(archive, ".")) {
 		t.Run(run.Name(), func(t *testing.T) {
@@ -30,7 +41,7 @@ func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
 			genesis := must(registry.New(must(registry.DecodeManifest(must(fs.ReadFile(files, "manifest.json"))))))
 			for _, record := range genesis.Records().Ledgers {
 				log := must(fs.ReadFile(files, fmt.Sprint(record.ID, ".blocks")))
-				if err := replayLog(newOpener(genesis, record.ID), log); err != nil {
+				if err := replayLog(newOpener(genesis, record.ID), log, hasRulesV1); err != nil {
 					t.Errorf("ledger %s: %v", record.Name, err)
 				}
 			}
@@ -38,13 +49,16 @@ func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
 	}
 }
 
-func replayLog(open statemachine.Open, log []byte) error {
+func replayLog(open statemachine.Open, log []byte, hasRulesV1 bool) error {
 	store := storage.NewMemoryStore()
 	machine := must(open(store))
 	for height := uint64(1); len(log) > 0; height++ {
 		reader := wire.NewReader(log)
 		expected := reader.Hash()
-		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: true}
+		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: hasRulesV1}
+		if !hasRulesV1 {
+			block.ClockStep, block.PrecedesService = ir.Duration(reader.Uint()), reader.Bool()
+		}
 		for range reader.Count(1) {
 			block.Transactions = append(block.Transactions, reader.Blob())
 		}
