@@ -25,8 +25,7 @@ func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
 }
 
 // TestBlocksOfRulesV2KeepTheirEffect does the same for commit ea271bc, with testdata/blocks/record-2.patch
-// applied. Its seeds include restores, key thefts and clock steps, but no fault `full_application`,
-// which depends on the simulator's own handlers.
+// applied. Its seeds include restores, key thefts and clock steps.
 func TestBlocksOfRulesV2KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-2.zip", false)
 }
