@@ -67,6 +67,10 @@ type Client struct {
 
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]
+	// unknownKeys is true for a key whose write has an unknown fate.
+	unknownKeys       generationalCache[keyedWrite, bool]
+	barriers          channelBarriers
+	resubmissionSlots chan struct{}
 	// hedges has a delay for each method that a follower can answer without its leader.
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 
@@ -98,6 +102,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
 		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
+		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.registry.Store(config.Registry)

@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // confirmationConcurrency bounds the requests with which ListFailed asks the source.
@@ -80,7 +81,9 @@ func (s *failureScan) readLog(ctx context.Context, ledgerName string, log Log, v
 	bounds, err := s.client.GetLogBounds(ctx, ledgerName, log)
 	for after, end := uint64(0), bounds.Next; err == nil; bounds, err = s.client.GetLogBounds(ctx, ledgerName, log) {
 		if bounds.First > after+1 {
-			after, s.isPruned = bounds.First-1, true
+			// A restore renumbers the log from its incarnation's offset on, which prunes nothing.
+			isRenumbered := after == 0 && bounds.First%ir.IncarnationSpan <= 1
+			after, s.isPruned = bounds.First-1, s.isPruned || !isRenumbered
 		}
 		if after+1 >= end {
 			return nil
@@ -105,6 +108,9 @@ func (s *failureScan) readLog(ctx context.Context, ledgerName string, log Log, v
 // matchFailure returns the status of a failure that the filter selects, or nil.
 func (s *failureScan) matchFailure(header *ir.Header, verdict ir.Verdict, decidedAt ir.Time) *Status {
 	current, id := s.client.Registry(), header.ID
+	if registry.CheckName(id.Application) != nil {
+		return nil // No source saves such a message, and none accepts its ID in a request.
+	}
 	status := &Status{
 		ID: current.FormatMessageID(id), DecidedAt: decidedAt.Std(), Hops: []Hop{},
 		Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,

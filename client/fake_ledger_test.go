@@ -30,6 +30,8 @@ type fault struct {
 	disconnect, silence, drop bool
 	// endsStream makes refusal the error of the stream, as for a transaction that has no memory.
 	endsStream bool
+	// omitsAnswer applies the transaction and goes on with heartbeats, as for a block that is not final.
+	omitsAnswer bool
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -109,6 +111,9 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 			}
 			if response.Tag = request.Tag; chosen.silence || chosen.disconnect {
 				return nil
+			}
+			if chosen.omitsAnswer {
+				response = &hopgatev1.SubmitStreamResponse{}
 			}
 		}
 	}

@@ -102,6 +102,7 @@ func DecodeEventRecord(block *event.Block, ledgerName string, index uint64, reco
 	if err := block.Decode(record); err != nil {
 		return ir.Errorf(ir.CodeMalformed, "event record %d of ledger %s: %v", index, ledgerName, err)
 	}
+	block.Index = index // A restore renumbers the records without rewriting them.
 	return nil
 }
 

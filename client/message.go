@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ type Message struct {
 	// Path pins the path to these ledgers, both ends included. Empty lets the source route.
 	Path   []string
 	Policy Policy
-	// Payload must not be modified until the send has finished.
+	// Payload is copied, so the caller may reuse it once Client.Send or Producer.Send has returned.
 	Payload []byte
 	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated
 	// within 24 hours. A Producer refuses a message that has one.
@@ -78,7 +79,11 @@ func ResolvePolicy(current *registry.Registry, policy Policy) (ir.Policy, error)
 // buildOperation checks everything that could make the ledger refuse a whole transaction.
 func (m *Message) buildOperation(current *registry.Registry, source ir.LedgerID) (*ir.Send, error) {
 	ledger := current.GetLedger(source)
-	if limit := min(ledger.Limits.WithDefaults().PayloadBytes, ir.MaxPayloadSize); uint64(len(m.Payload)) > limit {
+	limit := uint64(ir.MaxPayloadSize)
+	if m.IdempotencyKey == "" { // A repeat gets its first result, also under a limit that was lowered since.
+		limit = min(ledger.Limits.WithDefaults().PayloadBytes, limit)
+	}
+	if uint64(len(m.Payload)) > limit {
 		return nil, ir.Errorf(ir.CodeTooLarge, "payload has %d bytes, the limit of ledger %s is %d", len(m.Payload), ledger.Name, limit)
 	}
 	if m.Timeout < 0 || m.Timeout > ir.MaxTimeout.Std() {
@@ -87,7 +92,7 @@ func (m *Message) buildOperation(current *registry.Registry, source ir.LedgerID)
 	}
 	send := &ir.Send{
 		Application: cmp.Or(m.Application, DefaultApplication), Channel: m.Channel, Ordered: m.Ordered,
-		Timeout: ir.Duration((m.Timeout + time.Millisecond - 1).Milliseconds()), Payload: m.Payload,
+		Timeout: ir.Duration((m.Timeout + time.Millisecond - 1).Milliseconds()), Payload: bytes.Clone(m.Payload),
 	}
 	var destinationErr, pathErr, policyErr error
 	send.Destination, destinationErr = current.ResolveLedger(m.Destination)

@@ -9,24 +9,26 @@ import (
 // messageCacheCapacity is the least number of recent messages that a messageCache keeps.
 const messageCacheCapacity = 1 << 16
 
-// messageCache holds a value per message, in two generations of at most messageCacheCapacity entries.
-// The zero value is empty.
-type messageCache[Value any] struct {
+// messageCache holds a value per message.
+type messageCache[Value any] = generationalCache[ir.MessageID, Value]
+
+// generationalCache holds two generations of at most messageCacheCapacity entries. The zero value is empty.
+type generationalCache[Key comparable, Value any] struct {
 	mutex             sync.Mutex
-	current, previous map[ir.MessageID]Value
+	current, previous map[Key]Value
 }
 
-func (m *messageCache[Value]) setValue(id ir.MessageID, value Value) {
+func (m *generationalCache[Key, Value]) setValue(id Key, value Value) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.current == nil || len(m.current) >= messageCacheCapacity {
-		m.previous, m.current = m.current, make(map[ir.MessageID]Value, len(m.current))
+		m.previous, m.current = m.current, make(map[Key]Value, len(m.current))
 	}
 	m.current[id] = value
 }
 
 // getValue returns the zero value for an ID that is not cached.
-func (m *messageCache[Value]) getValue(id ir.MessageID) Value {
+func (m *generationalCache[Key, Value]) getValue(id Key) Value {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if value, ok := m.current[id]; ok {

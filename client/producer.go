@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,8 @@ type ProducerOptions struct {
 	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
 	RefuseWhenOverloaded bool
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
-	// answers no transaction. It then fails all that it holds, and goes on with later messages.
+	// answers no transaction. It then fails all that it holds, and goes on with later messages. Those of
+	// an ordered channel wait until the ledger has saved or excluded its messages with an unknown fate.
 	// The default is 2 minutes, and the maximum 30 minutes.
 	StallTimeout time.Duration
 
@@ -41,6 +43,16 @@ type operation struct {
 	value ir.Operation
 	size  int
 	done  func(ir.OperationResult, error)
+	// barrier is that of an ordered message's channel when the message was accepted, or nil.
+	barrier *channelBarrier
+}
+
+// explainUnsent returns the error of an operation that was in no transaction when cause ended it.
+func (o *operation) explainUnsent(cause error) error {
+	if !o.barrier.isActive() {
+		return cause
+	}
+	return fmt.Errorf("not sent, because an earlier message of its ordered channel has an unknown fate: %w", cause)
 }
 
 // Producer saves messages on one ledger, once each and in the order of the calls of Send. It
@@ -49,6 +61,8 @@ type Producer struct {
 	client  *Client
 	ledger  ir.LedgerID
 	options ProducerOptions
+	// isResubmission is set if the producer only repeats transactions that another one has abandoned.
+	isResubmission bool
 	// lifetime ends when the producer stops trying; stopped is closed after the last callback.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -89,6 +103,12 @@ func newProducerID() (id ir.ProducerID) {
 }
 
 func (c *Client) startProducer(ledger ir.LedgerID, id ir.ProducerID, options ProducerOptions) *Producer {
+	p := c.newProducer(ledger, id, options)
+	go p.run()
+	return p
+}
+
+func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options ProducerOptions) *Producer {
 	options.BatchInterval = cmp.Or(options.BatchInterval, 20*time.Millisecond)
 	options.BufferBytes = cmp.Or(options.BufferBytes, 16<<20)
 	options.StallTimeout = min(cmp.Or(options.StallTimeout, 2*time.Minute), maxStallTimeout) + c.Registry().GetLedger(ledger).FinalityDelay.Std()
@@ -101,7 +121,6 @@ func (c *Client) startProducer(ledger ir.LedgerID, id ir.ProducerID, options Pro
 		window:  window{producer: id},
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
-	go p.run()
 	return p
 }
 
@@ -159,6 +178,7 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
 	}
+	accepted.barrier = p.client.barriers.findBarrier(p.ledger, accepted.value)
 	p.queue = append(p.queue, accepted)
 	p.queueBytes += accepted.size
 	p.acceptedCount++

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -18,7 +19,9 @@ func (c *Client) Query(ctx context.Context, ledgerName, application string, requ
 	if err := checkText("application", application); err != nil {
 		return nil, err
 	}
-	response, err := readByName(ctx, c, ledgerName, service.Query, &hopgatev1.QueryRequest{Application: application, Request: request})
+	// A hedged request can outlive this call.
+	query := &hopgatev1.QueryRequest{Application: application, Request: bytes.Clone(request)}
+	response, err := readByName(ctx, c, ledgerName, service.Query, query)
 	return response.GetResponse(), err
 }
 

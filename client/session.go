@@ -68,7 +68,12 @@ func (p *Producer) waitForOperations() bool {
 func (p *Producer) isStalled() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.acceptedCount > p.finishedCount && time.Since(p.progressAt) > p.options.StallTimeout
+	return p.hasNoProgressFor(p.options.StallTimeout)
+}
+
+// hasNoProgressFor needs the mutex.
+func (p *Producer) hasNoProgressFor(timeout time.Duration) bool {
+	return p.acceptedCount > p.finishedCount && time.Since(p.progressAt) > timeout
 }
 
 // runSession transmits from the oldest unanswered transaction on, once the replica has confirmed
@@ -82,8 +87,10 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 		onLeader()
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
+	isEndedByClient := false
 	for err == nil {
-		if err = current.handle(func() error { return p.handleResponse(s, response) }); err == nil {
+		err = current.handle(func() error { return p.handleResponse(s, response) })
+		if isEndedByClient = err != nil; !isEndedByClient {
 			response, err = s.stream.Receive()
 		}
 	}
@@ -95,7 +102,7 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	_ = s.stream.CloseRequest()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if failure.isOverloadRefusal() {
+	if !isEndedByClient && failure.isOverloadRefusal() {
 		for tag, refused := range s.unanswered {
 			p.window.recordRefusal(refused, tag, failure.cause)
 		}
@@ -126,7 +133,7 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
 		p.client.observeRevision(p.ledger, response.Revision)
-		return p.checkProgress()
+		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)
 	if failure != nil && failure.mayBecomeFinal() {
@@ -162,11 +169,15 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 }
 
 // checkProgress ends a session that is idle or stalled.
-func (p *Producer) checkProgress() error {
-	isStalled := p.isStalled()
+func (p *Producer) checkProgress(s *session) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isStalled {
+	timeout := p.options.StallTimeout
+	if p.window.overload != nil && len(s.unanswered) > 0 {
+		// The ledger answers, and may have admitted the last transmissions.
+		timeout += p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std() + p.client.config.FailoverTimeout
+	}
+	if p.hasNoProgressFor(timeout) {
 		return cmp.Or(p.window.overload, &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "its leader finished no transaction for %v",
 			p.options.StallTimeout)})
 	}
@@ -183,7 +194,7 @@ func (p *Producer) finish(operations []*operation, results []ir.OperationResult,
 		case results == nil:
 			finished.done(ir.OperationResult{}, err)
 		case results[index].Err != nil:
-			finished.done(ir.OperationResult{}, results[index].Err)
+			finished.done(ir.OperationResult{Err: results[index].Err}, results[index].Err)
 		default:
 			p.client.recordSent(&results[index])
 			finished.done(results[index], nil)
@@ -204,7 +215,12 @@ func (p *Producer) finishRefused() {
 		return
 	}
 	oldest := p.window.transactions[0]
-	if oldest.unrefusedCount > 0 && oldest.refusal.Code != ir.CodeIdempotencyConflict {
+	// A conflict excludes this transaction, but its sequence is used, so later ones may have been applied.
+	mayBeApplied := oldest.unrefusedCount > 0
+	if oldest.refusal.Code == ir.CodeIdempotencyConflict {
+		mayBeApplied = len(p.window.transactions) > 1
+	}
+	if mayBeApplied {
 		p.mutex.Unlock()
 		p.abandonAll(oldest.refusal) // An earlier transmission may have been applied.
 		return
@@ -224,6 +240,9 @@ func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
 	transactions, queue := p.window.reset(), p.queue
 	p.queue, p.queueBytes = nil, 0
+	if !p.isResubmission {
+		p.client.startResubmission(p.ledger, transactions) // under the mutex, so that enqueue finds the barriers
+	}
 	p.mutex.Unlock()
 	for _, abandoned := range transactions {
 		if abandoned.unrefusedCount > 0 {
@@ -232,5 +251,7 @@ func (p *Producer) abandonAll(cause error) {
 			p.finish(abandoned.operations, nil, cause)
 		}
 	}
-	p.finish(queue, nil, cause)
+	for index, unsent := range queue {
+		p.finish(queue[index:index+1], nil, unsent.explainUnsent(cause))
+	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,11 +30,11 @@ func (p *Producer) hasFullBatch() bool {
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
-		KeyCreatedAt: p.options.keyCreatedAt,
+		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, ir.Time(now.UnixMilli())),
 		Operations:   make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
 	}}
 	for _, queued := range p.queue[:cap(batch.Operations)] {
-		if batch.size > 0 && batch.size+queued.size > maxBatchBytes {
+		if batch.size > 0 && batch.size+queued.size > maxBatchBytes || queued.barrier.isActive() {
 			break
 		}
 		batch.Operations = append(batch.Operations, queued.value)
@@ -59,9 +60,15 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay
 	}
+	if w.overload != nil && p.hasNoProgressFor(p.options.StallTimeout) {
+		return nil, 0, 0 // Another transmission would turn the refusal into an unknown fate.
+	}
 	if w.next == len(w.transactions) {
 		if len(p.queue) == 0 || w.isFull() {
 			return nil, 0, 0
+		}
+		if p.queue[0].barrier.isActive() {
+			return nil, 0, minResendDelay
 		}
 		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay

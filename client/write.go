@@ -1,8 +1,8 @@
 package client
 
 import (
+	"bytes"
 	"context"
-	"crypto/sha256"
 	"io"
 	"time"
 
@@ -56,7 +56,7 @@ func (c *Client) Call(ctx context.Context, ledgerName string, call Call) (CallRe
 	if len(call.Input) > ir.MaxPayloadSize {
 		return CallResult{}, ir.Errorf(ir.CodeTooLarge, "input has %d bytes, the limit is %d", len(call.Input), ir.MaxPayloadSize)
 	}
-	value := &ir.Call{Application: call.Application, Input: call.Input}
+	value := &ir.Call{Application: call.Application, Input: bytes.Clone(call.Input)}
 	result, err := c.executeWithKey(ctx, ledger, value, call.IdempotencyKey, call.KeyCreatedAt)
 	return CallResult{Output: result.Output, Sent: result.Sent}, err
 }
@@ -121,35 +121,53 @@ func (c *Client) executeWithKey(
 			keyCreatedAt.Format(time.RFC3339))
 	}
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
-	var producer *Producer
 	if idempotencyKey != "" {
-		hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
+		write := c.newKeyedWrite(ledger, idempotencyKey)
 		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
-		producer = c.startProducer(ledger, ir.ProducerID(hash[:len(ir.ProducerID{})]), options)
+		producer := c.startProducer(ledger, write.producer, options)
 		defer producer.cancel()
-	} else {
-		c.mutex.Lock()
-		if c.producers[ledger] == nil {
-			c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
-		}
-		producer = c.producers[ledger]
-		c.mutex.Unlock()
+		result, err := producer.awaitResult(ctx, value)
+		return result, c.recordKeyedResult(write, result, err)
 	}
+	if c.barriers.findBarrier(ledger, value).isActive() {
+		// In the shared producer, the message would delay the writes that follow it.
+		producer := c.startProducer(ledger, newProducerID(), options)
+		defer producer.cancel()
+		return producer.awaitResult(ctx, value)
+	}
+	c.mutex.Lock()
+	if c.producers[ledger] == nil {
+		c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
+	}
+	producer := c.producers[ledger]
+	c.mutex.Unlock()
+	return producer.awaitResult(ctx, value)
+}
+
+// awaitResult enqueues value and waits for its result or the end of ctx.
+func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.OperationResult, error) {
 	var result ir.OperationResult
 	finished := make(chan error, 1)
 	pending := &operation{value: value, size: getSizeBound(value), done: func(final ir.OperationResult, err error) {
 		result = final
 		finished <- err
 	}}
-	if err := producer.enqueue(ctx, pending); err != nil {
+	if err := p.enqueue(ctx, pending); err != nil {
 		return ir.OperationResult{}, err
 	}
 	select {
 	case err := <-finished:
 		return result, err
 	case <-ctx.Done():
-		if producer.withdraw(pending) {
-			return ir.OperationResult{}, ctx.Err()
+		if p.withdraw(pending) {
+			return ir.OperationResult{}, pending.explainUnsent(ctx.Err())
+		}
+		if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
+			release := p.client.barriers.blockChannels(key)
+			go func() {
+				<-finished // A producer that abandons the message blocks its channel before this.
+				release()
+			}()
 		}
 		return ir.OperationResult{}, newUnknownFateError(ctx.Err())
 	}

@@ -1,10 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,8 +62,8 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	}
 	var err *ir.Error
 	current, err = s.checkLeader(c)
-	if err == nil && isLinkTransaction && c.Kind == keys.KindClient {
-		// Evidence needs no trusted submitter, but its verification and its refusal count against no client's share.
+	if err == nil && (isLinkTransaction || ir.IsRevisionTransaction(transaction)) && c.Kind == keys.KindClient {
+		// Evidence and revisions need no trusted submitter, but their checks and refusals count against no client's share.
 		err = current.GetClient(c.Name).CheckRole(registry.ClientAdministrator)
 	}
 	if err != nil {
@@ -119,14 +119,36 @@ func (s *server) Submit(ctx context.Context, request *connect.Request[hopgatev1.
 	if decoded.Err != nil {
 		return nil, toRPCError(decoded.Err)
 	}
+	current, err := s.getRegistryForResults(ctx, answer.registry, decoded.Results)
+	if err != nil {
+		return nil, toRPCError(err)
+	}
 	return connect.NewResponse(&hopgatev1.SubmitResponse{Results: convertAll(decoded.Results, func(operation ir.OperationResult) *hopgatev1.OperationResult {
 		return &hopgatev1.OperationResult{
 			Error:   convertError(operation.Err, ""),
 			Output:  operation.Output,
-			Sent:    convertAll(operation.Sent, answer.registry.FormatMessageID),
+			Sent:    convertAll(operation.Sent, current.FormatMessageID),
 			Digests: convertAll(operation.Digests, convertDigest),
 		}
 	})}), nil
+}
+
+// getRegistryForResults returns a registry that names the destinations in results. admitted, that of the
+// transaction's admission, lacks a ledger that a block has added since.
+func (s *server) getRegistryForResults(
+	ctx context.Context, admitted *registry.Registry, results []ir.OperationResult,
+) (*registry.Registry, *ir.Error) {
+	isUnknown := func(id ir.MessageID) bool { return admitted.GetLedger(id.Destination) == nil }
+	hasUnknown := func(result ir.OperationResult) bool { return slices.ContainsFunc(result.Sent, isUnknown) }
+	if !slices.ContainsFunc(results, hasUnknown) {
+		return admitted, nil
+	}
+	_, current, err := read(ctx, s, func(inspect.Gateway) (struct{}, *ir.Error) { return struct{}{}, nil })
+	if err != nil {
+		return nil, ir.Errorf(ir.CodeUnavailable,
+			"the transaction is final, but its results cannot be formatted (%v); submit the same bytes again", err)
+	}
+	return current, nil
 }
 
 type submitStream = connect.BidiStream[hopgatev1.SubmitStreamRequest, hopgatev1.SubmitStreamResponse]
@@ -172,13 +194,24 @@ func (q *answerQueue) flush(stream *submitStream) error {
 	return nil
 }
 
+// SubmitStream ends with ir.CodeUnavailable if a transaction that it has submitted has no answer, because every
+// other code means that the stream's unanswered transactions have no effect.
 func (s *server) SubmitStream(ctx context.Context, stream *submitStream) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	queue := &answerQueue{
 		unsent: semaphore.NewWeighted(ir.MaxUnacknowledged), posted: semaphore.NewWeighted(maxPostedBytes),
 		caller: getCaller(ctx), ready: make(chan struct{}, 1),
 	}
+	err := s.serveSubmitStream(ctx, stream, queue)
+	if !queue.unsent.TryAcquire(ir.MaxUnacknowledged) {
+		return toRPCError(ir.Errorf(ir.CodeUnavailable,
+			"the stream ended (%.300v), and its unanswered transactions may become final; submit the same bytes again", err))
+	}
+	return err
+}
+
+func (s *server) serveSubmitStream(ctx context.Context, stream *submitStream, queue *answerQueue) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if err := pauseReading(ctx, func() error { return s.sendLeaderHeartbeat(ctx, stream, queue) }); err != nil {
 		return err
 	}
@@ -241,7 +274,11 @@ func (s *server) receiveTransactions(ctx context.Context, stream *submitStream, 
 		return err
 	}
 	_ = getCaller(ctx).body.Close() // This discards what the client still sends.
-	return cmp.Or(queue.unsent.Acquire(ctx, ir.MaxUnacknowledged), err)
+	if waitErr := queue.unsent.Acquire(ctx, ir.MaxUnacknowledged); waitErr != nil {
+		return waitErr
+	}
+	queue.unsent.Release(ir.MaxUnacknowledged)
+	return err
 }
 
 func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, queue *answerQueue) error {

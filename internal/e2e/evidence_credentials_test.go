@@ -96,8 +96,14 @@ func expectClientConfined(t *testing.T, network *testnet.Network) {
 	promoted := registry.Client{Name: name, Key: secrets.Key.Public(), Administrator: true}
 	signed, err := current.SignRevision("promote a client", registry.Records{Clients: []registry.Client{promoted}}, singleKeyring{secrets.Key})
 	requireNoError(t, err)
-	if _, err := tenant.SubmitTransaction(t.Context(), "a", (&ir.RevisionTransaction{Revision: signed}).Encode()); ir.GetCode(err) != ir.CodeUnauthorized {
-		t.Errorf("a client's revision gave %v, expected code %s", err, ir.CodeUnauthorized)
+	administrator, err := client.Open(string(network.Directory), client.Options{})
+	requireNoError(t, err)
+	defer administrator.Close()
+	for submitter, expectedText := range map[*client.Client]string{tenant: "needs the role", administrator: "operators"} {
+		_, err := submitter.SubmitTransaction(t.Context(), "a", (&ir.RevisionTransaction{Revision: signed}).Encode())
+		if ir.GetCode(err) != ir.CodeUnauthorized || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("a revision from %s gave %v, expected unauthorized with %q", submitter.Name(), err, expectedText)
+		}
 	}
 	testnet.WaitUntil(t, "a logs the refused revision", func() bool {
 		return slices.ContainsFunc(testnet.RunJSON[client.Refusal](network, "refusals", "--ledger", "a"), func(entry client.Refusal) bool {

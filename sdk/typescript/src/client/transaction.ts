@@ -158,9 +158,8 @@ export function signTransaction(
     .writeUint(producer.sequence)
     .writeUint(producer.sequence - 1n)
     .writeUint(Date.now() + VALIDITY_MS);
-  if (producer.keyCreatedAtMs !== undefined) writer.writeUint(producer.keyCreatedAtMs);
-  const prefix = writer.finish();
-  const kind = producer.keyCreatedAtMs === undefined ? 0x01 : 0x0a;
+  // A restored ledger needs the time to tell a new producer from one of its lost blocks.
+  const prefix = writer.writeUint(producer.keyCreatedAtMs ?? Date.now()).finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
-  return Buffer.concat([Uint8Array.of(0x01, kind), prefix, body, sign(null, digest, credentials.signingKey)]);
+  return Buffer.concat([Uint8Array.of(0x01, 0x0a), prefix, body, sign(null, digest, credentials.signingKey)]);
 }

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// keyedWrite identifies the write of an idempotency key: sequence 1 of the producer that the key names.
+type keyedWrite struct {
+	ledger   ir.LedgerID
+	producer ir.ProducerID
+}
+
+func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedWrite {
+	hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
+	return keyedWrite{ledger: ledger, producer: ir.ProducerID(hash[:len(ir.ProducerID{})])}
+}
+
+// recordKeyedResult returns the error to report for a try of write that ended with result and err. Only the response
+// that the ledger stores for the key says whether an earlier try was saved.
+func (c *Client) recordKeyedResult(write keyedWrite, result ir.OperationResult, err error) error {
+	isUnknown := c.unknownKeys.getValue(write)
+	switch {
+	case err == nil || result.Err != nil || ir.GetCode(err) == ir.CodeIdempotencyConflict:
+		if isUnknown && ir.GetCode(err) != ir.CodeIdempotencyConflict {
+			c.unknownKeys.setValue(write, false)
+		}
+		return err
+	case errors.Is(err, ErrUnknownFate):
+		c.unknownKeys.setValue(write, true)
+		return err
+	case isUnknown:
+		return newUnknownFateError(err)
+	}
+	return fmt.Errorf("%w (an earlier write with its idempotency key, if there was one, may have been saved)", err)
+}
