@@ -46,7 +46,8 @@ type ClientTransaction struct {
 	// Acknowledged is the sequence up to which the client has the results, so the ledger drops them.
 	Acknowledged uint64
 	ValidUntil   Time
-	// KeyCreatedAt is 0 unless Producer is derived from an idempotency key. The key was not used before it.
+	// KeyCreatedAt is a time before which the idempotency key from which Producer is derived was not used. Without
+	// a key it is the time of signing, or 0.
 	KeyCreatedAt Time
 	Operations   []Operation
 	Signature    Signature

@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
 )
@@ -65,9 +66,9 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 	}()
 	for {
-		incarnation, err := c.readIncarnation(ctx)
+		restore, err := c.readRestore(ctx)
 		if err == nil {
-			err = c.copyRecords(ctx, incarnation)
+			err = c.copyRecords(ctx, restore)
 		}
 		switch code := ir.GetCode(err); {
 		case ctx.Err() != nil && c.Follow:
@@ -80,7 +81,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 			return err
 		case !slices.Contains(transientCodes, code) && !errors.Is(err, client.ErrUnknownFate):
 			// A restore during the copy can make the cursor or a certificate invalid.
-			if current, readErr := c.readIncarnation(ctx); readErr != nil || current == incarnation {
+			if current, readErr := c.readRestore(ctx); readErr != nil ||
+				current.GetIncarnation() == restore.GetIncarnation() {
 				return err
 			}
 		}
@@ -89,9 +91,10 @@ func (c *copier) run(ctx context.Context) (err error) {
 	}
 }
 
-func (c *copier) readIncarnation(ctx context.Context) (ir.Incarnation, error) {
+// readRestore returns nil for a ledger that was never restored.
+func (c *copier) readRestore(ctx context.Context) (*hopgatev1.Restore, error) {
 	overview, err := c.Client.GetOverview(ctx, c.ledger.Name)
-	return ir.Incarnation(overview.GetRestore().GetIncarnation()), err
+	return overview.GetRestore(), err
 }
 
 // selectIncarnation closes the writer if the ledger was restored, and saves the revision that tells
@@ -115,7 +118,7 @@ func (c *copier) selectIncarnation(ctx context.Context, current ir.Incarnation) 
 }
 
 // resumeWriter makes the writer's next record one that the ledger retains or will have.
-func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
+func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err error) {
 	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
 	if c.writer == nil {
 		if err := atomicfile.CreateDirectory(directory); err != nil {
@@ -125,47 +128,56 @@ func (c *copier) resumeWriter(bounds client.LogBounds) (err error) {
 			return err
 		}
 	}
-	switch next := c.writer.nextIndex; {
+	offset := bounds.First - bounds.First%ir.IncarnationSpan
+	next := max(c.writer.nextIndex, offset+1)
+	if c.writer.nextIndex == 1 {
+		next = min(max(next, offset+c.countBackupRecords(backupNext)+1), bounds.First)
+	}
+	switch {
 	case next > bounds.Next:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"%s has records up to %d, but the ledger's last is %d: it has lost history; run `hopgate ledger restore`",
 			directory, next-1, bounds.Next-1)
-	case next == 1 && next < bounds.First && c.hasEarlierRecord(bounds.First-1):
-		return c.writer.skipTo(bounds.First)
 	case next < bounds.First:
 		c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs", next, bounds.First-1)
 		c.result.Gaps = append(c.result.Gaps, Gap{First: next, Last: bounds.First - 1})
 		return c.writer.skipTo(bounds.First)
+	case next > c.writer.nextIndex:
+		return c.writer.skipTo(next)
 	}
 	return nil
 }
 
-// hasEarlierRecord reports whether the directory of an earlier incarnation reaches the record at index.
-func (c *copier) hasEarlierRecord(index uint64) bool {
-	for incarnation := range c.incarnation {
-		segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
-		if err != nil || len(segments) == 0 {
-			continue
-		}
-		last := segments[len(segments)-1]
-		if scan, err := last.scanRecords(); err == nil && last.getNextIndex(scan.entries) > index {
-			return true
-		}
+// countBackupRecords returns how many of the ledger's first records the directory of an earlier incarnation reaches.
+// That directory's records from backupNext on are those of lost blocks, whose positions the ledger has reused.
+func (c *copier) countBackupRecords(backupNext uint64) uint64 {
+	incarnation := ir.Incarnation(backupNext / ir.IncarnationSpan)
+	segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
+	if err != nil || len(segments) == 0 || backupNext == 0 {
+		return 0
 	}
-	return false
+	last := segments[len(segments)-1]
+	scan, err := last.scanRecords()
+	if err != nil {
+		return 0
+	}
+	return min(last.getNextIndex(scan.entries)%ir.IncarnationSpan, backupNext%ir.IncarnationSpan) - 1
 }
 
 // copyRecords fetches, writes and commits concurrently, until an error or, without Follow, the
 // record that is the last at its start.
-func (c *copier) copyRecords(ctx context.Context, incarnation ir.Incarnation) error {
-	if err := c.selectIncarnation(ctx, incarnation); err != nil {
+func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) error {
+	if err := c.selectIncarnation(ctx, ir.Incarnation(restore.GetIncarnation())); err != nil {
 		return err
 	}
 	bounds, err := c.Client.GetLogBounds(ctx, c.ledger.Name, client.LogHistory)
 	if err != nil {
 		return err
 	}
-	if err := c.resumeWriter(bounds); err != nil {
+	if bounds.Next/ir.IncarnationSpan > uint64(c.incarnation) {
+		return ir.Errorf(ir.CodeRolledBack, "the history's bounds follow a restore")
+	}
+	if err := c.resumeWriter(bounds, restore.GetBackupHistoryNext()); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -100,6 +100,8 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 	}
 	nextIndex := uint64(1)
 	for position, current := range segments {
+		// A restore adds an offset to the history's indices.
+		nextIndex = max(nextIndex, current.firstIndex-current.firstIndex%ir.IncarnationSpan+1)
 		if current.firstIndex > nextIndex {
 			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
 		}

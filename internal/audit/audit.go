@@ -49,7 +49,8 @@ type Auditor struct {
 
 // ledgerLog is the part of one ledger's event log that the audit has seen.
 type ledgerLog struct {
-	next uint64
+	// next is the index of the next block, less the offset that a restore has added.
+	next, offset uint64
 	// startTime is set if the audit skipped the log's start: no skipped block is later.
 	startTime ir.Time
 	// gapCount counts runs of missing blocks. No missing block is later than gapEnd.
@@ -84,7 +85,7 @@ func (a *Auditor) getLog(ledger ir.LedgerID) *ledgerLog {
 func (a *Auditor) StartLog(ledger ir.LedgerID, after uint64, now ir.Time) {
 	if after > 0 {
 		log := a.getLog(ledger)
-		log.next, log.startTime = after+1, now
+		log.next, log.offset, log.startTime = after%ir.IncarnationSpan+1, after-after%ir.IncarnationSpan, now
 	}
 }
 
@@ -121,13 +122,21 @@ func (a *Auditor) CountOutstanding() (undecided, unsettled uint64) { return a.un
 // a jump of the index as a gap, and keeps no reference to block.
 func (a *Auditor) RecordBlock(ledger ir.LedgerID, block *event.Block) {
 	log := a.getLog(ledger)
-	if block.Index < log.next {
+	position := block.Index % ir.IncarnationSpan
+	// A restore renumbers the log, and its new blocks take the positions of lost ones, which may have been seen.
+	if offset := block.Index - position; offset != log.offset {
+		if log.next > 1 {
+			a.recordGap(ledger, Gap{First: log.offset + log.next, Last: offset, Reason: "restored"}, block.Time)
+		}
+		log.offset = offset
+	}
+	if position < log.next {
 		return
 	}
-	if block.Index > log.next {
-		a.recordGap(ledger, Gap{First: log.next, Last: block.Index - 1, Reason: "pruned"}, block.Time)
+	if position > log.next {
+		a.recordGap(ledger, Gap{First: log.offset + log.next, Last: block.Index - 1, Reason: "pruned"}, block.Time)
 	}
-	log.next = block.Index + 1
+	log.next = position + 1
 	for index := range block.Events {
 		a.recordEvent(ledger, block.Time, &block.Events[index])
 	}

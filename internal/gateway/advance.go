@@ -53,6 +53,30 @@ func (g *Gateway) skipTo(stream *outStream, next uint64) {
 	}
 }
 
+// getAdvanceLimit returns the highest next sequence for which checkStreamLimits passes at the destination, at the
+// latest when that has decided the stream's earlier messages. It is far below the next incarnation's sequences.
+func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
+	offset, next := g.ledger.Incarnation.GetOffset(), stream.messages.Next()
+	savedCount := stream.messages.getIndex(next) - stream.messages.getIndex(offset+1)
+	limit := max(offset+maxSequenceLead+savedCount, stream.HighestReported+1)
+	return max(min(limit, offset+ir.IncarnationSpan/2), next)
+}
+
+// recordUnsavedOutcomes notes how far the destination of an acknowledgement has decided sequences that forged
+// messages took, so that the stream can be advanced past them.
+func (g *Gateway) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGroup) {
+	id := readClaimedID(packet.Header)
+	if !g.hasRulesV3() || g.registry.GetApplication(id.Application) == nil {
+		return
+	}
+	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: id.Source, Application: id.Application})
+	for _, group := range groups {
+		for _, outcomes := range group.Ranges {
+			stream.HighestReported = max(stream.HighestReported, outcomes.First+outcomes.Count-1)
+		}
+	}
+}
+
 func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
 	switch {
 	case !client.Administrator:
@@ -73,6 +97,10 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
 	}
 	g.work.addWork(len(stream.Settled.Unknown))
+	if limit := g.getAdvanceLimit(stream); advance.Next > limit && g.hasRulesV3() {
+		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, and %s is known to accept only up to %d",
+			advance.Next, g.registry.GetLedgerName(advance.Destination), limit)
+	}
 	g.skipTo(stream, advance.Next)
 	return nil
 }

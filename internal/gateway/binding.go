@@ -17,10 +17,17 @@ func (s *inStream) markUnknown(next uint64) {
 func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
 	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.findRecord(sequence)
 	// A forged watermark, or one from before a source's rollback, releases what the source still needs.
-	if record.sequence == 0 && !stream.Unbound.Contains(sequence) || record.hasResult && len(outcome.Result) == 0 {
+	mayHaveResult := record.hasResult || record.sequence == 0 && g.mayLackUnboundResult(stream, outcome.Verdict)
+	if record.sequence == 0 && !stream.Unbound.Contains(sequence) || mayHaveResult && len(outcome.Result) == 0 {
 		outcome = ir.Outcome{Verdict: ir.VerdictUnknown}
 	}
 	return outcome, record.digest
+}
+
+// mayLackUnboundResult reports whether a decision under rules version 1 may have had a result that is released and
+// that its source still needs. Nothing records which of them had one, and a restored source may have settled any.
+func (g *Gateway) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) bool {
+	return g.hasRulesV3() && verdict.IsExecuted() && g.registry.GetLedger(stream.Stream.Source).Incarnation > 0
 }
 
 // releaseDigests does not count the sequences that a restored source skipped as settled messages. They would

@@ -81,10 +81,10 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		checkpoints:      store.Queue("checkpoints"),
 		events:           store.Queue(statemachine.ColdPrefix + "events"),
 		history:          store.Queue(statemachine.ColdPrefix + "history"),
-		refusals:         store.Queue("refusals"),
 		revisions:        store.Queue("revisions"),
 		producerExpiries: store.Queue("producers"),
 	}
+	g.refusals = g.addLogOffset(store.Queue("refusals"))
 	for _, handlers := range config.Applications {
 		linked, err := newApplication(handlers, store)
 		if err != nil {

@@ -101,9 +101,14 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 
 func (g *Gateway) getLogQueue(log inspect.Log) statemachine.Queue {
 	if log == inspect.LogHistory {
-		return g.history
+		return g.addLogOffset(g.history)
 	}
-	return g.events
+	return g.addLogOffset(g.events)
+}
+
+// addLogOffset returns log with the indices that its readers see.
+func (g *Gateway) addLogOffset(log statemachine.Queue) statemachine.Queue {
+	return offsetQueue{Queue: log, offset: &g.state.Restore.LogOffset}
 }
 
 // LocateLog implements inspect.Gateway.

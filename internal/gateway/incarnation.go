@@ -14,6 +14,10 @@ type restoreState struct {
 	Time ir.Time
 	// CursorOffset is added to the queue indices of each app.CursorProvider.
 	CursorOffset uint64
+	// LogOffset is added to the indices of the event log, the history and the refusal log outside this package.
+	LogOffset uint64 `json:",omitempty"`
+	// BackupHistoryNext is as in inspect.Restore.
+	BackupHistoryNext uint64 `json:",omitempty"`
 	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
 	PendingSources []ir.LedgerID
 	// UnknownRanges includes those of earlier restores.
@@ -46,17 +50,34 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	if isRestored {
 		g.state.Restore.CursorOffset = g.ledger.Incarnation.GetOffset()
 		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
+		g.skipLostRecords(before.GetLedger(g.config.Ledger).Incarnation)
 	}
 	for _, link := range g.state.Inbound {
 		offset := g.getLinkOffset(link.Link)
 		link.SkippedCount += offset - min(offset, link.getCursor())
 	}
-	for _, other := range before.Records().Ledgers {
-		// Ends that this ledger recorded before its own restore may lack the messages of lost blocks.
-		incarnation := g.registry.GetLedger(other.ID).Incarnation
-		if other.ID != g.config.Ledger && (incarnation > other.Incarnation || isRestored && incarnation > 0) {
-			g.recordStreamEnds(other.ID, incarnation)
+	for _, other := range g.registry.Records().Ledgers {
+		recorded := g.state.StreamEnds[other.ID].Incarnation
+		if !g.hasRulesV3() {
+			previous := before.GetLedger(other.ID)
+			if previous == nil {
+				continue
+			}
+			recorded = previous.Incarnation
 		}
+		// Ends that this ledger recorded before its own restore may lack the messages of lost blocks.
+		if other.ID != g.config.Ledger && (other.Incarnation > recorded || isRestored && other.Incarnation > 0) {
+			g.recordStreamEnds(other.ID, other.Incarnation)
+		}
+	}
+}
+
+// skipLostRecords renumbers the logs, so that a reader's cursor into the lost blocks is reported as
+// pruned. The archive may have moved since the backup, so the next archiver becomes the cursor's owner.
+func (g *Gateway) skipLostRecords(backup ir.Incarnation) {
+	if restore := &g.state.Restore; g.hasRulesV3() {
+		restore.BackupHistoryNext = backup.GetOffset() + g.history.Next()
+		restore.LogOffset, g.state.ArchiveOwner = g.ledger.Incarnation.GetOffset(), ""
 	}
 }
 
@@ -191,5 +212,6 @@ func (g *Gateway) describeRestore() inspect.Restore {
 	return inspect.Restore{
 		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.Time,
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
+		BackupHistoryNext: g.state.Restore.BackupHistoryNext,
 	}
 }

@@ -22,6 +22,8 @@ type outboundLink struct {
 	SkippedCount uint64
 	// Reserve has the shares of a nearly full outbox.
 	Reserve share.Reserve `json:",omitzero"`
+	// Acknowledgements has each neighbour's bytes in the room that the outbox keeps for acknowledgements.
+	Acknowledgements share.Quota `json:",omitzero"`
 
 	// batches is the outbox: encoded deliveries, indexed by their sequence.
 	batches statemachine.Queue
@@ -97,7 +99,9 @@ func (g *Gateway) appendBatch(delivery *ir.Delivery) {
 
 // release drops the batches with a sequence below before.
 func (l *outboundLink) release(before uint64) {
+	previousSize := l.batches.Size()
 	l.batches.Release(before)
+	l.Acknowledgements.Scale(l.batches.Size(), previousSize)
 	batchCount := l.batches.Next() - l.batches.First()
 	if batchCount > l.timestamps.Next()-l.timestamps.First() {
 		oldest, err := ir.DecodeDelivery(l.batches.Read(l.batches.First()))
@@ -194,10 +198,9 @@ func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID, owner string
 		return ir.Errorf(ir.CodePolicyViolation, "%s allows no transit", g.ledger.Name).AtHop(hopIndex + 1)
 	}
 	if isAcknowledgement {
-		if err := g.checkOutbound(next, ir.KindAcknowledge); err != nil {
+		if err := g.forwardAcknowledgement(packet, owner); err != nil {
 			return err.AtHop(hopIndex + 1)
 		}
-		g.enqueuePacket(packet)
 		return nil
 	}
 	if err := g.checkOutboundShare(next, owner, getPacketSize(packet.Header, packet.Payload)); err != nil {
@@ -220,11 +223,16 @@ func (g *Gateway) checkOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
 	if _, err := getInboundProfile(g.registry, g.config.Ledger, link.Reverse()); err != nil {
 		return ir.Errorf(err.Code, "%s is not a usable link out of %s", g.registry.FormatLink(link), g.ledger.Name)
 	}
-	quota := g.limits.OutboxBytes
-	if kind == ir.KindAcknowledge {
-		quota += quota/4 + ir.MaxBatchSize
+	outbound, quota := g.outbound[link], g.limits.OutboxBytes
+	if outbound == nil {
+		return nil
 	}
-	if outbound := g.outbound[link]; outbound != nil && outbound.batches.Size() >= quota {
+	if kind == ir.KindAcknowledge {
+		quota += g.getAcknowledgementRoom()
+	} else {
+		quota += outbound.Acknowledgements.Total
+	}
+	if outbound.batches.Size() >= quota {
 		return ir.Errorf(ir.CodeBacklogFull, "the outbox of %s holds %d bytes, its limit is %d; retry when the link has drained",
 			g.registry.FormatLink(link), outbound.batches.Size(), quota)
 	}

@@ -20,19 +20,32 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	p, incarnation := g.loadProducer(key, transaction), uint64(0)
 	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
-	if err := g.checkUnknownKey(transaction, now); err != nil && isFirst {
-		return err
+	if isFirst {
+		return g.checkFirstTransaction(transaction, now)
 	}
-	if limit := g.state.Restore.Time.Add(ir.DefaultValidity); isFirst && transaction.ValidUntil <= limit {
-		return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
-			"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
-	}
-	if isFirst || isRepeat || incarnation == uint64(g.ledger.Incarnation) {
+	if isRepeat || incarnation == uint64(g.ledger.Incarnation) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack,
 		"the producer started before %s was restored, and lost blocks may have applied "+
 			"its transactions; reconcile them and use a new producer", g.ledger.Name)
+}
+
+// checkFirstTransaction refuses an unknown producer's transaction that a lost block may have applied. Such a
+// block accepted any validity up to MaxValidity, so only a signed creation time shows that a shorter one is new.
+func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
+	restore, validity := &g.state.Restore, ir.DefaultValidity
+	if g.hasRulesV3() && transaction.KeyCreatedAt == 0 && restore.Unreconciled.Keys[transaction.Sender] {
+		validity = ir.MaxValidity
+	}
+	keyErr, limit := g.checkUnknownKey(transaction, now), restore.Time.Add(validity)
+	// An SDK dates a transaction without a key by its signing, and the error must not speak of a key then.
+	hasKey := !g.hasRulesV3() || transaction.KeyCreatedAt.Add(ir.DefaultValidity) != transaction.ValidUntil
+	if keyErr != nil && hasKey || transaction.ValidUntil > limit {
+		return keyErr
+	}
+	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
+		"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
 }
 
 func (g *Gateway) recordProducerIncarnation(key []byte) {
@@ -50,7 +63,7 @@ func (g *Gateway) deleteProducerIncarnation(key []byte) {
 // checkAttemptIncarnation refuses a verified attempt that source made before it was restored. The source
 // repeats the messages that it kept. A lost one must not execute after its sender has found no outcome and
 // sent it again, nor after a later message of its ordered channel. A ledger that lacks the restore's revision
-// still accepts lost messages, but checkStreamLimits refuses those of the new incarnation there.
+// still accepts lost messages, so checkIncarnationKnown refuses those of the new incarnation there.
 func (g *Gateway) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID) *ir.Error {
 	record, incarnation := g.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
 	if incarnation >= record.Incarnation {
@@ -59,6 +72,17 @@ func (g *Gateway) checkAttemptIncarnation(packet *ir.Packet, source ir.LedgerID)
 	return ir.Errorf(ir.CodeRolledBack,
 		"the attempt is from incarnation %d of %s, which was restored and resends the messages that it has kept",
 		incarnation, record.Name)
+}
+
+// checkIncarnationKnown refuses a verified attempt that source made after a restore whose revision this ledger lacks.
+func (g *Gateway) checkIncarnationKnown(packet *ir.Packet, source ir.LedgerID) *ir.Error {
+	record, incarnation := g.registry.GetLedger(source), packet.Hops()[0].Checkpoint.GetIncarnation()
+	if incarnation <= record.Incarnation || !g.hasRulesV3() {
+		return nil
+	}
+	return ir.Errorf(ir.CodeSequenceGap,
+		"the attempt is from incarnation %d of %s, and registry revision %d has only %d; the source will resend the message",
+		incarnation, record.Name, g.registry.Revision(), record.Incarnation)
 }
 
 // restrictCallback returns the context for the outcome callback of the message with sequence.

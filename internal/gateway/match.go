@@ -22,6 +22,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > next }
 	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }
 	if stream == nil && next == 1 || slices.ContainsFunc(groups, hasUnsaved) {
+		g.recordUnsavedOutcomes(packet, groups)
 		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
 			g.ledger.Name)
 	}

@@ -13,8 +13,37 @@ func getPacketSize(header, payload []byte) uint64 {
 	return uint64(packetOverhead + len(header) + len(payload))
 }
 
-// getSize returns the bytes of the outbox, with an estimate for the packets of the current block.
-func (l *outboundLink) getSize() uint64 { return l.batches.Size() + l.packetBytes }
+// getSize returns the bytes that count against the outbox's quota, with an estimate for the current block's packets.
+func (l *outboundLink) getSize() uint64 {
+	size := l.batches.Size() + l.packetBytes
+	return size - min(size, l.Acknowledgements.Total)
+}
+
+// getAcknowledgementRoom returns the bytes that acknowledgements may take above an outbox's quota.
+func (g *Gateway) getAcknowledgementRoom() uint64 { return g.limits.OutboxBytes/4 + ir.MaxBatchSize }
+
+// forwardAcknowledgement puts a transit acknowledgement on its next link. Its kind is not verified, so it counts
+// against owner, which handed it over: first in the room for acknowledgements, and then like an attempt.
+func (g *Gateway) forwardAcknowledgement(packet *ir.Packet, owner string) *ir.Error {
+	id, size := packet.GetNextLink(), getPacketSize(packet.Header, packet.Payload)
+	if err := g.checkOutbound(id, ir.KindAcknowledge); err != nil {
+		return err
+	}
+	switch link := g.openOutbound(id); {
+	case !g.hasRulesV3():
+		g.enqueuePacket(packet)
+	case link.Acknowledgements.Allows(owner, size, g.getAcknowledgementRoom()):
+		link.Acknowledgements.Add(owner, size)
+		link.packetBytes += size
+		g.enqueuePacket(packet)
+	case !g.ledger.NoTransit && g.checkOutboundShare(id, owner, size) == nil:
+		g.enqueueOwnedPacket(packet, owner)
+	default:
+		return ir.Errorf(ir.CodeBacklogFull, "%d more bytes of acknowledgements exceed the share of %q in the outbox of %s",
+			size, owner, g.registry.FormatLink(id))
+	}
+	return nil
+}
 
 // checkOutboundShare says whether owner can put attempts of size bytes on link now. The owner of a
 // transit packet is the ledger that handed it over, since nothing else about it is verified.
@@ -53,6 +82,6 @@ func (g *Gateway) enqueueOwnedPacket(packet *ir.Packet, owner string) {
 func (g *Gateway) resizeOutboxShares() {
 	for _, link := range g.state.Outbound {
 		link.packetBytes = 0
-		link.Reserve.Resize(link.batches.Size(), g.limits.OutboxBytes)
+		link.Reserve.Resize(link.getSize(), g.limits.OutboxBytes)
 	}
 }

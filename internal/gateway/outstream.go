@@ -27,6 +27,8 @@ type outStream struct {
 	Resolved sequenceSet
 	// ConflictSequence is as in inspect.Stream.
 	ConflictSequence uint64
+	// HighestReported is the highest sequence that the destination acknowledged although it was not saved.
+	HighestReported uint64 `json:",omitempty"`
 	// DeferredCount is the length of the queue of getDeferredQueue.
 	DeferredCount int `json:",omitempty"`
 	// Matched has the outcomes that are left of the acknowledgement that is being applied.

@@ -29,10 +29,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		ClosedChannels:  g.listClosedChannels(maxListedChannels),
 		Applications:    g.listApplications(),
 		DeferredStreams: g.listDeferredStreams(),
-		History: inspect.History{
-			First: g.history.First(), Next: g.history.Next(), Bytes: g.history.Size(),
-			ArchiveCursor: g.state.ArchiveCursor, LimitBytes: g.getHistoryLimit(),
-		},
+		History:         g.describeHistory(),
 	}
 	for _, link := range g.state.Outbound {
 		releaseDelay := routing.GetFloor(g.registry, ir.NewPath(link.Link)) + g.ledger.FinalityDelay + releaseSlack

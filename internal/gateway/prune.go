@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -71,6 +72,15 @@ func (g *Gateway) getHistoryLimit() uint64 {
 	return archiveQuotaFactor * min(g.limits.HistoryBytes, math.MaxUint64/archiveQuotaFactor)
 }
 
+func (g *Gateway) describeHistory() inspect.History {
+	log := g.getLogQueue(inspect.LogHistory)
+	history := inspect.History{First: log.First(), Next: log.Next(), Bytes: log.Size(), LimitBytes: g.getHistoryLimit()}
+	if cursor := g.state.ArchiveCursor; cursor > 0 {
+		history.ArchiveCursor = g.state.Restore.LogOffset + cursor
+	}
+	return history
+}
+
 // checkHistoryLimit fails while a stalled archive leaves no space for further outcomes.
 func (g *Gateway) checkHistoryLimit() *ir.Error {
 	if g.state.ArchiveCursor == 0 || g.history.Size() < g.getHistoryLimit() {
@@ -81,20 +91,22 @@ func (g *Gateway) checkHistoryLimit() *ir.Error {
 }
 
 func (g *Gateway) moveArchiveCursor(client *registry.Client, archive *ir.Archive) *ir.Error {
-	index, owner := archive.Index, g.state.ArchiveOwner
+	index, owner, offset := archive.Index, g.state.ArchiveOwner, g.state.Restore.LogOffset
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may move the archive cursor")
 	case owner != "" && archive.ID != owner && !archive.ReplacesOwner:
 		return ir.Errorf(ir.CodeInvalidArgument, "the archive cursor belongs to archive %q, which would lose history; "+
 			"continue that archive, or replace it with `hopgate archive --take-over`", owner)
-	case index >= g.history.Next():
-		return ir.Errorf(ir.CodeInvalidArgument, "history record %d does not exist; the last is %d", index, g.history.Next()-1)
+	case index >= offset+g.history.Next():
+		return ir.Errorf(ir.CodeInvalidArgument, "history record %d does not exist; the last is %d",
+			index, offset+g.history.Next()-1)
 	}
 	if archive.ID != owner { // The new owner may lack records that the previous one has.
 		g.state.ArchiveOwner, g.state.ArchiveCursor = archive.ID, 0
 	}
-	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index+1)
+	// An index below offset is from before a restore, and says nothing about the records that the ledger has now.
+	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index-min(index, offset)+1)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // repeatLogInterval is the shortest time between two log entries for a stream's repeated attempts.
@@ -22,6 +23,9 @@ const (
 	maxUnregisteredStreams = 16
 	// maxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.
 	maxSequenceLead = 1 << 32
+	// maxSequenceStep is how far a sequence may exceed the highest decided one, whatever its lead. A stream that
+	// was advanced to the limit would otherwise wait for each of its messages in turn.
+	maxSequenceStep = 1 << 12
 )
 
 // resultOverhead is the size that a stored result counts for its key.
@@ -83,12 +87,17 @@ func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
 		sequence -= g.getSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
 	}
-	if sequence > maxSequenceLead && (stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
+	isNearDecided := g.hasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
+	if sequence > maxSequenceLead && !isNearDecided &&
+		(stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
 			id.Sequence, uint64(maxSequenceLead))
 	}
 	if stream != nil || g.registry.GetApplication(id.Application) != nil {
 		return nil
+	}
+	if err := registry.CheckName(id.Application); err != nil && g.hasRulesV3() {
+		return ir.Errorf(ir.CodeUnknownApplication, "no revision can add the application: %v", err)
 	}
 	unregisteredCount := 0
 	for _, other := range g.state.InStreams {
@@ -112,7 +121,7 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	}
 	source := header.ID.Source
 	err := cmp.Or(g.checkSourceRestored(source), g.checkAttemptIncarnation(packet, source))
-	if err = cmp.Or(err, g.checkStreamLimits(header.ID)); err != nil {
+	if err = cmp.Or(err, g.checkIncarnationKnown(packet, source), g.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
 	stream := g.openInStream(header.ID.Stream)

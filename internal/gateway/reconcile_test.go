@@ -61,6 +61,7 @@ func TestEachRestoreRefusesOrderedSendsUntilTheirOwnerReconciles(t *testing.T) {
 	f.restoreAlpha()
 	f.alpha.Execute(&ir.Reconcile{Channels: true})
 	f.restoreAlpha()
+	user.KeyCreatedAt = f.Now
 	for _, other := range []ir.Reconcile{{}, {Sender: "admin"}, {Application: "script"}} {
 		other.Channels = true
 		expectCode(t, f.submitFirstTransaction(user, &other), ir.CodeUnauthorized)

@@ -114,6 +114,7 @@ func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Dura
 
 // commitSends saves the planned messages and makes their first attempts.
 func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
+	g.chargePlan(plan)
 	for index := range plan.sends {
 		g.saveMessage(&plan.sends[index])
 		ids = append(ids, plan.sends[index].header.ID)
@@ -133,7 +134,9 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	}
 	g.record = message.appendRecord(g.record[:0])
 	stream.messages.Append(g.record)
-	g.chargeSendRate(group.Owner)
+	if !g.hasRulesV3() {
+		g.chargeSendRate(group.Owner)
+	}
 	g.state.BacklogBytes += message.getSize()
 	g.state.Shares.Backlog.addBytes(group.Owner, header.ID.Destination, message.getSize())
 	g.state.Totals.Saved++

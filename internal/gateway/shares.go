@@ -115,3 +115,10 @@ func (g *Gateway) chargeSendRate(owner string) {
 		g.state.Shares.Sends.takeTokens(owner, 1, g.state.Time, g.getSendRate())
 	}
 }
+
+// chargePlan counts the sends of plan in one step. One by one, only the first would count against the owner's guarantee.
+func (g *Gateway) chargePlan(plan *sendPlan) {
+	if g.hasRulesV3() && g.ledger.RateLimit > 0 && len(plan.sends) > 0 {
+		g.state.Shares.Sends.takeTokens(plan.owner, int64(len(plan.sends)), g.state.Time, g.getSendRate())
+	}
+}

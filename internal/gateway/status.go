@@ -72,7 +72,7 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 		!slices.ContainsFunc(g.state.Restore.UnknownRanges, isLost)
 	var historyIndex uint64
 	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
-		candidate.History = g.LocateLog(inspect.LogHistory, historyIndex-1, 0)
+		candidate.History = g.LocateLog(inspect.LogHistory, g.state.Restore.LogOffset+historyIndex-1, 0)
 	}
 	return candidate
 }

@@ -72,6 +72,9 @@ type Page struct {
 	Ranges []statemachine.RecordRange
 }
 
+// GetOffset returns what a restore has added to the log's indices. An event record holds its index without it.
+func (p Page) GetOffset() uint64 { return p.Next - p.Next%ir.IncarnationSpan }
+
 // Load reads Ranges into Records, on any goroutine. After an error, the caller must use ReadLog.
 func (p *Page) Load() error {
 	for ; len(p.Ranges) > 0; p.Ranges = p.Ranges[1:] {

@@ -11,6 +11,9 @@ type Restore struct {
 	// UnknownRanges are the outbound sequences that lost blocks may have saved, and the inbound ones
 	// that they may have executed.
 	UnknownRanges []SequenceRange
+	// BackupHistoryNext is the index that follows the backup's last history record, with the offset of the backup's
+	// incarnation. It is 0 after a restore under rules version 2.
+	BackupHistoryNext uint64
 }
 
 // SequenceRange is the sequences of a stream from First to Last, inclusive.

@@ -7,6 +7,8 @@
 // exported fields are a disk format.
 package share
 
+import "math/bits"
+
 // Get returns how much of limit one owner may hold while the others hold usedByOthers.
 func Get(limit, usedByOthers uint64) uint64 {
 	free := limit - min(limit, usedByOthers)
@@ -58,6 +60,20 @@ func (q *Quota) Release(owner string, amount uint64) {
 		delete(q.Used, owner)
 	}
 	q.Total -= min(amount, used)
+}
+
+// Scale multiplies each amount by numerator / denominator, rounded down. No amount may overflow.
+func (q *Quota) Scale(numerator, denominator uint64) {
+	if q.Total == 0 || denominator == 0 {
+		return
+	}
+	previous := *q
+	*q = Quota{}
+	for owner, used := range previous.Used {
+		high, low := bits.Mul64(used, numerator)
+		scaled, _ := bits.Div64(high, low, denominator)
+		q.Add(owner, scaled)
+	}
 }
 
 // FindLargestOwner returns the owner that holds most, and the lowest name among equals.

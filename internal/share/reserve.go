@@ -1,7 +1,5 @@
 package share
 
-import "math/bits"
-
 // Reserve divides the last quarter of a limit whose releases do not name an owner, such as the size
 // of a queue. Below that quarter it records nothing. Within it, additions are charged to their
 // owners, and a release relieves all of them in proportion.
@@ -27,14 +25,5 @@ func (r *Reserve) Add(owner string, amount, size, limit uint64) {
 
 // Resize scales the charges after size has changed other than by the amounts of Add.
 func (r *Reserve) Resize(size, limit uint64) {
-	if r.Charges.Total == 0 {
-		return
-	}
-	previous := r.Charges
-	r.Charges = Quota{}
-	for owner, used := range previous.Used {
-		high, low := bits.Mul64(used, getExcess(size, limit))
-		scaled, _ := bits.Div64(high, low, previous.Total)
-		r.Charges.Add(owner, scaled)
-	}
+	r.Charges.Scale(getExcess(size, limit), r.Charges.Total)
 }

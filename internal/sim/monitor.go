@@ -185,7 +185,8 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	}
 	s.checkBlockTime(machine, block, record)
 	l.blocks = append(l.blocks, record)
-	for _, encoded := range machine.ReadLog(inspect.LogEvents, record.lastEventIndex, math.MaxInt32).Records {
+	offset := machine.LocateLog(inspect.LogEvents, math.MaxUint64, 0).GetOffset()
+	for _, encoded := range machine.ReadLog(inspect.LogEvents, offset+record.lastEventIndex, math.MaxInt32).Records {
 		if err := record.events.Decode(encoded); err != nil {
 			panic(err)
 		}

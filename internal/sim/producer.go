@@ -68,7 +68,7 @@ func (s *simulation) replaceProducer(p *producer) {
 func (s *simulation) submitOperations(p *producer, operations ...operation) {
 	transaction := &ir.ClientTransaction{
 		Ledger: p.ledger.id, Sender: p.sender, Sequence: uint64(len(p.requests)) + 1,
-		Acknowledged: p.acknowledged, ValidUntil: s.getTime().Add(12 * ir.Hour),
+		Acknowledged: p.acknowledged, ValidUntil: s.getTime().Add(12 * ir.Hour), KeyCreatedAt: s.getTime(),
 	}
 	binary.BigEndian.PutUint64(transaction.Producer[:], p.number)
 	added := &request{}

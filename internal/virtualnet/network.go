@@ -218,6 +218,7 @@ func (n *Network) SignOperations(id ir.LedgerID, operations ...ir.Operation) *ir
 		ValidUntil: ir.Time(n.World.Now().UnixMilli()).Add(ir.Hour),
 		Operations: operations,
 	}
+	transaction.KeyCreatedAt = ir.Time(n.World.Now().UnixMilli())
 	binary.LittleEndian.PutUint64(transaction.Producer[:], n.World.Random().Uint64())
 	digest, _ := transaction.Hash(n.Registry.Network())
 	transaction.Signature = n.ClientKeys[topology.AdministratorClient].Sign(digest)

@@ -2,6 +2,7 @@ package gatewaytest
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/fallowmere/hopgate/app"
@@ -166,7 +167,8 @@ func (l *Ledger) compareShadow(block statemachine.Block, expected statemachine.R
 }
 
 func (l *Ledger) auditEvents() {
-	for _, record := range l.ReadLog(inspect.LogEvents, l.eventIndex, 0).Records {
+	offset := l.LocateLog(inspect.LogEvents, math.MaxUint64, 0).GetOffset()
+	for _, record := range l.ReadLog(inspect.LogEvents, offset+l.eventIndex, 0).Records {
 		var block event.Block
 		l.network.check(block.Decode(record))
 		l.network.auditor.RecordBlock(l.ID, &block)

@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// The archive has the records 1 to 20 of incarnation 0.
+func TestRecordsThatARestoredLedgerPrunedAreAGapUnlessTheyAreTheBackups(t *testing.T) {
+	const offset = ir.IncarnationSpan
+	for name, test := range map[string]struct {
+		backupNext, first uint64
+		expected          []Gap
+	}{
+		"nothing pruned":             {6, offset + 1, nil},
+		"only the backup's":          {6, offset + 6, nil},
+		"positions of lost blocks":   {6, offset + 10, []Gap{{First: offset + 6, Last: offset + 9}}},
+		"backup ahead of the files":  {31, offset + 26, []Gap{{First: offset + 21, Last: offset + 25}}},
+		"restore of rules version 2": {0, 10, []Gap{{First: 1, Last: 9}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, ledger := t.TempDir(), &registry.Ledger{ID: 1, Name: "a"}
+			earlier := getLedgerDirectory(directory, ledger, 0)
+			requireNoError(t, os.MkdirAll(earlier, 0o700))
+			appendUpTo(t, earlier, defaultSegmentSize, 1, 20)
+			c := &copier{
+				Options: Options{Logf: t.Logf}, archive: &Archive{directory: netdir.Directory(directory)},
+				ledger: ledger, incarnation: 1,
+			}
+			requireNoError(t, c.resumeWriter(client.LogBounds{First: test.first, Next: test.first + 3}, test.backupNext))
+			defer c.writer.Close()
+			if !slices.Equal(c.result.Gaps, test.expected) || c.writer.nextIndex != test.first {
+				t.Fatalf("the gaps are %v and the next record is %d, expected %v and %d",
+					c.result.Gaps, c.writer.nextIndex, test.expected, test.first)
+			}
+		})
+	}
+}
