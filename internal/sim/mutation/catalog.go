@@ -43,7 +43,11 @@ func listPromiseBugs() []Mutation {
 		// forwards in the block that verifies is removed too, so that only a restart shows the bug.
 		newMutation("forward_in_separate_block", sim.CheckDigest,
 			Edit{Path: "internal/gateway/gateway.go", Old: "type Gateway struct {", New: "type Gateway struct {\nverified []*ir.Packet"},
-			Edit{Path: link, Old: "g.enqueuePacket(packet)", New: "g.verified = append(g.verified, packet)"},
+			Edit{
+				Path: "internal/gateway/outbox_share.go",
+				Old:  "link.packetBytes += size\n\t\tg.enqueuePacket(packet)",
+				New:  "g.verified = append(g.verified, packet)",
+			},
 			Edit{
 				Path: "internal/gateway/apply.go",
 				Old:  "responses := make(",
