@@ -36,6 +36,8 @@ type Options struct {
 	Timeout time.Duration
 	// ForceRecovery is ledger.Config.ForceRecovery for the replicas that start.
 	ForceRecovery bool
+	// LostReplicas is their ledger.Config.LostReplicas.
+	LostReplicas []string
 	// OnProgress, unless nil, is called from any goroutine when another process is done.
 	OnProgress func(doneCount, totalCount int)
 }
@@ -70,6 +72,12 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 	}
 	if l.processes, err = l.resolve(directory, l.current); err != nil {
 		return nil, err
+	}
+	for _, lost := range l.LostReplicas {
+		if netdir.MapReplicasToLedgers(l.current)[lost] == nil || !l.ForceRecovery {
+			return nil, ir.Errorf(ir.CodeInvalidArgument,
+				"--lost-replicas has %q, expected the names of replicas, together with --force-recovery", lost)
+		}
 	}
 	l.scheduling = planScheduling(l.current)
 	if l.probe, err = newProber(directory); err != nil {
@@ -116,6 +124,9 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 	child := exec.Command(l.Executable, "run", name, "--dir", string(l.directory))
 	if l.ForceRecovery {
 		child.Args = append(child.Args, "--force-recovery")
+	}
+	for _, lost := range l.LostReplicas {
+		child.Args = append(child.Args, "--lost-replicas", lost)
 	}
 	child.Stdout = stderr
 	child.Stderr = stderr

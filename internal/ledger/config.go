@@ -45,6 +45,9 @@ type Config struct {
 	// restores a ledger that has no leader while a member is gone for good. It is off because it
 	// can lose final blocks if one of that majority has an old disk. See journal/recovery-rule.md.
 	ForceRecovery bool
+	// LostReplicas names the members whose disks are gone for good. A forced recovery waits for the other silent
+	// members while they and the empty disks are a majority, because they may have the only copy of a final block.
+	LostReplicas []string
 
 	// ReplicationInterval is the time within which blocks share one append and one fsync. That
 	// delays no block, because it happens inside the finality delay. The default is half of what

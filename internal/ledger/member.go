@@ -24,6 +24,8 @@ const (
 	frameDigest
 	frameFromAgent
 	frameToAgent
+	// frameLostData precedes a poll's answer while the sender's disk reports HasLostData.
+	frameLostData
 )
 
 // member is a replica's view of a member of its ledger.
@@ -39,6 +41,8 @@ type member struct {
 	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
 	indexBeforeRestart uint64
+	// hasLostData is set from a frameLostData until the member restarts or answers that it is current.
+	hasLostData bool
 	// verifiedKey is the validator key under which a signature of the member was last verified.
 	verifiedKey ir.PublicKey
 	// reportedDigest is the member's last answer in a dispute about the state digest.
@@ -134,6 +138,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receivePollReply(peer, reader)
 	case kind == frameFence:
 		err = r.receiveFence(reader)
+	case kind == frameLostData:
+		peer.hasLostData, err = true, reader.Finish()
 	case kind == frameFromAgent || kind == frameToAgent:
 		err = r.receiveAgentFrame(peer, kind, reader)
 	case r.node == nil:
@@ -168,7 +174,7 @@ func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
 		return
 	}
 	r.handlePeerLoss(peer)
-	peer.indexBeforeRestart = 0
+	peer.indexBeforeRestart, peer.hasLostData = 0, false
 	if r.node != nil && r.leader == r.self {
 		peer.indexBeforeRestart = r.node.Status().Progress[peer.getRaftID()].Match
 		r.abortUpload(peer)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -61,6 +62,8 @@ type pollAnswer struct {
 	round, incarnation, term uint64
 	last                     logPosition
 	isCurrent                bool
+	// isEmpty is set for a disk that has lost its data, even if it has stored a term or some entries since.
+	isEmpty bool
 }
 
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
@@ -126,21 +129,34 @@ func (r *Replica) handlePollTimer() {
 	state.attemptCount++
 	r.setDeadline(&state.pollTimer, now+min(time.Duration(state.attemptCount)*minPollInterval, maxPollInterval), (*Replica).handlePollTimer)
 	isForced := r.config.ForceRecovery && !state.isDiskReset && now-state.startedAt >= forcedPollDelay
-	if isForced || len(r.peers) == 0 {
-		if term, floor, answerCount, _ := r.summarizePoll(); answerCount >= r.majority && term > 0 {
-			r.joinGroup("majority", term, floor)
-			return
-		}
+	if (isForced || len(r.peers) == 0) && r.canForceRecovery() {
+		term, floor, _, _ := r.summarizePoll()
+		r.joinGroup("majority", term, floor)
+		return
 	}
 	if r.finishPartialRound() {
 		return
 	}
 	if now-state.loggedAt >= pollLogInterval {
 		state.loggedAt = now
-		r.env.Logger().Warn("recovery needs a leader, or answers from all members with most disks not empty; force it only if a member is gone for good",
+		r.env.Logger().Warn("recovery needs a leader, or answers from all members with most disks not empty; force it "+
+			"only if a member is gone for good, and name that member with --lost-replicas if other disks are empty",
 			"ledger", r.config.Ledger, "silent_members", r.getSilentMembers())
 	}
 	r.sendPolls()
+}
+
+// canForceRecovery reports whether a majority has answered, with data to continue from, and whether no silent
+// member that may return can have the only copy of a committed entry.
+func (r *Replica) canForceRecovery() bool {
+	_, floor, answerCount, emptyCount := r.summarizePoll()
+	if answerCount < r.majority || emptyCount == answerCount && floor.index == 0 {
+		return false
+	}
+	silentCount := len(r.members) - answerCount
+	return emptyCount+silentCount < r.majority || !slices.ContainsFunc(r.peers, func(peer *member) bool {
+		return r.recovery.answers[peer.index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.name)
+	})
 }
 
 // getSilentMembers returns the names of the peers that have not answered the current round.
@@ -157,6 +173,9 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 	round, isFenceAsked := reader.Uint(), reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return err
+	}
+	if r.hardState.Term > 0 && r.config.Disk.HasLostData() {
+		r.env.Send(peer.name, r.startPeerFrame(peer, frameLostData, 0))
 	}
 	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, framePollReply, 0), round), r.hardState.Term)
 	r.env.Send(peer.name, wire.AppendBool(r.log.last.append(frame), r.recovery.isCurrent))
@@ -181,6 +200,8 @@ func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
 	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
 		return err
 	}
+	peer.hasLostData = peer.hasLostData && !answer.isCurrent
+	answer.isEmpty = answer.term == 0 || peer.hasLostData
 	previous := &state.answers[peer.index]
 	isSecondRound := state.round%2 == 0
 	if isSecondRound && previous.incarnation != answer.incarnation {
@@ -239,13 +260,16 @@ func (r *Replica) isNewLedger() bool {
 
 // summarizePoll combines the latest answers with this replica's own state.
 func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, emptyCount int) {
-	r.recovery.answers[r.self.index] = pollAnswer{round: r.recovery.round, term: r.hardState.Term, last: r.log.last}
+	r.recovery.answers[r.self.index] = pollAnswer{
+		round: r.recovery.round, term: r.hardState.Term, last: r.log.last,
+		isEmpty: r.hardState.Term == 0 || r.config.Disk.HasLostData(),
+	}
 	for _, answer := range r.recovery.answers {
 		if answer.round == 0 {
 			continue
 		}
 		answerCount++
-		if answer.term == 0 {
+		if answer.isEmpty {
 			emptyCount++
 		}
 		term = max(term, answer.term)
@@ -306,8 +330,18 @@ func (r *Replica) updateRecovery() {
 		state.targetHeight = r.leader.appliedHeight
 	}
 	if r.hasReached(state.target) && r.applied.height >= state.targetHeight {
-		*state = recovery{diskAtStart: state.diskAtStart, isCurrent: true}
-		r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
-		r.notifyWatchers()
+		r.finishRecovery()
 	}
+}
+
+func (r *Replica) finishRecovery() {
+	checkError(r.config.Disk.ClearLostData())
+	r.recovery = recovery{diskAtStart: r.recovery.diskAtStart, round: r.recovery.round, isCurrent: true}
+	r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
+	r.offloadDiskJob(0, r.config.Disk.RemoveDiscarded, func(err error) {
+		if err != nil {
+			r.env.Logger().Warn("cannot delete the discarded data", "ledger", r.config.Ledger, "error", err)
+		}
+	})
+	r.notifyWatchers()
 }

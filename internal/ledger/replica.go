@@ -230,7 +230,7 @@ func (r *Replica) runEvent(handle func()) {
 	}
 }
 
-// handleFault discards a corrupt disk and recovers from the peers. Any other fault, and a second
+// handleFault sets corrupt data aside and recovers from the peers. Any other fault, and a second
 // corruption before the recovery is complete, stops the process.
 func (r *Replica) handleFault(err error) {
 	if !errors.Is(err, storage.ErrCorrupt) || r.recovery.isDiskReset || r.isStopped || len(r.peers) == 0 {

@@ -12,16 +12,18 @@ import (
 )
 
 var errUnknownOwner = errors.New("the log has only refusal reports, which name no ledger; " +
-	"run `up` and `down` for this ledger with the previous release, which then commits its state")
+	"if a release with disk format 1 wrote it, run `up` and `down` for this ledger with that release, " +
+	"which then commits its state; otherwise move the directory away")
 
-// openDisk refuses a data directory of another replica, and erases a corrupt one. The replica then recovers
-// from its peers.
+// openDisk refuses a data directory of another replica, and sets the data of a corrupt one aside. The replica
+// then recovers from its peers.
 func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) {
 	path, current := n.Directory.GetDataDirectory(n.Name), n.newest.Load()
 	open := func(store statemachine.Store) (statemachine.Machine, error) { return n.openGateway(id, current, store) }
 	options := storage.Options{
 		CacheBytes: limits.diskCacheBytes,
 		Identity:   storage.Identity{Network: current.Network(), Ledger: id, Replica: n.Name},
+		Logger:     n.logger,
 		CheckUnnamed: func(log storage.Log, state storage.State) (bool, error) {
 			return checkUnnamedDisk(open, log, state)
 		},
@@ -35,7 +37,7 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 		return disk, err
 	}
 	n.wasDiskErased = true
-	n.logger.Error("erasing the corrupt data directory to recover from the other replicas",
+	n.logger.Error("erasing the corrupt data directory to recover from the other replicas; its data is set aside",
 		"directory", path, "error", err)
 	if err := storage.Erase(path, options.Identity); err != nil {
 		return nil, err

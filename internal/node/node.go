@@ -34,6 +34,8 @@ type Config struct {
 	Applications []app.Application
 	// ForceRecovery is ledger.Config.ForceRecovery.
 	ForceRecovery bool
+	// LostReplicas is ledger.Config.LostReplicas.
+	LostReplicas []string
 	// Supervised says that a service manager restarts the process when it exits.
 	Supervised bool
 }

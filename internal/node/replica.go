@@ -86,6 +86,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, SavedTime: n.loadSavedTime(),
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
+		LostReplicas: n.LostReplicas,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {

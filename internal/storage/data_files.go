@@ -75,8 +75,8 @@ func (t *dataFileTable) readEncoding(reader *wire.Reader) {
 	}
 }
 
-// reconcileFiles verifies that the table's files exist and deletes all others.
-func (t *dataFileTable) reconcileFiles() error {
+// checkFiles verifies that the table's files exist.
+func (t *dataFileTable) checkFiles() error {
 	for number, usage := range t.usage {
 		path := t.files.getPath(number)
 		info, err := t.files.fs.Stat(path)
@@ -87,6 +87,11 @@ func (t *dataFileTable) reconcileFiles() error {
 			return newCorruptionError("%s has %d bytes, expected at least %d", path, info.Size(), usage.size)
 		}
 	}
+	return nil
+}
+
+// removeUnusedFiles deletes the files that are not in the table.
+func (t *dataFileTable) removeUnusedFiles() error {
 	numbers, err := t.files.listNumbers()
 	for _, number := range numbers {
 		if t.usage[number] == nil {

@@ -78,8 +78,18 @@ type Disk interface {
 	OpenSnapshot() (Position, io.ReadCloser, error)
 	// ReceiveSnapshot starts to stage a stream from OpenSnapshot and discards any staged before.
 	ReceiveSnapshot() (SnapshotWriter, error)
-	// Reset discards the log, the hard state and the state.
+	// Reset sets the log, the hard state and the state aside, and continues with empty ones.
 	Reset() error
+	// Abandon makes the next Reset or install of a snapshot keep the replaced data until an operator deletes it.
+	Abandon()
+	// RemoveDiscarded deletes what Reset and Erase have set aside, unless it was abandoned. It may run on any
+	// goroutine, but not during a Reset.
+	RemoveDiscarded() error
+	// HasLostData reports whether the directory has been empty without the genesis mark, or reset, since the last
+	// ClearLostData.
+	HasLostData() bool
+	// ClearLostData durably removes that mark.
+	ClearLostData() error
 	// Close releases the disk. No commit may be in progress.
 	Close() error
 }

@@ -20,6 +20,9 @@ type fileDisk struct {
 	log            *fileLog
 	state          *fileState
 	staged         *fileSnapshotWriter
+	hasLostData    bool
+	// replacedSuffix, unless empty, makes the next switch set the current generation aside.
+	replacedSuffix string
 }
 
 // lockDirectory creates directory if necessary and returns it locked, without a log or a state.
@@ -66,8 +69,8 @@ func formatDirectory(directory string, options Options) error {
 	return disk.storeManifest(manifest{isGenesis: true})
 }
 
-// Erase discards the log and the state in directory, even if they are corrupt, so that it opens as
-// empty and not as a genesis. It leaves files that this package did not create.
+// Erase sets the log and the state in directory aside, even if they are corrupt, so that it opens as
+// empty and not as a genesis. Disk.RemoveDiscarded deletes them.
 func Erase(directory string, identity Identity) error {
 	return eraseDirectory(directory, Options{Identity: identity})
 }
@@ -78,10 +81,22 @@ func eraseDirectory(directory string, options Options) error {
 		return err
 	}
 	defer disk.Close()
-	if err := disk.storeManifest(manifest{}); err != nil {
+	// After a crash in between, the manifest names a missing generation, so Open fails as before.
+	if _, err := disk.loadManifest(); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	return disk.removeUnusedGenerations()
+	numbers, err := disk.generations.listNumbers()
+	for _, number := range numbers {
+		suffix := discardedSuffix
+		if number != disk.manifest.generation && len(numbers) > 1 {
+			suffix = abandonedSuffix
+		}
+		err = errors.Join(err, disk.setAside(number, suffix))
+	}
+	if err != nil {
+		return err
+	}
+	return disk.storeManifest(manifest{})
 }
 
 // Open locks and opens a data directory. A missing or empty one opens as empty and not as a
@@ -99,8 +114,20 @@ func Open(directory string, options Options) (Disk, error) {
 }
 
 func (d *fileDisk) load() error {
-	if _, err := d.loadManifest(); err != nil {
-		return err
+	_, manifestErr := d.loadManifest()
+	if manifestErr != nil && !errors.Is(manifestErr, ErrCorrupt) {
+		return manifestErr
+	}
+	if d.manifest.generation == 0 {
+		if err := d.findGeneration(); err != nil {
+			return err
+		}
+		if d.manifest.generation > 0 {
+			d.options.Logger.Warn("the manifest is initial, missing or damaged; opening the newest generation",
+				"path", d.generations.getPath(d.manifest.generation))
+		} else if manifestErr != nil {
+			return manifestErr
+		}
 	}
 	if d.manifest.identity != nil || d.manifest.generation == 0 {
 		return d.openGeneration()
@@ -117,14 +144,12 @@ func (d *fileDisk) openGeneration() error {
 		if err := d.storeManifest(d.manifest); err != nil {
 			return err
 		}
-	}
-	if err := d.removeUnusedGenerations(); err != nil {
-		return err
-	}
-	d.lastGeneration = d.manifest.generation
-	if d.lastGeneration == 0 {
+		if err := d.removeUnusedGenerations(); err != nil {
+			return err
+		}
 		return d.switchToEmpty(d.manifest.isGenesis, HardState{})
 	}
+	d.lastGeneration = d.manifest.generation
 	path := d.generations.getPath(d.manifest.generation)
 	err := d.syncContents()
 	if err != nil {
@@ -133,24 +158,42 @@ func (d *fileDisk) openGeneration() error {
 	if d.log, err = openLog(path, d.options); err != nil {
 		return err
 	}
+	if err := d.checkState(path); err != nil {
+		return err
+	}
 	if d.state, err = openState(path, d.options); err != nil {
 		return err
 	}
-	if base, _ := d.log.GetBase(); d.state.GetPosition().Index < base {
-		return newCorruptionError("the state is at index %d, before the log's base %d", d.state.GetPosition().Index, base)
+	if d.hasLostData, err = hasEntry(d.options.fs, path, lostDataName); err != nil {
+		return err
 	}
-	return nil
+	return d.removeUnusedGenerations()
+}
+
+// checkState verifies, without a write, that the log continues the state. Pebble takes a damaged record of its own
+// manifest for a torn write, and opening the state for writing would then delete the files of all later commits.
+func (d *fileDisk) checkState(path string) error {
+	options := d.options
+	options.isReadOnly = true
+	state, err := openState(path, options)
+	if err != nil {
+		return err
+	}
+	if base, _ := d.log.GetBase(); state.GetPosition().Index < base {
+		err = newCorruptionError("the state is at index %d, before the log's base %d", state.GetPosition().Index, base)
+	}
+	return errors.Join(err, state.close())
 }
 
 // syncContents makes the manifest and the current generation durable. They may be a copy that cp or tar has
 // just written, and the blocks that the replica acknowledges from now on are lost without them.
 func (d *fileDisk) syncContents() error {
 	fs, directory := d.options.fs, d.generations.directory
-	return errors.Join(
-		syncTree(fs, d.generations.getPath(d.manifest.generation)),
-		syncTree(fs, filepath.Join(directory, manifestName)),
-		syncDirectory(fs, filepath.Dir(filepath.Clean(directory))),
-	)
+	err := syncTree(fs, d.generations.getPath(d.manifest.generation))
+	if d.manifest.identity != nil { // adoptUnnamed writes a new manifest.
+		err = errors.Join(err, syncTree(fs, filepath.Join(directory, manifestName)))
+	}
+	return errors.Join(err, syncDirectory(fs, filepath.Dir(filepath.Clean(directory))))
 }
 
 func (d *fileDisk) loadManifest() (exists bool, err error) {
@@ -174,28 +217,27 @@ func (d *fileDisk) storeManifest(value manifest) error {
 	return nil
 }
 
-func (d *fileDisk) removeUnusedGenerations() error {
-	numbers, err := d.generations.listNumbers()
-	for _, number := range numbers {
-		if number != d.manifest.generation {
-			err = errors.Join(err, d.options.fs.RemoveAll(d.generations.getPath(number)))
-		}
-	}
-	return err
-}
-
 func (d *fileDisk) switchToEmpty(isGenesis bool, hardState HardState) error {
 	d.lastGeneration++
 	state, err := createState(d.generations.getPath(d.lastGeneration), d.options)
 	if err != nil {
 		return err
 	}
+	if d.log != nil {
+		d.replacedSuffix = cmp.Or(d.replacedSuffix, discardedSuffix)
+	}
+	d.hasLostData = !isGenesis && hardState.Term == 0
 	return d.switchGeneration(manifest{isGenesis: isGenesis, generation: d.lastGeneration}, state, hardState)
 }
 
 // switchGeneration takes ownership of state, adds an empty log, and makes both current.
 func (d *fileDisk) switchGeneration(next manifest, state *fileState, hardState HardState) error {
-	previous := d.manifest.generation
+	previous, suffix := d.manifest.generation, d.replacedSuffix
+	if d.hasLostData {
+		if err := writeLostDataMark(d.options.fs, d.generations.getPath(next.generation)); err != nil {
+			return errors.Join(err, state.close())
+		}
+	}
 	log, err := createLog(d.generations.getPath(next.generation), d.options, state.GetPosition(), hardState)
 	if err != nil {
 		return errors.Join(err, state.close())
@@ -204,7 +246,10 @@ func (d *fileDisk) switchGeneration(next manifest, state *fileState, hardState H
 		return errors.Join(err, log.close(), state.close())
 	}
 	_ = d.closeGeneration() // Its data is obsolete.
-	d.log, d.state = log, state
+	d.log, d.state, d.replacedSuffix = log, state, ""
+	if suffix != "" {
+		return d.setAside(previous, suffix)
+	}
 	d.generations.removeObsolete(previous)
 	return nil
 }

@@ -17,6 +17,8 @@ import (
 // overlayOverhead approximates the memory of an overlay entry apart from its key and value.
 const overlayOverhead = 64
 
+const databaseDirectoryName = "keys"
+
 // overlay holds uncommitted pairs. A nil value marks a deletion.
 type overlay = btree.Map[string, []byte]
 
@@ -61,7 +63,7 @@ type fileState struct {
 }
 
 func newFileState(generationDirectory string, options Options, mustExist bool) (*fileState, error) {
-	db, err := openDatabase(filepath.Join(generationDirectory, "keys"), options, mustExist)
+	db, err := openDatabase(filepath.Join(generationDirectory, databaseDirectoryName), options, mustExist)
 	if err != nil {
 		return nil, err
 	}
@@ -93,14 +95,23 @@ func openState(generationDirectory string, options Options) (*fileState, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err = state.loadCommit(); err == nil && !options.isReadOnly {
-		err = state.table.reconcileFiles()
+	if err = state.loadCommit(); err == nil {
+		err = state.table.checkFiles()
+	}
+	if err == nil && !options.isReadOnly {
+		err = state.table.removeUnusedFiles()
 	}
 	if err != nil {
 		_ = state.close() // The first error names the cause.
 		return nil, err
 	}
 	return state, nil
+}
+
+// listTables returns the numbers of the database's table files.
+func listTables(generationDirectory string, options Options) ([]uint64, error) {
+	directory := filepath.Join(generationDirectory, databaseDirectoryName)
+	return numberedFiles{fs: options.fs, directory: directory, suffix: ".sst"}.listNumbers()
 }
 
 func (s *fileState) close() error {

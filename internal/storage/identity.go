@@ -54,7 +54,7 @@ func (m manifest) checkOwner(expected Identity) error {
 	return checkIdentity(*m.identity, expected)
 }
 
-// adoptUnnamed opens a generation of unnamedDiskVersion and stores the identity.
+// adoptUnnamed opens a generation whose owner no manifest names, and stores the identity.
 func (d *fileDisk) adoptUnnamed() error {
 	keepsLog, err := d.inspectUnnamed()
 	if err != nil {

@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
+const logDirectoryName = "log"
+
 func newFileLog(generationDirectory string, options Options) *fileLog {
-	files := numberedFiles{fs: options.fs, directory: filepath.Join(generationDirectory, "log"), suffix: ".log"}
+	directory := filepath.Join(generationDirectory, logDirectoryName)
+	files := numberedFiles{fs: options.fs, directory: directory, suffix: ".log"}
 	return &fileLog{minSegmentBytes: options.minSegmentBytes, pool: segmentPool{files: files}}
 }
 

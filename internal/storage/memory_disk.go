@@ -16,7 +16,11 @@ var ErrInjected = errors.New("injected write failure")
 // MemoryDisk is a deterministic Disk for simulation. It starts no goroutine. A commit's write
 // function may overlap with calls to the Store, but not with other calls to the disk.
 type MemoryDisk struct {
-	isGenesis bool
+	isGenesis, hasLostData bool
+	// isAbandoned is set from Abandon until the data is replaced.
+	isAbandoned bool
+	// discardedCount and abandonedCount are the numbers of generations that a directory would hold aside.
+	discardedCount, abandonedCount int
 	// identity is zero until CheckOwner.
 	identity Identity
 	log      *memoryLog
@@ -32,7 +36,7 @@ type MemoryDisk struct {
 
 // NewMemoryDisk returns an empty disk, which is formatted for a new ledger if genesis is set.
 func NewMemoryDisk(genesis bool) *MemoryDisk {
-	disk := &MemoryDisk{isGenesis: genesis}
+	disk := &MemoryDisk{isGenesis: genesis, hasLostData: !genesis}
 	disk.load(newMemoryStore(), Position{}, logImage{})
 	return disk
 }
@@ -58,18 +62,18 @@ func (d *MemoryDisk) Crash(random *rand.Rand) {
 		keptWrites = random.IntN(len(d.log.recoverable))
 	}
 	d.load(d.committed, d.position, d.log.recoverable[keptWrites])
-	d.failingWrite, d.hasFailed = 0, false
+	d.failingWrite, d.hasFailed, d.isAbandoned = 0, false, false
 }
 
 // Clone returns an independent disk with the synced log and the committed state, like a backup.
 func (d *MemoryDisk) Clone() *MemoryDisk {
-	clone := &MemoryDisk{isGenesis: d.isGenesis, identity: d.identity}
+	clone := &MemoryDisk{isGenesis: d.isGenesis, hasLostData: d.hasLostData, identity: d.identity}
 	clone.load(d.committed, d.position, d.log.recoverable[0])
 	return clone
 }
 
 // FailWrite makes the n-th write from now (1 is the next), and every later one, fail with
-// ErrInjected until Crash. Append, Compact, a commit's write, ClearGenesis, Seal, Install and
+// ErrInjected until Crash. Append, Compact, a commit's write, ClearGenesis, ClearLostData, Seal, Install and
 // Reset are one write each.
 func (d *MemoryDisk) FailWrite(n int) { d.failingWrite = d.writeCount + n }
 
@@ -112,9 +116,47 @@ func (d *MemoryDisk) ClearGenesis() error { return d.write(func() { d.isGenesis 
 // Reset implements Disk.
 func (d *MemoryDisk) Reset() error {
 	return d.write(func() {
-		d.isGenesis = false
+		if !d.keepAbandoned() {
+			d.discardedCount++
+		}
+		d.isGenesis, d.hasLostData = false, true
 		d.load(newMemoryStore(), Position{}, logImage{})
 	})
+}
+
+// keepAbandoned counts the data that is being replaced if Abandon was called, and reports whether it was.
+func (d *MemoryDisk) keepAbandoned() bool {
+	if !d.isAbandoned {
+		return false
+	}
+	d.isAbandoned = false
+	d.abandonedCount++
+	return true
+}
+
+// Abandon implements Disk.
+func (d *MemoryDisk) Abandon() { d.isAbandoned = true }
+
+// RemoveDiscarded implements Disk.
+func (d *MemoryDisk) RemoveDiscarded() error {
+	d.discardedCount = 0
+	return nil
+}
+
+// CountSetAside returns the numbers of generations that a directory would hold aside.
+func (d *MemoryDisk) CountSetAside() (discardedCount, abandonedCount int) {
+	return d.discardedCount, d.abandonedCount
+}
+
+// HasLostData implements Disk.
+func (d *MemoryDisk) HasLostData() bool { return d.hasLostData }
+
+// ClearLostData implements Disk.
+func (d *MemoryDisk) ClearLostData() error {
+	if !d.hasLostData {
+		return nil
+	}
+	return d.write(func() { d.hasLostData = false })
 }
 
 // Close implements Disk. Call Crash to use the disk again.
@@ -187,6 +229,7 @@ func (w *memorySnapshotWriter) Install(state HardState) error {
 		return errSnapshotNotStaged
 	}
 	return w.disk.write(func() {
+		w.disk.keepAbandoned()
 		w.disk.isGenesis = false
 		w.disk.load(w.store, w.position, logImage{hardState: state, baseIndex: w.position.Index, baseTerm: w.position.Term})
 	})

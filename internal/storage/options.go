@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,9 +14,12 @@ type Options struct {
 	CacheBytes int
 	// Identity is the directory's owner. A directory that names another one is refused with ErrForeign.
 	Identity Identity
-	// CheckUnnamed, if set, examines a directory of format version 1, which names no owner, before it gets
-	// Identity. After an error the directory is unchanged. Unless keepsLog is true, only its term is kept.
+	// CheckUnnamed, if set, examines a generation whose owner no manifest names before it gets Identity: the
+	// manifest is of format version 1, initial, missing or damaged. After an error the directory is unchanged.
+	// Unless keepsLog is true, only the term is kept.
 	CheckUnnamed func(Log, State) (keepsLog bool, err error)
+	// Logger gets a record of each generation that is set aside, or deleted after that. It is optional.
+	Logger *slog.Logger
 
 	isReadOnly bool
 
@@ -34,6 +38,7 @@ func (o Options) applyDefaults() Options {
 	o.chunkBytes = cmp.Or(o.chunkBytes, 16<<10)
 	o.dataFileBytes = cmp.Or(o.dataFileBytes, 32<<20)
 	o.minSegmentBytes = cmp.Or(o.minSegmentBytes, 512<<10)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.fs == nil {
 		o.fs = vfs.Default
 	}

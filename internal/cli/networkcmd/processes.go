@@ -57,6 +57,8 @@ func newUpCommand(c *command.Context) *cobra.Command {
 	options := addLaunchFlags(c, up, "ready")
 	up.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
 		"let the started replicas recover from a majority of their ledger; can lose final blocks if one of those has an old disk")
+	up.Flags().StringSliceVar(&options.LostReplicas, "lost-replicas", nil,
+		"with --force-recovery: do not wait for these replicas, although only they may have the last final blocks")
 	up.RunE = func(running *cobra.Command, names []string) error {
 		options.Names = names
 		if err := ensureNetwork(c, flags, options.Selection); err != nil {

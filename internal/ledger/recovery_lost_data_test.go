@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+)
+
+func (g *testGroup) requireNoLeader(cause string) {
+	g.t.Helper()
+	if g.world.RunUntil(func() bool { return g.findLeader() != nil }, 15*time.Second) {
+		g.t.Fatalf("%s leads although %s", g.findLeader().name, cause)
+	}
+}
+
+// corruptDisk makes replica meet corrupt data.
+func (g *testGroup) corruptDisk(replica *testReplica) {
+	g.world.Post(replica.name, func() {
+		replica.runEvent(func() { checkError(fmt.Errorf("injected: %w", storage.ErrCorrupt)) })
+	})
+	g.waitUntil("reset", time.Second, func() bool { return replica.counters.DiskResets == 1 })
+}
+
+func TestGroupThatLostEveryDiskInTurnDoesNotStartAnew(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, nil)
+		g.commitNext()
+		// Each replica joins, and so stores a term, but gets no entry before the next one loses its data.
+		g.world.Filter = func(_, _ string, frame []byte) bool { return frame[0] != frameRaft }
+		for _, replica := range g.replicas {
+			g.corruptDisk(replica)
+			g.world.RunFor(time.Second)
+		}
+		g.world.Filter = nil
+		g.requireNoLeader("every disk has lost its data")
+		for _, replica := range g.replicas {
+			replica.isForced = true
+		}
+		g.start(g.replicas...)
+		g.requireNoLeader("a forced recovery has no log to continue from")
+		for _, replica := range g.replicas {
+			if count, _ := replica.disk.CountSetAside(); count != 1 || replica.GetStatus().RecoveryWait != WaitOperator {
+				t.Fatalf("%s has %d discarded generations and the status %+v", replica.name, count, replica.GetStatus())
+			}
+		}
+	})
+}
+
+func TestDiscardedDataIsDeletedOnceReplicaIsCurrent(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	g.commitNext()
+	follower := g.getOthers(g.waitForLeader())[0]
+	g.corruptDisk(follower)
+	g.waitUntil("deletion", 5*time.Second, func() bool {
+		count, _ := follower.disk.CountSetAside()
+		return count == 0 && follower.node != nil
+	})
+	if follower.Peek() == nil || follower.disk.HasLostData() {
+		t.Fatalf("the data was deleted at the status %+v", follower.GetStatus())
+	}
+}
+
+// loseMajority stops a group of five in which only intact has the last block, and restarts the others with
+// forced recovery: one on a disk that lags, and three on empty disks.
+func loseMajority(g *testGroup) (intact *testReplica) {
+	g.commitNext()
+	intact = g.waitForLeader()
+	others := g.getOthers(intact)
+	g.world.PowerOff(others[0].name)
+	g.commitNext()
+	for _, replica := range g.replicas {
+		g.world.PowerOff(replica.name)
+		replica.isForced = true
+	}
+	for _, replica := range others[1:] {
+		replica.disk = storage.NewMemoryDisk(false)
+	}
+	g.start(others...)
+	return intact
+}
+
+func TestForcedRecoveryWaitsForDiskThatMayHaveOnlyCopy(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, nil)
+		intact := loseMajority(g)
+		g.requireNoLeader("the silent member has the only copy of a final block")
+		g.start(intact)
+		g.checkConvergence()
+	})
+}
+
+func TestForcedRecoveryDoesNotWaitForLostReplicas(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 5, nil)
+	lost := loseMajority(g)
+	g.config.LostReplicas = getNames(lost)
+	g.start(g.getOthers(lost)...)
+	g.waitForLeader()
+}

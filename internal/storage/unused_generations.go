@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+)
+
+// A manifest does not name a generation that a crash has left. Nor does it name the right one after a backup or an
+// initial directory was copied over the data directory, so the contents decide what happens to a generation.
+
+// loadSummary returns the summary of a generation's log, and writes nothing.
+func (d *fileDisk) loadSummary(generation uint64) (logSummary, error) {
+	options := d.options
+	options.isReadOnly = true
+	log, err := openLog(d.generations.getPath(generation), options)
+	if err != nil {
+		return logSummary{}, err
+	}
+	return log.summary, log.close()
+}
+
+func (d *fileDisk) hasLog(generation uint64) (bool, error) {
+	return hasEntry(d.options.fs, d.generations.getPath(generation), logDirectoryName)
+}
+
+// isBlank reports whether a generation has neither a term, nor a log entry, nor a committed state, like the remains
+// of an interrupted first Open.
+func (d *fileDisk) isBlank(generation uint64) (bool, error) {
+	summary, err := d.loadSummary(generation)
+	if !errors.Is(err, ErrCorrupt) {
+		return summary.lastIndex == 0 && summary.hardState.Term == 0, err
+	}
+	options, path := d.options, d.generations.getPath(generation)
+	// A log that was never opened again has one segment, and a state that was never committed has no table.
+	segments, logErr := newFileLog(path, options).pool.files.listNumbers()
+	tables, stateErr := listTables(path, options)
+	for _, err := range []error{logErr, stateErr} {
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return false, err
+		}
+	}
+	return len(segments) <= 1 && len(tables) == 0, nil
+}
+
+// findGeneration completes a manifest that is initial, missing or damaged. It selects the newest generation that is
+// not blank and prefers one with a log. The result names no owner, because nothing has checked that generation's.
+func (d *fileDisk) findGeneration() error {
+	numbers, err := d.generations.listNumbers()
+	if err != nil {
+		return err
+	}
+	for _, number := range slices.Backward(numbers) {
+		isBlank, blankErr := d.isBlank(number)
+		hasLog, logErr := d.hasLog(number)
+		switch err := errors.Join(blankErr, logErr); {
+		case err != nil:
+			return err
+		case isBlank:
+		case hasLog:
+			d.manifest = manifest{generation: number}
+			return nil
+		case d.manifest.generation == 0:
+			d.manifest = manifest{generation: number}
+		}
+	}
+	hasSetAside, err := d.hasSetAside()
+	d.manifest.isGenesis = d.manifest.isGenesis && !hasSetAside
+	return err
+}
+
+// removeUnusedGenerations deletes the blank generations and the snapshots that were never installed. It sets the
+// others aside, and for good if they may have entries that the current log lacks.
+func (d *fileDisk) removeUnusedGenerations() error {
+	numbers, err := d.generations.listNumbers()
+	for _, number := range numbers {
+		if number != d.manifest.generation {
+			err = errors.Join(err, d.removeUnusedGeneration(number))
+		}
+	}
+	return err
+}
+
+func (d *fileDisk) removeUnusedGeneration(number uint64) error {
+	isBlank, blankErr := d.isBlank(number)
+	hasLog, logErr := d.hasLog(number)
+	if err := errors.Join(blankErr, logErr); err != nil {
+		return err
+	}
+	if isBlank || !hasLog {
+		return d.options.fs.RemoveAll(d.generations.getPath(number))
+	}
+	summary, err := d.loadSummary(number)
+	if err == nil && d.log != nil {
+		hasEntries, current := summary.lastIndex > summary.baseIndex, d.log.summary
+		if !hasEntries || summary.lastIndex <= current.lastIndex && summary.hardState.Term <= current.hardState.Term {
+			return d.setAside(number, discardedSuffix)
+		}
+	}
+	return d.setAside(number, abandonedSuffix)
+}
