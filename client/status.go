@@ -66,7 +66,7 @@ func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate b
 	returned := c.verdicts.getValue(query.id)
 	if status.OutcomeUnknown && returned.verdict != "" && returned.digest == status.Digest {
 		status = &Status{ID: query.text, Digest: status.Digest, Hops: []Hop{}, Unreachable: status.Unreachable}
-		status.setVerdict(returned.verdict, nil)
+		status.setVerdictWithoutResult(returned.verdict)
 	}
 	status.markLate()
 	if status.Verdict != "" {
@@ -182,7 +182,11 @@ func (s *Status) setOutcomeUnknown(destinationName string) {
 
 func convertDecision(id string, destination *hopgatev1.GetDestinationStatusResponse) *Status {
 	status := &Status{ID: id, Digest: destination.Digest, DecidedAt: convertTime(destination.Time)}
-	status.setVerdict(destination.Verdict, destination.Result)
+	if destination.Header == nil && len(destination.Result) == 0 {
+		status.setVerdictWithoutResult(destination.Verdict)
+	} else {
+		status.setVerdict(destination.Verdict, destination.Result)
+	}
 	status.setArrival(destination)
 	return status
 }

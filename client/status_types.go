@@ -91,8 +91,10 @@ type Status struct {
 	// Resolved marks a verdict that an administrator chose, because the outcome was unknown.
 	Resolved bool `json:"resolved,omitempty"`
 	// Result is the application's result.
-	Result    []byte    `json:"result,omitempty"`
-	DecidedAt time.Time `json:"decided_at,omitzero"`
+	Result []byte `json:"result,omitempty"`
+	// ResultUnknown marks the verdict "executed" without Result, which only the destination keeps, until it prunes it.
+	ResultUnknown bool      `json:"result_unknown,omitempty"`
+	DecidedAt     time.Time `json:"decided_at,omitzero"`
 	// Hops is the path of the deciding or the latest attempt. It is empty after pruning, and if the
 	// only ledger that knows it is unreachable.
 	Hops []Hop `json:"hops"`
@@ -155,6 +157,12 @@ func (s *Status) setVerdict(verdict string, result []byte) {
 	}
 }
 
+// setVerdictWithoutResult is setVerdict for a verdict that does not come with its decision's record.
+func (s *Status) setVerdictWithoutResult(verdict string) {
+	s.setVerdict(verdict, nil)
+	s.ResultUnknown = verdict == ir.VerdictExecuted.String()
+}
+
 // setArrival copies what the destination has verified.
 func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse) {
 	s.setHeader(destination.Header)
@@ -172,7 +180,7 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 	status := &Status{ID: source.Id, State: StatePending, Digest: source.Digest, Resolved: source.Resolved,
 		Hops: []Hop{}}
 	if source.Verdict != "" {
-		status.setVerdict(source.Verdict, nil)
+		status.setVerdictWithoutResult(source.Verdict)
 		return status
 	}
 	status.setHeader(source.Header)

@@ -64,6 +64,7 @@ func NewRoot(c *command.Context) *cobra.Command {
 	root.SetErr(c.Stderr)
 	root.AddCommand(newCommands(c)...)
 	root.InitDefaultCompletionCmd()
+	refuseEmptyFlags(root)
 	return root
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -49,6 +50,14 @@ func printApplicationOutput(c *command.Context, answer []byte, sent []string, ou
 	return c.Print(output, "%s", strings.Join(lines, "\n"))
 }
 
+func printCallOutput(c *command.Context, answer []byte, sent []string, outcomes []*client.Status) error {
+	effect := "the call is final"
+	if len(sent) > 0 {
+		effect += " and saved " + strings.Join(sent, ", ")
+	}
+	return explainOutputError(printApplicationOutput(c, answer, sent, outcomes), effect)
+}
+
 func describeOutcome(status *client.Status) string {
 	if detail := cmp.Or(status.Reason, string(status.Result)); detail != "" {
 		return string(status.State) + ", " + command.EscapeText(detail)
@@ -64,13 +73,13 @@ func waitForCallOutcomes(ctx context.Context, c *command.Context, network *clien
 	for _, id := range result.Sent {
 		status, err := waitForOutcome(ctx, c, network, id)
 		if err != nil {
-			failure = err
+			failure = fmt.Errorf("the call is final, but the wait failed: %w", err)
 			break
 		}
 		outcomes = append(outcomes, status)
 		failure = cmp.Or(failure, checkOutcome(status))
 	}
-	return cmp.Or(printApplicationOutput(c, result.Output, sent, outcomes), failure)
+	return cmp.Or(printCallOutput(c, result.Output, sent, outcomes), failure)
 }
 
 // applicationFlags are the flags that call and query share.
@@ -106,7 +115,7 @@ func newCallCommand(c *command.Context) *cobra.Command {
 			Application: *flags.application, Input: input, IdempotencyKey: *key, KeyCreatedAt: keyCreatedAt,
 		})
 		if err != nil {
-			return err
+			return explainUnknownFate(err)
 		}
 		sent := make([]string, len(result.Sent))
 		for index, id := range result.Sent {
@@ -115,7 +124,7 @@ func newCallCommand(c *command.Context) *cobra.Command {
 		if *wait {
 			return waitForCallOutcomes(ctx, c, network, result, sent)
 		}
-		return printApplicationOutput(c, result.Output, sent, nil)
+		return printCallOutput(c, result.Output, sent, nil)
 	})
 }
 

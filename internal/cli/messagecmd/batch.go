@@ -3,12 +3,12 @@ package messagecmd
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
@@ -50,6 +50,8 @@ type batch struct {
 	producers    map[string]*client.Producer
 	pending      chan *pendingLine
 	keyed        *keyedSender
+	// lastLineNumber is that of the last line that may have been sent.
+	lastLineNumber atomic.Int64
 }
 
 func sendBatch(ctx context.Context, c *command.Context, network *client.Client, path string, stallTimeout time.Duration) error {
@@ -74,7 +76,12 @@ func sendBatch(ctx context.Context, c *command.Context, network *client.Client, 
 		close(b.pending)
 	}()
 	lineCount, errorCount, err := b.reportLines(ctx, c)
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	if err != nil {
+		cancel()
+		return fmt.Errorf("the output failed: %w; fate unknown for every line up to line %d whose result it lacks, "+
+			"and no later line was sent", err, b.lastLineNumber.Load())
+	}
+	if err := ctx.Err(); err != nil {
 		return fmt.Errorf("stopped after %d messages: %w", lineCount, err)
 	}
 	if err := <-readDone; err != nil {
@@ -103,7 +110,9 @@ func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		b.lastLineNumber.Store(int64(number))
 		if sendErr := b.sendLine(ctx, text, line); sendErr != nil {
+			b.keyed.recordFailure(text, number, sendErr)
 			line.finish(ir.MessageID{}, sendErr)
 		}
 	}
@@ -112,8 +121,11 @@ func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error)
 
 func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) error {
 	source, message, err := parseLine(text, b.network.Name())
+	if err != nil {
+		return err
+	}
 	// A line that was queued after the interruption may never be reported, so it is not sent.
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if message.IdempotencyKey != "" {
@@ -122,8 +134,7 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 				return err
 			}
 		}
-		b.keyed.sendMessage(ctx, source, message, line)
-		return nil
+		return b.keyed.sendMessage(ctx, source, message, line)
 	}
 	producer := b.producers[source]
 	if producer == nil {

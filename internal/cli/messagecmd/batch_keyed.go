@@ -14,12 +14,19 @@ const maxKeyedSends = 64
 
 type channelKey struct{ source, destination, application, channel string }
 
+func newChannelKey(source string, message *client.Message) channelKey {
+	application := cmp.Or(message.Application, client.DefaultApplication)
+	return channelKey{source, message.Destination, application, message.Channel}
+}
+
 // keyedSender sends the lines with an idempotency key, each of which is a transaction of its own.
 type keyedSender struct {
 	network   *client.Client
 	semaphore chan struct{}
 	// failedLines maps an ordered channel to the number of its first line with an error.
 	failedLines map[channelKey]int
+	// unattributedLine is the number of the first line with an error whose channel is unknown, or 0.
+	unattributedLine int
 }
 
 func newKeyedSender(network *client.Client) *keyedSender {
@@ -28,29 +35,52 @@ func newKeyedSender(network *client.Client) *keyedSender {
 	}
 }
 
-// sendMessage finishes line. Separate transactions have no order, so it waits for an ordered message. It sends none
-// after an error on its channel, so that a repeat of the file keeps the order.
-func (s *keyedSender) sendMessage(ctx context.Context, source string, message client.Message, line *pendingLine) {
-	send := func() {
+// sendMessage finishes line unless it returns an error. Separate transactions have no order, so it waits for an
+// ordered message. It sends none after an error on its channel, so that a repeat of the file keeps the order.
+func (s *keyedSender) sendMessage(ctx context.Context, source string, message client.Message, line *pendingLine) error {
+	send := func() error {
 		id, err := s.network.Send(ctx, source, message)
-		line.digest = s.network.GetSentDigest(id)
-		line.finish(id, err)
+		if err == nil {
+			line.digest = s.network.GetSentDigest(id)
+			line.finish(id, nil)
+		}
+		return err
 	}
 	if !message.Ordered {
 		s.semaphore <- struct{}{}
 		go func() {
-			send()
+			if err := send(); err != nil {
+				line.finish(ir.MessageID{}, err)
+			}
 			<-s.semaphore
 		}()
+		return nil
+	}
+	if number := s.failedLines[newChannelKey(source, &message)]; number > 0 {
+		return fmt.Errorf("not sent, because line %d of its ordered channel has an error", number)
+	}
+	if number := s.unattributedLine; number > 0 {
+		return fmt.Errorf("not sent, because line %d has an error and may belong to its ordered channel", number)
+	}
+	return send()
+}
+
+// recordFailure stops the keyed lines of each ordered channel to which text, the line with number and err, may
+// belong once it is corrected.
+func (s *keyedSender) recordFailure(text []byte, number int, err error) {
+	var line batchLine
+	decodeErr, current := line.decode(text), s.network.Registry()
+	isOfOtherClient := line.Sender != s.network.Name() && current.GetClient(line.Sender) != nil
+	if decodeErr == nil && (!line.Ordered || isOfOtherClient) {
 		return
 	}
-	application := cmp.Or(message.Application, client.DefaultApplication)
-	key := channelKey{source, message.Destination, application, message.Channel}
-	if number := s.failedLines[key]; number > 0 {
-		line.finish(ir.MessageID{}, fmt.Errorf("not sent, because line %d of its ordered channel has an error", number))
+	if decodeErr != nil || current.GetLedgerByName(line.Source) == nil ||
+		current.GetLedgerByName(line.Destination) == nil || len(line.Channel) > ir.MaxNameSize ||
+		ir.GetCode(err) == ir.CodeUnknownApplication {
+		s.unattributedLine = cmp.Or(s.unattributedLine, number)
 		return
 	}
-	if send(); line.err != nil {
-		s.failedLines[key] = line.number
-	}
+	message := line.buildMessage()
+	key := newChannelKey(line.Source, &message)
+	s.failedLines[key] = cmp.Or(s.failedLines[key], number)
 }

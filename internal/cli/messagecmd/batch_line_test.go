@@ -23,21 +23,37 @@ func TestParseLine(t *testing.T) {
 	}
 	const prefix = `{"source":"A","destination":"B"`
 	for line, cause := range map[string]string{
-		prefix + `}`:                               "payload",
-		prefix + `,"payload":7}`:                   `key "payload" has a JSON number`,
-		prefix + `,"payload":"","path":7}`:         "path",
-		prefix + `,"payload":"","policy":{"x":1}}`: `unknown field "x"`,
-		prefix + `,"payload":"","timeout_ms":-1}`:  "timeout_ms",
-		prefix + `,"payload":""} {}`:               "own line",
-		prefix + ",\"payload\":\"\xe9\"}":          "UTF-8",
-		prefix:                                     "one JSON object",
-		prefix + `,"payload":"","sender":"shop"}`:  "--client",
-		`[]`:             "one JSON object",
-		`{"payload":""}`: "source",
+		prefix + `}`:                                                   "payload",
+		prefix + `,"payload":7}`:                                       `key "payload" has a JSON number`,
+		prefix + `,"payload":"","path":7}`:                             "path",
+		prefix + `,"payload":"","policy":{"x":1}}`:                     `unknown field "x"`,
+		prefix + `,"payload":"","timeout_ms":-1}`:                      "timeout_ms",
+		prefix + `,"payload":""} {}`:                                   "own line",
+		prefix + ",\"payload\":\"\xe9\"}":                              "UTF-8",
+		prefix:                                                         "one JSON object",
+		prefix + `,"payload":"","sender":"shop"}`:                      "--client",
+		prefix + `,"payload":"a \ud83d"}`:                              `\ud83d is a surrogate without its pair`,
+		prefix + `,"payload":"\udce9\ud83d"}`:                          `\udce9 is a surrogate`,
+		prefix + `,"payload":"a","Payload":"b"}`:                       `key "Payload" is repeated`,
+		prefix + `,"payload":"","policy":{"max_hops":1,"max_hops":2}}`: `key "max_hops" is repeated`,
+		prefix + `,"payload":"","idempotency_key":""}`:                 `"idempotency_key" is empty`,
+		prefix + `,"payload":"","app":""}`:                             `"app" is empty`,
+		prefix + `,"payload":"","path":""}`:                            `"path" is empty`,
+		prefix + `,"payload":"","timeout_ms":0}`:                       "timeout_ms",
+		`[]`:                                                           "one JSON object",
+		`{"payload":""}`:                                               "source",
 	} {
 		if _, _, err := parseLine([]byte(line), "admin"); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("line %q has the error %v, expected one with %q", line, err, cause)
 		}
+	}
+}
+
+func TestParseLineKeepsEscapesThatResembleBadInput(t *testing.T) {
+	line := `{"payload":"\ud83d\ude00 \\ud83d \ufffd \",\"source\":{","source":"A","policy":{},"destination":"B"}`
+	const expected = "\U0001F600 \\ud83d \ufffd \",\"source\":{"
+	if _, message, err := parseLine([]byte(line), "admin"); err != nil || string(message.Payload) != expected {
+		t.Errorf("the payload is %q with the error %v, expected %q", message.Payload, err, expected)
 	}
 }
 

@@ -32,7 +32,7 @@ func newChannelCommand(c *command.Context) *cobra.Command {
 		if err := network.DeleteChannel(ctx, *from, channel); err != nil {
 			return err
 		}
-		return c.Print(deletedOutput{*name}, "Deleted channel %q.", *name)
+		return explainOutputError(c.Print(deletedOutput{*name}, "Deleted channel %q.", *name), "the channel is deleted")
 	}))
 	return group
 }

@@ -3,6 +3,7 @@ package messagecmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -96,6 +97,23 @@ func readInput(c *command.Context, text, path string) ([]byte, error) {
 		return []byte(text), nil
 	}
 	return c.ReadInput(path, ir.MaxPayloadSize)
+}
+
+// explainOutputError returns nil for nil. err is that of printing a write's result, and effect says what was saved,
+// because an error otherwise means that nothing was.
+func explainOutputError(err error, effect string) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s, but the output failed: %w", effect, err)
+}
+
+// explainUnknownFate adds the remedy to the error of a write that takes --idempotency-key.
+func explainUnknownFate(err error) error {
+	if !errors.Is(err, client.ErrUnknownFate) {
+		return err
+	}
+	return fmt.Errorf("%w. It can still be saved later. Repeating it is safe only if it had an --idempotency-key", err)
 }
 
 // formatTime returns the local time of day, with the date unless it is within 12 hours, or "-" for zero.

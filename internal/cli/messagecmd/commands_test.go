@@ -63,6 +63,8 @@ func TestCommands(t *testing.T) {
 	t.Run("journey", func(t *testing.T) { checkJourney(t, network) })
 	t.Run("batch", func(t *testing.T) { checkBatch(t, network) })
 	t.Run("application", func(t *testing.T) { checkApplication(t, network) })
+	t.Run("output errors", func(t *testing.T) { checkOutputErrors(t, network) })
+	t.Run("bad keyed lines", func(t *testing.T) { checkBadKeyedLines(t, network) })
 	t.Run("outage", func(t *testing.T) { checkOutage(t, network) })
 }
 

@@ -41,7 +41,8 @@ func newInboxCommand(c *command.Context) *cobra.Command {
 				return err
 			}
 			if !*follow && !target.Flags().Changed("after") {
-				return c.Print(commitOutput{*commit}, "released the entries up to cursor %d", *commit)
+				err := c.Print(commitOutput{*commit}, "released the entries up to cursor %d", *commit)
+				return explainOutputError(err, "the commit is final")
 			}
 		}
 		if *follow {

@@ -66,13 +66,17 @@ func resolveMessages(
 		})
 	}
 	isRefused := group.Wait() != nil
+	var outputErr error
 	for index, id := range ids {
 		output := resolutionOutput{ID: network.FormatMessageID(id), Verdict: outcome.Verdict.String()}
 		if errs[index] != nil {
 			c.Logf("hopgate: %s: %v", output.ID, errs[index])
-		} else if err := c.Print(output, "%s is resolved as %s", output.ID, output.Verdict); err != nil {
-			return err
+		} else if outputErr == nil {
+			outputErr = c.Print(output, "%s is resolved as %s", output.ID, output.Verdict)
 		}
+	}
+	if outputErr != nil {
+		return explainOutputError(outputErr, "every message without an error above is resolved")
 	}
 	if isRefused {
 		return command.ErrReported
@@ -100,7 +104,8 @@ func newStreamCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		output := advanceOutput{Stream: fmt.Sprintf("%s/%s/%s", *from, *to, *application), Next: next}
-		return c.Print(output, "new messages of %s have sequences of at least %d", output.Stream, next)
+		err = c.Print(output, "new messages of %s have sequences of at least %d", output.Stream, next)
+		return explainOutputError(err, "the stream is advanced")
 	}))
 	return group
 }

@@ -3,9 +3,9 @@ package messagecmd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,14 +56,12 @@ func newSendCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		id, err := network.Send(ctx, *from, message)
-		if errors.Is(err, client.ErrUnknownFate) {
-			return fmt.Errorf("%w. Repeating it is safe only if it had an --idempotency-key", err)
-		}
 		if err != nil {
-			return err
+			return explainUnknownFate(err)
 		}
 		if text := network.FormatMessageID(id); !*wait {
-			return c.Print(idOutput{ID: text, Digest: network.GetSentDigest(id)}, "%s", text)
+			err := c.Print(idOutput{ID: text, Digest: network.GetSentDigest(id)}, "%s", text)
+			return explainOutputError(err, "saved "+text)
 		}
 		return waitForSent(ctx, c, network, id)
 	})
@@ -106,6 +104,11 @@ func waitForSent(ctx context.Context, c *command.Context, network *client.Client
 func checkOutcome(status *client.Status) error {
 	if status.Verdict != ir.VerdictExecuted.String() {
 		return command.ErrReported
+	}
+	// The inbox sends no messages.
+	if status.ResultUnknown && strings.Split(status.ID, "/")[2] != client.DefaultApplication {
+		return fmt.Errorf("%s has executed, but it is unknown whether its handler sent all of its messages: "+
+			"the destination does not answer, or no longer has the result", status.ID)
 	}
 	return checkUnsent(status.Result)
 }

@@ -81,6 +81,9 @@ func printStatus(c *command.Context, status *client.Status) error {
 		}
 	}
 	addRow("result", string(status.Result))
+	if status.ResultUnknown {
+		addRow("result", "unknown")
+	}
 	addRow("decided at", formatTime(status.DecidedAt))
 	addRow("at", status.At)
 	addRow("blocked by", string(status.BlockedBy))
@@ -121,7 +124,9 @@ type requestOutput struct {
 }
 
 func printRequested(c *command.Context, id, request string) error {
-	return c.Print(requestOutput{ID: id, Requested: request}, "%s requested; `hopgate status %s --wait` shows the outcome", request, id)
+	err := c.Print(requestOutput{ID: id, Requested: request},
+		"%s requested; `hopgate status %s --wait` shows the outcome", request, id)
+	return explainOutputError(err, "the request is final")
 }
 
 func newCancelCommand(c *command.Context) *cobra.Command {

@@ -1,0 +1,63 @@
+package messagecmd_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/cli"
+	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+type fullDiskWriter struct{}
+
+func (fullDiskWriter) Write([]byte) (int, error) { return 0, errors.New("no space left on device") }
+
+func checkOutputErrors(t *testing.T, network *testnet.Network) {
+	const mint = `{"method":"mint","account":"other","amount":1}`
+	const line = `{"source":"A","destination":"X","payload":"x"}` + "\n"
+	for _, test := range []struct{ arguments, expectedText string }{
+		{"send --from X --to A --payload x", "saved X/A/inbox/1"},
+		{"call --ledger A --app lending --input " + mint, "the call is final"},
+		{"call --ledger A --app lending --wait --input " + mint, "the call is final"},
+		{"inbox --ledger B --commit 1", "the commit is final"},
+		{"send --batch -", "fate unknown for every line up to line "},
+	} {
+		var stderr bytes.Buffer
+		c := &command.Context{Stdin: strings.NewReader(strings.Repeat(line, 3)), Stdout: fullDiskWriter{}, Stderr: &stderr}
+		exitCode := cli.Run(t.Context(), c, append(strings.Fields(test.arguments), "--dir", string(network.Directory)))
+		expectFailure(t, testnet.Result{ExitCode: exitCode, Stderr: stderr.String()}, 1, test.expectedText)
+	}
+}
+
+// checkBadKeyedLines sends a bad line, and then a keyed ordered line of the same channel and one of another.
+func checkBadKeyedLines(t *testing.T, network *testnet.Network) {
+	network.MustRun("client", "add", "shop")
+	const format = `{"source":"X","destination":"B","ordered":true,"channel":%q,"idempotency_key":"%s-%d","payload":"x"}`
+	for index, test := range []struct {
+		original, replacement string
+		expectedUnsentCount   int
+	}{
+		{`"x"}`, `"x","timeout_ms":5184000000}`, 1},
+		{`"payload":"x"`, `"payload":"x","payload_base64":""`, 1},
+		{`"x"}`, `"x","sender":"shpo"}`, 1},
+		{`"x"}`, `"x","sender":"shop"}`, 0},
+		{`"channel"`, `"chanel"`, 2},
+		{`"x"}`, `"x`, 2},
+		{`"x"}`, "\"\xe9\"}", 2},
+		{`"B"`, `"b"`, 2},
+		{`"x"}`, `"x","app":"inbx"}`, 2},
+	} {
+		input := strings.Replace(fmt.Sprintf(format, "c", "bad", index), test.original, test.replacement, 1) + "\n" +
+			fmt.Sprintf(format, "c", "same", index) + "\n" + fmt.Sprintf(format, "d", "other", index)
+		result := network.RunWithInput(input, "send", "--batch", "-")
+		unsentCount := strings.Count(result.Stdout, "not sent, because line 1")
+		if unsentCount != test.expectedUnsentCount || strings.Count(result.Stdout, "X/B/inbox/") != 2-unsentCount {
+			t.Errorf("with %s the output is %q, expected %d unsent lines", test.replacement, result.Stdout,
+				test.expectedUnsentCount)
+		}
+	}
+}
