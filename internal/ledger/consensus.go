@@ -109,10 +109,14 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 			return nil
 		}
 	}
+	isFromLeader := message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat
+	if isFromLeader && r.holdForComparison(peer, message) {
+		return nil
+	}
 	r.step(message)
 	r.processReady()
 	r.consensus.isProbing = false
-	if messageType := message.GetType(); peer == r.leader && message.GetTerm() == r.hardState.Term && (messageType == pb.MsgApp || messageType == pb.MsgHeartbeat) {
+	if isFromLeader && peer == r.leader && message.GetTerm() == r.hardState.Term {
 		r.recordLeaderContact()
 	}
 	return nil

@@ -29,6 +29,8 @@ type testReplica struct {
 	disk        *storage.MemoryDisk
 	isForced    bool
 	isDivergent bool
+	// knownIncarnation is the newest incarnation that the replica's machine reports.
+	knownIncarnation ir.Incarnation
 	// savedTime is Config.SavedTime of the next start.
 	savedTime *TimeBounds
 	// applyFault is raised once, by the next Apply.

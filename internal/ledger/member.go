@@ -26,6 +26,8 @@ const (
 	frameToAgent
 	// frameLostData precedes a poll's answer while the sender's disk reports HasLostData.
 	frameLostData
+	frameLogQuery
+	frameLogAnswer
 )
 
 // member is a replica's view of a member of its ledger.
@@ -132,7 +134,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receivePoll(peer, reader)
 	case kind == frameRaft:
 		err = r.receiveRaftMessage(peer, reader, isForThisIncarnation)
-	case (kind == framePollReply || kind == frameFence) && !isForThisIncarnation:
+	case (kind == framePollReply || kind == frameFence || kind == frameLogAnswer) && !isForThisIncarnation:
 		// An answer to an earlier incarnation proves nothing about this one.
 	case kind == framePollReply:
 		err = r.receivePollReply(peer, reader)
@@ -151,6 +153,10 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveSnapshotChunk(peer, reader)
 	case kind == frameSnapshotAck:
 		err = r.receiveSnapshotAck(peer, reader)
+	case kind == frameLogQuery:
+		err = r.receiveLogQuery(peer, reader)
+	case kind == frameLogAnswer:
+		err = r.receiveLogAnswer(reader)
 	case kind == frameDigest:
 		err = r.receiveDigest(peer, reader)
 	default:

@@ -93,6 +93,7 @@ func (r *Replica) openSession() {
 	checkError(err)
 	r.session = session{machine: machine, log: log, applied: applied, hardState: disk.Log().GetHardState()}
 	r.hardState.Term = max(r.hardState.Term, log.last.term)
+	r.storedCommit = r.hardState.Commit
 	r.pipeline.deliveredHeight = applied.height
 	r.committer.index = applied.index
 	r.digests.add(applied.getHeightDigest())
@@ -128,13 +129,17 @@ func (r *Replica) handlePollTimer() {
 	state, now := &r.recovery, r.env.Elapsed()
 	state.attemptCount++
 	r.setDeadline(&state.pollTimer, now+min(time.Duration(state.attemptCount)*minPollInterval, maxPollInterval), (*Replica).handlePollTimer)
-	isForced := r.config.ForceRecovery && !state.isDiskReset && now-state.startedAt >= forcedPollDelay
-	if (isForced || len(r.peers) == 0) && r.canForceRecovery() {
+	isLate := now-state.startedAt >= forcedPollDelay
+	isForced := r.config.ForceRecovery && !state.isDiskReset && isLate
+	if (isForced || len(r.peers) == 0) && r.canForceRecovery() && !r.prepareRestore() {
 		term, floor, _, _ := r.summarizePoll()
+		if len(r.peers) > 0 {
+			term = max(term, (getHistory(floor.term)+1)*historySpan)
+		}
 		r.joinGroup("majority", term, floor)
 		return
 	}
-	if r.finishPartialRound() {
+	if r.log == nil || isLate && r.followRestore() || r.finishPartialRound() {
 		return
 	}
 	if now-state.loggedAt >= pollLogInterval {
@@ -236,6 +241,7 @@ func (r *Replica) finishPollRound(isPartial bool) {
 	switch {
 	case emptyCount >= r.majority:
 		// A committed entry may be lost, or this is no ledger at all: only an operator can decide.
+	case !isPartial && r.prepareRestore():
 	case r.node == nil:
 		r.joinGroup(proof, term, floor)
 	case floor.isBefore(state.floor):
@@ -338,10 +344,13 @@ func (r *Replica) finishRecovery() {
 	checkError(r.config.Disk.ClearLostData())
 	r.recovery = recovery{diskAtStart: r.recovery.diskAtStart, round: r.recovery.round, isCurrent: true}
 	r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
-	r.offloadDiskJob(0, r.config.Disk.RemoveDiscarded, func(err error) {
-		if err != nil {
-			r.env.Logger().Warn("cannot delete the discarded data", "ledger", r.config.Ledger, "error", err)
-		}
-	})
+	// In a later history, the discarded data may have the only copy of the lost blocks.
+	if getHistory(r.hardState.Term) == 0 {
+		r.offloadDiskJob(0, r.config.Disk.RemoveDiscarded, func(err error) {
+			if err != nil {
+				r.env.Logger().Warn("cannot delete the discarded data", "ledger", r.config.Ledger, "error", err)
+			}
+		})
+	}
 	r.notifyWatchers()
 }

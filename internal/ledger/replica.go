@@ -63,6 +63,10 @@ type session struct {
 	reads     readBarriers
 	digests   digestHistory
 	download  *snapshotDownload
+
+	comparison logComparison
+	// storedCommit is the commit index that the disk had when the session began.
+	storedCommit uint64
 }
 
 var _ actor.Actor = (*Replica)(nil)
@@ -221,6 +225,7 @@ func (r *Replica) runEvent(handle func()) {
 		r.hasNestedEvent = false
 		r.processReady()
 		r.advancePipeline()
+		r.enterIncarnation()
 		r.updateRecovery()
 		r.advanceReads()
 		r.advanceProposer()

@@ -95,7 +95,11 @@ func (r *Replica) installSnapshot(peer *member, position logPosition) {
 	}
 	state := storage.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote, Commit: position.index}
 	r.download = nil
+	mayHaveLostBlocks := r.comparison.isUnverified
 	r.suspend(func() {
+		if mayHaveLostBlocks {
+			r.config.Disk.Abandon()
+		}
 		checkError(download.writer.Install(state))
 		r.counters.SnapshotsInstalled++
 		r.openSession()

@@ -26,6 +26,13 @@ func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
+func checkTruncate(index, base, last uint64) error {
+	if index < base || index > last {
+		return fmt.Errorf("storage: cannot truncate the log (%d, %d] after index %d", base, last, index)
+	}
+	return nil
+}
+
 // checkAppend verifies that entries are consecutive and start in (base, last+1].
 func checkAppend(entries []Entry, base, last uint64) error {
 	for offset, entry := range entries {

@@ -41,6 +41,10 @@ func makeCommitStep(seed uint64) historyStep {
 	}}
 }
 
+func truncateLog(disk Disk) error {
+	return disk.Log().Truncate(HardState{Term: 10}, disk.State().GetPosition().Index)
+}
+
 func makeRounds(roundCount uint64) (steps []historyStep) {
 	for round := range roundCount {
 		steps = append(steps, makeAppendStep(3*round+1, false), makeAppendStep(3*round+2, false), makeAppendStep(3*round+3, true), makeCommitStep(round))
@@ -65,6 +69,7 @@ func makeHistory(t *testing.T, roundCount uint64) (steps []historyStep, descript
 	stream := readSnapshot(t, peer)
 	steps = slices.Concat([]historyStep{{Disk.ClearGenesis, true}}, makeRounds(roundCount),
 		[]historyStep{{func(disk Disk) error { return installSnapshot(disk, stream) }, true}},
+		makeRounds(1), []historyStep{makeAppendStep(9, false), {truncateLog, true}},
 		makeRounds(1), []historyStep{{Disk.Reset, true}})
 	model := NewMemoryDisk(true)
 	descriptions = append(descriptions, describeDisk(model))

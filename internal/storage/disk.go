@@ -43,6 +43,8 @@ type Log interface {
 	// Append stores state and entries, which replace any entries from entries[0].Index on. With
 	// sync it returns after one fsync has made them, and everything before, durable.
 	Append(state HardState, entries []Entry, sync bool) error
+	// Truncate durably stores state and drops the entries after lastIndex, which is in [base, last].
+	Truncate(state HardState, lastIndex uint64) error
 	// Compact allows the entries up to index to be dropped. The base may stay lower.
 	Compact(index uint64) error
 	// GetSize returns the bytes of the entries after index.

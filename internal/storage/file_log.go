@@ -105,6 +105,23 @@ func (l *fileLog) Append(state HardState, entries []Entry, sync bool) error {
 	return l.write(summary, entries, sync)
 }
 
+func (l *fileLog) Truncate(state HardState, lastIndex uint64) error {
+	if err := checkTruncate(lastIndex, l.summary.baseIndex, l.summary.lastIndex); err != nil {
+		return err
+	}
+	summary := l.summary
+	summary.hardState, summary.lastIndex = state, lastIndex
+	if err := l.write(summary, nil, true); err != nil {
+		return err
+	}
+	l.dropTruncatedEntries()
+	return nil
+}
+
+func (l *fileLog) dropTruncatedEntries() {
+	l.entries = l.entries[:min(uint64(len(l.entries)), l.summary.lastIndex-l.summary.baseIndex)]
+}
+
 func (l *fileLog) write(summary logSummary, entries []Entry, sync bool) error {
 	size := int64(recordHeaderSize + len(summary.getFields())*binary.MaxVarintLen64)
 	for _, entry := range entries {

@@ -85,6 +85,7 @@ func (l *fileLog) load() (tail []byte, _ error) {
 	for _, locations := range slices.Backward(history) {
 		l.indexEntries(locations)
 	}
+	l.dropTruncatedEntries()
 	if last := l.summary.baseIndex + uint64(len(l.entries)); last != l.summary.lastIndex {
 		return nil, newCorruptionError("%s ends at index %d, expected %d",
 			l.pool.files.directory, last, l.summary.lastIndex)

@@ -81,6 +81,14 @@ func (l *memoryLog) Append(state HardState, entries []Entry, sync bool) error {
 	return nil
 }
 
+func (l *memoryLog) Truncate(state HardState, lastIndex uint64) error {
+	if err := checkTruncate(lastIndex, l.baseIndex, l.GetLastIndex()); err != nil {
+		return err
+	}
+	l.entries = slices.Clip(l.entries[:lastIndex-l.baseIndex])
+	return l.Append(state, nil, true)
+}
+
 func (l *memoryLog) Compact(index uint64) error {
 	index = min(index, l.GetLastIndex())
 	if index <= l.baseIndex {

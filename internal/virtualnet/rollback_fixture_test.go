@@ -125,7 +125,11 @@ func (n *pair) saveMessage(source ir.LedgerID, payload string) ir.MessageID {
 func (n *pair) waitForExecution(id ir.MessageID) ir.MessageID {
 	n.t.Helper()
 	n.waitUntil("the message is settled as executed", func() bool {
-		status, _ := n.GetGateway(id.Source).GetSourceStatus(id)
+		state := n.GetGateway(id.Source)
+		if state == nil {
+			return false
+		}
+		status, _ := state.GetSourceStatus(id)
 		return status.Verdict == ir.VerdictExecuted
 	})
 	return id
@@ -176,7 +180,10 @@ func (n *pair) signRestore(id ir.LedgerID) {
 func (n *pair) restoreAlpha() {
 	n.t.Helper()
 	n.signRestore(alpha)
-	n.waitUntil("alpha has the stream ends", func() bool { return len(n.GetGateway(alpha).ListPendingSources()) == 0 })
+	n.waitUntil("alpha has the stream ends", func() bool {
+		state := n.GetGateway(alpha)
+		return state != nil && len(state.ListPendingSources()) == 0
+	})
 }
 
 // replaceKeys activates a second epoch of alpha's validators.

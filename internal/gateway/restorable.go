@@ -1,0 +1,13 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// GetIncarnations implements statemachine.Restorable.
+func (g *Gateway) GetIncarnations() (applied, known ir.Incarnation) {
+	return g.ledger.Incarnation, g.getNewestRegistry().GetLedger(g.config.Ledger).Incarnation
+}
+
+var _ statemachine.Restorable = (*Gateway)(nil)

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"crypto/sha256"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A restore or a forced recovery may drop committed entries, and so starts another history. Each history takes its
+// terms from a higher range: the offset of the ledger's incarnation, plus historySpan for each forced recovery. A log
+// of an abandoned history is therefore behind every log of the new one, and wins no election.
+//
+// Its state may have blocks that the new history lacks, even under the same terms and indices. So a replica follows
+// the leader of a later history only after that leader has compared their logs. A log that differs is set aside.
+
+const historySpan = 1_000_000_000
+
+func getHistory(term uint64) uint64 { return term / historySpan }
+
+// Results of the comparison of a follower's log with the leader's.
+const (
+	logMatches byte = iota
+	// logIsCompacted means that the follower's log ends before the leader's base, so that it needs a snapshot.
+	logIsCompacted
+	logDiffers
+)
+
+// logComparison is the state of a follower whose log is of an earlier history than its leader.
+type logComparison struct {
+	// heldMessage is the leader's newest message while the result is missing.
+	heldMessage *pb.Message
+	// acceptedTerm is the term of the leader that this replica may follow.
+	acceptedTerm uint64
+	// isUnverified is set if that leader could not compare the logs, so that its snapshot may replace lost blocks.
+	isUnverified bool
+}
+
+func (r *Replica) getIncarnations() (applied, known ir.Incarnation) {
+	if machine, ok := r.machine.(statemachine.Restorable); ok {
+		return machine.GetIncarnations()
+	}
+	return 0, 0
+}
+
+// enterIncarnation makes a leader that has applied a restore campaign for a term of the new incarnation.
+func (r *Replica) enterIncarnation() {
+	if r.leader != r.self {
+		return
+	}
+	if applied, _ := r.getIncarnations(); r.hardState.Term < applied.GetOffset() {
+		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.self.getRaftID()), Term: new(applied.GetOffset())})
+		r.processReady()
+	}
+}
+
+// holdForComparison reports whether an append or a heartbeat must wait for the comparison of the logs, and asks for it.
+func (r *Replica) holdForComparison(leader *member, message *pb.Message) bool {
+	term, last := message.GetTerm(), r.log.last
+	if getHistory(term) <= getHistory(last.term) || last.index == 0 || term < r.hardState.Term ||
+		term == r.comparison.acceptedTerm {
+		return false
+	}
+	if applied, _ := r.getIncarnations(); getHistory(term) <= getHistory(applied.GetOffset()) {
+		return false
+	}
+	r.comparison.heldMessage = message
+	r.recordLeaderContact()
+	// Blocks have times, so two histories that have the same last block have the same log before it.
+	firstIndex := last.index + 1
+	for isBlock := false; !isBlock && firstIndex > r.log.baseIndex+1; {
+		firstIndex--
+		isBlock = len(r.log.readEntry(firstIndex).GetData()) > 0
+	}
+	hash := r.log.hashEntries(firstIndex, last.index)
+	frame := last.append(wire.AppendUint(r.startPeerFrame(leader, frameLogQuery, len(hash)), term))
+	r.env.Send(leader.name, append(wire.AppendUint(frame, firstIndex), hash[:]...))
+	return true
+}
+
+func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
+	term, last := reader.Uint(), readLogPosition(reader)
+	firstIndex, hash := reader.Bounded(last.index+1), reader.Hash()
+	if err := reader.Finish(); err != nil || r.leader != r.self || term != r.hardState.Term {
+		return err
+	}
+	result := logDiffers
+	if last.index < r.log.baseIndex {
+		result = logIsCompacted
+	} else if r.log.contains(last) && firstIndex > r.log.baseIndex && r.log.hashEntries(firstIndex, last.index) == hash {
+		result = logMatches
+	}
+	frame := last.append(wire.AppendUint(r.startPeerFrame(peer, frameLogAnswer, 0), term))
+	r.env.Send(peer.name, append(frame, result))
+	return nil
+}
+
+func (r *Replica) receiveLogAnswer(reader *wire.Reader) error {
+	term, last, result := reader.Uint(), readLogPosition(reader), byte(reader.Bounded(uint64(logDiffers)))
+	held := r.comparison.heldMessage
+	if err := reader.Finish(); err != nil || held == nil || held.GetTerm() != term || last != r.log.last ||
+		term < r.hardState.Term {
+		return err
+	}
+	r.comparison = logComparison{acceptedTerm: term, isUnverified: result == logIsCompacted}
+	if result != logMatches {
+		// A log with an entry of the leader's term has every committed entry that this replica is about to drop.
+		state := &r.recovery
+		state.isCurrent, state.hasTarget, state.answers = false, false, nil
+		if floor := (logPosition{term: term}); state.floor.isBefore(floor) {
+			state.floor = floor
+		}
+	}
+	if result == logDiffers {
+		r.abandonDisk(term)
+	} else {
+		r.step(held)
+	}
+	return nil
+}
+
+// abandonDisk sets the log and the state aside, and continues in term with empty ones.
+func (r *Replica) abandonDisk(term uint64) {
+	r.env.Logger().Warn("setting the data aside, because the ledger was restored or forced to recover without its "+
+		"last entries", "ledger", r.config.Ledger, "last_term", r.log.last.term, "last_index", r.log.last.index)
+	r.suspend(func() {
+		r.config.Disk.Abandon()
+		checkError(r.config.Disk.Reset())
+		r.openSession()
+		r.startRaft(term, r.self.getRaftID())
+	})
+}
+
+func (l *raftLog) readEntry(index uint64) *pb.Entry {
+	entries, err := l.Entries(index, index+1, 0)
+	checkError(err)
+	return entries[0]
+}
+
+// hashEntries returns the hash of the terms and the data of the entries in [firstIndex, lastIndex].
+func (l *raftLog) hashEntries(firstIndex, lastIndex uint64) (hash ir.Hash) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		entry := l.readEntry(index)
+		hash = sha256.Sum256(wire.AppendBytes(wire.AppendUint(hash[:], entry.GetTerm()), entry.GetData()))
+	}
+	return hash
+}

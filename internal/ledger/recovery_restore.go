@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A surviving disk may end with entries that were never committed, and that the lost blocks contradict. The first
+// leader of a restored ledger would commit them. So each replica first drops the entries that it cannot prove to be
+// committed, and stores the first term of the new incarnation in the same write. That term tells its peers of the
+// restore, and that its log can be a floor.
+
+// getRestoreTerm returns the first term of the incarnation that the polled group is about to start, or 0. It is 0
+// too while a member is current: that group has kept its log, and installs the restore like any revision.
+func (r *Replica) getRestoreTerm() uint64 {
+	term, floor, _, _ := r.summarizePoll()
+	term -= term % ir.IncarnationSpan
+	if applied, known := r.getIncarnations(); known > applied && r.log.last.index > 0 {
+		term = max(term, known.GetOffset())
+	}
+	if term <= floor.term || slices.ContainsFunc(r.recovery.answers, func(a pollAnswer) bool { return a.isCurrent }) {
+		return 0
+	}
+	return term
+}
+
+// prepareRestore truncates the log if a restore requires it. It reports whether the poll's answers are unusable,
+// because they include a log that was not truncated.
+func (r *Replica) prepareRestore() bool {
+	restoreTerm := r.getRestoreTerm()
+	if r.hardState.Term >= restoreTerm {
+		return slices.ContainsFunc(r.recovery.answers, func(answer pollAnswer) bool {
+			return answer.term < restoreTerm && answer.last.index > 0
+		})
+	}
+	lastIndex := r.getProvenIndex(restoreTerm)
+	r.env.Logger().Info("dropping the entries that are not known to be committed, because the ledger is restored",
+		"ledger", r.config.Ledger, "entry_count", r.log.last.index-lastIndex)
+	r.recovery.pollTimer.stop()
+	r.recovery.answers = nil
+	r.suspend(func() {
+		checkError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
+		r.startIncarnation()
+	})
+	return true
+}
+
+// followRestore lets a replica whose poll cannot end truncate its log once a peer has, which may be forced and
+// waiting for it. It reports whether it did.
+func (r *Replica) followRestore() bool {
+	term, _, answerCount, _ := r.summarizePoll()
+	restoreTerm := r.getRestoreTerm()
+	return answerCount >= r.majority && r.hardState.Term < restoreTerm && restoreTerm <= term && r.prepareRestore()
+}
+
+// getProvenIndex returns the last index of this replica's log that is certainly committed: by its own commit index,
+// or because a majority has acknowledged it in the term of the entry. An append stores the commit index and its
+// entries atomically.
+func (r *Replica) getProvenIndex(restoreTerm uint64) uint64 {
+	last := r.log.last
+	var indices []uint64
+	for _, answer := range r.recovery.answers {
+		if answer.last.term == last.term && (answer.term == last.term || answer.term >= restoreTerm) {
+			indices = append(indices, answer.last.index)
+		}
+	}
+	provenIndex := max(r.applied.index, r.storedCommit, r.hardState.Commit)
+	if slices.Sort(indices); len(indices) >= r.majority {
+		provenIndex = max(provenIndex, indices[len(indices)-r.majority])
+	}
+	return min(provenIndex, last.index)
+}
