@@ -58,6 +58,8 @@ type Host struct {
 	ledgersByID      map[ir.LedgerID]*Ledger
 	ledgersByReplica map[string]*Ledger
 	pollIndex        int
+	// unconfirmedPollCount is the number of consecutive polls at which no ledger in use had answered recently.
+	unconfirmedPollCount, fallbackIndex int
 
 	handlers         map[FrameKind]func(from string, reader *wire.Reader)
 	registryWatchers []func()
@@ -184,6 +186,7 @@ func (h *Host) pollRevision() {
 	if ledgers := h.Registry().Records().Ledgers; len(h.ledgers) == 0 && len(ledgers) > 0 {
 		h.Connect(ledgers[h.Env.Random().IntN(len(ledgers))].ID)
 	}
+	h.pollFallbackLedgers()
 	for range h.ledgers {
 		h.pollIndex++
 		ledger := h.ledgers[h.pollIndex%len(h.ledgers)]

@@ -23,17 +23,26 @@ type Ledger struct {
 	connection *ledgerclient.Client
 	confirmed  confirmation
 	isFetching bool
+	// isInUse is set once the ledger is in Host.ledgers. Until then it is only a fallback source of revisions.
+	isInUse bool
 }
 
 // Connect returns the connection to the ledger with id, which must be in the registry.
 func (h *Host) Connect(id ir.LedgerID) *Ledger {
+	ledger := h.openLedger(id)
+	if !ledger.isInUse {
+		ledger.isInUse, h.ledgers = true, append(h.ledgers, ledger)
+	}
+	return ledger
+}
+
+func (h *Host) openLedger(id ir.LedgerID) *Ledger {
 	if ledger := h.ledgersByID[id]; ledger != nil {
 		return ledger
 	}
 	replicas := h.Registry().GetValidators(id).Members
 	ledger := &Ledger{ID: id, host: h, connection: ledgerclient.New(h.Env, id, replicas)}
 	ledger.Client = linkquery.Client{Querier: confirmingQuerier{ledger}, OnRevision: ledger.observeRevision}
-	h.ledgers = append(h.ledgers, ledger)
 	h.ledgersByID[id] = ledger
 	for _, replica := range replicas {
 		h.ledgersByReplica[replica] = ledger

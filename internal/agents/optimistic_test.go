@@ -21,7 +21,12 @@ func (f *fixture) submitAsFirstMember(role string, unsigned optimistic.Unsigned)
 // getFirstCheckpoint returns the checkpoint of the link's first batch.
 func (f *fixture) getFirstCheckpoint() ir.Checkpoint {
 	f.t.Helper()
-	delivery, err := ir.DecodeDelivery(f.GetGateway(source).ReadBatch(linkID, 1))
+	return f.getBatchCheckpoint(1)
+}
+
+func (f *fixture) getBatchCheckpoint(sequence uint64) ir.Checkpoint {
+	f.t.Helper()
+	delivery, err := ir.DecodeDelivery(f.GetGateway(source).ReadBatch(linkID, sequence))
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -17,7 +17,14 @@ import (
 // isSigned reports whether role's key set signs checkpoint for a new relayer that shows it certificate.
 func (f *fixture) isSigned(role string, checkpoint ir.Checkpoint, certificate ir.Quorum) bool {
 	f.t.Helper()
+	_, isSigned := f.collectSignatures(role, checkpoint, certificate)
+	return isSigned
+}
+
+func (f *fixture) collectSignatures(role string, checkpoint ir.Checkpoint, certificate ir.Quorum) (ir.Quorum, bool) {
+	f.t.Helper()
 	const name = "requester"
+	var quorum ir.Quorum
 	var host *agent.Host
 	f.World.Start(name, func(env actor.Environment) actor.Actor {
 		host = agent.NewHost(env, agent.Config{Registry: f.Registry})
@@ -29,10 +36,12 @@ func (f *fixture) isSigned(role string, checkpoint ir.Checkpoint, certificate ir
 	}
 	var isDone, isSigned bool
 	f.World.Post(name, func() {
-		host.CollectSignatures(request, func(_ ir.Quorum, err *ir.Error) { isDone, isSigned = true, err == nil })
+		host.CollectSignatures(request, func(signed ir.Quorum, err *ir.Error) {
+			quorum, isDone, isSigned = signed, true, err == nil
+		})
 	})
 	f.waitUntil(5*time.Second, "the collection ends", func() bool { return isDone })
-	return isSigned
+	return quorum, isSigned
 }
 
 // showForgery makes role's members verify a checkpoint in the far future that the source's first keys certify.

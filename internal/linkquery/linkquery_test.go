@@ -24,6 +24,8 @@ type stubServer struct {
 	deliveries []*ir.Delivery
 	// prefetches has the first sequence and the count of each PrefetchBatches.
 	prefetches [][2]uint64
+	// searchCount is the number of calls of GetCheckpoint for heights below the block.
+	searchCount int
 }
 
 func newStubServer(t *testing.T, bodySize int, links ...ir.LinkID) (*stubServer, *Client) {
@@ -70,9 +72,23 @@ func (s *stubServer) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	case height > s.checkpoint.Height:
 		return ir.Checkpoint{}, ir.Errorf(ir.CodeUnavailable, "future")
 	case height < s.checkpoint.Height:
+		s.searchCount++
 		return ir.Checkpoint{}, ir.Errorf(ir.CodePruned, "pruned")
 	}
 	return s.checkpoint, nil
+}
+
+func (s *stubServer) NeedsHistorySearch(height uint64) bool { return height < s.checkpoint.Height }
+
+func TestOneRequestSearchesTheHistoryForFewHeights(t *testing.T) {
+	server, client := newStubServer(t, 1, committeeLink)
+	var headers []Header
+	heights := append(slices.Repeat([]uint64{4}, MaxItemCount-1), server.checkpoint.Height)
+	client.GetHeaders(heights, func(read []Header, _ *ir.Error) { headers = read })
+	expected := append(slices.Repeat([]Header{{Presence: Pruned}}, MaxItemCount-1), Header{Present, server.checkpoint})
+	if server.searchCount != 16 || !slices.Equal(headers, expected) {
+		t.Errorf("%d searches, expected 16, with the last header present and all others pruned", server.searchCount)
+	}
 }
 
 func TestReadsAreBoundedAndCarryTheRoot(t *testing.T) {

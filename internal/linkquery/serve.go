@@ -26,6 +26,9 @@ const (
 	MaxItemCount = 2048
 	// maxReadBytes is the size of the batches after which a request reads no further one.
 	maxReadBytes = 1 << 20
+	// maxHistorySearchCount bounds the heights of one request that are searched in the history. Further ones are
+	// answered with Pruned.
+	maxHistorySearchCount = 16
 )
 
 // Presence says whether a ledger has the checkpoint at a height.
@@ -36,7 +39,7 @@ const (
 	Present Presence = iota
 	// Future is a height above the last final one.
 	Future
-	// Pruned is a height whose batches and outcomes are all released.
+	// Pruned is a height whose batches are all released, and whose checkpoint is pruned or was not searched.
 	Pruned
 )
 
@@ -129,8 +132,15 @@ func decodeBatch(encoded []byte) (*ir.Delivery, error) {
 }
 
 func serveCheckpoints(server Server, reader *wire.Reader, response []byte) ([]byte, *ir.Error) {
-	for count := readItemCount(reader); count > 0 && reader.Err() == nil; count-- {
-		switch checkpoint, err := server.GetCheckpoint(reader.Uint()); {
+	for count, searchCount := readItemCount(reader), 0; count > 0 && reader.Err() == nil; count-- {
+		height := reader.Uint()
+		if server.NeedsHistorySearch(height) {
+			if searchCount++; searchCount > maxHistorySearchCount {
+				response = append(response, byte(Pruned))
+				continue
+			}
+		}
+		switch checkpoint, err := server.GetCheckpoint(height); {
 		case err == nil:
 			response = checkpoint.Append(append(response, byte(Present)))
 		case err.Code == ir.CodeUnavailable:

@@ -36,6 +36,8 @@ type Server interface {
 	// GetCheckpoint returns the checkpoint at height. It fails with CodePruned if every batch and
 	// outcome of that height is released, and with CodeUnavailable above the last final height.
 	GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error)
+	// NeedsHistorySearch reports whether GetCheckpoint may bisect the history for height. No outbox has its batches.
+	NeedsHistorySearch(height uint64) bool
 	// CheckRollback fails while the ledger is stopped because it lost final blocks.
 	CheckRollback() *ir.Error
 	// ListPendingSources returns the ledgers whose stream ends this ledger needs after its restore.

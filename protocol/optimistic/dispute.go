@@ -33,6 +33,7 @@ func (s *state) postClaims(proposerIndex int, generation uint64, checkpoints []i
 				generation: generation,
 				postedAt:   s.link.Now,
 				logIndex:   s.logNext,
+				downtime:   s.clock.downtime,
 			})
 			s.link.LogClaim(checkpoint)
 			posted = append(posted, checkpoint)
@@ -43,6 +44,7 @@ func (s *state) postClaims(proposerIndex int, generation uint64, checkpoints []i
 	}
 	s.link.Store.Set(getIndexKey(prefixLog, s.logNext), appendCheckpoints([]byte{version}, posted))
 	s.logNext++
+	s.clock.lastStartUptime = s.getRecordedUptime()
 	proposer.openCount += uint64(len(posted))
 	s.claimCount += uint64(len(posted))
 	return nil
@@ -76,7 +78,7 @@ func (s *state) resolveHeight(certified ir.Checkpoint) *ir.Error {
 		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes the restore of %s", certified.Height, sender.Name)
 	}
 	hasChanged := false
-	for _, stored := range s.listClaims(certified.Height, certified.Height) {
+	for _, stored := range s.listClaims(certified.Height, certified.Height, maxSweepCount) {
 		if stored.checkpoint == certified {
 			continue
 		}

@@ -96,6 +96,7 @@ func (Protocol) AcceptDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *i
 	} else if current.deliveryCount == 1 || current.deliveryCount%sweepInterval == sweepInterval-prefetchLead {
 		current.prefetchClaims()
 	}
+	current.sweepVoidClaims()
 	current.save()
 	return nil
 }

@@ -1,6 +1,8 @@
 package optimistic
 
 import (
+	"cmp"
+
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -10,6 +12,7 @@ import (
 const (
 	queryStatus = 1 + iota
 	queryLog
+	queryWatch
 )
 
 // logPageSize is the number of claims after which a log page takes no further entry.
@@ -55,11 +58,15 @@ type StatusResponse struct {
 	Claims []Status
 }
 
-// LogPage answers EncodeLogQuery.
+// LogPage answers EncodeLogQuery and EncodeWatchQuery.
 type LogPage struct {
 	// Next is the index from which to continue, and End the index of the next entry to be written.
 	Next, End uint64
 	Claims    []ir.Checkpoint
+	// EntrySizes has the number of Claims in each of the page's entries, the last of which precedes Next.
+	EntrySizes []int
+	// HeartbeatDueAt is the block time from which the link needs a heartbeat, or 0. Only a watch query sets it.
+	HeartbeatDueAt ir.Time
 }
 
 // EncodeStatusQuery asks for the proposers and for the claims of up to MaxCheckpoints checkpoints.
@@ -71,6 +78,11 @@ func EncodeStatusQuery(checkpoints []ir.Checkpoint) []byte {
 // transaction with index on.
 func EncodeLogQuery(index uint64) []byte { return wire.AppendUint([]byte{version, queryLog}, index) }
 
+// EncodeWatchQuery is EncodeLogQuery for a receiver with rules version 3. It also asks when a heartbeat is due.
+func EncodeWatchQuery(index uint64) []byte {
+	return wire.AppendUint([]byte{version, queryWatch}, index)
+}
+
 // Query implements protocol.Protocol.
 func (Protocol) Query(link *protocol.Link, request []byte) (response []byte, _ *ir.Error) {
 	reader := wire.NewReader(request)
@@ -80,6 +92,9 @@ func (Protocol) Query(link *protocol.Link, request []byte) (response []byte, _ *
 		response = loadState(link).encodeStatuses(readCheckpoints(reader))
 	case queryLog:
 		response = loadState(link).encodeLogPage(reader.Uint())
+	case queryWatch:
+		current := loadState(link)
+		response = append(wire.AppendUint(nil, current.getHeartbeatDueAt()), current.encodeLogPage(reader.Uint())...)
 	default:
 		reader.Fail("unknown kind %d", kind)
 	}
@@ -94,9 +109,17 @@ func (s *state) encodeStatuses(checkpoints []ir.Checkpoint) []byte {
 	for index, proposer := range s.proposers {
 		response = wire.AppendBool(wire.AppendUint(response, proposer.generation), s.isRemoved(index))
 	}
+	finalLink := *s.link
+	finalLink.Store = protocol.GetFinalStore(s.link.Store)
+	final := loadState(&finalLink)
 	for _, checkpoint := range checkpoints {
 		status := s.getStatus(checkpoint)
-		response = wire.AppendUint(append(response, byte(status.State), byte(status.Proposer)), status.MaturesAt)
+		if final.isPassed(checkpoint) {
+			status = Status{State: StatePassed}
+		}
+		// A claim's own time may be ir.MaxTime, and a reader refuses a greater one.
+		maturesAt := min(status.MaturesAt, ir.MaxTime)
+		response = wire.AppendUint(append(response, byte(status.State), byte(status.Proposer)), maturesAt)
 	}
 	return response
 }
@@ -122,8 +145,10 @@ func DecodeStatusResponse(encoded []byte, proposerCount, checkpointCount int) (S
 
 func (s *state) encodeLogPage(index uint64) []byte {
 	var entries []byte
-	index = min(max(index, s.logFirst), s.logNext)
-	for claimCount := 0; index < s.logNext && claimCount < logPageSize; index++ {
+	index = min(max(index, s.logFirst, s.revokedLogEnd), s.logNext)
+	// A reader that repeats its last entry must get a further one.
+	minEnd := index + 2
+	for claimCount := 0; index < s.logNext && (claimCount < logPageSize || index < minEnd); index++ {
 		reader := wire.NewReader(s.link.Store.Get(getIndexKey(prefixLog, index)))
 		reader.Version(version)
 		entry := reader.Rest()
@@ -139,7 +164,17 @@ func DecodeLogPage(encoded []byte) (LogPage, error) {
 	reader.Version(version)
 	page := LogPage{Next: reader.Uint(), End: reader.Uint()}
 	for reader.Remaining() > 0 {
-		page.Claims = append(page.Claims, readCheckpoints(reader)...)
+		entry := readCheckpoints(reader)
+		page.Claims, page.EntrySizes = append(page.Claims, entry...), append(page.EntrySizes, len(entry))
 	}
 	return page, reader.Finish()
+}
+
+// DecodeWatchPage decodes the response to a watch query.
+func DecodeWatchPage(encoded []byte) (LogPage, error) {
+	reader := wire.NewReader(encoded)
+	dueAt := ir.ReadTime(reader)
+	page, err := DecodeLogPage(reader.Rest())
+	page.HeartbeatDueAt = dueAt
+	return page, cmp.Or(reader.Finish(), err)
 }

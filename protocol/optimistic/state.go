@@ -58,6 +58,15 @@ type state struct {
 	proposers         []proposerState
 
 	deliveryCount, claimCount, challengeCount, answerCount, lieCount uint64
+
+	// The remaining fields are zero before rules version 3.
+	clock   uptimeClock
+	applied registryCounters
+	// The log entries below revokedLogEnd have only claims that a revocation has voided. Those below
+	// voidSweepHeight are deleted, and all of them if it is 0.
+	revokedLogEnd, voidSweepHeight uint64
+	// hasUnsavedRevision is set if loadState has applied a revision that the stored record lacks.
+	hasUnsavedRevision bool
 }
 
 type claim struct {
@@ -67,6 +76,8 @@ type claim struct {
 	generation uint64
 	postedAt   ir.Time
 	logIndex   uint64
+	// downtime is the link's downtime at postedAt.
+	downtime ir.Duration
 }
 
 func (s *state) listCounters() [12]*uint64 {
@@ -79,21 +90,29 @@ func (s *state) listCounters() [12]*uint64 {
 func loadState(link *protocol.Link) *state {
 	loaded := &state{link: link, proposers: make([]proposerState, len(link.Profile.KeySets[RoleProposer].Members))}
 	encoded := link.Store.Get([]byte{prefixState})
-	if encoded == nil {
-		loaded.applyUnfreeze()
-		return loaded
-	}
 	reader := wire.NewReader(encoded)
-	reader.Version(version)
-	loaded.delivered, loaded.lastRemovalAt = ir.ReadCheckpoint(reader), ir.ReadTime(reader)
-	for _, counter := range loaded.listCounters() {
-		*counter = reader.Uint()
+	if encoded != nil {
+		loaded.readFields(reader)
 	}
-	for index := range loaded.proposers {
-		loaded.proposers[index] = proposerState{generation: reader.Uint(), removedBelow: reader.Uint(), openCount: reader.Uint()}
+	if loaded.hasRulesV3() {
+		loaded.readRulesV3Fields(reader)
+		loaded.applyRevisions()
 	}
 	loaded.applyUnfreeze()
 	return loaded
+}
+
+func (s *state) readFields(reader *wire.Reader) {
+	reader.Version(version)
+	s.delivered, s.lastRemovalAt = ir.ReadCheckpoint(reader), ir.ReadTime(reader)
+	for _, counter := range s.listCounters() {
+		*counter = reader.Uint()
+	}
+	for index := range s.proposers {
+		s.proposers[index] = proposerState{
+			generation: reader.Uint(), removedBelow: reader.Uint(), openCount: reader.Uint(),
+		}
+	}
 }
 
 // applyUnfreeze accepts claims of every height again once the link's UnfreezeCount has increased.
@@ -108,12 +127,15 @@ func (s *state) applyUnfreeze() {
 }
 
 func (s *state) save() {
-	encoded := wire.AppendUint(s.delivered.Append(append(make([]byte, 0, 96), version)), s.lastRemovalAt)
+	encoded := wire.AppendUint(s.delivered.Append(append(make([]byte, 0, 160), version)), s.lastRemovalAt)
 	for _, counter := range s.listCounters() {
 		encoded = wire.AppendUint(encoded, *counter)
 	}
 	for _, proposer := range s.proposers {
 		encoded = wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, proposer.generation), proposer.removedBelow), proposer.openCount)
+	}
+	if s.hasRulesV3() {
+		encoded = s.appendRulesV3Fields(encoded)
 	}
 	s.link.Store.Set([]byte{prefixState}, encoded)
 }
@@ -137,7 +159,7 @@ func getClaimKey(checkpoint ir.Checkpoint) []byte {
 func decodeClaim(checkpoint ir.Checkpoint, encoded []byte) claim {
 	reader := wire.NewReader(encoded)
 	reader.Version(version)
-	return claim{
+	stored := claim{
 		checkpoint: checkpoint,
 		state:      State(reader.Byte()),
 		proposer:   int(reader.Byte()),
@@ -145,6 +167,10 @@ func decodeClaim(checkpoint ir.Checkpoint, encoded []byte) claim {
 		postedAt:   ir.ReadTime(reader),
 		logIndex:   reader.Uint(),
 	}
+	if reader.Remaining() > 0 {
+		stored.downtime = ir.Duration(reader.Uint())
+	}
+	return stored
 }
 
 func (s *state) loadClaim(checkpoint ir.Checkpoint) (claim, bool) {
@@ -156,8 +182,13 @@ func (s *state) loadClaim(checkpoint ir.Checkpoint) (claim, bool) {
 }
 
 func (s *state) saveClaim(stored claim) {
-	encoded := append(make([]byte, 0, 16), version, byte(stored.state), byte(stored.proposer))
-	s.link.Store.Set(getClaimKey(stored.checkpoint), wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, stored.generation), stored.postedAt), stored.logIndex))
+	encoded := append(make([]byte, 0, 24), version, byte(stored.state), byte(stored.proposer))
+	encoded = wire.AppendUint(wire.AppendUint(encoded, stored.generation), stored.postedAt)
+	encoded = wire.AppendUint(encoded, stored.logIndex)
+	if stored.downtime > 0 {
+		encoded = wire.AppendUint(encoded, stored.downtime)
+	}
+	s.link.Store.Set(getClaimKey(stored.checkpoint), encoded)
 }
 
 func (s *state) deleteClaim(stored claim) {
@@ -167,8 +198,8 @@ func (s *state) deleteClaim(stored claim) {
 	s.link.Store.Delete(getClaimKey(stored.checkpoint))
 }
 
-// listClaims returns up to maxSweepCount claims with heights from first to last, inclusive.
-func (s *state) listClaims(first, last uint64) (claims []claim) {
+// listClaims returns up to maxCount claims with heights from first to last, inclusive.
+func (s *state) listClaims(first, last uint64, maxCount int) (claims []claim) {
 	// The byte after the height is the top byte of a time, which is below 0xff.
 	s.link.Store.Scan(getIndexKey(prefixClaim, first), append(getIndexKey(prefixClaim, last), 0xff), func(key, value []byte) bool {
 		checkpoint := ir.Checkpoint{
@@ -178,21 +209,25 @@ func (s *state) listClaims(first, last uint64) (claims []claim) {
 			Root:   ir.Hash(key[17:]),
 		}
 		claims = append(claims, decodeClaim(checkpoint, value))
-		return len(claims) < maxSweepCount
+		return len(claims) < maxCount
 	})
 	return claims
 }
 
-func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
+func (s *state) isPassed(checkpoint ir.Checkpoint) bool {
 	precedesRestore := checkpoint.GetIncarnation() < s.link.Profile.From.Incarnation
-	if checkpoint.Height <= s.passedHeight || checkpoint == s.delivered || precedesRestore {
+	return checkpoint.Height <= s.passedHeight || checkpoint == s.delivered || precedesRestore
+}
+
+func (s *state) getStatus(checkpoint ir.Checkpoint) Status {
+	if s.isPassed(checkpoint) {
 		return Status{State: StatePassed}
 	}
 	stored, ok := s.loadClaim(checkpoint)
 	if !ok || s.isVoid(stored) || checkpoint.Height <= s.staleHeight && stored.logIndex < s.staleIndex {
 		return Status{State: StateMissing}
 	}
-	stored.postedAt = s.link.ClockSteps.AdjustStart(stored.postedAt)
+	stored.postedAt = max(s.link.ClockSteps.AdjustStart(stored.postedAt), s.getUptimeStart(stored))
 	// The destination measures the window from checkpoint.Time. If the sender's clock is ahead, it
 	// would refuse the packets of a batch that was accepted one window after postedAt.
 	windowStart := max(stored.postedAt, checkpoint.Time)
@@ -206,7 +241,7 @@ func (s *state) prefetchClaims() {
 
 // sweepClaims deletes the false, void and unused claims that the deliveries have passed.
 func (s *state) sweepClaims() {
-	claims := s.listClaims(s.sweptHeight, s.delivered.Height)
+	claims := s.listClaims(s.sweptHeight, s.delivered.Height, maxSweepCount)
 	for _, stored := range claims {
 		s.deleteClaim(stored)
 	}

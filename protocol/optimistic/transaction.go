@@ -16,12 +16,13 @@ const (
 	kindClaim = 1 + iota
 	kindChallenge
 	kindCertificate
+	kindHeartbeat
 )
 
 // minCheckpointSize is the shortest encoding of a checkpoint.
 const minCheckpointSize = 35
 
-// Unsigned is the body of a claim or a challenge before one member signs it.
+// Unsigned is the body of a claim, a challenge or a heartbeat before one member signs it.
 type Unsigned []byte
 
 // NewClaim returns a proposer's claim of checkpoints. generation is the proposer's Generation on
@@ -34,6 +35,10 @@ func NewClaim(generation uint64, checkpoints []ir.Checkpoint) Unsigned {
 func NewChallenge(checkpoints []ir.Checkpoint) Unsigned {
 	return appendCheckpoints([]byte{version, kindChallenge}, checkpoints)
 }
+
+// NewHeartbeat returns a watcher's heartbeat, which shows that the receiver would accept a challenge. It
+// needs rules version 3. A replayed heartbeat shows the same, so it has no content.
+func NewHeartbeat() Unsigned { return appendCheckpoints([]byte{version, kindHeartbeat}, nil) }
 
 // Hash returns the digest that the member signs.
 func (u Unsigned) Hash(network ir.Hash, link ir.LinkID) ir.Hash {
@@ -105,6 +110,12 @@ func (Protocol) DecodeTransaction(network ir.Hash, profile *registry.Profile, bo
 			Digest: checkpoint.Hash(network),
 			Quorum: ir.ReadQuorum(reader),
 		}
+	case kindHeartbeat:
+		if profile.To.HasRulesV3() {
+			readSigned(RoleWatcher)
+			break
+		}
+		fallthrough
 	default:
 		reader.Fail("unknown kind %d", decoded.kind)
 	}
@@ -136,12 +147,16 @@ func (t *transaction) Attestations() []protocol.Attestation {
 func (t *transaction) Execute(link *protocol.Link) (err *ir.Error) {
 	current := loadState(link)
 	signerIndex := bits.TrailingZeros32(t.attestation.Quorum.Signers)
+	if t.kind == kindHeartbeat {
+		err = current.checkHeartbeat()
+	}
+	current.recordActivity()
 	switch t.kind {
 	case kindClaim:
 		err = current.postClaims(signerIndex, t.generation, t.checkpoints)
 	case kindChallenge:
 		err = current.challengeClaims(signerIndex, t.checkpoints)
-	default:
+	case kindCertificate:
 		err = current.resolveHeight(t.checkpoints[0])
 	}
 	if err == nil {

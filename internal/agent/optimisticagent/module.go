@@ -22,9 +22,10 @@ func NewModule() agent.Module {
 
 // endpoint is one optimistic link with the connections to its ledgers.
 type endpoint struct {
-	host             *agent.Host
-	id               ir.LinkID
-	sender, receiver *agent.Ledger
+	host              *agent.Host
+	id                ir.LinkID
+	sender, receiver  *agent.Ledger
+	submissionFailure agent.Failure
 }
 
 func newEndpoint(host *agent.Host, profile *registry.Profile) endpoint {
@@ -45,25 +46,38 @@ func (e *endpoint) queryStatuses(checkpoints []ir.Checkpoint, done func(optimist
 	})
 }
 
-// submitSigned signs unsigned as a member of role and submits it to the receiver.
-func (e *endpoint) submitSigned(role string, memberIndex int, unsigned optimistic.Unsigned) {
+// submitSigned signs unsigned as a member of role and submits it to the receiver. failed gets any error.
+func (e *endpoint) submitSigned(role string, memberIndex int, unsigned optimistic.Unsigned, failed func(*ir.Error)) {
 	signer, err := e.host.Sign(e.getProfile().KeySets[role], memberIndex, unsigned.Hash(e.host.Registry().Network(), e.id))
 	if err != nil {
-		e.host.Env.Logger().Error("cannot sign an optimistic transaction", "link", e.id, "error", err)
+		failed(err)
 		return
 	}
-	e.receiver.Submit(&ir.ProtocolTransaction{Link: e.id, Body: unsigned.Encode(signer)}, nil)
+	e.receiver.Submit(&ir.ProtocolTransaction{Link: e.id, Body: unsigned.Encode(signer)}, failed)
 }
 
 // submitCertificate shows the receiver the sender's certificate of checkpoint, which answers a
-// challenge or proves a lie. Callers repeat it until the claim's state changes.
-func (e *endpoint) submitCertificate(checkpoint ir.Checkpoint) {
+// challenge or proves a lie. Callers repeat it until the claim's state changes. failed gets any error.
+func (e *endpoint) submitCertificate(checkpoint ir.Checkpoint, failed func(*ir.Error)) {
 	e.host.GetCertificate(checkpoint, func(certificate ir.Quorum, err *ir.Error) {
-		if err == nil {
-			e.receiver.Submit(&ir.ProtocolTransaction{Link: e.id, Body: optimistic.EncodeCertificate(checkpoint, certificate)},
-				func(*ir.Error) { e.host.DiscardCertificate(checkpoint) })
+		if err != nil {
+			failed(err)
+			return
 		}
+		body := optimistic.EncodeCertificate(checkpoint, certificate)
+		e.receiver.Submit(&ir.ProtocolTransaction{Link: e.id, Body: body}, func(refusal *ir.Error) {
+			e.host.DiscardCertificate(checkpoint)
+			failed(refusal)
+		})
 	})
+}
+
+// logSubmissionError logs err unless it repeats the last one, or the transaction was a repeat.
+func (e *endpoint) logSubmissionError(err *ir.Error) {
+	if err.Code != ir.CodeDuplicateBatch && e.submissionFailure.RecordError(err, true, e.host.Env.Elapsed()) {
+		e.host.Env.Logger().Warn("cannot submit an optimistic transaction",
+			"link", e.host.Registry().FormatLink(e.id), "error", err)
+	}
 }
 
 // serveAssignments signs in role, and calls add once for each link on which the process has that role,

@@ -20,6 +20,8 @@ const (
 	tailLength = 128
 	// scanPageSize is the number of positions that one request reads from the outbox.
 	scanPageSize = 256
+	// backfillTickCount is the number of ticks between the pages of the scan that follows a start.
+	backfillTickCount = 4
 )
 
 // candidate is a checkpoint with a batch on the link whose claim has not been seen yet.
@@ -51,6 +53,8 @@ type proposerLink struct {
 	// The positions in [scanNext, scanEnd) are still to be read; the first is a probe if isScanProbe.
 	scanNext, scanEnd uint64
 	isScanProbe       bool
+	// The positions in [backfillNext, backfillEnd) precede the tail at the proposer's start, and are still to be read.
+	backfillNext, backfillEnd uint64
 
 	isScanning, isAuditing bool
 	tickCount              int
@@ -64,7 +68,7 @@ func (l *proposerLink) isStopped() bool {
 func (l *proposerLink) advanceOutbox(next uint64) {
 	switch known := l.next; {
 	case known == 0:
-		l.next = next
+		l.next, l.backfillEnd = next, next-min(next, tailLength)
 		l.rescanTail()
 	case next > known:
 		l.next = next
@@ -101,11 +105,22 @@ func (l *proposerLink) extendScan(first, end uint64, isProbe bool) {
 	if first >= end {
 		return
 	}
-	if l.scanNext >= l.scanEnd || first < l.scanNext {
+	if l.scanNext >= l.scanEnd {
+		l.scanNext, l.scanEnd, l.isScanProbe = first, end, isProbe
+	} else if first < l.scanNext {
 		l.scanNext, l.isScanProbe = first, isProbe
 	}
 	l.scanEnd = max(l.scanEnd, end)
 	l.scanOutbox()
+}
+
+// backfillPage checks the next page of the older claims, one of which another proposer may have skipped while
+// this one was down. It is paced, because the sender reads each batch's body for it.
+func (l *proposerLink) backfillPage() {
+	if first := max(l.backfillNext, l.first, 1); first < l.backfillEnd && l.scanNext >= l.scanEnd {
+		l.backfillNext = min(first+scanPageSize, l.backfillEnd)
+		l.extendScan(first, l.backfillNext, false)
+	}
 }
 
 // getHead returns the sequence of the batch that the receiver admits next.
@@ -190,6 +205,9 @@ func (l *proposerLink) handleTick() {
 	isWaiting := l.first < l.next
 	if isWaiting && l.tickCount%headProbeTickCount == 0 && !l.isStopped() {
 		l.probeHead()
+	}
+	if isWaiting && l.tickCount%backfillTickCount == 0 {
+		l.backfillPage()
 	}
 	if isWaiting || len(l.candidates) > 0 {
 		l.auditClaims()
@@ -280,7 +298,8 @@ func (l *proposerLink) submitClaims() {
 		}
 	}
 	if len(checkpoints) > 0 {
-		l.submitSigned(optimistic.RoleProposer, l.memberIndex, optimistic.NewClaim(l.proposers[l.memberIndex].Generation, checkpoints))
+		claim := optimistic.NewClaim(l.proposers[l.memberIndex].Generation, checkpoints)
+		l.submitSigned(optimistic.RoleProposer, l.memberIndex, claim, l.logSubmissionError)
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 	case optimistic.StateMissing:
 		return false
 	case optimistic.StateChallenged:
-		l.submitCertificate(request.Checkpoint)
+		l.submitCertificate(request.Checkpoint, l.logSubmissionError)
 		return false
 	}
 	if l.isEstimate(status) {

@@ -6,146 +6,164 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
 const (
-	// A link's claim log is read three times per window, within these limits.
+	// A link's claim log is read at least three times per window, but not more often than this.
 	minWatchInterval = 250 * time.Millisecond
-	maxWatchInterval = 2 * time.Second
-	// logRewindCount is the number of log entries that are read again after a leader change, because
-	// the old leader may have shown entries that were never committed.
-	logRewindCount = 64
-	// maxSuspectCount bounds the false claims that are followed until they are proven false. Further
-	// ones are only challenged.
-	maxSuspectCount = 256
+	// speculationDelay is how long after a block is final its leader may still show a transaction that it refused.
+	speculationDelay = 2 * time.Second
 )
 
-// watcherLink compares every claim on one link with the sender's checkpoints.
+// operation is a step of a watcher that can fail.
+type operation int
+
+const (
+	operationReadLog operation = iota
+	operationReadHeaders
+	operationReadStatuses
+	operationSubmit
+	operationCount
+)
+
+var operationNames = [operationCount]string{
+	"read the claim log", "read the sender's checkpoints", "read the claims' statuses", "submit a transaction",
+}
+
+// watcherLink reads every claim on one link, and keeps the link's windows running with heartbeats.
 type watcherLink struct {
 	endpoint
 	checker     *agent.Checker
 	memberIndex int
-	logIndex    uint64
-	// suspects are the claims that differ from the sender's checkpoints and are not void yet.
-	suspects            []ir.Checkpoint
-	isBusy, needsRewind bool
-	// revokedCount is the number of the sender's revoked validator epochs when logIndex was last 0.
-	revokedCount int
+	interval    time.Duration
+
+	cursor                 logCursor
+	isReading, needsRewind bool
+	failures               [operationCount]agent.Failure
+
+	unconfirmedClaims
 }
 
 func installWatcher(host *agent.Host) {
 	checker := agent.NewChecker(host)
 	isSubscribed := map[ir.LedgerID]bool{}
 	isServed := map[ir.LinkID]bool{}
+	var links []*watcherLink
 	observe := func(publication linkquery.Publication) {
 		if slices.ContainsFunc(publication.Batches, func(batch linkquery.Batch) bool { return isServed[batch.Link] }) {
 			checker.Observe(publication.Checkpoint, publication.Certificate)
 		}
 	}
+	host.WatchRegistry(func() {
+		for _, link := range links {
+			link.handleRevision()
+		}
+	})
 	serveAssignments(host, optimistic.RoleWatcher, checker, func(assignment agent.Assignment) {
-		link := &watcherLink{endpoint: newEndpoint(host, assignment.Profile), checker: checker, memberIndex: assignment.MemberIndex}
-		isServed[link.id] = true
+		profile := assignment.Profile
+		interval := min(profile.Link.ChallengeWindow/3, optimistic.GetHeartbeatInterval(profile))
+		link := &watcherLink{
+			endpoint: newEndpoint(host, profile), checker: checker, memberIndex: assignment.MemberIndex,
+			interval: max(interval.Std(), minWatchInterval),
+		}
+		links, isServed[link.id] = append(links, link), true
 		if !isSubscribed[link.sender.ID] {
 			isSubscribed[link.sender.ID] = true
 			link.sender.Subscribe(linkquery.TopicWindowedDeferred, observe)
 		}
-		link.receiver.WatchLeader(func() { link.needsRewind = true })
-		host.Repeat(min(max(assignment.Profile.Link.ChallengeWindow.Std()/3, minWatchInterval), maxWatchInterval), link.readLog)
+		// The old leader may have shown claims and challenges that were never committed, or that a restore has lost.
+		link.receiver.WatchLeader(link.requestRewind)
+		host.Repeat(link.interval, link.handleTick)
+	})
+	host.ListLinkFailures = func() (failures []probe.LinkFailure) {
+		for _, link := range links {
+			for _, failure := range link.failures {
+				failures = failure.AppendReport(failures, link.id, host.Env.Elapsed())
+			}
+		}
+		return failures
+	}
+}
+
+func (l *watcherLink) requestRewind() { l.needsRewind = true }
+
+// handleRevision checks every claim again. The revision may revoke the certificate that confirmed a claim, restore
+// a ledger, or revoke the key of a challenge that the receiver has admitted and shows until its block is final.
+func (l *watcherLink) handleRevision() {
+	l.requestRewind()
+	l.host.Env.After(l.getProfile().To.FinalityDelay.Std()+speculationDelay, l.requestRewind)
+}
+
+func (l *watcherLink) handleTick() {
+	if !l.getProfile().Link.Removed {
+		l.readLog()
+		l.compareClaims()
+		l.disputeClaims()
+	}
+}
+
+// recordResult logs err unless it repeats the last one of failed, and keeps it for reports until failed succeeds.
+func (l *watcherLink) recordResult(failed operation, err *ir.Error) {
+	if err == nil {
+		l.failures[failed] = agent.Failure{}
+		return
+	}
+	err = ir.Errorf(err.Code, "cannot %s: %s", operationNames[failed], err.Detail)
+	if l.failures[failed].RecordError(err, false, l.host.Env.Elapsed()) {
+		l.host.Env.Logger().Warn("a watcher's request failed", "link", l.host.Registry().FormatLink(l.id), "error", err)
+	}
+}
+
+// handleRefusal records why a transaction failed. A repeat of another watcher's transaction is no failure.
+func (l *watcherLink) handleRefusal(err *ir.Error) {
+	if err.Code == ir.CodeDuplicateBatch {
+		err = nil
+	}
+	l.recordResult(operationSubmit, err)
+}
+
+func (l *watcherLink) queryLog(done func(optimistic.LogPage, *ir.Error)) {
+	encodeQuery, decodePage := optimistic.EncodeLogQuery, optimistic.DecodeLogPage
+	if l.getProfile().To.HasRulesV3() {
+		encodeQuery, decodePage = optimistic.EncodeWatchQuery, optimistic.DecodeWatchPage
+	}
+	l.receiver.QueryProtocol(l.id, encodeQuery(l.cursor.index), func(encoded []byte, refusal *ir.Error) {
+		if refusal != nil {
+			done(optimistic.LogPage{}, refusal)
+			return
+		}
+		page, err := decodePage(encoded)
+		done(page, ir.AsError(err, ir.CodeMalformed))
 	})
 }
 
+// readLog reads the log to its end, or until too many claims are unconfirmed.
 func (l *watcherLink) readLog() {
-	if l.isBusy || l.getProfile().Link.Removed {
+	if l.isReading || l.isFull() {
 		return
 	}
 	if l.needsRewind {
-		l.logIndex = l.logIndex - min(l.logIndex, logRewindCount)
-		l.needsRewind = false
+		l.cursor, l.needsRewind = logCursor{}, false
 	}
-	if count := l.getProfile().Validators.CountRevokedEpochs(); count != l.revokedCount {
-		// A claim that was read before may have passed because of a certificate that is revoked now.
-		l.logIndex, l.revokedCount = 0, count
-	}
-	l.isBusy = true
-	l.receiver.QueryProtocol(l.id, optimistic.EncodeLogQuery(l.logIndex), func(encoded []byte, refusal *ir.Error) {
-		page, err := optimistic.DecodeLogPage(encoded)
-		if refusal != nil || err != nil {
-			l.isBusy = false
+	l.isReading = true
+	l.queryLog(func(page optimistic.LogPage, err *ir.Error) {
+		l.isReading = false
+		if l.recordResult(operationReadLog, err); err != nil {
 			return
 		}
-		if len(page.Claims) > 0 && !l.checker.Has(page.Claims[len(page.Claims)-1]) {
+		claims, isAtEnd := l.cursor.advance(page)
+		if len(claims) > 0 && !l.checker.Has(claims[len(claims)-1]) {
 			l.checker.Flush()
 		}
-		l.checkClaims(append(slices.Clone(l.suspects), slices.DeleteFunc(page.Claims, l.checker.Has)...), nil, func(suspects []ir.Checkpoint, err *ir.Error) {
-			l.isBusy = false
-			if err != nil {
-				return
-			}
-			l.suspects = suspects[:min(len(suspects), maxSuspectCount)]
-			l.logIndex = page.Next
-			if page.Next < page.End {
-				l.readLog()
-			}
-		})
+		l.addClaims(slices.DeleteFunc(claims, l.checker.Has))
+		switch dueAt := page.HeartbeatDueAt; {
+		case !isAtEnd || l.needsRewind:
+			l.readLog()
+		case dueAt != 0 && l.receiver.GetBlockTime() >= dueAt:
+			l.submitSigned(optimistic.RoleWatcher, l.memberIndex, optimistic.NewHeartbeat(), l.handleRefusal)
+		}
 	})
-}
-
-// checkClaims disputes the false ones among claims, and calls done with suspects plus those.
-func (l *watcherLink) checkClaims(claims, suspects []ir.Checkpoint, done func(suspects []ir.Checkpoint, err *ir.Error)) {
-	if len(claims) == 0 {
-		done(suspects, nil)
-		return
-	}
-	chunk := claims[:min(len(claims), optimistic.MaxCheckpoints)]
-	heights := make([]uint64, len(chunk))
-	for index, claim := range chunk {
-		heights[index] = claim.Height
-	}
-	// The sender is asked first: a genuine claim whose height it has pruned is delivered by then.
-	l.sender.GetHeaders(heights, func(headers []linkquery.Header, err *ir.Error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		l.queryStatuses(chunk, func(response optimistic.StatusResponse, err *ir.Error) {
-			if err != nil {
-				done(nil, err)
-				return
-			}
-			l.checkClaims(claims[len(chunk):], append(suspects, l.disputeClaims(chunk, headers, response.Claims)...), done)
-		})
-	})
-}
-
-// disputeClaims challenges the claims that differ from headers, proves them false where their height
-// exists, and returns those that need to be looked at again.
-func (l *watcherLink) disputeClaims(claims []ir.Checkpoint, headers []linkquery.Header, statuses []optimistic.Status) (suspects []ir.Checkpoint) {
-	var challenged, proofs []ir.Checkpoint
-	for index, claim := range claims {
-		header, state := headers[index], statuses[index].State
-		isPresent := header.Presence == linkquery.Present
-		if isPresent && header.Checkpoint == claim || state != optimistic.StateStanding && state != optimistic.StateChallenged {
-			continue
-		}
-		if state == optimistic.StateStanding {
-			challenged = append(challenged, claim)
-		}
-		// One proof removes the proposer and voids its other claims.
-		if isPresent && len(proofs) == 0 && header.Checkpoint.Ledger == l.sender.ID {
-			proofs = append(proofs, header.Checkpoint)
-		}
-		if state == optimistic.StateStanding || header.Presence != linkquery.Pruned {
-			suspects = append(suspects, claim)
-		}
-	}
-	if len(challenged) > 0 {
-		l.host.Env.Logger().Warn("challenging false claims", "link", l.host.Registry().FormatLink(l.id), "count", len(challenged), "first_height", challenged[0].Height)
-		l.submitSigned(optimistic.RoleWatcher, l.memberIndex, optimistic.NewChallenge(challenged))
-	}
-	for _, certified := range proofs {
-		l.submitCertificate(certified)
-	}
-	return suspects
 }

@@ -24,8 +24,8 @@ type Link struct {
 	Filter func(*ir.Packet) bool
 
 	// queue holds the batches after the receiver's final cursor, as they are relayed.
-	queue              []queuedBatch
-	relayAt, releaseAt ir.Time
+	queue                           []queuedBatch
+	relayAt, releaseAt, heartbeatAt ir.Time
 }
 
 type queuedBatch struct {
@@ -112,6 +112,7 @@ func (n *Network) relayOutboxes(sender *Ledger) {
 				continue
 			}
 			n.fillQueue(link, receiver, outbox, inbound.Final)
+			n.postHeartbeat(link, receiver)
 			n.deliverQueue(link, receiver, inbound.Admitted)
 			if inbound.Final >= outbox.First && link.releaseAt <= n.Now {
 				cursor := ir.Cursor{Link: link.ID, Sequence: inbound.Final}
@@ -149,6 +150,9 @@ func (n *Network) getNextRelayTime(sender *Ledger) ir.Time {
 			return n.Now
 		default:
 			next = min(next, link.queue[0].maturesAt)
+			if profile.Link.ChallengeWindow > 0 {
+				next = min(next, link.heartbeatAt)
+			}
 		}
 	}
 	return next
@@ -174,10 +178,35 @@ func (n *Network) fillQueue(link *Link, receiver *Ledger, outbox linkquery.Outbo
 }
 
 func (n *Network) postClaim(receiver *Ledger, profile *registry.Profile, checkpoint ir.Checkpoint) {
-	claim := optimistic.NewClaim(0, []ir.Checkpoint{checkpoint})
+	encoded, refusal := receiver.QueryProtocol(profile.ID, optimistic.EncodeStatusQuery(nil))
+	if refusal != nil {
+		return // the receiver would refuse the claim too
+	}
+	status, err := optimistic.DecodeStatusResponse(encoded, len(profile.KeySets[optimistic.RoleProposer].Members), 0)
+	n.check(err)
+	claim := optimistic.NewClaim(status.Proposers[0].Generation, []ir.Checkpoint{checkpoint})
 	signer, err := n.SignQuorum(profile.KeySets[optimistic.RoleProposer], claim.Hash(n.Registry.Network(), profile.ID))
 	n.check(err)
 	_ = receiver.Submit((&ir.ProtocolTransaction{Link: profile.ID, Body: claim.Encode(signer)}).Encode(), nil) // batches may share a claim
+}
+
+// postHeartbeat keeps the windows of link running, as its watchers do.
+func (n *Network) postHeartbeat(link *Link, receiver *Ledger) {
+	profile := n.Registry.GetProfile(link.ID)
+	if profile.Link.ChallengeWindow == 0 || n.Now < link.heartbeatAt {
+		return
+	}
+	link.heartbeatAt = n.Now.Add(2 * optimistic.GetHeartbeatInterval(profile))
+	if !receiver.GetRegistry().GetLedger(receiver.ID).HasRulesV3() {
+		return
+	}
+	heartbeat, keySet := optimistic.NewHeartbeat(), profile.KeySets[optimistic.RoleWatcher]
+	signed, err := n.Keyring.Sign(keySet.GetEpoch(keySet.Active).Keys[0], heartbeat.Hash(n.Registry.Network(), link.ID))
+	n.check(err)
+	signer := ir.Quorum{Epoch: keySet.Active}
+	signer.Add(0, signed)
+	transaction := ir.ProtocolTransaction{Link: link.ID, Body: heartbeat.Encode(signer)}
+	_ = receiver.Submit(transaction.Encode(), nil) // it is refused if it is not due
 }
 
 func (n *Network) deliverQueue(link *Link, receiver *Ledger, admitted uint64) {

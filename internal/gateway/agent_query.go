@@ -1,0 +1,15 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+)
+
+// GetBase returns the final state, for protocol.GetFinalStore.
+func (s *overlayStore) GetBase() protocol.Store { return s.base }
+
+// NeedsHistorySearch implements linkquery.Server.
+func (g *Gateway) NeedsHistorySearch(height uint64) bool {
+	isEarlier := height < g.ledger.Incarnation.GetOffset()
+	return height <= g.state.Height && (isEarlier || height%ir.IncarnationSpan < g.checkpoints.First())
+}
