@@ -56,13 +56,33 @@ type fanOut struct {
 	transientErr error
 }
 
-// reportFanOut returns the handler's result. If nothing could be sent for now, the handler is rolled back,
-// so that a deciding vote waits. Otherwise the refused ledgers must not hold up the others, and are reported.
+// voteResult is the result of a deciding remote vote none of whose proposal's actions could be sent for now.
+type voteResult struct {
+	app.Unsent
+	NeedsResume bool `json:"resumes"`
+}
+
+// requestResume sends home a message that starts the fan-out, and that is deferred there until it can.
+func requestResume(ctx app.Context, home string, proposal uint64, outcome app.Outcome) error {
+	if result, _ := app.DecodeJSON[voteResult](outcome.Result); !result.NeedsResume {
+		return nil
+	}
+	_, err := ctx.Send(app.Send{
+		Destination: home, Timeout: ir.MaxTimeout.Std(), Payload: app.EncodeJSON(payload{Resume: proposal}),
+	})
+	return err
+}
+
+// isBlocked reports whether nothing could be sent for now.
+func (f *fanOut) isBlocked() bool { return f.sentCount == 0 && f.transientErr != nil }
+
+// reportFanOut returns the handler's result. If nothing could be sent for now, the handler is rolled back: a call
+// fails, and a message waits. Otherwise the refused ledgers must not hold up the others, and are reported.
 func (a Application) reportFanOut(sends *fanOut) ([]byte, error) {
 	switch {
-	case a.isVersion1:
+	case a.getNumber() == 1:
 		return nil, nil
-	case sends.sentCount == 0 && sends.transientErr != nil:
+	case sends.isBlocked():
 		return nil, fmt.Errorf("the proposal's actions cannot be sent: %w", sends.transientErr)
 	}
 	return sends.unsent.Encode(), nil

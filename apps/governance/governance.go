@@ -83,6 +83,8 @@ type vote struct {
 type payload struct {
 	Vote      *vote      `json:"vote,omitempty"`
 	Execution *Execution `json:"execution,omitempty"`
+	// Resume is a proposal whose fan-out the home ledger could not start when it counted the deciding vote.
+	Resume uint64 `json:"resume,omitempty"`
 }
 
 // Keys of the state. The version is in every key.
@@ -108,17 +110,21 @@ func loadProposal(view app.View, number uint64) (Proposal, error) {
 
 // Application implements app.Application.
 type Application struct {
-	// isVersion1 selects the first version. There a client without a weight has weight 1, and only the
-	// proposal query shows a refused fan-out.
-	isVersion1 bool
+	// number selects an earlier version, unless it is 0. In version 1 a client without a weight has weight 1, and
+	// only the proposal query shows a refused fan-out. Up to version 2 a method ignores the keys of the others, and
+	// a deciding remote vote is not counted while no action can be sent.
+	number uint32
 }
+
+func (a Application) getNumber() uint32 { return cmp.Or(a.number, 3) }
 
 // GetVersion implements app.Versioned.
 func (a Application) GetVersion() app.Version {
-	if a.isVersion1 {
-		return app.Version{Number: 1}
+	version := app.Version{Number: a.getNumber()}
+	if version.Number > 1 {
+		version.Previous = Application{number: version.Number - 1}
 	}
-	return app.Version{Number: 2, Previous: Application{isVersion1: true}}
+	return version
 }
 
 // Name implements app.Application.
@@ -126,7 +132,7 @@ func (Application) Name() string { return Name }
 
 // OnCall implements app.Application.
 func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
-	request, err := app.DecodeJSON[Request](call.Input)
+	request, err := a.decodeRequest(call.Input)
 	switch {
 	case err != nil:
 		return nil, err
@@ -182,7 +188,7 @@ func (a Application) castVote(ctx app.Context, voter string, request Request) ([
 		return nil, errors.New("vote needs support: true or false")
 	case request.Proposal == 0:
 		return nil, errors.New("vote needs a proposal number")
-	case weight == 0 && !a.isVersion1:
+	case weight == 0 && a.getNumber() > 1:
 		return nil, fmt.Errorf("%s is not a voter on %s; an administrator adds one with set_weight",
 			voter, ctx.Ledger())
 	case !isSet:
@@ -190,7 +196,9 @@ func (a Application) castVote(ctx app.Context, voter string, request Request) ([
 	}
 	cast := vote{Proposal: request.Proposal, Voter: voter, Weight: weight, Support: *request.Support}
 	if home := cmp.Or(request.Home, ctx.Ledger()); home != ctx.Ledger() {
-		_, err := ctx.Send(app.Send{Destination: home, Payload: app.EncodeJSON(payload{Vote: &cast})})
+		_, err := ctx.Send(app.Send{
+			Destination: home, Timeout: ir.Duration(request.TimeoutMS).Std(), Payload: app.EncodeJSON(payload{Vote: &cast}),
+		})
 		return nil, err
 	}
 	return a.countVote(ctx, ctx.Ledger(), cast)
@@ -221,6 +229,10 @@ func (a Application) countVote(ctx app.Context, ledger string, cast vote) ([]byt
 	}
 	app.Store(ctx, key, cast.Support)
 	app.Store(ctx, getProposalKey(proposal.Number), proposal)
+	if sends.isBlocked() && ledger != ctx.Ledger() && a.getNumber() >= 3 {
+		// A deferral would let a later vote, or the end of the period, decide the proposal.
+		return app.EncodeJSON(voteResult{Unsent: sends.unsent, NeedsResume: true}), nil
+	}
 	return a.reportFanOut(&sends)
 }
 
@@ -232,6 +244,8 @@ func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, er
 		return nil, err
 	case received.Vote != nil:
 		return a.countVote(ctx, message.ID.Source, *received.Vote)
+	case received.Resume != 0:
+		return a.resumeFanOut(ctx, Request{Proposal: received.Resume})
 	case received.Execution == nil:
 		return nil, errors.New("the payload has neither a vote nor an execution")
 	}
@@ -240,8 +254,11 @@ func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, er
 }
 
 // OnOutcome records the progress of a fan-out. A voter reads a vote's outcome from its message's status.
-func (Application) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
+func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
 	sent, err := app.DecodeJSON[payload](message.Payload)
+	if sent.Vote != nil && a.getNumber() >= 3 {
+		return requestResume(ctx, message.ID.Destination, sent.Vote.Proposal, outcome)
+	}
 	if err != nil || sent.Execution == nil {
 		return err
 	}

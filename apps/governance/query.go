@@ -16,8 +16,8 @@ type Report struct {
 }
 
 // Query implements app.Application.
-func (Application) Query(view app.View, encoded []byte) ([]byte, error) {
-	request, err := app.DecodeJSON[Request](encoded)
+func (a Application) Query(view app.View, encoded []byte) ([]byte, error) {
+	request, err := a.decodeRequest(encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -39,8 +39,8 @@ func TestRefusedFanOutIsReportedToTheDecidingVoter(t *testing.T) {
 	}
 }
 
-func TestDecidingVoteWaitsWhileNothingCanBeSent(t *testing.T) {
-	f := newFixture(t, apptest.Options{Topology: `
+func TestDecidingVoteOfVersion2WaitsWhileNothingCanBeSent(t *testing.T) {
+	f := newFixture(t, apptest.Options{Versions: map[string]uint32{governance.Name: 2}, Topology: `
 ledgers:
   - {name: hub, replicas: 4, finality_delay_ms: 100, rate_limit: 1}
   - {name: alpha, replicas: 4, finality_delay_ms: 100}

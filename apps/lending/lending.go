@@ -30,6 +30,9 @@ const (
 	maxPrice         = 1 << 40
 )
 
+// releasedResultPrefix starts the result of a release whose collateral another client has received.
+const releasedResultPrefix = "the collateral was released to "
+
 // Request is the JSON input of a call or a query. docs/applications.md lists each method's fields.
 type Request struct {
 	Method     string `json:"method"`
@@ -52,14 +55,26 @@ type payload struct {
 }
 
 // Application implements app.Application.
-type Application struct{}
+type Application struct {
+	// isVersion1 selects the first version. There a method ignores the keys of the others, a release always has
+	// the default timeout, and a payment for collateral that is gone is kept.
+	isVersion1 bool
+}
+
+// GetVersion implements app.Versioned.
+func (a Application) GetVersion() app.Version {
+	if a.isVersion1 {
+		return app.Version{Number: 1}
+	}
+	return app.Version{Number: 2, Previous: Application{isVersion1: true}}
+}
 
 // Name implements app.Application.
 func (Application) Name() string { return Name }
 
 // OnCall implements app.Application.
-func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
-	request, err := app.DecodeJSON[Request](call.Input)
+func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
+	request, err := a.decodeRequest(call.Input)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +87,7 @@ func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	case "borrow":
 		return borrow(ctx, call.Sender, request)
 	case "repay", "liquidate":
-		return closeLoan(ctx, call.Sender, request)
+		return a.closeLoan(ctx, call.Sender, request)
 	case "release":
 		loan, err := loadRecord[Loan](ctx, prefixLoan, request.Loan)
 		if err == nil && (loan.State == LoanActive || loan.IsReleased) {
@@ -81,7 +96,7 @@ func (Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return nil, sendRelease(ctx, loan)
+		return nil, a.sendRelease(ctx, loan, ir.Duration(request.TimeoutMS))
 	}
 	return nil, fmt.Errorf("method %q is not mint, fund, set_price, borrow, repay, liquidate or release", request.Method)
 }
@@ -137,7 +152,7 @@ func isCovered(view app.View, loan Loan, ratio uint64) bool {
 }
 
 // closeLoan lets payer pay a loan off, and sends its collateral to the borrower or the liquidator.
-func closeLoan(ctx app.Context, payer string, request Request) ([]byte, error) {
+func (a Application) closeLoan(ctx app.Context, payer string, request Request) ([]byte, error) {
 	loan, err := loadRecord[Loan](ctx, prefixLoan, request.Loan)
 	switch {
 	case err != nil:
@@ -155,26 +170,33 @@ func closeLoan(ctx app.Context, payer string, request Request) ([]byte, error) {
 		return nil, err
 	}
 	credit(ctx, keyPool, loan.Amount)
+	if !a.isVersion1 {
+		loan.Payer, loan.RefundReason = payer, ""
+	}
 	app.Store(ctx, prefixLoan+loan.Loan, loan)
-	return app.EncodeJSON(loan), sendRelease(ctx, loan)
+	return app.EncodeJSON(loan), a.sendRelease(ctx, loan, ir.Duration(request.TimeoutMS))
 }
 
-func sendRelease(ctx app.Context, loan Loan) error {
+// sendRelease takes the default for a timeout of 0, or the maximum if the path is too slow for the default.
+func (a Application) sendRelease(ctx app.Context, loan Loan, timeout ir.Duration) error {
 	_, err := ctx.Send(app.Send{
-		Destination: loan.CollateralLedger,
-		Payload:     app.EncodeJSON(payload{Loan: loan.Loan, Recipient: loan.Recipient}),
+		Destination: loan.CollateralLedger, Timeout: timeout.Std(),
+		Payload: app.EncodeJSON(payload{Loan: loan.Loan, Recipient: loan.Recipient}),
 	})
+	if timeout == 0 && ir.GetCode(err) == ir.CodeDeadlineTooShort && !a.isVersion1 {
+		return a.sendRelease(ctx, loan, ir.MaxTimeout)
+	}
 	return err
 }
 
 // OnMessage grants a loan or releases collateral.
-func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 	request, err := app.DecodeJSON[payload](message.Payload)
 	switch {
 	case err != nil:
 		return nil, err
 	case request.Recipient != "":
-		return nil, releaseCollateral(ctx, message.ID.Source, request)
+		return nil, a.releaseCollateral(ctx, message.ID.Source, request)
 	case !strings.HasPrefix(request.Loan, message.ID.Source+"/") || ctx.Get(prefixLoan+request.Loan) != nil:
 		return nil, fmt.Errorf("loan %q is not a new loan of %s", request.Loan, message.ID.Source)
 	}
@@ -195,7 +217,7 @@ func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, erro
 }
 
 // releaseCollateral is idempotent, and may run before the outcome of the loan's request is known.
-func releaseCollateral(ctx app.Context, source string, request payload) error {
+func (a Application) releaseCollateral(ctx app.Context, source string, request payload) error {
 	position, err := loadRecord[Position](ctx, prefixPosition, request.Loan)
 	switch {
 	case err != nil:
@@ -204,20 +226,26 @@ func releaseCollateral(ctx app.Context, source string, request payload) error {
 		return fmt.Errorf("%s has not granted loan %s", source, position.Loan)
 	case position.State != PositionReleased:
 		position.State = PositionReleased
+		if !a.isVersion1 {
+			position.Recipient = request.Recipient
+		}
 		credit(ctx, prefixBalance+request.Recipient, position.Collateral)
 		app.Store(ctx, prefixPosition+position.Loan, position)
+	case position.Recipient != "" && position.Recipient != request.Recipient:
+		// The lender was restored from a backup that lacks the first payment.
+		return fmt.Errorf("%s%s", releasedResultPrefix, position.Recipient)
 	}
 	return nil
 }
 
 // OnOutcome refunds the collateral of a loan that was not granted, and repeats an expired release.
-func (Application) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
+func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
 	request, err := app.DecodeJSON[payload](message.Payload)
 	if err != nil {
 		return err
 	}
 	if request.Recipient != "" {
-		return settleRelease(ctx, request.Loan, outcome)
+		return a.settleRelease(ctx, request, outcome)
 	}
 	position, err := loadRecord[Position](ctx, prefixPosition, request.Loan)
 	if err != nil || position.State != PositionOpening {
@@ -233,20 +261,41 @@ func (Application) OnOutcome(ctx app.Context, message app.Message, outcome app.O
 }
 
 // settleRelease leaves any failure but an expiry to the release method, because a repeat would fail alike.
-func settleRelease(ctx app.Context, id string, outcome app.Outcome) error {
-	loan, err := loadRecord[Loan](ctx, prefixLoan, id)
+func (a Application) settleRelease(ctx app.Context, release payload, outcome app.Outcome) error {
+	loan, err := loadRecord[Loan](ctx, prefixLoan, release.Loan)
 	switch {
 	case err != nil || loan.IsReleased:
 		return err
+	case loan.Recipient != release.Recipient && !a.isVersion1: // its payment was refunded
+	case outcome.Verdict == ir.VerdictApplicationError && !a.isVersion1:
+		// Otherwise the position is lost or refunded, so the borrower has the collateral and owes the repayment.
+		if reason := string(outcome.Result); loan.State == LoanLiquidated || strings.HasPrefix(reason, releasedResultPrefix) {
+			return refundPayment(ctx, loan, reason)
+		}
 	case outcome.Verdict == ir.VerdictExpired:
+		timeout := ir.MaxTimeout
+		if a.isVersion1 {
+			timeout = 0
+		}
 		// The missing path that made the release expire may outlast it.
-		if err = sendRelease(ctx, loan); ir.GetCode(err) == ir.CodeNoPath {
+		if err = a.sendRelease(ctx, loan, timeout); ir.GetCode(err) == ir.CodeNoPath {
 			return app.Deferf("%v", err)
 		}
 		return err
 	case outcome.Verdict == ir.VerdictExecuted:
 		loan.IsReleased = true
-		app.Store(ctx, prefixLoan+id, loan)
+		app.Store(ctx, prefixLoan+loan.Loan, loan)
 	}
+	return nil
+}
+
+// refundPayment undoes the closing of a loan whose collateral cannot be released. It waits while the pool is too low.
+func refundPayment(ctx app.Context, loan Loan, reason string) error {
+	if err := debit(ctx, keyPool, "the pool", loan.Amount); err != nil {
+		return app.Deferf("the payment for loan %s cannot be refunded: %v", loan.Loan, err)
+	}
+	credit(ctx, prefixBalance+cmp.Or(loan.Payer, loan.Recipient), loan.Amount) // version 1 stored no payer
+	loan.State, loan.Recipient, loan.Payer, loan.RefundReason = LoanActive, "", "", reason
+	app.Store(ctx, prefixLoan+loan.Loan, loan)
 	return nil
 }

@@ -36,6 +36,8 @@ type Position struct {
 	State      string `json:"state"`
 	// Reason says why the collateral was refunded.
 	Reason string `json:"reason,omitempty"`
+	// Recipient has received the released collateral. Version 1 did not store it.
+	Recipient string `json:"recipient,omitempty"`
 }
 
 // Loan is a granted loan, on the ledger that lent it.
@@ -49,6 +51,9 @@ type Loan struct {
 	// Recipient gets the collateral once the loan is closed. IsReleased is set once it has.
 	Recipient  string `json:"recipient,omitempty"`
 	IsReleased bool   `json:"released,omitempty"`
+	// Payer has closed the loan. RefundReason says why the last payment was refunded.
+	Payer        string `json:"payer,omitempty"`
+	RefundReason string `json:"refund_reason,omitempty"`
 }
 
 // Totals are a ledger's sums. Supply always equals Balances + Pool + Locked.

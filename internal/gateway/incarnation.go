@@ -18,6 +18,8 @@ type restoreState struct {
 	LogOffset uint64 `json:",omitempty"`
 	// BackupHistoryNext is as in inspect.Restore.
 	BackupHistoryNext uint64 `json:",omitempty"`
+	// AwaitsArchive is set from a restore without an archive cursor until one is set or removed.
+	AwaitsArchive bool `json:",omitempty"`
 	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
 	PendingSources []ir.LedgerID
 	// UnknownRanges includes those of earlier restores.
@@ -78,6 +80,7 @@ func (g *Gateway) skipLostRecords(backup ir.Incarnation) {
 	if restore := &g.state.Restore; g.hasRulesV3() {
 		restore.BackupHistoryNext = backup.GetOffset() + g.history.Next()
 		restore.LogOffset, g.state.ArchiveOwner = g.ledger.Incarnation.GetOffset(), ""
+		restore.AwaitsArchive = g.state.ArchiveCursor == 0
 	}
 }
 

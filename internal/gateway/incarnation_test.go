@@ -139,3 +139,31 @@ func TestReleasedResultOfRulesVersion1IsUnknownToARestoredSource(t *testing.T) {
 	f.expectKeys(alpha, "outcome", "")
 	f.waitForUnknownOutcome(id)
 }
+
+// The backup may be from before the archiver's first run.
+func TestRestoredLedgerWithoutAnArchiveCursorKeepsItsHistoryForAnArchiver(t *testing.T) {
+	for name, endRetention := range map[string]func(*fixture){
+		"detach":  func(f *fixture) { f.alpha.Execute(&ir.DetachArchive{}) },
+		"timeout": func(f *fixture) { f.Now = f.Now.Add(24 * ir.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = 1 << 10 })
+			f.restoreAlpha()
+			for _, source := range f.Ledgers[1:] {
+				ends := source.GetStreamEnds(alpha)
+				f.alpha.Include((&ir.StreamEndsTransaction{StreamEnds: ends, Certificate: f.certify(source.ID, ends)}).Encode(), nil)
+			}
+			isPruned := func() bool {
+				for range 10 {
+					f.hub.Send(1, newSend(alpha))
+					f.Run(ir.Second)
+				}
+				return f.alpha.GetOverview(f.Now).History.First > ir.IncarnationSpan+1
+			}
+			expectEqual(t, "whether the history is pruned after the restore", isPruned(), false)
+			endRetention(f)
+			expectEqual(t, "whether the history is pruned in the end", isPruned(), true)
+		})
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
 	// At that size the ledger refuses undecided messages, and their sources retry them.
 	archiveQuotaFactor = 64
+	// archiveReturnTimeout is how long a restored ledger without an archive cursor waits for an archiver.
+	archiveReturnTimeout = 24 * ir.Hour
 	// prefetchSlack is added to the records that a release prefetches, for the variance of small counts.
 	prefetchSlack = 16
 )
@@ -32,7 +34,7 @@ func (g *Gateway) prune() {
 	g.state.PrunedAt = g.state.Time
 	g.pruneDigests()
 	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
-	trimQueue(g.history, g.limits.HistoryBytes, cmp.Or(g.state.ArchiveCursor, g.history.Next()))
+	trimQueue(g.history, g.getHistoryQuota(), cmp.Or(g.state.ArchiveCursor, g.history.Next()))
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
 			releaseAndPrefetch(stream.index, searchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
@@ -66,6 +68,15 @@ func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {
 		meanSize := queue.Size() / (queue.Next() - queue.First())
 		queue.Release(min(queue.First()+(queue.Size()-maxBytes)/meanSize/2+1, limit))
 	}
+}
+
+// getHistoryQuota returns the size down to which the history is pruned. A backup may be from before the archiver's
+// first run, so a restored ledger keeps for a while what it would keep behind a cursor.
+func (g *Gateway) getHistoryQuota() uint64 {
+	if restore := &g.state.Restore; restore.AwaitsArchive && g.state.Time.Sub(restore.Time) < archiveReturnTimeout {
+		return g.getHistoryLimit()
+	}
+	return g.limits.HistoryBytes
 }
 
 func (g *Gateway) getHistoryLimit() uint64 {
@@ -107,6 +118,7 @@ func (g *Gateway) moveArchiveCursor(client *registry.Client, archive *ir.Archive
 	}
 	// An index below offset is from before a restore, and says nothing about the records that the ledger has now.
 	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index-min(index, offset)+1)
+	g.state.Restore.AwaitsArchive = false
 	return nil
 }
 
@@ -114,6 +126,6 @@ func (g *Gateway) removeArchiveCursor(client *registry.Client) *ir.Error {
 	if !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may remove the archive cursor")
 	}
-	g.state.ArchiveOwner, g.state.ArchiveCursor = "", 0
+	g.state.ArchiveOwner, g.state.ArchiveCursor, g.state.Restore.AwaitsArchive = "", 0, false
 	return nil
 }

@@ -1,0 +1,60 @@
+package governance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/apps/governance"
+	"github.com/fallowmere/hopgate/apptest"
+)
+
+func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
+	f := newFixture(t, apptest.Options{}, "hub")
+	f.home.MustCall(governance.Name, newProposal(1, 1, "5"))
+	for input, expected := range map[string]string{
+		`{"method":"vote","proposal":1,"support":false,"SUPPORT":true}`:              "case-sensitive",
+		`{"method":"vote","proposal":1,"support":true,"weight":9}`:                   `no key "weight"`,
+		`{"method":"set_weight","account":"alice"}`:                                  `needs the key "weight"`,
+		`{"method":"propose","threshold":1,"actions":[{"key":"fee","key":"limit"}]}`: `duplicate key "key"`,
+	} {
+		f.expectError(f.home, input, expected)
+	}
+}
+
+func TestDecidingVoteCountsOnArrivalAlthoughNothingCanBeSent(t *testing.T) {
+	f := newFixture(t, apptest.Options{Topology: `
+ledgers:
+  - {name: hub, replicas: 4, finality_delay_ms: 100, rate_limit: 1}
+  - {name: alpha, replicas: 4, finality_delay_ms: 100}
+links: [{between: [alpha, hub], protocol: light_client}]`}, "hub")
+	f.home.MustCall(governance.Name, newProposal(1, 20, "first"))
+	f.home.MustCall(governance.Name, newProposal(1, 2, "second"))
+	brief := newProposal(1, 2, "last")
+	brief.VotingPeriodMS = 5000
+	f.home.MustCall(governance.Name, brief)
+	for proposal := range uint64(3) { // The first fan-out takes the rate limit of 20 s.
+		f.vote("alpha", "alice", proposal+1, true)
+	}
+	f.vote("alpha", "bob", 2, false)
+	f.Settle()
+	for proposal := range uint64(3) {
+		if report := f.getReport(proposal + 1); report.State != governance.StatePassed || report.CompleteCount != 1 {
+			t.Errorf("the report is %+v, expected a passed proposal that alpha has executed", report)
+		}
+	}
+}
+
+func TestVoteTakesATimeoutForASlowPath(t *testing.T) {
+	const day = 24 * time.Hour
+	f := newFixture(t, apptest.Options{Topology: `
+ledgers: [{name: hub, replicas: 4, finality_delay_ms: 100}, {name: alpha, replicas: 4, finality_delay_ms: 100}]
+links: [{between: [alpha, hub], protocol: optimistic, challenge_window_ms: 90000000}]`}, "hub")
+	f.home.MustCall(governance.Name, newProposal(2, 1, "5"))
+	f.GetLedger("alpha").WithClient("alice").MustCall(governance.Name, governance.Request{
+		Method: "vote", Home: "hub", Proposal: 1, Support: new(true), TimeoutMS: uint32((7 * day).Milliseconds()),
+	})
+	f.Advance(2 * day)
+	if report := f.getReport(1); report.Yes != 1 {
+		t.Fatalf("the report is %+v, expected one vote", report)
+	}
+}
