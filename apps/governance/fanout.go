@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // Execution is one action of a passed proposal.

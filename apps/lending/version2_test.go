@@ -107,5 +107,6 @@ func TestPayerOfALoanWhoseCollateralIsGoneIsRefunded(t *testing.T) {
 	f.Settle()
 	expectEqual(t, "the position", f.checkSettledLoan(loan), lending.PositionReleased)
 	expectEqual(t, "the borrower's collateral", f.getBalance("alpha", "alice"), 150)
-	expectEqual(t, "the pool", f.checkTotals("hub").Pool, 100)
+	totals := apptest.QueryJSON[lending.Totals](f.GetLedger("hub"), lending.Name, lending.Request{Method: "totals"})
+	expectEqual(t, "the totals", totals, lending.Totals{Supply: 200, Balances: 100, Pool: 100})
 }
