@@ -115,12 +115,13 @@ func (c *Client) Name() string { return c.config.Name }
 // Registry returns the newest registry that the client knows.
 func (c *Client) Registry() *registry.Registry { return c.registry.Load() }
 
-// Close ends all streams and producers. Unanswered writes fail; Producer.Close waits for them.
+// Close ends all requests, streams, producers and connections. Unanswered writes fail;
+// Producer.Close waits for them.
 func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, replica := range c.endpoints {
-		replica.transport.CloseIdleConnections()
+		replica.closeSockets()
 	}
 }

@@ -54,7 +54,7 @@ func (c *Client) pollAnyLedger() {
 		var group sync.WaitGroup
 		for _, index := range batch {
 			group.Go(func() {
-				if c.pollRevisions(ledgers[index].ID) {
+				if isAnswered, _ := c.pollRevisions(ledgers[index].ID); isAnswered {
 					hasAnswer.Store(true)
 				}
 			})

@@ -21,13 +21,18 @@ import (
 const (
 	maxResponseSize   = 256 << 20
 	connectionTimeout = 10 * time.Second
+	// maxConnections per replica hold more streams than a client's share of requests. Without a limit, net/http dials
+	// once for each request that finds no free stream.
+	maxConnections = 8
 )
 
 // endpoint is the API of one replica.
 type endpoint struct {
 	name, address string
-	transport     *http.Transport
-	service       hopgatev1connect.LedgerServiceClient
+	// lifetime is the client's. No socket outlives it.
+	lifetime  context.Context
+	transport *http.Transport
+	service   hopgatev1connect.LedgerServiceClient
 	// suspectUntil is the Unix time in nanoseconds until which other replicas are tried first.
 	suspectUntil atomic.Int64
 	// sockets has each open *socket as a key.
@@ -38,19 +43,47 @@ type endpoint struct {
 type socket struct {
 	net.Conn
 	owner *endpoint
+	// stopWatching ends the wait for the end of owner.lifetime.
+	stopWatching func() bool
+	// receivedAt is the time of the last read, as a duration since openedAt.
+	openedAt   time.Time
+	receivedAt atomic.Int64
+	isSilent   atomic.Bool
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.receivedAt.Store(int64(time.Since(s.openedAt)))
+	if err != nil && s.isSilent.Load() {
+		err = errSilent
+	}
+	return count, err
+}
+
+// closeIfSilent closes a socket that has received nothing for timeout. Its requests fail with errSilent.
+func (s *socket) closeIfSilent(timeout time.Duration) {
+	if time.Since(s.openedAt)-time.Duration(s.receivedAt.Load()) >= timeout {
+		s.isSilent.Store(true)
+		s.Close()
+	}
 }
 
 func (s *socket) Close() error {
+	s.stopWatching()
 	s.owner.sockets.Delete(s)
 	return s.Conn.Close()
 }
 
 func (e *endpoint) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	if e.lifetime.Err() != nil {
+		return nil, errClosed
+	}
 	connected, err := (&net.Dialer{Timeout: connectionTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	opened := &socket{Conn: connected, owner: e}
+	opened := &socket{Conn: connected, owner: e, openedAt: time.Now()}
+	opened.stopWatching = context.AfterFunc(e.lifetime, func() { connected.Close() })
 	e.sockets.Store(opened, nil)
 	return opened, nil
 }
@@ -94,10 +127,10 @@ func (c *Client) newTLSConfig(name string) *tls.Config {
 func (c *Client) newEndpoint(name, address string) *endpoint {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
-	replica := &endpoint{name: name, address: address}
+	replica := &endpoint{name: name, address: address, lifetime: c.lifetime}
 	replica.transport = &http.Transport{
 		Protocols: protocols, TLSClientConfig: c.newTLSConfig(name), DisableCompression: true,
-		DialContext:         replica.dialSocket,
+		DialContext: replica.dialSocket, MaxConnsPerHost: maxConnections,
 		TLSHandshakeTimeout: connectionTimeout, IdleConnTimeout: time.Minute,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
 	}

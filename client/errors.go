@@ -74,7 +74,8 @@ func convertError(replica *endpoint, err error) *replicaError {
 			return &replicaError{cause: ir.Errorf(ir.CodeTooLarge, "%s", rpcErr.Message()), answered: true}
 		}
 	}
-	return &replicaError{cause: ir.Errorf(ir.CodeUnavailable, "replica %s: %v", replica.name, err)}
+	cause := ir.Errorf(ir.CodeUnavailable, "replica %s: %v", replica.name, err)
+	return &replicaError{cause: cause, silent: errors.Is(err, errSilent)}
 }
 
 // newUnreachableError reports that no replica of ledgerName gave a usable answer.

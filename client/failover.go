@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -34,6 +37,8 @@ type connection struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *time.Timer
+	// socket carries the stream, or is nil until it has one.
+	socket atomic.Pointer[socket]
 }
 
 // getTimeout doubles with every second timeout, so that a slow network still makes progress.
@@ -44,13 +49,16 @@ func (f *failover) getTimeout() time.Duration {
 // connect returns a connection whose watchdog is running.
 func (f *failover) connect(ctx context.Context, replica *endpoint) *connection {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &connection{
+	opened := &connection{
 		failover: f,
 		replica:  replica,
-		ctx:      ctx,
 		cancel:   cancel,
 		watchdog: time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
 	}
+	opened.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		opened.socket.Store(info.Conn.(*tls.Conn).NetConn().(*socket))
+	}})
+	return opened
 }
 
 // handle runs process for a received message. The watchdog does not count that time.
@@ -69,6 +77,10 @@ func (c *connection) close(err error) *replicaError {
 	c.watchdog.Stop()
 	defer c.cancel(nil)
 	if errors.Is(context.Cause(c.ctx), errSilent) {
+		// net/http would open the next stream on the same socket, whose path may have lost its state.
+		if used := c.socket.Load(); used != nil {
+			used.closeIfSilent(c.failover.getTimeout() / 2)
+		}
 		return &replicaError{
 			cause:  ir.Errorf(ir.CodeUnavailable, "replica %s was silent for %v", c.replica.name, c.failover.getTimeout()),
 			silent: true,
@@ -83,7 +95,7 @@ func (f *failover) selectNext(ctx context.Context, replicas replicaSet, index in
 		f.timeoutCount, f.timedOutAt = f.timeoutCount+1, time.Now()
 		replicas.endpoints[index].markSuspect(f.client.config.FailoverTimeout)
 	}
-	if f.failureCount++; f.failureCount >= len(replicas.endpoints) && !failure.answered {
+	if f.failureCount++; failure.silent || f.failureCount >= len(replicas.endpoints) && !failure.answered {
 		f.client.startDiscovery()
 	}
 	if f.failureCount > 2 || failure.answered && failure.leader == "" {

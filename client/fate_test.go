@@ -153,7 +153,7 @@ func TestOrderedMessageDoesNotOvertakeAnUnknownFate(t *testing.T) {
 					cancel()
 					return fault{disconnect: true, drop: true}
 				})
-				producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 2 * time.Second})
+				producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
 				if err := sendFirst(ctx, sdk, producer, "m1"); !errors.Is(err, client.ErrUnknownFate) {
 					t.Fatalf("m1 has the error %v, expected an unknown fate", err)
 				}

@@ -41,6 +41,7 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 		var visitErr error
 		if err == nil {
 			for visitErr == nil && stream.Receive() {
+				c.startPoll(ledger)
 				visitErr = current.handle(func() error { return visit(stream.Msg()) })
 			}
 			err = cmp.Or(stream.Err(), io.ErrUnexpectedEOF)

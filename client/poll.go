@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -10,18 +9,22 @@ import (
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
-// revisionPollInterval is the shortest time between two polls of one ledger's replicas.
-const revisionPollInterval = 30 * time.Second
+const (
+	// revisionPollInterval is the shortest time between two polls of one ledger's replicas.
+	revisionPollInterval = 30 * time.Second
+	// maxPollAge is the age of a ledger's last poll from which a request waits for the next one.
+	maxPollAge = revisionPollInterval + 5*time.Second
+)
 
 // revisionPoll is the state of one ledger's polls. Client.mutex guards it.
 type revisionPoll struct {
 	startedAt time.Time
-	// firstDone is closed when the first poll has ended.
+	// firstDone is closed when the first poll since the client was idle has ended.
 	firstDone chan struct{}
 }
 
 // Connect does for every ledger what the first request to it would wait for: the TLS handshakes and the
-// revision poll. It returns within FailoverTimeout and ignores ledgers that do not answer. A service
+// revision poll. It returns within twice FailoverTimeout and ignores ledgers that do not answer. A service
 // may call it at its start; connections close after one minute without a request.
 func (c *Client) Connect(ctx context.Context) {
 	var group sync.WaitGroup
@@ -31,30 +34,45 @@ func (c *Client) Connect(ctx context.Context) {
 	group.Wait()
 }
 
-// awaitReplicas is getReplicas after the first poll of ledger, or the end of ctx. It starts a poll if one is due.
+// awaitReplicas is getReplicas after a recent poll of ledger, or the end of ctx.
 func (c *Client) awaitReplicas(ctx context.Context, ledger ir.LedgerID) replicaSet {
-	c.mutex.Lock()
-	poll := c.polls[ledger]
-	if time.Since(poll.startedAt) >= revisionPollInterval {
-		done := make(chan struct{})
-		poll = revisionPoll{startedAt: time.Now(), firstDone: cmp.Or(poll.firstDone, done)}
-		c.polls[ledger] = poll
-		go func() {
-			defer close(done)
-			c.pollRevisions(ledger)
-		}()
-	}
-	c.mutex.Unlock()
 	select {
-	case <-poll.firstDone:
+	case <-c.startPoll(ledger):
 	case <-ctx.Done():
 	}
 	return c.getReplicas(ledger)
 }
 
+// startPoll starts a poll of ledger if one is due, and returns revisionPoll.firstDone.
+func (c *Client) startPoll(ledger ir.LedgerID) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	poll := c.polls[ledger]
+	age := time.Since(poll.startedAt)
+	if age < revisionPollInterval {
+		return poll.firstDone
+	}
+	done := make(chan struct{})
+	if poll.startedAt = time.Now(); age >= maxPollAge {
+		poll.firstDone = done
+	}
+	c.polls[ledger] = poll
+	go func() {
+		defer close(done)
+		// The replicas of a minority may all be revoked.
+		if hasAnswer, hasMajority := c.pollRevisions(ledger); hasAnswer && !hasMajority {
+			select {
+			case <-c.startDiscovery():
+			case <-time.After(c.config.FailoverTimeout):
+			}
+		}
+	}()
+	return poll.firstDone
+}
+
 // pollRevisions fetches revisions from every replica of ledger, so that a revoked one cannot hide
 // its revocation. It returns when a majority has answered, all have finished, or FailoverTimeout has passed.
-func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer bool) {
+func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, hasMajority bool) {
 	ctx, cancel := context.WithTimeout(c.lifetime, c.config.FailoverTimeout)
 	defer cancel()
 	endpoints := c.getReplicas(ledger).endpoints
@@ -76,5 +94,5 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer bool) {
 			answerCount++
 		}
 	}
-	return answerCount > 0
+	return answerCount > 0, answerCount > len(endpoints)/2
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // GetProof returns the proof of the outcome of the message that GetStatus describes, or
-// ir.CodeUnknownMessage while there is no outcome. The proof is the destination's, or the source's once
-// the destination has pruned the message's digest. GetProof does not verify it.
+// ir.CodeUnknownMessage while there is no outcome. The proof is the destination's, or the source's if
+// the destination has pruned the message's digest or does not answer. GetProof does not verify it.
 //
 // If the status has only Status.Unconfirmed, the proof is of that decision, and names its digest.
 func (c *Client) GetProof(ctx context.Context, id ir.MessageID) (*ir.Proof, error) {
@@ -23,27 +23,40 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 	if err != nil {
 		return nil, err
 	}
+	var destinationErr error
 	if query.digest != "" {
-		if proof, err := c.readProof(ctx, id.Destination, query); ir.GetCode(err) != ir.CodePruned {
-			return proof, err
+		var proof *ir.Proof
+		if proof, destinationErr = c.readProof(ctx, id.Destination, query); !needsSourceProof(destinationErr) {
+			return proof, destinationErr
 		}
 	}
 	source, err := c.readSource(ctx, query)
-	if err != nil && query.digest == "" {
+	switch {
+	case err != nil && query.digest == "":
 		return c.readProofWithoutSource(ctx, query, err)
-	}
-	if err != nil {
+	case err != nil && isUnreachable(destinationErr):
+		return nil, destinationErr
+	case err != nil:
 		return nil, err
 	}
 	// A source that settled on a match vouches for the destination's decision after its own digest is pruned.
 	isMatched := !source.Resolved && source.Verdict != ir.VerdictIDConflict.String()
 	isUnasked := query.digest == ""
 	if query.digest = source.Digest; isUnasked && (query.digest != "" || isMatched) {
-		if proof, err := c.readProof(ctx, id.Destination, query); ir.GetCode(err) != ir.CodePruned {
-			return proof, err
+		var proof *ir.Proof
+		if proof, destinationErr = c.readProof(ctx, id.Destination, query); !needsSourceProof(destinationErr) {
+			return proof, destinationErr
 		}
 	}
+	if isUnreachable(destinationErr) && source.Verdict == "" {
+		return nil, destinationErr
+	}
 	return c.readProof(ctx, id.Source, query)
+}
+
+// needsSourceProof reports whether the destination's error leaves only the source's proof.
+func needsSourceProof(destinationErr error) bool {
+	return ir.GetCode(destinationErr) == ir.CodePruned || isUnreachable(destinationErr)
 }
 
 // readProofWithoutSource returns the destination's proof under the ID if the source does not answer or

@@ -122,11 +122,14 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 			if ctx.Err() != nil {
 				continue
 			}
+			if c.lifetime.Err() != nil {
+				return nil, errClosed
+			}
 			running[result.index] = false
 			if last == nil || result.failure.answered {
 				last = result.failure
 			}
-			if !result.failure.answered {
+			if !result.failure.answered && !result.failure.silent {
 				disconnected[result.index] = true
 			}
 			if len(disconnected) == count {

@@ -133,6 +133,7 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
 		p.client.observeRevision(p.ledger, response.Revision)
+		p.client.startPoll(p.ledger)
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)

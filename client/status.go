@@ -218,7 +218,7 @@ func (c *Client) WaitForOutcomeByDigest(
 			if onPending != nil {
 				onPending(status)
 			}
-		case !isUnreachable(err):
+		case !isUnreachable(err) || c.lifetime.Err() != nil:
 			return nil, err
 		}
 		if !timeutil.Sleep(ctx, interval) {

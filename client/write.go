@@ -198,7 +198,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 		mayBeFinal, err = mayBeFinal || unrefused, failure.cause
 		if failure.isRetryable() {
 			index = policy.selectNext(ctx, replicas, index, failure)
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && c.lifetime.Err() == nil {
 				continue
 			}
 			err = newUnreachableError(ledgerName, failure)
