@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -49,8 +50,8 @@ WantedBy=multi-user.target
 type BundleOptions struct {
 	// InstallDirectory and InstallExecutable are the paths on the host, for the systemd units.
 	InstallDirectory, InstallExecutable string
-	// IsReplacement omits the replicas' initial data directories, so that they recover from their
-	// ledgers. It is for every bundle but a host's first.
+	// IsReplacement omits the replicas' initial marks, so that they recover from their ledgers. The
+	// marks of a ledger that is known to have started are always omitted.
 	IsReplacement bool
 }
 
@@ -67,9 +68,11 @@ func NewBundler(source netdir.Directory) (*Bundler, error) {
 }
 
 // ListHosts returns the names of the hosts that have processes.
-func (b *Bundler) ListHosts() (hosts []string) {
+func (b *Bundler) ListHosts() []string { return listHosts(b.current.Records().Processes) }
+
+func listHosts(processes []registry.Process) (hosts []string) {
 	isListed := map[string]bool{}
-	for _, process := range b.current.Records().Processes {
+	for _, process := range processes {
 		if !isListed[process.Host] {
 			hosts = append(hosts, process.Host)
 			isListed[process.Host] = true
@@ -103,11 +106,15 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 			return ir.Errorf(ir.CodeInvalidArgument, "install path %q must be absolute, with only letters, digits and . _ / + -", path)
 		}
 	}
-	processes, err := Selection{Host: host}.resolve(b.source, b.current)
+	processes, err := b.listProcesses(host)
 	if err != nil {
 		return err
 	}
+	ledgers := netdir.MapReplicasToLedgers(b.current)
 	return b.writeBundle(output, func(staging netdir.Directory) error {
+		if err := b.markBundled(host, processes); err != nil {
+			return err
+		}
 		if b.source.HasFaultHooks() {
 			if err := staging.EnableFaultHooks(); err != nil {
 				return err
@@ -123,12 +130,48 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 			atomicfile.Write(filepath.Join(units, "hopgate.target"), fmt.Appendf(nil, targetUnit, host, &dependencies), 0o644),
 			forEach(processes, func(process registry.Process) error {
 				err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
-				if err == nil && process.Role == registry.RoleReplica && !options.IsReplacement {
-					err = formatDataDirectory(staging, b.current.Network(), b.current.Records(), process.Name)
+				ledger := ledgers[process.Name]
+				if err == nil && ledger != nil && !options.IsReplacement && !b.source.HasLedgerStarted(ledger.Name) &&
+					!b.source.HasProcessRun(process.Name) {
+					err = staging.SaveInitialMark(process.Name)
 				}
 				return err
 			}))
 	})
+}
+
+// listProcesses returns the processes of host whose keys the source has. It fails for a revoked certificate,
+// which would overwrite the valid one on the host.
+func (b *Bundler) listProcesses(host string) (processes []registry.Process, err error) {
+	for _, process := range b.current.Records().Processes {
+		if process.Host != host || !b.source.HasProcessKeys(process.Name) {
+			continue
+		}
+		generation, _ := keys.ReadGeneration(b.source.GetProcessDirectory(process.Name))
+		if generation < process.Generation {
+			return nil, ir.Errorf(ir.CodeUnauthorized, "the certificate of %s in %s is revoked; "+
+				"write the bundle in the operator's directory", process.Name, b.source)
+		}
+		processes = append(processes, process)
+	}
+	if len(processes) == 0 {
+		return nil, ir.Errorf(ir.CodeInvalidArgument,
+			"%s has keys of no process with host %q; `hopgate ps` shows the hosts", b.source, host)
+	}
+	return processes, nil
+}
+
+// markBundled keeps the operator's directory from starting second copies of the processes of host, unless
+// that host runs from it.
+func (b *Bundler) markBundled(host string, processes []registry.Process) error {
+	residency, err := b.source.LoadResidency(b.current)
+	if err != nil || !b.source.IsOperator() || residency.IsHostUsed(host) {
+		return err
+	}
+	if err := b.source.SaveHostState(host, netdir.HostBundled); err != nil {
+		return err
+	}
+	return forEach(processes, func(process registry.Process) error { return b.source.RemoveInitialMark(process.Name) })
 }
 
 // writeBundle atomically creates output with the public files and those that writeSecrets adds.

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // certificateHolder is a process or client whose credentials are in directory.
@@ -58,10 +59,24 @@ func RenewCertificates(directory netdir.Directory, names []string, validity time
 		return len(names) > 0 && !slices.Contains(names, holder.identity.Name)
 	})
 	return len(holders), forEach(holders, func(holder certificateHolder) error {
-		certificate, err := authority.Issue(holder.identity, validity, holder.host)
-		if err != nil {
-			return err
-		}
-		return certificate.Save(holder.directory)
+		return netdir.IssueCertificate(authority, holder.directory, holder.identity, validity, holder.host)
 	})
+}
+
+// ReissueRevokedCertificates replaces the certificates of processes that current has revoked, as a copy of the
+// operator's directory has them after another copy made the revocation. It returns the processes' names.
+func ReissueRevokedCertificates(directory netdir.Directory, current *registry.Registry) (names []string, err error) {
+	for _, process := range current.Records().Processes {
+		if process.Generation == 0 {
+			continue
+		}
+		generation, ok := keys.ReadGeneration(directory.GetProcessDirectory(process.Name))
+		if ok && generation < process.Generation {
+			names = append(names, process.Name)
+		}
+	}
+	if len(names) > 0 {
+		_, err = RenewCertificates(directory, names, keys.DefaultValidity)
+	}
+	return names, err
 }

@@ -14,7 +14,7 @@ import (
 // AcceptClockOffset makes the ledger called name step its time to its replicas' clocks, if they are offset
 // ahead of it. directory must be the operator's.
 func AcceptClockOffset(ctx context.Context, directory netdir.Directory, name string, offset time.Duration) error {
-	current, err := directory.LoadRegistry()
+	current, err := LoadNewestRegistry(ctx, directory)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -116,49 +115,41 @@ func writeNetwork(directory netdir.Directory, network *topology.Network) error {
 	for name, key := range network.ClientKeys {
 		errs = append(errs, directory.SaveClient(authority, name, key))
 	}
+	for _, host := range listHosts(network.Manifest.Processes) {
+		if host != topology.LocalHost {
+			errs = append(errs, directory.SaveHostState(host, netdir.HostUnbundled))
+		}
+	}
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, network.Registry.Records(), network.ProcessKeys)
+	return saveProcesses(directory, authority, network.Registry, network.Manifest.Processes, network.ProcessKeys)
 }
 
-// SaveExtension writes the keys, credentials and initial data directories of the processes that
-// extension adds. Call it before the revision is saved.
-func SaveExtension(directory netdir.Directory, extension *topology.Extension) error {
+// SaveExtension writes the keys, credentials and initial marks of the processes that extension adds to
+// current. Call it before the revision is saved.
+func SaveExtension(directory netdir.Directory, current *registry.Registry, extension *topology.Extension) error {
 	authority, err := directory.LoadAuthority()
 	if err != nil {
 		return err
 	}
-	return saveProcesses(directory, authority, &extension.Records, extension.ProcessKeys)
+	return saveProcesses(directory, authority, current, extension.Records.Processes, extension.ProcessKeys)
 }
 
-// saveProcesses requires that directory has its manifest.
+// saveProcesses gives initial marks only to the replicas that may run from directory.
 func saveProcesses(
-	directory netdir.Directory, authority *keys.Authority, records *registry.Records,
+	directory netdir.Directory, authority *keys.Authority, current *registry.Registry, processes []registry.Process,
 	processKeys map[string]signature.Keyring,
 ) error {
-	genesis, err := directory.LoadGenesis()
+	residency, err := directory.LoadResidency(current)
 	if err != nil {
 		return err
 	}
-	return forEach(records.Processes, func(process registry.Process) error {
+	return forEach(processes, func(process registry.Process) error {
 		err := directory.SaveProcess(authority, &process, processKeys[process.Name])
-		if err == nil && process.Role == registry.RoleReplica {
-			err = formatDataDirectory(directory, genesis.Network(), records, process.Name)
+		if err == nil && process.Role == registry.RoleReplica && residency.IsHostResident(&process) {
+			err = directory.SaveInitialMark(process.Name)
 		}
 		return err
 	})
-}
-
-// formatDataDirectory creates the initial data directory of replica, whose ledger and key set are in records.
-func formatDataDirectory(directory netdir.Directory, network ir.Hash, records *registry.Records, replica string) error {
-	for _, ledger := range records.Ledgers {
-		if slices.ContainsFunc(records.KeySets, func(keySet registry.KeySet) bool {
-			return keySet.Name == ledger.Validators && slices.Contains(keySet.Members, replica)
-		}) {
-			identity := storage.Identity{Network: network, Ledger: ledger.ID, Replica: replica}
-			return storage.Format(directory.GetDataDirectory(replica), identity)
-		}
-	}
-	return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", replica)
 }

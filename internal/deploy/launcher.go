@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -50,6 +51,9 @@ type launcher struct {
 	processes  []registry.Process
 	probe      *prober
 	scheduling map[string]scheduling
+
+	newestMutex sync.Mutex
+	newest      *registry.Registry
 }
 
 func newLauncher(directory netdir.Directory, options Options) (*launcher, error) {
@@ -80,7 +84,7 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 		}
 	}
 	l.scheduling = planScheduling(l.current)
-	if l.probe, err = newProber(directory); err != nil {
+	if l.probe, err = newProber(directory, l.current); err != nil {
 		return nil, err
 	}
 	return l, os.MkdirAll(directory.GetLogDirectory(), 0o700)
@@ -169,4 +173,35 @@ func (l *launcher) waitUntilListening(ctx context.Context, name string, checkRun
 			return ir.Errorf(ir.CodeUnavailable, "%s is not listening (%v); see %s", name, ctx.Err(), l.directory.GetLogPath(name))
 		}
 	}
+}
+
+// waitUntilHealthy returns the last error of checkHealth if ctx ends first. It also ends with the first error
+// of checkRunning. It follows the revisions that the processes save meanwhile, which may move the replica.
+func (l *launcher) waitUntilHealthy(ctx context.Context, name string, checkRunning func() error) error {
+	lastErr := ctx.Err()
+	for delay := pollInterval; ; delay = min(2*delay, 8*pollInterval) {
+		err := l.probe.checkHealth(ctx, l.refreshRegistry().GetProcess(name))
+		if err == nil {
+			return nil
+		}
+		if err := checkRunning(); err != nil {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if !timeutil.Sleep(ctx, delay) {
+			return ir.Errorf(ir.CodeUnavailable, "%s is not ready: %v", name, lastErr)
+		}
+	}
+}
+
+// refreshRegistry returns the registry after the revisions that the directory has now.
+func (l *launcher) refreshRegistry() *registry.Registry {
+	l.newestMutex.Lock()
+	defer l.newestMutex.Unlock()
+	if next, err := l.directory.ApplyRevisions(cmp.Or(l.newest, l.current)); err == nil {
+		l.newest = next
+	}
+	return cmp.Or(l.newest, l.current)
 }

@@ -40,11 +40,15 @@ func List(ctx context.Context, directory netdir.Directory) ([]*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	current, err := directory.LoadRegistry()
+	current, err := LoadNewestRegistry(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	probe, err := newProber(directory)
+	residency, err := directory.LoadResidency(current)
+	if err != nil {
+		return nil, err
+	}
+	probe, err := newProber(directory, current)
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +68,10 @@ func List(ctx context.Context, directory netdir.Directory) ([]*Process, error) {
 	return processes, forEach(processes, func(process *Process) error {
 		state, err := directory.GetProcessState(process.Name)
 		process.PID, process.Running = state.PID, state.PID != 0
-		isLocal := process.Running || netdir.IsLoopback(process.Address) && hasKeys(directory, process.Name)
+		record := current.GetProcess(process.Name)
+		isLocal := process.Running || netdir.IsLoopback(process.Address) && residency.CheckProcess(record) == nil
 		if !isLocal || state.Listening && process.Replica != nil {
-			probe.updateProcess(ctx, current.GetProcess(process.Name), process)
+			probe.updateProcess(ctx, record, process)
 		}
 		return err
 	})

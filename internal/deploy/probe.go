@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,13 +10,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -33,29 +34,43 @@ const (
 type prober struct{ credentials *keys.Credentials }
 
 // newProber uses any valid credentials in directory, since a bundle has only those of one host or one
-// client, and one expired certificate must not keep the other processes from being probed.
-func newProber(directory netdir.Directory) (*prober, error) {
-	var best *keys.Credentials
+// client, and one expired or revoked certificate must not keep the other processes from being probed.
+func newProber(directory netdir.Directory, current *registry.Registry) (*prober, error) {
+	var best, revoked *keys.Credentials
 	var lastErr error = ir.Errorf(ir.CodeUnauthorized,
 		"%s has no credentials; get some with `hopgate bundle`", directory)
 	for credentials, err := range loadAllCredentials(directory) {
-		if err != nil {
+		switch {
+		case err != nil:
 			lastErr = err
-		} else if best == nil || credentials.GetExpiry().After(best.GetExpiry()) {
-			if best = credentials; time.Until(best.GetExpiry()) > sufficientValidity {
-				break
-			}
+		case isRevoked(current, credentials.Identity()):
+			revoked = credentials
+		case time.Until(credentials.GetExpiry()) > sufficientValidity:
+			return &prober{credentials}, nil
+		case best == nil || credentials.GetExpiry().After(best.GetExpiry()):
+			best = credentials
 		}
 	}
-	if best == nil {
+	if best = cmp.Or(best, revoked); best == nil {
 		return nil, lastErr
 	}
 	return &prober{best}, nil
 }
 
-// loadAllCredentials yields the credentials of directory's processes, and then those of its clients.
+func isRevoked(current *registry.Registry, identity keys.Identity) bool {
+	if record := current.GetClient(identity.Name); record != nil && identity.Kind == keys.KindClient {
+		return record.Revoked || identity.Generation < record.Generation
+	}
+	return identity.CheckGeneration(current.GetGeneration(identity.Name)) != nil
+}
+
+// loadAllCredentials yields the credentials of netdir.OperatorTool, of directory's processes, and of its clients.
 func loadAllCredentials(directory netdir.Directory) iter.Seq2[*keys.Credentials, error] {
 	return func(yield func(*keys.Credentials, error) bool) {
+		if directory.HasProcessKeys(netdir.OperatorTool) &&
+			!yield(directory.LoadProcessCredentials(netdir.OperatorTool)) {
+			return
+		}
 		processes, _ := os.ReadDir(directory.GetProcessDirectory(""))
 		for _, entry := range processes {
 			if !yield(directory.LoadProcessCredentials(entry.Name())) {
@@ -112,32 +127,16 @@ func (p *prober) checkHealth(ctx context.Context, process *registry.Process) err
 		}
 		return err
 	}
+	return CheckListening(ctx, process)
+}
+
+// CheckListening fails unless the address of process accepts connections.
+func CheckListening(ctx context.Context, process *registry.Process) error {
 	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", process.Address)
 	if err != nil {
 		return err
 	}
 	return connection.Close()
-}
-
-// waitUntilHealthy returns the last error of checkHealth if ctx ends first. It also ends with the
-// first error of checkRunning.
-func (p *prober) waitUntilHealthy(ctx context.Context, process *registry.Process, checkRunning func() error) error {
-	lastErr := ctx.Err()
-	for delay := pollInterval; ; delay = min(2*delay, 8*pollInterval) {
-		err := p.checkHealth(ctx, process)
-		if err == nil {
-			return nil
-		}
-		if err := checkRunning(); err != nil {
-			return err
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if !timeutil.Sleep(ctx, delay) {
-			return ir.Errorf(ir.CodeUnavailable, "%s is not ready: %v", process.Name, lastErr)
-		}
-	}
 }
 
 func (p *prober) getStatus(ctx context.Context, replica *registry.Process) (status netdir.ReplicaStatus, err error) {
@@ -163,4 +162,22 @@ func ListReplicaStatuses(ctx context.Context, credentials *keys.Credentials, cur
 	}
 	group.Wait()
 	return statuses
+}
+
+// ListHealthyReplicas returns the names of the replicas of ledger that can serve a linearizable read, and so
+// are current and in contact with a leader.
+func ListHealthyReplicas(
+	ctx context.Context, credentials *keys.Credentials, current *registry.Registry, ledger ir.LedgerID,
+) []string {
+	names := slices.Clone(current.GetValidators(ledger).Members)
+	var group sync.WaitGroup
+	for index, name := range names {
+		group.Go(func() {
+			if (&prober{credentials}).checkHealth(ctx, current.GetProcess(name)) != nil {
+				names[index] = ""
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

@@ -118,16 +118,7 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 			return err
 		}
 	}
-	state, err := stopProcess(ctx, l.directory, process.Name)
-	if err != nil {
-		return err
-	}
-	checkRunning := func() error { return nil }
-	if state.Supervised {
-		err = l.waitUntilListening(ctx, process.Name, checkRunning)
-	} else {
-		checkRunning, err = l.startProcess(ctx, process.Name)
-	}
+	checkRunning, err := l.stopAndStart(ctx, process.Name)
 	if err != nil {
 		return fmt.Errorf("the rolling restart ended early: %w", err)
 	}
@@ -135,5 +126,32 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 		timeutil.Sleep(ctx, reconnectDelay)
 		return ctx.Err()
 	}
-	return l.probe.waitUntilHealthy(ctx, process, checkRunning)
+	return l.waitUntilHealthy(ctx, process.Name, checkRunning)
+}
+
+// stopAndStart is startProcess for a process that may be running. It leaves the start of a supervised one to
+// its service manager.
+func (l *launcher) stopAndStart(ctx context.Context, name string) (checkRunning func() error, err error) {
+	state, err := stopProcess(ctx, l.directory, name)
+	if err != nil {
+		return nil, err
+	}
+	if !state.Supervised {
+		return l.startProcess(ctx, name)
+	}
+	checkRunning = func() error { return nil }
+	return checkRunning, l.waitUntilListening(ctx, name, checkRunning)
+}
+
+// RestartProcess stops the process called name if it runs from directory, and returns once it listens again.
+// It checks no quorum.
+func RestartProcess(ctx context.Context, directory netdir.Directory, name string) error {
+	l, err := newLauncher(directory, Options{Selection: Selection{Names: []string{name}}})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	_, err = l.stopAndStart(ctx, name)
+	return err
 }

@@ -1,7 +1,7 @@
 package deploy
 
 import (
-	"os"
+	"cmp"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -9,17 +9,12 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// Selection chooses processes. The zero value chooses all whose keys are in the directory.
+// Selection chooses processes. The zero value chooses all that may run from the directory.
 type Selection struct {
 	// Names, unless empty, lists process names. A ledger's name stands for its replicas.
 	Names []string
 	// Host, unless empty, restricts the choice to one host.
 	Host string
-}
-
-func hasKeys(directory netdir.Directory, name string) bool {
-	_, err := os.Stat(directory.GetProcessDirectory(name))
-	return err == nil
 }
 
 // resolve returns the chosen processes in the registry's order.
@@ -38,22 +33,38 @@ func (s Selection) resolve(directory netdir.Directory, current *registry.Registr
 			named[member] = true
 		}
 	}
+	residency, err := directory.LoadResidency(current)
+	if err != nil {
+		return nil, err
+	}
+	var firstRefusal error
 	for _, process := range current.Records().Processes {
-		if (len(named) == 0 || named[process.Name]) && (s.Host == "" || process.Host == s.Host) && hasKeys(directory, process.Name) {
+		if len(named) > 0 && !named[process.Name] || s.Host != "" && process.Host != s.Host {
+			continue
+		}
+		refusal := residency.CheckProcess(&process)
+		if refusal != nil {
+			if state, _ := directory.GetProcessState(process.Name); state.PID != 0 {
+				refusal = nil // A process that runs can always be stopped.
+			}
+		}
+		switch {
+		case refusal == nil:
 			processes = append(processes, process)
+		case slices.Contains(s.Names, process.Name):
+			return nil, refusal
+		case directory.HasProcessKeys(process.Name):
+			firstRefusal = cmp.Or(firstRefusal, refusal)
 		}
 	}
-	for _, name := range s.Names {
-		if process := current.GetProcess(name); process != nil && !hasKeys(directory, name) {
-			return nil, ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s; get them with `hopgate bundle --host %s`",
-				directory, name, process.Host)
-		}
+	if len(processes) > 0 {
+		return processes, nil
 	}
-	if len(processes) == 0 {
-		return nil, ir.Errorf(ir.CodeInvalidArgument, "%s has keys of no process with host %q and names %q; `hopgate ps` shows the hosts",
-			directory, s.Host, s.Names)
+	if firstRefusal != nil {
+		return nil, firstRefusal
 	}
-	return processes, nil
+	return nil, ir.Errorf(ir.CodeInvalidArgument,
+		"%s has keys of no process with host %q and names %q; `hopgate ps` shows the hosts", directory, s.Host, s.Names)
 }
 
 // checkSingleMachine fails if processes cannot all be reachable when they run on this machine.

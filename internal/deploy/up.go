@@ -2,7 +2,10 @@ package deploy
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,12 +28,12 @@ const (
 type UpResult struct {
 	Started        int `json:"started"`
 	AlreadyRunning int `json:"already_running"`
-	// Waiting counts the started replicas that listen, but whose ledger has no quorum yet.
+	// Waiting counts the selected replicas that listen, but whose ledger has no quorum yet.
 	Waiting int `json:"waiting"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
-// they are ready: agents listen, and replicas serve reads. If only a part of the network is
+// all selected ones are ready: agents listen, and replicas serve reads. If only a part of the network is
 // selected, a replica whose ledger has no quorum is no error. After an error, the processes that
 // did start keep running.
 func Up(ctx context.Context, directory netdir.Directory, options Options) (UpResult, error) {
@@ -76,42 +79,70 @@ func (l *launcher) listStopped() (stopped []registry.Process, err error) {
 	return stopped, nil
 }
 
-// startAll starts processes, waits for them, and returns the number of replicas without a quorum.
-func (l *launcher) startAll(ctx context.Context, processes []registry.Process) (int, error) {
+// startAll starts stopped, waits for every selected process, and returns the number of replicas without a quorum.
+func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
 	defer cancel()
 	var runningChecks sync.Map
-	if err := forEach(processes, func(process registry.Process) error {
-		checkRunning, err := l.startProcess(ctx, process.Name)
+	if err := forEach(l.processes, func(process registry.Process) (err error) {
+		checkRunning := func() error { return l.checkLockHeld(process.Name) }
+		if slices.Contains(stopped, process) {
+			checkRunning, err = l.startProcess(ctx, process.Name)
+		} else {
+			err = l.waitUntilListening(ctx, process.Name, checkRunning)
+		}
 		runningChecks.Store(process.Name, checkRunning)
 		return err
 	}); err != nil {
 		return 0, err
 	}
 	isPartial := len(l.processes) < len(l.current.Records().Processes)
-	if isPartial {
-		ctx, cancel = context.WithTimeout(ctx, partialTimeout)
-		defer cancel()
-	}
+	quorumCtx, cancel := context.WithTimeout(ctx, partialTimeout)
+	defer cancel()
 	var doneCount, waitingCount atomic.Int32
 	ledgers := netdir.MapReplicasToLedgers(l.current)
-	err := forEach(processes, func(process registry.Process) error {
-		defer func() { l.OnProgress(int(doneCount.Add(1)), len(processes)) }()
+	err := forEach(l.processes, func(process registry.Process) error {
+		defer func() { l.OnProgress(int(doneCount.Add(1)), len(l.processes)) }()
 		stored, _ := runningChecks.Load(process.Name)
 		checkRunning := stored.(func() error)
 		ledger := ledgers[process.Name]
 		if ledger == nil {
 			return checkRunning()
 		}
-		if !isPartial || l.hasRunningMajority(ctx, ledger) {
-			if err := l.probe.waitUntilHealthy(ctx, &process, checkRunning); !isPartial || ir.GetCode(err) != ir.CodeUnavailable {
+		if isPartial && l.hasRunningMajority(ctx, ledger) {
+			err := l.waitUntilHealthy(quorumCtx, process.Name, checkRunning)
+			if ir.GetCode(err) != ir.CodeUnavailable {
 				return err
 			}
+		}
+		if !isPartial || !l.isWaitingForPeers(ctx, process.Name, ledger) {
+			return l.waitUntilHealthy(ctx, process.Name, checkRunning)
 		}
 		waitingCount.Add(1)
 		return checkRunning()
 	})
 	return int(waitingCount.Load()), err
+}
+
+// isWaitingForPeers reports whether the replica called name says that it knows no leader, or no replica of its
+// ledger serves. Any other replica becomes ready without the start of another process.
+func (l *launcher) isWaitingForPeers(ctx context.Context, name string, ledger *registry.Ledger) bool {
+	current := l.refreshRegistry()
+	body, _ := l.probe.sendRequest(ctx, http.MethodGet, current.GetProcess(name), "/healthz")
+	var health struct {
+		LeaderName string `json:"leader_name"`
+	}
+	return json.Unmarshal(body, &health) == nil && health.LeaderName == "" ||
+		len(ListHealthyReplicas(ctx, l.probe.credentials, current, ledger.ID)) == 0
+}
+
+// checkLockHeld fails unless the process called name runs.
+func (l *launcher) checkLockHeld(name string) error {
+	state, err := l.directory.GetProcessState(name)
+	if err == nil && state.PID == 0 {
+		return fmt.Errorf("%s stopped; see %s", name, l.directory.GetLogPath(name))
+	}
+	return err
 }
 
 // hasRunningMajority reports whether enough of ledger's replicas answer to elect a leader. A first

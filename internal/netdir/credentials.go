@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/ir"
@@ -27,14 +28,51 @@ func (d Directory) GetOperatorKeyring() *keys.Directory {
 	return keys.NewDirectory(filepath.Join(d.GetOperatorDirectory(), "keys"))
 }
 
+// HasOperatorKey reports whether the directory has a key of the current or of earlier operators.
+func (d Directory) HasOperatorKey() bool {
+	publicKeys, _ := listKeys(filepath.Join(d.GetOperatorDirectory(), "keys"))
+	return len(publicKeys) > 0
+}
+
 // GetProcessKeyring returns a process's signing keys.
 func (d Directory) GetProcessKeyring(name string) *keys.Directory {
 	return keys.NewDirectory(filepath.Join(d.GetProcessDirectory(name), "keys"))
 }
 
-// LoadAuthority reads the certificate authority, which only the operator's directory has.
+// LoadAuthority reads the certificate authority, which only the operator's directory has. It fails for an
+// authority that is not the manifest's, since no process would accept its certificates.
 func (d Directory) LoadAuthority() (*keys.Authority, error) {
-	return keys.LoadAuthority(d.GetOperatorDirectory())
+	manifest, err := d.LoadManifest()
+	if err != nil {
+		return nil, err
+	}
+	authority, err := keys.LoadAuthority(d.GetOperatorDirectory())
+	if err != nil {
+		return nil, err
+	}
+	if !authority.IsListedIn([]byte(manifest.Authority)) {
+		return nil, ir.Errorf(ir.CodeUnauthorized, "the TLS authority in %s is not that of %s; restore both from a "+
+			"backup made after the last `hopgate certificate rotate-authority`, or run that command again",
+			d.GetOperatorDirectory(), d.GetManifestPath())
+	}
+	return authority, nil
+}
+
+// IssueCertificate replaces the TLS certificate and key in directory. The new certificate has the generation of
+// the old one if that is higher than identity's, because a revision that the caller lacks may require it.
+func IssueCertificate(
+	authority *keys.Authority, directory string, identity keys.Identity, validity time.Duration, host string,
+) error {
+	storedGeneration, _ := keys.ReadGeneration(directory)
+	identity.Generation = max(identity.Generation, storedGeneration)
+	certificate, err := authority.Issue(identity, validity, host)
+	if err == nil {
+		err = certificate.Save(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("issue the credentials of %s: %w", identity.Name, err)
+	}
+	return nil
 }
 
 // LoadProcessCredentials reads the TLS credentials of a process, or of OperatorTool.
@@ -100,8 +138,8 @@ func (d Directory) SaveClient(authority *keys.Authority, name string, key signat
 	if err := keys.NewDirectory(directory).Save(key); err != nil {
 		return err
 	}
-	_, err := authority.IssueCredentials(directory, keys.Identity{Name: name, Kind: keys.KindClient})
-	return err
+	identity := keys.Identity{Name: name, Kind: keys.KindClient}
+	return IssueCertificate(authority, directory, identity, keys.DefaultValidity, "")
 }
 
 // ReplaceClient makes key the only signing key of the client with record, and issues its TLS credentials.
@@ -121,7 +159,7 @@ func (d Directory) ReplaceClient(record *registry.Client, key signature.PrivateK
 		err = keyring.Delete(slices.DeleteFunc(publicKeys, isCurrent)...)
 	}
 	if err == nil {
-		_, err = authority.IssueCredentials(directory, GetClientIdentity(record))
+		err = IssueCertificate(authority, directory, GetClientIdentity(record), keys.DefaultValidity, "")
 	}
 	return err
 }
@@ -140,10 +178,8 @@ func (d Directory) SaveProcess(authority *keys.Authority, process *registry.Proc
 			return err
 		}
 	}
-	if _, err := authority.IssueCredentials(d.GetProcessDirectory(process.Name), GetProcessIdentity(process), GetHost(process.Address)); err != nil {
-		return fmt.Errorf("issue the credentials of %s: %w", process.Name, err)
-	}
-	return nil
+	return IssueCertificate(authority, d.GetProcessDirectory(process.Name), GetProcessIdentity(process),
+		keys.DefaultValidity, GetHost(process.Address))
 }
 
 // GetProcessIdentity returns the subject of a new certificate for process.

@@ -6,6 +6,7 @@
 //	clients/NAME/     a client's signing key and TLS credentials
 //	processes/NAME/   a process's signing keys and TLS credentials
 //	data/NAME/        a replica's state, without keys or configuration
+//	hosts/NAME        in the operator's directory, whether a host has a bundle
 //	logs/, run/       log files and profiles; process locks and fault injection files
 //	fault-hooks       an empty file that enables those files on a network of several machines
 package netdir

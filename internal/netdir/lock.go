@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -60,6 +61,12 @@ func (d Directory) LockProcess(name string) (*Lock, error) {
 // MarkListening publishes that the process has opened its ports.
 func (l *Lock) MarkListening(isSupervised bool) error {
 	return json.NewEncoder(l.file).Encode(ProcessState{PID: os.Getpid(), Listening: true, Supervised: isSupervised})
+}
+
+// ClearListening withdraws MarkListening.
+func (l *Lock) ClearListening() error {
+	_, err := l.file.Seek(0, io.SeekStart)
+	return errors.Join(err, l.file.Truncate(0))
 }
 
 // Close releases the lock.

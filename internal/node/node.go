@@ -26,6 +26,8 @@ import (
 	"github.com/fallowmere/hopgate/signature"
 )
 
+var errProcessReplaced = errors.New("a revision has moved or replaced this process")
+
 // Config names a process and what its binary provides.
 type Config struct {
 	Directory    netdir.Directory
@@ -51,6 +53,10 @@ type node struct {
 	runtime     *transport.Runtime
 	jobs        jobRunner
 	reports     *reporter
+	// diskGeneration is the replica's netdir.Directory.LoadDiskGeneration.
+	diskGeneration uint32
+	// stopRole ends runRole with a cause.
+	stopRole context.CancelCauseFunc
 	// wasDiskErased is set before the runtime starts.
 	wasDiskErased bool
 	signals       chan os.Signal
@@ -73,6 +79,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	residency, err := n.loadResidency()
+	if err != nil {
+		return err
+	}
 	if n.credentials, err = keys.LoadCredentials(n.Directory.GetProcessDirectory(n.Name), []byte(manifest.Authority)); err != nil {
 		return err
 	}
@@ -88,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.logger, err = newLogger(logFile, n.Name); err != nil {
 		return err
 	}
-	if err := n.runRole(ctx); err != nil {
+	if err := n.runUntilStopped(ctx, residency); err != nil {
 		n.logger.Error(netdir.LogProcessFailed, "error", err)
 		return err
 	}
@@ -114,6 +124,57 @@ func (n *node) loadRegistry() (*registry.Manifest, error) {
 	n.newest.Store(current)
 	n.process, err = netdir.ResolveProcess(current, n.Name)
 	return manifest, err
+}
+
+// loadResidency fails unless the process may run from its directory.
+func (n *node) loadResidency() (*netdir.Residency, error) {
+	residency, err := n.Directory.LoadResidency(n.newest.Load())
+	if err != nil {
+		return nil, err
+	}
+	return residency, residency.CheckProcess(n.process)
+}
+
+// runUntilStopped runs the role again whenever a revision moves or replaces the process. It keeps the lock.
+func (n *node) runUntilStopped(ctx context.Context, residency *netdir.Residency) error {
+	for {
+		if err := n.prepareDataDirectory(residency.Replacements[n.Name]); err != nil {
+			return err
+		}
+		roleCtx, stopRole := context.WithCancelCause(ctx)
+		n.stopRole = stopRole
+		err := n.runRole(roleCtx)
+		stopRole(nil)
+		if err != nil || ctx.Err() != nil || !errors.Is(context.Cause(roleCtx), errProcessReplaced) {
+			return err
+		}
+		current := n.newest.Load()
+		n.logger.Info("restarting", "cause", errProcessReplaced, "revision", current.Revision())
+		n = &node{
+			Config: n.Config, process: current.GetProcess(n.Name), logger: n.logger, lock: n.lock,
+			credentials: n.credentials, signals: n.signals,
+		}
+		n.newest.Store(current)
+		if residency, err = n.loadResidency(); err != nil {
+			return err
+		}
+		if err := n.lock.ClearListening(); err != nil {
+			return err
+		}
+	}
+}
+
+// isReplaced reports whether current gives the process other addresses or an empty disk.
+func (n *node) isReplaced(current *registry.Registry) bool {
+	record := current.GetProcess(n.Name)
+	if record.Address != n.process.Address || record.APIAddress != n.process.APIAddress {
+		return true
+	}
+	if record.Role != registry.RoleReplica || record.Generation <= n.diskGeneration {
+		return false
+	}
+	replacements, _ := netdir.MapReplacementGenerations(current) // A registry's own revisions always decode.
+	return replacements[n.Name] > n.diskGeneration
 }
 
 func (n *node) runRole(ctx context.Context) error {
@@ -171,7 +232,7 @@ func (n *node) resolvePeer(name string) (address string, ok bool) {
 func (n *node) getGeneration(name string) uint32 { return n.newest.Load().GetGeneration(name) }
 
 // observeRegistry runs on the actor's thread. It saves newer revisions, so that a restart can
-// resolve the peers that they add or move.
+// resolve the peers that they add or move, and restarts the role if they replace this process.
 func (n *node) observeRegistry(current *registry.Registry) {
 	if current.Revision() <= n.newest.Load().Revision() {
 		return
@@ -180,6 +241,9 @@ func (n *node) observeRegistry(current *registry.Registry) {
 	n.background.Go(func() {
 		if err := n.Directory.SaveRevisions(current); err != nil {
 			n.logger.Warn("cannot save the registry's revisions", "revision", current.Revision(), "error", err)
+		}
+		if n.isReplaced(current) {
+			n.stopRole(errProcessReplaced)
 		}
 	})
 }

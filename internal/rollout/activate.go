@@ -2,16 +2,12 @@ package rollout
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
-	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -93,11 +89,18 @@ func (o *Operator) reportNewKeys(processes []registry.Process) bool {
 	return len(hosts) > 0
 }
 
-// Resume finishes every interrupted change: it installs the saved revisions, starts added local
-// processes, and activates what is pending. On a network with several hosts, activation needs
+// Resume finishes every interrupted change: it installs the saved revisions, starts added and replaced
+// local processes, and activates what is pending. On a network with several hosts, activation needs
 // areKeysInstalled, the operator's word that each host has its new keys and processes.
 func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysInstalled bool) error {
+	replaced, err := o.restartReplacedReplicas(ctx)
+	if err != nil {
+		return err
+	}
 	if err := o.install(ctx); err != nil {
+		return err
+	}
+	if err := o.waitForProcesses(ctx, replaced...); err != nil {
 		return err
 	}
 	if err := o.startAddedProcesses(ctx); err != nil {
@@ -120,7 +123,7 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 func (o *Operator) startAddedProcesses(ctx context.Context) error {
 	var names []string
 	for _, process := range o.current.Records().Processes[len(o.current.Genesis().Records().Processes):] {
-		if _, err := os.Stat(o.Directory.GetLockPath(process.Name)); errors.Is(err, fs.ErrNotExist) && process.Host == topology.LocalHost {
+		if isLocal(&process) && !o.Directory.HasProcessRun(process.Name) {
 			names = append(names, process.Name)
 		}
 	}
@@ -138,8 +141,22 @@ func (o *Operator) startAddedProcesses(ctx context.Context) error {
 
 func (o *Operator) startProcesses(ctx context.Context, names ...string) error {
 	o.Logf("Starting %s.", strings.Join(names, ", "))
-	if _, err := deploy.Up(ctx, o.Directory, deploy.Options{Selection: deploy.Selection{Names: names}}); err != nil {
-		return fmt.Errorf("%w\nRevision %d is saved; run `hopgate up` and then `hopgate registry resume`", err, o.current.Revision())
+	return o.waitForProcesses(ctx, names...)
+}
+
+// waitForProcesses starts those of the processes called names that are stopped, and returns when all are ready.
+func (o *Operator) waitForProcesses(ctx context.Context, names ...string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	_, err := deploy.Up(ctx, o.Directory, deploy.Options{Selection: deploy.Selection{Names: names}})
+	return o.addStartRemedy(err)
+}
+
+func (o *Operator) addStartRemedy(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w\nRevision %d is saved; run `hopgate up` and then `hopgate registry resume`",
+			err, o.current.Revision())
 	}
 	return nil
 }

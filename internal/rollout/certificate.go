@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -20,7 +21,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, names []string) error
 			return err
 		}
 		processes[index] = *process
-		processes[index].Generation++
+		processes[index].Generation = o.getNextGeneration(process)
 	}
 	issueCertificates := func() error {
 		authority, err := o.Directory.LoadAuthority()
@@ -40,4 +41,11 @@ func (o *Operator) RevokeCertificates(ctx context.Context, names []string) error
 	}
 	o.reportNewKeys(processes)
 	return o.install(ctx)
+}
+
+// getNextGeneration returns a generation that revokes every certificate of process. A command that was
+// interrupted or discarded has left a certificate above the generation of the record.
+func (o *Operator) getNextGeneration(process *registry.Process) uint32 {
+	storedGeneration, _ := keys.ReadGeneration(o.Directory.GetProcessDirectory(process.Name))
+	return max(process.Generation, storedGeneration) + 1
 }

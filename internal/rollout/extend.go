@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -36,13 +35,7 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 		names = append(names, fmt.Sprintf("link %d (%s, %s)", link.ID, strings.Join(links[index].Between, "-"), link.Protocol))
 	}
 	if err := o.saveRevision(ctx, "add "+strings.Join(names, ", "), *added, func() error {
-		// An interrupted command may have left the data directory of a process that no revision names.
-		for _, process := range added.Processes {
-			if err := os.RemoveAll(o.Directory.GetDataDirectory(process.Name)); err != nil {
-				return err
-			}
-		}
-		return deploy.SaveExtension(o.Directory, extension)
+		return deploy.SaveExtension(o.Directory, o.current, extension)
 	}); err != nil {
 		return err
 	}
@@ -52,7 +45,43 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	if err := o.startAddedProcesses(ctx); err != nil || activation.Deferred {
 		return err
 	}
+	if o.reportNewKeys(o.listUnstartedProcesses(ctx, added.Links)) {
+		return nil
+	}
 	return o.activate(ctx, added.Links, nil, activation)
+}
+
+// listUnstartedProcesses returns the remote processes that links need, that an earlier change added, and that
+// neither listen nor serve a link that has been activated.
+func (o *Operator) listUnstartedProcesses(ctx context.Context, links []registry.Link) (processes []registry.Process) {
+	isSkipped := map[string]bool{}
+	for _, link := range o.current.Records().Links {
+		for _, name := range listLinkProcesses(o.current, link) {
+			isSkipped[name] = isSkipped[name] || !link.Pending
+		}
+	}
+	for _, link := range links {
+		for _, name := range listLinkProcesses(o.current, link) {
+			process := o.current.GetProcess(name)
+			if !isSkipped[name] && o.current.Genesis().GetProcess(name) == nil && !isLocal(process) &&
+				o.Ledgers.CheckListening(ctx, process) != nil {
+				processes = append(processes, *process)
+			}
+			isSkipped[name] = true
+		}
+	}
+	return processes
+}
+
+// listLinkProcesses returns the names of the replicas, relayers and signers of both directions of link.
+func listLinkProcesses(current *registry.Registry, link registry.Link) (names []string) {
+	for direction, sender := range link.Between {
+		names = slices.Concat(names, current.GetValidators(sender).Members, current.GetLedger(sender).Relayers)
+		for _, keySet := range link.KeySets[direction] {
+			names = append(names, current.GetKeySet(keySet).Members...)
+		}
+	}
+	return names
 }
 
 func (o *Operator) checkExtension(added *registry.Records) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -24,6 +25,8 @@ type Ledgers interface {
 	SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error
 	// CheckRollback fails with ir.CodeRolledBack if the ledger is stopped.
 	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
+	// CheckListening is deploy.CheckListening.
+	CheckListening(ctx context.Context, process *registry.Process) error
 }
 
 type apiLedgers struct {
@@ -78,6 +81,10 @@ func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registr
 		return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
 	}
 	return err
+}
+
+func (apiLedgers) CheckListening(ctx context.Context, process *registry.Process) error {
+	return deploy.CheckListening(ctx, process)
 }
 
 // LedgerState is a ledger's part in a rollout.
@@ -177,9 +184,59 @@ func mergeRevisions(current *registry.Registry, revisions [][]byte) (*registry.R
 }
 
 // installRevisions sends a ledger the revisions of current that follow state.Revision.
+//
+// If they move one of its replicas or revoke its certificate, that replica may be the leader until the ledger has
+// them, and current cannot reach it. Revisions are public, so they are sent with the ledger's own registry. Only a
+// replica that current accepts can then confirm them.
 func installRevisions(ctx context.Context, ledgers Ledgers, current *registry.Registry, state *LedgerState) error {
-	for state.Revision < current.Revision() {
-		if err := ledgers.SubmitRevision(ctx, current, state.Ledger, current.Revisions()[state.Revision]); err != nil {
+	installed, err := findRegistryBeforeMemberChange(current, state)
+	if err != nil {
+		return err
+	}
+	if installed != nil {
+		unconfirmed := *state
+		if err := submitRevisions(ctx, ledgers, installed, current, &unconfirmed); err != nil {
+			return err
+		}
+		revision, _, err := ledgers.ListRevisions(ctx, current, state.Ledger, current.Revision())
+		if err != nil {
+			return state.recordFailure(err)
+		}
+		state.Revision = min(revision, current.Revision())
+	}
+	return submitRevisions(ctx, ledgers, current, current, state)
+}
+
+// findRegistryBeforeMemberChange returns the registry at state.Revision if a later revision of current moves a
+// replica of state.Ledger or revokes its certificate, and otherwise nil.
+func findRegistryBeforeMemberChange(current *registry.Registry, state *LedgerState) (*registry.Registry, error) {
+	members := current.GetValidators(current.GetLedgerByName(state.Ledger).ID).Members
+	for _, signed := range current.Revisions()[min(state.Revision, current.Revision()):] {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(revision.Processes, func(process registry.Process) bool {
+			return process.Generation > 0 && slices.Contains(members, process.Name)
+		}) {
+			continue
+		}
+		installed, err := current.Genesis().ApplyAll(current.Revisions()[:state.Revision])
+		if err != nil || installed.GetLedgerByName(state.Ledger) == nil {
+			return nil, err
+		}
+		return installed, nil
+	}
+	return nil, nil
+}
+
+// submitRevisions sends a ledger the revisions of target that follow state.Revision. It takes the addresses and
+// the certificate generations of the replicas from dialed.
+func submitRevisions(
+	ctx context.Context, ledgers Ledgers, dialed, target *registry.Registry, state *LedgerState,
+) error {
+	for state.Revision < target.Revision() {
+		if err := ledgers.SubmitRevision(ctx, dialed, state.Ledger, target.Revisions()[state.Revision]); err != nil {
 			return state.recordFailure(err)
 		}
 		state.Revision++

@@ -57,21 +57,12 @@ type Operator struct {
 // Open locks the directory's revisions, catches up with the ledgers and finishes an interrupted
 // proposal. It fails without the operator keys, and if no ledger answers.
 func Open(ctx context.Context, config Config) (*Operator, error) {
-	if err := CheckOperatorKeys(config.Directory); err != nil {
+	o, err := lockDirectory(ctx, config)
+	if err != nil {
 		return nil, err
 	}
-	o := &Operator{Config: config, states: map[ir.LedgerID]*LedgerState{}}
-	var err error
-	if o.credentials, err = config.Directory.LoadProcessCredentials(netdir.OperatorTool); err != nil {
-		return nil, err
-	}
-	if o.Ledgers == nil {
-		o.Ledgers = NewAPILedgers(o.credentials, config.Timeout)
-	}
-	if o.lock, err = os.Open(config.Directory.GetOperatorDirectory()); err != nil {
-		return nil, err
-	}
-	if err = o.acquireLock(ctx); err == nil {
+	o.states = map[ir.LedgerID]*LedgerState{}
+	if err = o.connectLedgers(); err == nil {
 		err = o.catchUp(ctx)
 	}
 	if err == nil {
@@ -86,6 +77,10 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.Close())
+	}
+	if err := o.reissueRevokedCertificates(); err != nil {
+		// A change such as a revocation needs no authority, and must not wait for its repair.
+		o.Logf("Cannot replace the revoked certificates in %s: %v", o.Directory, err)
 	}
 	return o, nil
 }
@@ -153,7 +148,7 @@ func (o *Operator) catchUp(ctx context.Context) error {
 	for index, ledger := range current.Records().Ledgers {
 		o.states[ledger.ID] = states[index]
 	}
-	return o.Directory.SaveRevisions(current)
+	return o.saveSurvey(current, states)
 }
 
 // Close releases the lock.

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
-	"os"
+	"slices"
 	"strconv"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
@@ -35,7 +36,8 @@ type Target struct {
 
 // ReplaceReplica moves the replica called name to target, with a new validator key, a new TLS
 // certificate and an empty disk, and revokes its earlier certificates. The other members keep their
-// keys, so the new epoch is activated without waiting for the new host.
+// keys, so the new epoch is activated without waiting for the new host. The replica empties its disk
+// itself, when it starts with the committed revision.
 func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Target, activation Activation) error {
 	ledger := netdir.MapReplicasToLedgers(o.current)[name]
 	if ledger == nil {
@@ -55,7 +57,8 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if err := o.checkReplaceable(ctx, ledger, moved); err != nil {
 		return err
 	}
-	moved.Generation++
+	previous := o.current.GetProcess(name)
+	moved.Generation = o.getNextGeneration(previous)
 	var change keyChange
 	change.appendEpoch(o.current, change.addKeySet(validators), []string{name}, 0)
 	changes := registry.Records{KeySets: change.keySets, Processes: []registry.Process{moved}}
@@ -64,12 +67,17 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 		if err != nil {
 			return err
 		}
-		if _, err := deploy.Down(ctx, o.Directory, deploy.Selection{Names: []string{name}}); err != nil {
+		if err := o.prepareReplacement(ctx, previous, &moved); err != nil {
 			return err
 		}
-		return errors.Join(os.RemoveAll(o.Directory.GetDataDirectory(name)), o.saveKeys(&change), o.Directory.SaveProcess(authority, &moved, nil))
+		return errors.Join(o.saveKeys(&change), o.Directory.SaveProcess(authority, &moved, nil))
 	}); err != nil {
 		return err
+	}
+	if isLocal(&moved) {
+		if err := o.restartReplica(ctx, name); err != nil {
+			return err
+		}
 	}
 	if err := o.install(ctx); err != nil {
 		return err
@@ -77,11 +85,52 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if err := o.activate(ctx, nil, change.keySets, activation); err != nil {
 		return err
 	}
-	if moved.Host == topology.LocalHost {
-		return o.startProcesses(ctx, name)
+	if isLocal(&moved) {
+		return o.waitForProcesses(ctx, name)
 	}
 	o.Logf("Write the bundle with `hopgate bundle --host %s --replacement --output DIRECTORY`, install it on that host, and start %s there.", moved.Host, name)
 	return nil
+}
+
+// prepareReplacement records that a disk in the operator's directory is from before the replacement, and stops
+// a replica that runs from there and will run elsewhere.
+func (o *Operator) prepareReplacement(ctx context.Context, previous, moved *registry.Process) error {
+	_, hasDiskGeneration, err := o.Directory.LoadDiskGeneration(previous.Name)
+	if err == nil && !hasDiskGeneration && (isLocal(previous) || o.Directory.HasProcessRun(previous.Name)) {
+		err = o.Directory.SaveDiskGeneration(previous.Name, previous.Generation)
+	}
+	if err != nil || isLocal(moved) {
+		return err
+	}
+	state, err := o.Directory.GetProcessState(previous.Name)
+	if state.PID != 0 {
+		_, err = deploy.Down(ctx, o.Directory, deploy.Selection{Names: []string{previous.Name}})
+	}
+	return err
+}
+
+func (o *Operator) restartReplica(ctx context.Context, name string) error {
+	o.Logf("Starting %s.", name)
+	return o.addStartRemedy(deploy.RestartProcess(ctx, o.Directory, name))
+}
+
+// restartReplacedReplicas restarts the local replicas that have not started since their replacement, and
+// returns their names.
+func (o *Operator) restartReplacedReplicas(ctx context.Context) (names []string, err error) {
+	replacements, err := netdir.MapReplacementGenerations(o.current)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(replacements)) {
+		diskGeneration, exists, err := o.Directory.LoadDiskGeneration(name)
+		if err == nil && exists && diskGeneration < replacements[name] && isLocal(o.current.GetProcess(name)) {
+			names, err = append(names, name), o.restartReplica(ctx, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
 }
 
 // checkReplaceable fails unless the other members can serve the ledger, and the old process is
@@ -91,22 +140,23 @@ func (o *Operator) checkReplaceable(ctx context.Context, ledger *registry.Ledger
 	if err != nil {
 		return err
 	}
-	currentCount := 0
+	currentCount, healthy := 0, deploy.ListHealthyReplicas(ctx, o.credentials, o.current, ledger.ID)
 	validators := o.current.GetValidators(ledger.ID)
 	for _, status := range deploy.ListReplicaStatuses(ctx, o.credentials, o.current, ledger.ID) {
 		if status.Name == moved.Name && status.PID != local.PID {
 			return ir.Errorf(ir.CodeInvalidArgument, "%s still runs on host %s; stop it there for good first",
 				moved.Name, o.current.GetProcess(moved.Name).Host)
 		}
-		if status.Name != moved.Name && status.State != stateRecovering {
+		if status.Name != moved.Name && status.State != stateRecovering && slices.Contains(healthy, status.Name) {
 			currentCount++
 		}
 	}
 	if majority := len(validators.Members)/2 + 1; currentCount < majority {
-		return ir.Errorf(ir.CodeUnavailable, "%d other replicas of %s are running and current, and a replacement needs %d; start them with `hopgate up %s`",
-			currentCount, ledger.Name, majority, ledger.Name)
+		return ir.Errorf(ir.CodeUnavailable, "%d other replicas of %s are running and current, and a replacement "+
+			"needs %d; `hopgate health` shows what the others lack",
+			currentCount, ledger.Name, majority)
 	}
-	if moved.Host == topology.LocalHost && moved.Address != o.current.GetProcess(moved.Name).Address {
+	if isLocal(&moved) && moved.Address != o.current.GetProcess(moved.Name).Address {
 		return deploy.CheckPorts([]registry.Process{moved})
 	}
 	return nil

@@ -110,14 +110,23 @@ func (o *Operator) checkRollbacks(ctx context.Context, isRevoked map[string]bool
 	return nil
 }
 
-// revokeEpochs revokes the epochs that Revoke describes, and returns their numbers.
+// revokeEpochs revokes the epochs that Revoke describes, and returns the numbers of those that were not revoked.
+// A signature does not bind its epoch, so that includes every epoch with a key of a selected one.
 func revokeEpochs(keySet *registry.KeySet, epochNumber uint32) (numbers []uint32) {
-	now := time.Now()
+	now, isRevoked := time.Now(), map[ir.PublicKey]bool{}
+	for index, epoch := range keySet.Epochs {
+		number := uint32(index + 1)
+		hasEnded := epoch.Revoked || epoch.ValidUntil != 0 && now.After(epoch.ValidUntil.Std())
+		if number == epochNumber || epochNumber == 0 && (!hasEnded || number == keySet.Active) {
+			for _, key := range epoch.Keys {
+				isRevoked[key] = true
+			}
+		}
+	}
 	for index := range keySet.Epochs {
-		epoch, number := &keySet.Epochs[index], uint32(index+1)
-		hasEnded := epoch.ValidUntil != 0 && now.After(epoch.ValidUntil.Std())
-		if !epoch.Revoked && (number == epochNumber || epochNumber == 0 && (!hasEnded || number == keySet.Active)) {
-			epoch.Revoked, numbers = true, append(numbers, number)
+		epoch := &keySet.Epochs[index]
+		if !epoch.Revoked && slices.ContainsFunc(epoch.Keys, func(key ir.PublicKey) bool { return isRevoked[key] }) {
+			epoch.Revoked, numbers = true, append(numbers, uint32(index+1))
 		}
 	}
 	return numbers

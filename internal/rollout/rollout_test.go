@@ -35,6 +35,8 @@ type fakeNetwork struct {
 	isDown, isReadOnly map[string]bool
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
+	// areAddedProcessesListening is the result of CheckListening.
+	areAddedProcessesListening bool
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -78,11 +80,14 @@ func (n *fakeNetwork) ListRevisions(_ context.Context, _ *registry.Registry, nam
 	return current.Revision(), current.Revisions()[min(after, current.Revision()):min(after+1, current.Revision())], nil
 }
 
-func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, name string, signed []byte) error {
+func (n *fakeNetwork) SubmitRevision(_ context.Context, dialed *registry.Registry, name string, signed []byte) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.isDown[name] || n.isReadOnly[name] {
 		return ir.Errorf(ir.CodeUnavailable, "%s is down", name)
+	}
+	if err := n.checkLeader(dialed, name); err != nil {
+		return err
 	}
 	next, err := n.registries[name].Apply(signed)
 	if err != nil {
@@ -104,6 +109,13 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, _ *registry.Registry, na
 func (n *fakeNetwork) CheckRollback(_ context.Context, _ *registry.Registry, name string) error {
 	if name == n.stoppedLedger {
 		return ir.Errorf(ir.CodeRolledBack, "%s is stopped", name)
+	}
+	return nil
+}
+
+func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Process) error {
+	if !n.areAddedProcessesListening {
+		return ir.Errorf(ir.CodeUnavailable, "%s is down", process.Name)
 	}
 	return nil
 }

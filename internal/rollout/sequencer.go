@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -98,7 +97,13 @@ func (o *Operator) getSequencer() (*LedgerState, error) {
 func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
 	sequencer, err := o.getSequencer()
 	startedAt := time.Now()
-	propose := func(ctx context.Context) error { return installRevisions(ctx, o.Ledgers, next, sequencer) }
+	propose := func(ctx context.Context) error {
+		if err := installRevisions(ctx, o.Ledgers, o.current, sequencer); err != nil || !sequencer.isReachable() {
+			return err
+		}
+		// The proposal may move the sequencer's leader or revoke its certificate, but not before its commit.
+		return submitRevisions(ctx, o.Ledgers, o.current, next, sequencer)
+	}
 	if err == nil {
 		err = propose(ctx)
 	}
@@ -137,7 +142,7 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(o.current.Revisions(), func(known []byte) bool { return bytes.Equal(known, signed) }) {
+	if hasRevision(o.current, signed) {
 		return os.Remove(path)
 	}
 	revision, err := registry.DecodeRevision(signed)

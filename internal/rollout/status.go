@@ -1,8 +1,14 @@
 package rollout
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -17,7 +23,7 @@ type Summary struct {
 type Status struct {
 	// Revision is the number of the newest revision.
 	Revision uint64 `json:"revision"`
-	// Complete says that every ledger has Revision and that nothing waits for activation.
+	// Complete says that every ledger has Revision and that nothing waits for its commit or activation.
 	Complete bool `json:"complete"`
 	// Signed lists the revisions that the command made.
 	Signed  []Summary      `json:"signed,omitempty"`
@@ -25,6 +31,8 @@ type Status struct {
 	// PendingLinks and StagedKeySets wait for activation.
 	PendingLinks  []string `json:"pending_links,omitempty"`
 	StagedKeySets []string `json:"staged_key_sets,omitempty"`
+	// Proposal is the signed revision of an interrupted command, which no ledger is known to have committed.
+	Proposal *Summary `json:"proposal,omitempty"`
 }
 
 // NewStatus returns the status of current's rollout to ledgers with states.
@@ -38,6 +46,27 @@ func NewStatus(current *registry.Registry, states []*LedgerState) *Status {
 	}
 	status.Complete = !status.NeedsActivation() && len(status.ListLaggingLedgers()) == 0
 	return status
+}
+
+// AddProposal sets Proposal if directory has one that is not a revision of current.
+func (s *Status) AddProposal(directory netdir.Directory, current *registry.Registry) error {
+	signed, err := os.ReadFile(directory.GetProposalPath())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && hasRevision(current, signed) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	revision, err := registry.DecodeRevision(signed)
+	if err != nil {
+		return fmt.Errorf("%s: %w", directory.GetProposalPath(), err)
+	}
+	s.Proposal, s.Complete = &Summary{Number: revision.Number, Description: revision.Description}, false
+	return nil
+}
+
+func hasRevision(current *registry.Registry, signed []byte) bool {
+	return slices.ContainsFunc(current.Revisions(), func(known []byte) bool { return bytes.Equal(known, signed) })
 }
 
 // NeedsActivation reports whether a link or an epoch waits for activation.
@@ -64,10 +93,13 @@ func listStagedKeySets(current *registry.Registry) []registry.KeySet {
 	})
 }
 
+// isLocal reports whether the operator's commands start process from the operator's directory.
+func isLocal(process *registry.Process) bool { return process.Host == topology.LocalHost }
+
 // listRemoteHosts returns the sorted hosts of processes that do not run from the operator's directory.
 func listRemoteHosts(processes []registry.Process) (hosts []string) {
 	for _, process := range processes {
-		if process.Host != topology.LocalHost {
+		if !isLocal(&process) {
 			hosts = append(hosts, process.Host)
 		}
 	}

@@ -25,6 +25,8 @@ type Options struct {
 	Applications []string
 	// ApplicationVersions has the versions with which those above 1 are deployed.
 	ApplicationVersions map[string]uint32
+	// HandlerOnlyApplications are those of Applications on whose streams clients cannot send.
+	HandlerOnlyApplications []string
 	// ChallengeWindow, unless 0, replaces the window of every link that has one.
 	ChallengeWindow ir.Duration
 	// BasePort is the first port on each host; 0 is DefaultBasePort. Extend ignores it.

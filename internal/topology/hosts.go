@@ -18,7 +18,7 @@ const (
 	// DefaultBasePort is the first port of each host.
 	DefaultBasePort = 7000
 	// LocalHost is the host of every process of a network that has no hosts file.
-	LocalHost = "local"
+	LocalHost = registry.LocalHost
 
 	loopbackAddress = "127.0.0.1"
 	maxPort         = 65535

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
@@ -111,6 +114,22 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 	} {
 		if _, err := buildText(twoLedgers + suffix); err == nil || !strings.Contains(err.Error(), expected) || ir.GetCode(err) == ir.CodeInternal {
 			t.Errorf("%.80q: error is %v, expected a coded one with %q", suffix, err, expected)
+		}
+	}
+}
+
+func TestAllowedSendersNeedAnApplicationThatClientsSendTo(t *testing.T) {
+	options := newOptions(1)
+	options.SetApplications([]app.Application{inbox.Application{}, lending.Application{}})
+	for name, isAccepted := range map[string]bool{"inbox": true, "lending": false} {
+		text := twoLedgers + "applications: [{name: " + name + ", allowed_senders: [admin]}]"
+		description, err := topology.Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = topology.Build(description, options)
+		if (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "would restrict nobody") {
+			t.Errorf("allowed_senders of %s gives the error %v, expected acceptance: %t", name, err, isAccepted)
 		}
 	}
 }

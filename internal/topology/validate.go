@@ -116,6 +116,10 @@ func (b *builder) resolveApplication(application *Application) (record registry.
 	switch {
 	case !slices.Contains(b.options.Applications, application.Name):
 		return record, fmt.Errorf("this binary has only the applications [%s]", strings.Join(b.options.Applications, ", "))
+	case len(application.AllowedSenders) > 0 && slices.Contains(b.options.HandlerOnlyApplications, application.Name):
+		return record, fmt.Errorf("allowed_senders is [%s], but would restrict nobody: only the application's handlers "+
+			"send its messages, and those have no sender; leave it empty",
+			strings.Join(application.AllowedSenders, ", "))
 	case policy.MaxHops > ir.MaxHops:
 		return record, fmt.Errorf("max_hops is %d, expected at most %d", policy.MaxHops, ir.MaxHops)
 	case policy.MinThreshold > ir.MaxSigners:

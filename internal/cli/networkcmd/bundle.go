@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/rollout"
 )
 
 func newBundleCommand(c *command.Context) *cobra.Command {
@@ -28,7 +29,14 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
 	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
 	bundle.MarkFlagsMutuallyExclusive("host", "all-hosts", "client")
-	bundle.RunE = func(*cobra.Command, []string) error {
+	bundle.RunE = func(running *cobra.Command, _ []string) error {
+		if c.Directory.HasOperatorKey() {
+			lock, err := rollout.Synchronize(running.Context(), rollout.Config{Directory: c.Directory, Logf: c.Logf})
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
+		}
 		bundler, err := deploy.NewBundler(c.Directory)
 		if err != nil {
 			return err

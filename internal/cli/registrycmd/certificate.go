@@ -18,7 +18,12 @@ func newCertificateCommand(c *command.Context) *cobra.Command {
 		ValidArgsFunction: c.CompleteProcessNames,
 	}
 	validity := renew.Flags().Duration("validity", keys.DefaultValidity, "time until the new certificates expire")
-	renew.RunE = func(_ *cobra.Command, names []string) error {
+	renew.RunE = func(running *cobra.Command, names []string) error {
+		lock, err := rollout.Synchronize(running.Context(), rollout.Config{Directory: c.Directory, Logf: c.Logf})
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		renewedCount, err := deploy.RenewCertificates(c.Directory, names, *validity)
 		if err != nil {
 			return err
@@ -39,16 +44,19 @@ func newRotateAuthorityCommand(c *command.Context) *cobra.Command {
 		Use:   "rotate-authority",
 		Short: "Replace the TLS authority and every certificate of a stopped network",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			if err := rollout.CheckOperatorKeys(c.Directory); err != nil {
+		RunE: func(running *cobra.Command, _ []string) error {
+			lock, err := rollout.LockDirectory(running.Context(), rollout.Config{Directory: c.Directory, Logf: c.Logf})
+			if err != nil {
 				return err
 			}
-			renewedCount, err := deploy.RotateAuthority(c.Directory)
+			defer lock.Close()
+			renewedCount, err := deploy.RotateAuthority(running.Context(), c.Directory)
 			if err != nil {
 				return err
 			}
 			return c.Print(map[string]int{"renewed": renewedCount},
-				"Replaced the authority and %d certificates. Every host and client needs a new bundle.", renewedCount)
+				"Replaced the authority and %d certificates. Every host and client needs a new bundle. "+
+					"Back up %s again, because the earlier backups have the old authority.", renewedCount, c.Directory)
 		},
 	}
 }

@@ -86,6 +86,10 @@ func describeStatus(status *rollout.Status) string {
 	if len(lagging) > 0 {
 		lines = append(lines, fmt.Sprintf("Not confirmed by %s. Relayers or `hopgate registry resume` install it when they are up.", strings.Join(lagging, ", ")))
 	}
+	if proposal := status.Proposal; proposal != nil {
+		lines = append(lines, fmt.Sprintf("Revision %d (%s) is signed and not in effect. Run `hopgate registry resume`.",
+			proposal.Number, proposal.Description))
+	}
 	if status.NeedsActivation() {
 		lines = append(lines, fmt.Sprintf("Waiting for activation: %s. Run `hopgate registry resume`; on several hosts add --keys-installed once they have their new keys.",
 			strings.Join(append(status.PendingLinks, status.StagedKeySets...), ", ")))

@@ -3,6 +3,7 @@ package registrycmd
 import (
 	"context"
 	"reflect"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,8 @@ import (
 
 func newPolicyCommand(c *command.Context) *cobra.Command {
 	return newGroup("policy", "List and change the applications' policies",
-		newListCommand(c, "List the applications' policies", listPolicies,
+		newListCommand(c, "List the applications' policies",
+			func(current *registry.Registry) ([]topology.Application, error) { return listPolicies(c, current), nil },
 			[]string{"APPLICATION", "PROTOCOLS", "MIN THRESHOLD", "MAX HOPS", "EXCLUDED LEDGERS", "SOURCES", "SENDERS"},
 			func(row topology.Application) []any {
 				return []any{
@@ -36,11 +38,21 @@ func describeApplication(current *registry.Registry, record *registry.Applicatio
 	}
 }
 
-func listPolicies(current *registry.Registry) (rows []topology.Application, err error) {
+// listPolicies leaves out, and reports, the allowed senders of an application whose messages have no sender.
+func listPolicies(c *command.Context, current *registry.Registry) (rows []topology.Application) {
+	var options topology.Options
+	options.SetApplications(c.Applications)
 	for _, record := range current.Records().Applications {
-		rows = append(rows, describeApplication(current, &record))
+		row := describeApplication(current, &record)
+		if len(row.AllowedSenders) > 0 && slices.Contains(options.HandlerOnlyApplications, row.Name) {
+			c.Logf("The allowed senders of %[1]s (%[2]s) restrict nobody, because only its handlers send its messages. "+
+				"Remove them with `hopgate policy set %[1]s --allowed-senders=`.",
+				row.Name, formatList(row.AllowedSenders, ""))
+			row.AllowedSenders = nil
+		}
+		rows = append(rows, row)
 	}
-	return rows, nil
+	return rows
 }
 
 // copyIfChanged sets *destination to value if the flag called name was given.

@@ -129,6 +129,9 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 			}
 		}
 		status := rollout.NewStatus(current, states)
+		if err := status.AddProposal(c.Directory, current); err != nil {
+			return err
+		}
 		if err := c.Print(status, "%s", describeStatus(status)); err != nil || status.Complete {
 			return err
 		}

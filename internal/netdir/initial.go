@@ -1,0 +1,55 @@
+package netdir
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+)
+
+// GetInitialMarkPath returns the path of an empty file that makes the first start of the replica called name
+// create the disk of a new ledger. A copy of it overwrites no file of a replica that has started.
+func (d Directory) GetInitialMarkPath(name string) string {
+	return filepath.Join(d.GetDataDirectory(name), "INITIAL")
+}
+
+// SaveInitialMark creates the file at GetInitialMarkPath.
+func (d Directory) SaveInitialMark(name string) error {
+	return atomicfile.Write(d.GetInitialMarkPath(name), nil, 0o600)
+}
+
+// RemoveInitialMark removes the file at GetInitialMarkPath, and the data directory if that leaves it empty.
+func (d Directory) RemoveInitialMark(name string) error {
+	err := os.Remove(d.GetInitialMarkPath(name))
+	if err == nil {
+		// Rmdir fails for a directory with entries, a symbolic link and a mount point, which must all stay.
+		_ = syscall.Rmdir(d.GetDataDirectory(name))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d Directory) getStartedLedgerPath(name string) string {
+	return d.join("operator", "started-ledgers", name)
+}
+
+// MarkLedgerStarted records in the operator's directory that the ledger called name has answered.
+func (d Directory) MarkLedgerStarted(name string) error {
+	if d.HasLedgerStarted(name) {
+		return nil
+	}
+	return atomicfile.Write(d.getStartedLedgerPath(name), nil, 0o600)
+}
+
+// HasLedgerStarted reports whether MarkLedgerStarted was called for name.
+func (d Directory) HasLedgerStarted(name string) bool { return hasFile(d.getStartedLedgerPath(name)) }
+
+func hasFile(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -1,0 +1,64 @@
+package netdir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// MapReplacementGenerations returns, by name, the generation that each replaced replica got from its last
+// replacement. A replacement is a revision that changes a key set and raises a process's generation.
+func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, error) {
+	generations := map[string]uint32{}
+	hasGeneration := func(process registry.Process) bool { return process.Generation > 0 }
+	if !slices.ContainsFunc(current.Records().Processes, hasGeneration) {
+		return generations, nil
+	}
+	for _, signed := range current.Revisions() {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return nil, err
+		}
+		for _, process := range revision.Processes {
+			if hasGeneration(process) && process.Role == registry.RoleReplica && len(revision.KeySets) > 0 {
+				generations[process.Name] = process.Generation
+			}
+		}
+	}
+	return generations, nil
+}
+
+// The file is outside the data directory, so that a backup from before a replacement can be restored.
+func (d Directory) getDiskGenerationPath(name string) string {
+	return d.join("run", name+".generation")
+}
+
+// LoadDiskGeneration returns the generation of the replica that last used the data directory of name. A
+// replacement with a higher one must start empty. exists is false if no start has recorded a generation.
+func (d Directory) LoadDiskGeneration(name string) (generation uint32, exists bool, err error) {
+	path := d.getDiskGenerationPath(name)
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, false, nil
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	parsed, err := strconv.ParseUint(strings.TrimSpace(string(contents)), 10, 32)
+	if err != nil {
+		return 0, false, fmt.Errorf("%s is damaged; delete it: %w", path, err)
+	}
+	return uint32(parsed), true, nil
+}
+
+// SaveDiskGeneration sets what LoadDiskGeneration returns.
+func (d Directory) SaveDiskGeneration(name string, generation uint32) error {
+	return atomicfile.Write(d.getDiskGenerationPath(name), fmt.Appendln(nil, generation), 0o600)
+}

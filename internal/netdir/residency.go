@@ -1,0 +1,132 @@
+package netdir
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// HostState is what the operator's directory records about a host.
+type HostState string
+
+// The states of a host. One without a record is HostUnbundled if it is registry.LocalHost, and else HostBundled.
+const (
+	// HostUnbundled hosts have no bundle, so their processes may run from the operator's directory.
+	HostUnbundled HostState = "unbundled"
+	// HostBundled hosts run their processes from a bundle.
+	HostBundled HostState = "bundled"
+)
+
+// SaveHostState records the state of host.
+func (d Directory) SaveHostState(host string, state HostState) error {
+	return atomicfile.Write(d.join("hosts", host), []byte(state), publicFileMode)
+}
+
+func (d Directory) loadHostState(host string) (HostState, error) {
+	contents, err := os.ReadFile(d.join("hosts", host))
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return HostState(contents), err
+	case host == registry.LocalHost:
+		return HostUnbundled, nil
+	default:
+		return HostBundled, nil
+	}
+}
+
+// IsOperator reports whether the directory is the operator's, and not a bundle.
+func (d Directory) IsOperator() bool { return hasFile(d.GetOperatorDirectory()) }
+
+// HasProcessKeys reports whether the directory has keys of the process called name.
+func (d Directory) HasProcessKeys(name string) bool { return hasFile(d.GetProcessDirectory(name)) }
+
+// HasProcessRun reports whether the process called name has ever run from the directory.
+func (d Directory) HasProcessRun(name string) bool { return hasFile(d.GetLockPath(name)) }
+
+// Residency tells which processes may run from a directory. Having a process's keys is not enough: the operator's
+// directory has those of every host, and a host's has those of the replicas that have moved away.
+type Residency struct {
+	directory Directory
+	genesis   *registry.Registry
+	// Replacements is the result of MapReplacementGenerations.
+	Replacements map[string]uint32
+	// usedHosts has the hosts of which a process has run from the operator's directory.
+	usedHosts, unbundledHosts map[string]bool
+}
+
+// LoadResidency returns the residency of the processes of current.
+func (d Directory) LoadResidency(current *registry.Registry) (*Residency, error) {
+	replacements, err := MapReplacementGenerations(current)
+	if err != nil {
+		return nil, err
+	}
+	r := &Residency{
+		directory: d, genesis: current.Genesis(), Replacements: replacements,
+		usedHosts: map[string]bool{}, unbundledHosts: map[string]bool{},
+	}
+	if !d.IsOperator() {
+		return r, nil
+	}
+	for _, process := range current.Records().Processes {
+		if _, isLoaded := r.unbundledHosts[process.Host]; !isLoaded {
+			state, err := d.loadHostState(process.Host)
+			if err != nil {
+				return nil, err
+			}
+			r.unbundledHosts[process.Host] = state == HostUnbundled
+		}
+		// A replaced replica may have run under another host's name.
+		if !r.usedHosts[process.Host] && replacements[process.Name] == 0 && d.HasProcessRun(process.Name) {
+			r.usedHosts[process.Host] = true
+		}
+	}
+	return r, nil
+}
+
+// IsHostUsed reports whether a process of host has run from the operator's directory.
+func (r *Residency) IsHostUsed(host string) bool { return r.usedHosts[host] }
+
+// IsHostResident reports whether the host of process runs it from the operator's directory. On
+// registry.LocalHost, a change starts the processes that it adds or replaces from there, also if the others
+// run from a bundle.
+func (r *Residency) IsHostResident(process *registry.Process) bool {
+	return r.usedHosts[process.Host] || r.unbundledHosts[process.Host] || process.Host == registry.LocalHost &&
+		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil)
+}
+
+// IsAnyHostDeployed reports whether a process may have started, from the operator's directory or from a bundle.
+func (r *Residency) IsAnyHostDeployed() bool {
+	return len(r.usedHosts) > 0 || slices.Contains(slices.Collect(maps.Values(r.unbundledHosts)), false)
+}
+
+// CheckProcess fails unless process may run from the directory.
+func (r *Residency) CheckProcess(process *registry.Process) error {
+	d := r.directory
+	if d.IsOperator() && !r.IsHostResident(process) {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s runs from the bundle of host %s, and %s is the operator's "+
+			"directory; run the command on that host, with --dir set to its bundle", process.Name, process.Host, d)
+	}
+	remedy := "get them with `hopgate bundle --host " + process.Host + "`"
+	if !d.HasProcessKeys(process.Name) {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s; %s", d, process.Name, remedy)
+	}
+	minGeneration := r.Replacements[process.Name]
+	if minGeneration == 0 {
+		return nil
+	}
+	if generation, ok := keys.ReadGeneration(d.GetProcessDirectory(process.Name)); !ok || generation >= minGeneration {
+		return nil
+	}
+	if d.IsOperator() {
+		remedy = "run `hopgate certificate renew " + process.Name + "`"
+	}
+	return ir.Errorf(ir.CodeInvalidArgument, "%s was replaced on host %s, and %s lacks its new keys; on that host, %s",
+		process.Name, process.Host, d, remedy)
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/storage"
+)
+
+// prepareDataDirectory creates the disk of a new ledger's replica at its first start, and empties a disk from
+// before the replica's last replacement, whose generation is replacementGeneration. It needs the process's lock.
+func (n *node) prepareDataDirectory(replacementGeneration uint32) error {
+	current, path := n.newest.Load(), n.Directory.GetDataDirectory(n.Name)
+	record := netdir.MapReplicasToLedgers(current)[n.Name]
+	if record == nil {
+		return nil
+	}
+	identity := storage.Identity{Network: current.Network(), Ledger: record.ID, Replica: n.Name}
+	diskGeneration, hasStarted, err := n.Directory.LoadDiskGeneration(n.Name)
+	if err != nil {
+		return err
+	}
+	switch {
+	case !hasStarted:
+		if replacementGeneration == 0 {
+			err = formatInitialDisk(n.Directory.GetInitialMarkPath(n.Name), identity)
+		}
+		// The directory may lack revisions. A disk that is here now is not from before the certificate's generation.
+		n.diskGeneration = max(replacementGeneration, n.credentials.Identity().Generation)
+	case diskGeneration < replacementGeneration:
+		n.logger.Info("the replica was replaced, and recovers from the other replicas on an empty disk",
+			"directory", path, "generation", replacementGeneration)
+		n.diskGeneration, err = replacementGeneration, storage.Erase(path, identity)
+	default:
+		n.diskGeneration = diskGeneration
+	}
+	if err == nil && (!hasStarted || n.diskGeneration != diskGeneration) {
+		err = n.Directory.SaveDiskGeneration(n.Name, n.diskGeneration)
+	}
+	if err != nil {
+		return err
+	}
+	return n.Directory.RemoveInitialMark(n.Name)
+}
+
+// formatInitialDisk formats the directory of markPath if it has that file and no replica's data.
+func formatInitialDisk(markPath string, identity storage.Identity) error {
+	_, err := os.Stat(markPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(filepath.Dir(markPath))
+	if err != nil || slices.ContainsFunc(entries, isReplicaData) {
+		return err
+	}
+	return storage.Format(filepath.Dir(markPath), identity)
+}
+
+// isReplicaData is false for what an interrupted storage.Format leaves, and for a file system's own entries.
+func isReplicaData(entry fs.DirEntry) bool {
+	name := entry.Name()
+	return !slices.Contains([]string{"INITIAL", "LOCK", "MANIFEST.tmp", "lost+found"}, name) &&
+		!strings.HasPrefix(name, ".")
+}

@@ -1,0 +1,135 @@
+package operator_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/rollout"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// requireEmptyStart fails unless the replica called name has emptied its disk once.
+func requireEmptyStart(t *testing.T, network *testnet.Network, name string) {
+	t.Helper()
+	log, err := os.ReadFile(network.Directory.GetLogPath(name))
+	network.RequireNoError(err)
+	if count := strings.Count(string(log), "on an empty disk"); count != 1 {
+		t.Fatalf("%s has emptied its disk %d times, expected once", name, count)
+	}
+}
+
+// readOnlyLedgers takes no revision, like a sequencer that stops after the survey.
+type readOnlyLedgers struct{ rollout.Ledgers }
+
+func (readOnlyLedgers) SubmitRevision(context.Context, *registry.Registry, string, []byte) error {
+	return ir.Errorf(ir.CodeUnavailable, "the sequencer has stopped")
+}
+
+// proposeReplacement leaves the replacement of the replica called name signed and not committed.
+func proposeReplacement(t *testing.T, network *testnet.Network, name string) {
+	t.Helper()
+	credentials, err := network.Directory.LoadProcessCredentials(netdir.OperatorTool)
+	network.RequireNoError(err)
+	operator, err := rollout.Open(t.Context(), rollout.Config{
+		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf,
+		Ledgers: readOnlyLedgers{rollout.NewAPILedgers(credentials, time.Minute)},
+	})
+	network.RequireNoError(err)
+	defer operator.Close()
+	err = operator.ReplaceReplica(t.Context(), name, rollout.Target{}, rollout.Activation{})
+	if err == nil || !strings.Contains(err.Error(), "is signed") {
+		t.Fatalf("the replacement gives %v, expected an uncommitted proposal", err)
+	}
+}
+
+func TestInterruptedReplacementResumes(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"running replica": false, "stopped replica": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+			proposeReplacement(t, network, "b-r1")
+			if entries, err := os.ReadDir(network.Directory.GetDataDirectory("b-r1")); len(entries) == 0 {
+				t.Fatalf("the data of b-r1 is gone before the commit (error %v)", err)
+			}
+			requireFailure(t, network.Run("registry", "status"), "is signed and not in effect")
+			if isStopped {
+				network.MustRun("down", "b-r1")
+			} else {
+				network.MustRun("up")
+			}
+			network.MustRun("registry", "resume")
+			waitUntilAllServe(t, network)
+			requireEmptyStart(t, network, "b-r1")
+		})
+	}
+}
+
+func TestSupervisedReplicaIsReplaced(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("down", "b-r1")
+	supervisorDone := make(chan struct{})
+	t.Cleanup(func() { <-supervisorDone })
+	go func() {
+		defer close(supervisorDone)
+		for t.Context().Err() == nil {
+			_ = network.NewCommand(t.Context(), "run", "b-r1", "--supervised").Run() // Every exit causes a restart.
+		}
+	}()
+	waitUntilAllServe(t, network)
+	network.MustRun("replica", "replace", "b-r1")
+	waitUntilAllServe(t, network)
+	requireEmptyStart(t, network, "b-r1")
+	if state, err := network.Directory.GetProcessState("b-r1"); !state.Supervised {
+		t.Errorf("b-r1 has the state %+v (error %v), expected a supervised process", state, err)
+	}
+}
+
+func TestReplacedReplicasStartWithoutRevisionFiles(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	for _, name := range []string{"a-r1", "a-r2", "a-r3", "a-r4"} {
+		waitUntilAllServe(t, network)
+		network.MustRun("replica", "replace", name)
+	}
+	sendMessage(network)
+	network.MustRun("down")
+	network.RequireNoError(os.RemoveAll(network.Directory.GetRevisionsDirectory()))
+	// Earlier releases record no generation of a disk.
+	network.RequireNoError(os.Remove(strings.Replace(network.Directory.GetLockPath("a-r1"), ".lock", ".generation", 1)))
+	network.MustRun("up", "--timeout", "1m")
+	if id := sendMessage(network); id != "a/b/inbox/2" {
+		t.Errorf("the second message is %s, expected a/b/inbox/2", id)
+	}
+	requireEmptyStart(t, network, "a-r1")
+}
+
+func TestReplacementDoesNotCountReplicasThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: "ledgers: [{name: a, replicas: 5, finality_delay_ms: 50}]"})
+	network.MustRun("chaos", "partition", "a-r4", "a-r5")
+	testnet.WaitUntil(t, "the majority has a leader", func() bool { return network.WaitForLeader("a") < "a-r4" })
+	requireFailure(t, network.Run("replica", "replace", "a-r1"), "a replacement needs 3")
+	if generation, _ := keys.ReadGeneration(network.Directory.GetProcessDirectory("a-r1")); generation != 0 {
+		t.Errorf("the refused replacement has issued a certificate of generation %d", generation)
+	}
+}
+
+func TestUpWaitsForReplicasThatAlreadyRun(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.PauseProcesses("b-r4")
+	requireFailure(t, network.Run("up", "--timeout", "3s"), "is not ready")
+	requireFailure(t, network.Run("up", "b-r4", "--timeout", "20s"), "b-r4 is not ready")
+	network.ResumeProcesses("b-r4")
+	network.MustRun("up")
+}
