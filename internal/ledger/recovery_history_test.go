@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -198,5 +199,52 @@ func TestRestoreKeepsBlocksThatMajorityAcknowledged(t *testing.T) {
 		}
 		g.start(g.replicas...)
 		g.checkConvergence()
+	})
+}
+
+// The restored group's first start, and the return of the abandoned disk, are interrupted by restarts and partitions.
+func TestInterruptedRestoreEnds(t *testing.T) {
+	runSeeds(t, *chaosSeedCount, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), useSmallLimits)
+		random := g.world.Random()
+		interrupt := func() {
+			for range 12 {
+				replica := g.replicas[random.IntN(len(g.replicas))]
+				switch g.world.RunFor(time.Duration(random.ExpFloat64() * float64(60*time.Millisecond))); random.IntN(4) {
+				case 0:
+					g.start(g.replicas...)
+				case 1:
+					g.world.Partition(getNames(replica), getNames(g.getOthers(replica)...))
+				case 2:
+					g.start(replica)
+				default:
+					g.world.Heal()
+				}
+			}
+			g.world.Heal()
+			g.checkConvergence()
+		}
+		backup, returning := g.backUp(), g.replicas[0]
+		for range 3 {
+			g.checkConvergence()
+			g.start(g.waitForLeader())
+		}
+		g.checkConvergence()
+		g.closeReplicas(g.replicas...)
+		abandoned := returning.disk
+		g.rollBack(backup, g.replicas...)
+		for _, replica := range g.replicas {
+			replica.knownIncarnation = ir.Incarnation(random.IntN(2))
+		}
+		if hasUnreliableNetwork(seed) {
+			g.world.SetOptions(actortest.Options{LossRate: 0.03, DuplicationRate: 0.03, ReorderRate: 0.05})
+		}
+		g.start(g.replicas...)
+		interrupt()
+		g.expectCode(g.submit(g.waitForLeader(), restoreTransaction), "")
+		interrupt()
+		returning.disk = abandoned
+		g.start(returning)
+		interrupt()
 	})
 }
