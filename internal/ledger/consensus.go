@@ -141,6 +141,9 @@ func (r *Replica) processReady() {
 		if len(ready.Entries) > 0 {
 			r.log.accept(ready.Entries)
 		}
+		if isNewTerm {
+			r.election.termLeader = nil
+		}
 		if ready.SoftState != nil || isNewTerm {
 			r.handleLeaderChange(r.node.BasicStatus().Lead)
 		}

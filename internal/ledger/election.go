@@ -25,6 +25,11 @@ const (
 	campaignStagger = 25 * time.Millisecond
 	// campaignRetry is the mean delay of the first repeat of a campaign. Later ones back off.
 	campaignRetry = 200 * time.Millisecond
+	// A member that applies blocks later than maxAgentApplyLag would refuse every transaction as a leader. It leaves
+	// its first skippedCampaignCount campaigns to the others.
+	skippedCampaignCount = 3
+	// maxSuccessorHeightLag is the number of blocks by which a preferred successor may be behind in applying.
+	maxSuccessorHeightLag = 60
 )
 
 // election replaces Raft's ticks and its unseeded random timeouts.
@@ -37,6 +42,9 @@ type election struct {
 	campaignCount        int
 	tickCount            uint64
 	stalledTickCount     int
+	// termLeader is the current term's leader. Unlike Replica.leader it outlasts a pre-vote, which a follower starts
+	// when a snapshot's chunk delays the heartbeats.
+	termLeader *member
 }
 
 func (r *Replica) startElectionTimer() {
@@ -85,7 +93,8 @@ func (r *Replica) handleElectionTimer() {
 	if !r.recovery.isCurrent && e.campaignCount > 1 {
 		r.repeatPoll()
 	}
-	if !r.log.last.isBefore(r.recovery.floor) {
+	isLagging := r.getApplyLag() > maxAgentApplyLag && e.campaignCount <= skippedCampaignCount
+	if !r.log.last.isBefore(r.recovery.floor) && !isLagging {
 		r.counters.Elections++
 		_ = r.node.Campaign() // Campaign has no error path with a static membership.
 	}
@@ -116,6 +125,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 	r.leader = nil
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
+		r.election.termLeader = r.leader
 		r.counters.LeaderChanges++
 		r.env.Logger().Info("new leader", "ledger", r.config.Ledger, "leader", r.leader.name, "term", r.hardState.Term)
 	}
@@ -181,7 +191,7 @@ func (r *Replica) handleHeartbeatTimer() {
 }
 
 // handOverLeadership proposes the open block and makes the most advanced follower campaign at
-// once. The request follows the appends on the same connection.
+// once, or the next one if that is far behind in applying. The request follows the appends on the same connection.
 func (r *Replica) handOverLeadership() {
 	if r.node == nil || r.leader != r.self {
 		return
@@ -191,10 +201,14 @@ func (r *Replica) handOverLeadership() {
 	}
 	r.replicateBlocks()
 	r.processReady()
-	var successor, bestMatch uint64
+	var successor, bestRank uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != r.self.getRaftID() && progress.State == tracker.StateReplicate && progress.Match > bestMatch && r.members[id-1].follower.silentTickCount < 2 {
-			successor, bestMatch = id, progress.Match
+		peer, rank := r.members[id-1], progress.Match
+		if peer.appliedHeight+maxSuccessorHeightLag >= r.applied.height {
+			rank += r.log.last.index
+		}
+		if peer != r.self && progress.State == tracker.StateReplicate && peer.follower.silentTickCount < 2 && rank > bestRank {
+			successor, bestRank = id, rank
 		}
 	})
 	if successor != raft.None {

@@ -13,13 +13,19 @@ type snapshotDownload struct {
 	// offset is the number of bytes written.
 	offset    uint64
 	isWriting bool
+	// timer ends a download that its leader has given up.
+	timer deadline
 }
+
+// downloadTimeout is twice the time after which a leader ends a silent upload.
+const downloadTimeout = 2 * maxUploadSilentTickCount * heartbeatInterval
 
 func (r *Replica) receiveSnapshotChunk(peer *member, reader *wire.Reader) error {
 	chunk := snapshotChunk{transferID: reader.Uint(), offset: reader.Uint(), isLast: reader.Bool(), data: reader.Rest()}
-	if err := reader.Finish(); err != nil || peer != r.leader {
+	if err := reader.Finish(); err != nil || peer != r.election.termLeader {
 		return err
 	}
+	r.recordLeaderContact()
 	if chunk.transferID == r.installedSnapshotID {
 		r.sendSnapshotAck(peer, chunk.transferID, 0, snapshotFinished)
 		return nil
@@ -34,6 +40,7 @@ func (r *Replica) receiveSnapshotChunk(peer *member, reader *wire.Reader) error 
 		checkError(err)
 		r.download = &snapshotDownload{transferID: chunk.transferID, writer: writer}
 	}
+	r.setDeadline(&r.download.timer, r.env.Elapsed()+downloadTimeout, (*Replica).abortDownload)
 	if download := r.download; download.isWriting || chunk.offset != download.offset {
 		r.sendSnapshotAck(peer, chunk.transferID, download.offset, snapshotContinues)
 	} else {
@@ -93,6 +100,7 @@ func (r *Replica) installSnapshot(peer *member, position logPosition) {
 		acknowledge()
 		return
 	}
+	download.timer.stop()
 	state := storage.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote, Commit: position.index}
 	r.download = nil
 	mayHaveLostBlocks := r.comparison.isUnverified
@@ -110,7 +118,10 @@ func (r *Replica) installSnapshot(peer *member, position logPosition) {
 }
 
 func (r *Replica) abortDownload() {
-	if r.download != nil && !r.download.isWriting {
+	if r.download == nil {
+		return
+	}
+	if r.download.timer.stop(); !r.download.isWriting {
 		r.download.writer.Abort()
 	}
 	r.download = nil

@@ -10,10 +10,11 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
-// A chunk is repeated after chunkRetryTickCount heartbeat ticks without an acknowledgement, and the
+// A chunk is repeated after at least minChunkRetryTickCount heartbeat ticks without an acknowledgement, and the
 // upload ends after maxUploadSilentTickCount.
 const (
-	chunkRetryTickCount      = 4
+	minChunkRetryTickCount   = 4
+	maxChunkRetryTickCount   = 32
 	maxUploadSilentTickCount = 50
 )
 
@@ -38,6 +39,10 @@ type snapshotUpload struct {
 	chunk           snapshotChunk
 	isReading       bool
 	silentTickCount int
+	// The chunk is repeated when sentTickCount, the ticks since it was last sent, reaches retryTickCount. A repeat
+	// delays the next chunk on a slow link, so it doubles retryTickCount until a chunk needs none.
+	sentTickCount, retryTickCount int
+	isRepeated                    bool
 }
 
 func (r *Replica) startUpload(peer *member) {
@@ -47,7 +52,7 @@ func (r *Replica) startUpload(peer *member) {
 	r.env.Logger().Info("sending a snapshot", "ledger", r.config.Ledger, "to", peer.name, "index", position.Index)
 	peer.follower.upload = &snapshotUpload{
 		position: logPosition{term: position.Term, index: position.Index}, reader: reader,
-		chunk: snapshotChunk{transferID: r.env.Random().Uint64() | 1},
+		chunk: snapshotChunk{transferID: r.env.Random().Uint64() | 1}, retryTickCount: minChunkRetryTickCount,
 	}
 	r.readNextChunk(peer)
 }
@@ -84,7 +89,7 @@ func (r *Replica) readNextChunk(peer *member) {
 		default:
 			upload.chunk.data = data
 			upload.chunk.isLast = isLast
-			upload.silentTickCount = 0
+			upload.silentTickCount, upload.isRepeated = 0, false
 			r.sendChunk(peer)
 		}
 	})
@@ -92,6 +97,7 @@ func (r *Replica) readNextChunk(peer *member) {
 
 func (r *Replica) sendChunk(peer *member) {
 	chunk := &peer.follower.upload.chunk
+	peer.follower.upload.sentTickCount = 0
 	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, frameSnapshotChunk, len(chunk.data)), chunk.transferID), chunk.offset)
 	r.env.Send(peer.name, append(wire.AppendBool(frame, chunk.isLast), chunk.data...))
 }
@@ -112,6 +118,9 @@ func (r *Replica) receiveSnapshotAck(peer *member, reader *wire.Reader) error {
 	case result == snapshotFailed:
 		r.endUpload(peer, raft.SnapshotFailure)
 	case !upload.isReading && !chunk.isLast && offset == chunk.offset+uint64(len(chunk.data)):
+		if !upload.isRepeated {
+			upload.retryTickCount = min(minChunkRetryTickCount+2*upload.sentTickCount, maxChunkRetryTickCount)
+		}
 		r.readNextChunk(peer)
 	}
 	return nil
@@ -124,9 +133,11 @@ func (r *Replica) checkUpload(peer *member) {
 		return
 	}
 	upload.silentTickCount++
+	upload.sentTickCount++
 	if upload.silentTickCount > maxUploadSilentTickCount {
 		r.endUpload(peer, raft.SnapshotFailure)
-	} else if upload.silentTickCount%chunkRetryTickCount == 0 {
+	} else if upload.sentTickCount >= upload.retryTickCount {
+		upload.retryTickCount, upload.isRepeated = min(2*upload.retryTickCount, maxChunkRetryTickCount), true
 		r.sendChunk(peer)
 	}
 }

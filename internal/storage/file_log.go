@@ -25,7 +25,7 @@ type fileLog struct {
 	entries  []entryLocation
 	segments []*segment
 	pool     segmentPool
-	// canAppend is false for a segment that was recovered: records may lie beyond its torn tail.
+	// canAppend is false for a recovered segment with a torn write, beyond which records may lie.
 	canAppend       bool
 	minSegmentBytes int64
 	// recentBytes counts the bytes written since the last Compact.

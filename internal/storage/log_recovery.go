@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"path/filepath"
 	"slices"
 )
@@ -38,9 +40,10 @@ func createLog(generationDirectory string, options Options, position Position, s
 // openLog verifies and indexes an existing log.
 func openLog(generationDirectory string, options Options) (*fileLog, error) {
 	log := newFileLog(generationDirectory, options)
-	tail, err := log.load()
+	tail, isTorn, err := log.load()
 	if err == nil && !options.isReadOnly {
 		err = log.rewriteTail(tail)
+		log.canAppend = err == nil && !isTorn
 	}
 	if err != nil {
 		_ = log.close() // The first error names the cause.
@@ -49,10 +52,11 @@ func openLog(generationDirectory string, options Options) (*fileLog, error) {
 	return log, nil
 }
 
-// load returns the valid bytes at the end of the newest segment that are not known to be synced.
-func (l *fileLog) load() (tail []byte, _ error) {
+// load returns the valid bytes at the end of the newest segment that are not known to be synced, and whether
+// parts of other records follow them.
+func (l *fileLog) load() (tail []byte, isTorn bool, _ error) {
 	if err := l.openSegments(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// The newest segment says how far back the log goes.
 	var buffer []byte
@@ -60,23 +64,24 @@ func (l *fileLog) load() (tail []byte, _ error) {
 	for next := (*segment)(nil); next == nil || next.sequence > l.summary.firstSequence; {
 		count := len(l.pool.free)
 		if count == 0 || l.pool.free[count-1].sequence == 0 || next != nil && l.pool.free[count-1].sequence != next.sequence-1 {
-			return nil, newCorruptionError("%s: a segment is missing", l.pool.files.directory)
+			return nil, false, newCorruptionError("%s: a segment is missing", l.pool.files.directory)
 		}
 		current := l.pool.free[count-1]
 		l.pool.free = l.pool.free[:count-1]
 		l.segments = append(l.segments, current)
 		buffer = slices.Grow(buffer[:0], int(current.capacity))[:current.capacity]
 		if err := current.readAt(buffer, 0); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		summary, locations, err := decodeRecords(buffer, current)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if next == nil {
 			l.summary, tail = summary, slices.Clone(buffer[current.syncedLength:current.length])
+			isTorn = bytes.Contains(buffer[current.length:], binary.LittleEndian.AppendUint64(nil, current.salt))
 		} else if current.length != next.previousLength {
-			return nil, newCorruptionError("%s has %d valid bytes, expected %d",
+			return nil, false, newCorruptionError("%s has %d valid bytes, expected %d",
 				current.path, current.length, next.previousLength)
 		}
 		history, next = append(history, locations), current
@@ -87,10 +92,10 @@ func (l *fileLog) load() (tail []byte, _ error) {
 	}
 	l.dropTruncatedEntries()
 	if last := l.summary.baseIndex + uint64(len(l.entries)); last != l.summary.lastIndex {
-		return nil, newCorruptionError("%s ends at index %d, expected %d",
+		return nil, false, newCorruptionError("%s ends at index %d, expected %d",
 			l.pool.files.directory, last, l.summary.lastIndex)
 	}
-	return tail, nil
+	return tail, isTorn, nil
 }
 
 // rewriteTail makes tail durable, because the replica will acknowledge it. A sync alone is enough after a kill,

@@ -31,7 +31,7 @@ func (d *fileDisk) isBlank(generation uint64) (bool, error) {
 		return summary.lastIndex == 0 && summary.hardState.Term == 0, err
 	}
 	options, path := d.options, d.generations.getPath(generation)
-	// A log that was never opened again has one segment, and a state that was never committed has no table.
+	// A new log has one segment, and a state that was never committed has no table.
 	segments, logErr := newFileLog(path, options).pool.files.listNumbers()
 	tables, stateErr := listTables(path, options)
 	for _, err := range []error{logErr, stateErr} {
