@@ -207,7 +207,8 @@ func (r *Replica) handOverLeadership() {
 		if peer.appliedHeight+maxSuccessorHeightLag >= r.applied.height {
 			rank += r.log.last.index
 		}
-		if peer != r.self && progress.State == tracker.StateReplicate && peer.follower.silentTickCount < 2 && rank > bestRank {
+		isResponsive := progress.State == tracker.StateReplicate && peer.follower.silentTickCount < 2
+		if peer != r.self && isResponsive && rank > bestRank {
 			successor, bestRank = id, rank
 		}
 	})

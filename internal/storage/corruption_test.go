@@ -86,7 +86,8 @@ func TestMissingFilesAreCorruption(t *testing.T) {
 	disk := openSmallDisk(t, original)
 	_, err := runSteps(disk, makeRounds(2))
 	requireNoError(t, errors.Join(err, disk.Close()))
-	for _, name := range []string{"00000001.generation", "00000001.generation/log", "00000001.generation/keys", "00000001.generation/queues"} {
+	for _, part := range []string{"", "log", "keys", "queues"} {
+		name := filepath.Join("00000001.generation", part)
 		fs := original.CrashClone(vfs.CrashCloneCfg{})
 		requireNoError(t, fs.RemoveAll(filepath.Join(testDirectory, name)))
 		if _, err := Open(testDirectory, makeSmallOptions(fs)); !errors.Is(err, ErrCorrupt) {

@@ -66,6 +66,24 @@ func TestGenerationOutlivesItsManifest(t *testing.T) {
 	}
 }
 
+func TestDamagedLogUnderInitialManifestIsNoGenesis(t *testing.T) {
+	t.Parallel()
+	fs, contents := vfs.NewMem(), map[string][]byte{}
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: fs}))
+	readFiles(t, fs, testDirectory, contents)
+	disk := openSmallDisk(t, fs)
+	err := disk.Log().Append(HardState{Term: 2}, []Entry{{Index: 1, Term: 2, Data: makeBytes(newRandom(1), 300)}}, true)
+	requireNoError(t, errors.Join(err, disk.Close()))
+	manifestPath := filepath.Join(testDirectory, manifestName)
+	writeFile(t, fs, manifestPath, contents[manifestPath])
+	readFiles(t, fs, testDirectory, contents)
+	segmentPath := filepath.Join(testDirectory, "00000001.generation/log/00000001.log")
+	contents[segmentPath][0] ^= 1
+	writeFile(t, fs, segmentPath, contents[segmentPath])
+	_, err = Open(testDirectory, makeSmallOptions(fs))
+	requireEqual(t, "corruption", errors.Is(err, ErrCorrupt), true)
+}
+
 func TestDiscardedDataIsKeptUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	for name, discard := range map[string]func(string){

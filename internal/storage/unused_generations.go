@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"slices"
 )
 
@@ -30,16 +32,31 @@ func (d *fileDisk) isBlank(generation uint64) (bool, error) {
 	if !errors.Is(err, ErrCorrupt) {
 		return summary.lastIndex == 0 && summary.hardState.Term == 0, err
 	}
-	options, path := d.options, d.generations.getPath(generation)
-	// A new log has one segment, and a state that was never committed has no table.
-	segments, logErr := newFileLog(path, options).pool.files.listNumbers()
-	tables, stateErr := listTables(path, options)
+	path := d.generations.getPath(generation)
+	hasRecords, logErr := hasLaterRecords(newFileLog(path, d.options).pool.files)
+	tables, stateErr := listTables(path, d.options) // A state that was never committed has none.
 	for _, err := range []error{logErr, stateErr} {
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return false, err
 		}
 	}
-	return len(segments) <= 1 && len(tables) == 0, nil
+	return !hasRecords && len(tables) == 0, nil
+}
+
+// hasLaterRecords reports whether a log, which need not be readable, has more bytes than createLog writes.
+func hasLaterRecords(segments numberedFiles) (bool, error) {
+	const maxNewLogSize = 256
+	numbers, err := segments.listNumbers()
+	if err != nil || len(numbers) != 1 {
+		return len(numbers) > 1, err
+	}
+	file, err := segments.fs.Open(segments.getPath(numbers[0]))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	return len(bytes.TrimRight(data, "\x00")) > maxNewLogSize, err
 }
 
 // findGeneration completes a manifest that is initial, missing or damaged. It selects the newest generation that is
