@@ -37,6 +37,8 @@ var procedures = map[string]procedure{
 	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
 	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.
 
+	netdir.SkipWitnessPath: {role: registry.ClientWriter}, // So does this one.
+
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},
 	rpc.LedgerServiceListRefusalsProcedure:     {role: registry.ClientMonitor},

@@ -90,6 +90,8 @@ func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 				g.getLinkAdmission(transaction.Link).addChange(prepared.linkChange, block.Time)
 			case *ir.RevisionTransaction:
 				_ = g.admitRevision(transaction.Revision)
+			case *ir.CheckpointTransaction:
+				_ = g.admission.witness.retainCheckpoint(transaction)
 			}
 		}
 	}
@@ -128,7 +130,9 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.StreamEndsTransaction:
 			err = g.checkStreamEnds(&transaction.StreamEnds)
 		case *ir.RevisionTransaction:
-			err = g.admitRevision(transaction.Revision)
+			if err = g.admitRevision(transaction.Revision); err == nil {
+				return statemachine.Admission{Include: encoded, EndsBlock: true}
+			}
 		case *ir.RefusalReport:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
 		}

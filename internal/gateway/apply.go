@@ -38,6 +38,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	}
 	heightOffset := g.ledger.Incarnation.GetOffset()
 	g.state.Height, g.state.Time = heightOffset+input.Height, input.Time
+	g.recordRestart(input)
 	if input.ClockStep > 0 {
 		addClockStep(&g.state.ClockSteps, input, g.registry)
 	}
@@ -166,6 +167,7 @@ func (g *Gateway) sealBlock() (result statemachine.Result) {
 	}
 	g.block.effects.Sum(g.state.Digest[:0])
 	result.Digest = g.state.Digest
+	g.countUnobservedBlock(len(deliveries) > 0)
 	if current := g.registry; !g.isStopped() && (len(deliveries) > 0 || g.isWitnessDue()) {
 		g.state.PublishedAt = g.state.Time
 		result.Statement = statement

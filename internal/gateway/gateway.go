@@ -52,6 +52,8 @@ type Gateway struct {
 	inStreams  map[ir.Stream]*inStream
 	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
 	acknowledgementsDueAt ir.Time
+	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
+	unobservedCount uint64
 
 	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
 

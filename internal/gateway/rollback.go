@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -10,6 +11,29 @@ import (
 type rollbackEvidence struct {
 	Checkpoint ir.Checkpoint
 	Epoch      uint32
+}
+
+// maxRestartCount bounds state.Restarts.
+const maxRestartCount = 64
+
+// restartPoint is a block of a leader that waited for its witnesses. Block time never decreases, so a checkpoint
+// at or above Height and before Time is of a lost block, even after the ledger has pruned its own.
+type restartPoint struct {
+	Height uint64
+	Time   ir.Time
+}
+
+func (g *Gateway) recordRestart(input statemachine.Block) {
+	if input.PrecedesService && g.hasRulesV3() && len(g.state.Rollbacks) == 0 {
+		kept := g.state.Restarts[max(len(g.state.Restarts)+1-maxRestartCount, 0):]
+		g.state.Restarts = slices.Concat(kept, []restartPoint{{Height: g.state.Height, Time: g.state.Time}})
+	}
+}
+
+func (g *Gateway) contradictsRestart(checkpoint ir.Checkpoint) bool {
+	return slices.ContainsFunc(g.state.Restarts, func(restart restartPoint) bool {
+		return checkpoint.Height >= restart.Height && checkpoint.Time < restart.Time
+	})
 }
 
 // checkRollbackEvidence refuses a checkpoint of this ledger unless it proves a rollback anew. Validators
@@ -28,7 +52,7 @@ func (g *Gateway) checkRollbackEvidence(certified *ir.CheckpointTransaction) *ir
 		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.ledger.Name)
 	}
 	own, err := g.GetCheckpoint(checkpoint.Height)
-	if err == nil && own == checkpoint || err != nil && err.Code == ir.CodePruned {
+	if err == nil && own == checkpoint || err != nil && err.Code == ir.CodePruned && !g.contradictsRestart(checkpoint) {
 		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one",
 			checkpoint.Height)
 	}
@@ -60,6 +84,9 @@ func (g *Gateway) dropRollbackEvidence() {
 // isStopped is also true for the rest of the block that installs a new incarnation, whose height may
 // be that of a lost block.
 func (g *Gateway) isStopped() bool { return len(g.state.Rollbacks) > 0 || g.block.isIncarnationEnded }
+
+// IsStopped implements statemachine.Witnessed.
+func (g *Gateway) IsStopped() bool { return g.isStopped() }
 
 // CheckRollback implements inspect.Gateway and linkquery.Server.
 func (g *Gateway) CheckRollback() *ir.Error {

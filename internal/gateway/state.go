@@ -54,6 +54,7 @@ type state struct {
 	Witness     witnessState
 	// Rollbacks is empty unless the ledger is stopped.
 	Rollbacks []rollbackEvidence
+	Restarts  []restartPoint `json:",omitzero"`
 	Restore   restoreState
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds

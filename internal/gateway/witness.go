@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -16,8 +18,8 @@ const (
 	maxAnswerRevisionBytes = 1 << 20
 	// witnessInterval is the least time from a published checkpoint to one that is published only for the witnesses.
 	witnessInterval = ir.Second
-	// A ledger that could not reach a witness may pass its lost heights, and must still find the conflict
-	// later. Its wait has left a gap in its block times, so a witness keeps the checkpoints before the last gaps.
+	// A ledger that has skipped a witness may pass its lost heights, and must still find the conflict
+	// later. Its outage has left a gap in its block times, so a witness keeps the checkpoints before the last gaps.
 	minGapDuration = 4 * ir.Second
 	// maxEarlierCount bounds BeforeGaps and BeforeRotations.
 	maxEarlierCount = 4
@@ -90,11 +92,26 @@ func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error
 	return g.state.Witness.retainCheckpoint(certified)
 }
 
-// isWitnessDue reports whether the current block's checkpoint is published even without a batch. Only
-// what clients observe counts, so that a witness's own block does not keep an idle network busy.
+// isBlockObserved counts only what clients observe, so that a witness's own block does not keep an idle network busy.
+func (g *Gateway) isBlockObserved() bool {
+	return g.block.hasClientTransaction || len(g.block.decisions) > 0
+}
+
+// isWitnessDue reports whether the current block's checkpoint is published even without a batch.
 func (g *Gateway) isWitnessDue() bool {
-	isObserved := g.block.hasClientTransaction || len(g.block.decisions) > 0
-	return isObserved && g.state.Time.Sub(g.state.PublishedAt) >= witnessInterval
+	return g.isBlockObserved() && g.state.Time.Sub(g.state.PublishedAt) >= witnessInterval
+}
+
+func (g *Gateway) countUnobservedBlock(hasBatch bool) {
+	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.isIncarnationEnded {
+		g.unobservedCount = 0
+	}
+}
+
+// GetHead implements linkquery.Server.
+func (g *Gateway) GetHead() linkquery.Head {
+	checkpoint, _ := g.GetCheckpoint(g.state.Height) // It is zero until a new incarnation has a block.
+	return linkquery.Head{ObservedHeight: g.state.Height - g.unobservedCount, Checkpoint: checkpoint}
 }
 
 // getNewestRegistry returns the registry in force, or the one that the process started with if that is
@@ -115,35 +132,104 @@ func (g *Gateway) ListWitnesses() (witnesses []statemachine.Witness) {
 	return witnesses
 }
 
+// witnessQuery names the asking ledger and its registry revision. Its encoding continues with that ledger's
+// incarnation and its number of validator epochs. This release sends 0 for both, so that a witness of an earlier
+// release passes every missing revision too.
+type witnessQuery struct {
+	ledger               ir.LedgerID
+	revision, epochCount uint64
+}
+
+func decodeWitnessQuery(encoded []byte) (witnessQuery, error) {
+	reader := wire.NewReader(encoded)
+	reader.Version(witnessQueryVersion)
+	query := witnessQuery{ledger: ir.ReadLedgerID(reader), revision: reader.Uint()}
+	_, query.epochCount = reader.Uint(), reader.Uint()
+	return query, reader.Finish()
+}
+
 // EncodeWitnessQuery implements statemachine.Witnessed.
 func (g *Gateway) EncodeWitnessQuery() []byte {
 	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, g.config.Ledger), g.registry.Revision())
-	query = wire.AppendUint(query, g.ledger.Incarnation)
-	return wire.AppendUint(query, len(g.registry.GetValidators(g.config.Ledger).Epochs))
+	return append(query, 0, 0)
 }
 
-// AnswerWitnessQuery implements statemachine.Witnessed. Revisions precede the checkpoints if the asking
-// ledger lacks one that restores it, or keys that may have certified the checkpoints.
-func (g *Gateway) AnswerWitnessQuery(query []byte) (transactions [][]byte) {
-	reader := wire.NewReader(query)
-	reader.Version(witnessQueryVersion)
-	id, revision, incarnation, epochCount := ir.ReadLedgerID(reader), reader.Uint(), reader.Uint(), reader.Uint()
-	newest := g.getNewestRegistry()
-	record := newest.GetLedger(id)
-	if reader.Finish() != nil || record == nil {
+// CheckWitnessQuery implements statemachine.Witnessed.
+func (g *Gateway) CheckWitnessQuery(encoded []byte) (acceptsReport bool, err error) {
+	query, err := decodeWitnessQuery(encoded)
+	return query.epochCount == 0, err
+}
+
+// AnswerWitnessQuery implements statemachine.Witnessed. The revisions that the asking ledger lacks precede the
+// checkpoints, which need their keys and incarnations.
+func (g *Gateway) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
+	query, err := decodeWitnessQuery(encoded)
+	if err != nil {
 		return nil
 	}
-	if uint64(record.Incarnation) > incarnation || uint64(len(newest.GetValidators(id).Epochs)) > epochCount {
-		for size := 0; revision < newest.Revision() && size < maxAnswerRevisionBytes; revision++ {
-			signed := newest.Revisions()[revision]
-			transactions = append(transactions, (&ir.RevisionTransaction{Revision: signed}).Encode())
-			size += len(signed)
+	revisions, size := g.getNewestRegistry().Revisions(), 0
+	for _, signed := range revisions[min(query.revision, uint64(len(revisions))):] {
+		if size >= maxAnswerRevisionBytes {
+			return transactions
 		}
+		transactions = append(transactions, (&ir.RevisionTransaction{Revision: signed}).Encode())
+		size += len(signed)
+	}
+	return append(transactions, g.ListWitnessedCheckpoints(query.ledger)...)
+}
+
+// ListWitnessedCheckpoints implements linkquery.Server.
+func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
+	if id == g.config.Ledger {
+		return nil
 	}
 	retained := g.state.Witness[id]
 	checkpoints := slices.Concat(
 		[][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
-	return append(transactions, slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })...)
+	return slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })
+}
+
+// CheckWitnessAnswer implements statemachine.Witnessed. A checkpoint of revoked or ended keys cannot stop the
+// ledger, but it confirms nothing either: it is ignored only if the witness has one of a later epoch.
+func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
+	if err := g.checkStartRegistry(); err != nil {
+		return err
+	}
+	var newestEpoch uint32
+	var conflict *ir.Error
+	for _, encoded := range transactions {
+		switch decoded, _ := ir.DecodeTransaction(encoded); transaction := decoded.(type) {
+		case *ir.RevisionTransaction:
+			if _, err := extendRegistry(g.registry, transaction.Revision); err == nil ||
+				err.Code != ir.CodeDuplicateBatch {
+				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", g.registry.Revision())
+			}
+		case *ir.CheckpointTransaction:
+			epoch := transaction.Certificate.Epoch
+			if epoch > newestEpoch {
+				newestEpoch, conflict = epoch, nil
+			}
+			if epoch == newestEpoch && g.checkRollbackEvidence(transaction) == nil {
+				conflict = ir.Errorf(ir.CodeRolledBack, "%s lacks the block at height %d, certified in key epoch %d",
+					g.ledger.Name, transaction.Checkpoint.Height, epoch)
+			}
+		}
+	}
+	return conflict
+}
+
+// checkStartRegistry fails if the revisions that the process started with contradict the installed ones. The
+// ledger would otherwise ignore a restore that was signed from an outdated directory.
+func (g *Gateway) checkStartRegistry() *ir.Error {
+	started, installed := g.config.Genesis.Revisions(), g.registry.Revisions()
+	for index := range min(len(started), len(installed)) {
+		if !bytes.Equal(started[index], installed[index]) {
+			return ir.Errorf(ir.CodeInvalidRevision,
+				"revision %d in the leader's network directory differs from the one that %s has installed",
+				index+1, g.ledger.Name)
+		}
+	}
+	return nil
 }
 
 var _ statemachine.Witnessed = (*Gateway)(nil)

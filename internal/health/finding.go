@@ -60,6 +60,7 @@ const (
 	CauseRecovering          Cause = "recovering"
 	CauseApplyLag            Cause = "apply_lag"
 	CauseNoLeader            Cause = "no_leader"
+	CauseWitnessMissing      Cause = "witness_missing"
 	CauseRolledBack          Cause = "rolled_back"
 	CauseRestorePending      Cause = "restore_pending"
 	CausePaused              Cause = "paused"

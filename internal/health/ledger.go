@@ -85,6 +85,9 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	if ir.GetCode(err) == ir.CodeUnauthorized {
 		return newProblem(CauseUnauthorized, "%v", err).setRemedy("select another client with --client")
 	}
+	if problem := d.diagnoseWitnessWait(record); problem != nil {
+		return problem
+	}
 	var outage, recovery *Problem
 	for _, name := range members {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {

@@ -139,6 +139,7 @@ func (r *Replica) updateLeaderClock() {
 	if clocks := r.sortWallClocks(minSampledAt, r.findOutlier(minSampledAt), nil); clocks.count >= r.majority {
 		previousStep, previousStampOffset, previousTime := c.refusedStep, c.stampOffset, r.getNextBlockTime()
 		low, high := r.getMedianBounds(&clocks)
+		r.followUncheckedClocks(low, high, now)
 		c.followMedian(low, high, now)
 		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
 		c.lostTime = clampDuration(c.lostTime-(c.stampOffset-previousStampOffset), 0, maxClockValue)

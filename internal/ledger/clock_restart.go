@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -22,10 +23,35 @@ func (b *TimeBounds) toOffsetBounds(now time.Duration) offsetBounds {
 	return offsetBounds{low: b.Low - now, high: b.High - now, sampledAt: now, isKnown: true}
 }
 
-// GetTimeBounds returns the ledger's current time, once the replica has heard from a leader or a quorum.
+// GetTimeBounds returns the ledger's current time, once the replica has heard from a leader or a quorum. A time that
+// is still unchecked after an unmeasured outage is not known, because a restart would take it for a measured one.
 func (r *Replica) GetTimeBounds() (bounds TimeBounds, isKnown bool) {
 	now := r.env.Elapsed()
-	return TimeBounds{Low: now + r.clock.ledgerOffset, High: now + r.clock.stampOffset}, r.clock.isKnown
+	return TimeBounds{Low: now + r.clock.ledgerOffset, High: now + r.clock.stampOffset}, r.hasCheckedTime()
+}
+
+// hasCheckedTime is false from an unmeasured outage until a block after it is applied, on a ledger with witnesses.
+func (r *Replica) hasCheckedTime() bool {
+	_, hasWitnesses := r.machine.(statemachine.Witnessed)
+	isUnchecked := hasWitnesses && r.clock.skipped.getClockStep(r.applied.time) > 0 && !r.hasRunningMajority()
+	return r.clock.isKnown && !isUnchecked
+}
+
+// followUncheckedClocks steps the time back into the median's bounds, low and high, while it is ahead of a witness's
+// after an unmeasured outage. No block has that time, so corrected clocks need no operator.
+func (r *Replica) followUncheckedClocks(low, high, now time.Duration) {
+	c, lastBlockTime := &r.clock, r.proposer.lastBlockTime
+	isStepBack := high < c.stampOffset-maxClockStep && now+high >= toClockValue(lastBlockTime)
+	if !isStepBack || !r.proposer.witnesses.isAheadOfWitness() {
+		return
+	}
+	c.maxOffset, c.nextMaxOffset.value = r.getFinalityOffset(lastBlockTime, now), low
+	c.clampToMedian(low, high)
+}
+
+// getFinalityOffset returns the offset at which a block with blockTime is final at the monotonic time now.
+func (r *Replica) getFinalityOffset(blockTime ir.Time, now time.Duration) time.Duration {
+	return toClockValue(blockTime.Add(r.config.FinalityDelay)) - now
 }
 
 // restoreClocks returns the clocks from which a leader without an inherited time starts. walls are the
@@ -96,6 +122,8 @@ func (r *Replica) skipUnmeasuredTime(lastBlockTime ir.Time, now time.Duration) {
 		r.clock.skipped.addStep(r.clock.stampOffset-lastBlockOffset, lastBlockTime, lastBlockTime)
 		// Nor may the finality of the log's blocks. applyPendingOffsets ends this after one finality delay.
 		r.clock.offset = min(r.clock.offset, lastBlockOffset)
+		// The clocks may be behind, and every block of the log may have been applied, so reads wait for all of them.
+		r.clock.maxOffset = max(r.clock.maxOffset, r.getFinalityOffset(lastBlockTime, now))
 	}
 }
 

@@ -156,9 +156,9 @@ func (r *Replica) readClock(peer *member) clockReading {
 		reading.stampLead = c.stampOffset - c.ledgerOffset
 		reading.readLead = c.maxOffset - c.ledgerOffset
 		reading.gain, reading.skipped, reading.lostTime = c.limit.gain, c.skipped, c.lostTime
-	} else if c.isKnown {
+	} else if r.hasCheckedTime() {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+c.ledgerOffset, c.stampOffset-c.ledgerOffset
-	} else if saved := &r.self.clock.ledger; saved.isKnown {
+	} else if saved := &r.self.clock.ledger; saved.isKnown && !c.isKnown {
 		reading.knownTime, reading.knownTimeError = reading.elapsed+saved.low, saved.high-saved.low
 	}
 	return reading

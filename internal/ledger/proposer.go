@@ -162,6 +162,9 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	if admission.DueAt != 0 {
 		r.advanceNextBlock(admission.DueAt)
 	}
+	if admission.EndsBlock {
+		r.closeBlock()
+	}
 	return admission.Err
 }
 
@@ -229,7 +232,8 @@ func (r *Replica) getProposalDeadline() time.Duration {
 
 func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	switch p := &r.proposer; {
-	case r.clock.hasUnsavedStep:
+	case p.witnesses.isCheckingTime():
+	case r.clock.hasUnsavedStep || p.witnesses.hasUnannouncedMember():
 		return p.nextBlockAt
 	case p.witnesses.isWaiting():
 	case p.wake <= r.applied.time && r.applied.height > 0:
@@ -270,7 +274,8 @@ func (r *Replica) closeBlock() {
 	p := &r.proposer
 	block := statemachine.Block{Time: r.getNextBlockTime(), Transactions: p.transactions}
 	block.ClockStep = r.clock.skipped.getClockStep(p.lastBlockTime)
-	block.PrecedesService = p.witnesses.isWaiting()
+	block.PrecedesService = p.witnesses.isBlocking()
+	p.witnesses.announceMembers()
 	p.lastBlockTime = block.Time
 	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(block, r.clock.corrections, p.size)})
 	p.proposals = append(p.proposals, proposal{

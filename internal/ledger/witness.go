@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -12,37 +13,53 @@ import (
 
 // The recovery rule cannot tell that a majority of the disks is old. Other ledgers can, so every new
 // leader polls them. A committed entry is on a majority, so the ledger can have lost one only if no
-// majority has kept running. Only then does the leader wait for the answers before it serves.
+// majority has kept running. Only then does the leader wait before it serves, and without a timeout:
+// witness_wait.go decides when that ends.
 
 const (
-	// witnessTimeout bounds that wait. It starts again when a transaction of an answer becomes final, up
-	// to the time that two rounds take: one for revisions, and one for the certificate that needs them.
-	witnessTimeout = 5 * time.Second
-	// A waiting leader asks all replicas of a witness at the short interval, any other leader one
-	// replica at the long interval.
-	shortWitnessInterval = 100 * time.Millisecond
+	// witnessTransitTime covers the checkpoints that were in transit to a witness at the restart. A leader that
+	// has waited asks again after it.
+	witnessTransitTime = 5 * time.Second
+	// A waiting leader asks all replicas of a witness, at an interval that grows from the short to the long one.
+	// Any other leader asks one replica at the long interval.
+	shortWitnessInterval = 20 * time.Millisecond
 	longWitnessInterval  = 500 * time.Millisecond
+	// Each process gets at most one answer above maxSmallAnswerSize per longWitnessInterval.
+	maxSmallAnswerSize = 64 << 10
 )
 
 // witnessPoll is one leader's poll of the witnesses. It is nil on a follower, and for a machine without witnesses.
 type witnessPoll struct {
-	replica   *Replica
-	machine   statemachine.Witnessed
+	replica *Replica
+	machine statemachine.Witnessed
+	// witnesses starts with the leader's own ledger, for the revisions that its process started with.
 	witnesses []*polledWitness
-	// isBlocking is set while the leader waits: at most until timeoutAt, which is 0 if it never waited.
-	isBlocking              bool
-	timeoutAt, maxTimeoutAt time.Duration
-	// pendingCount is the number of the answers' transactions that are admitted and not final.
-	pendingCount int
-	roundCount   int
-	timer        deadline
+	// wait is nil unless the leader waits.
+	wait *witnessWait
+	// transitEnd is 0 if the leader never waited.
+	transitEnd time.Duration
+	roundCount int
+	timer      deadline
+	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
+	announcedIncarnations [ir.MaxSigners]uint64
+	// nextLargeAnswerAt maps the names of asking processes to monotonic times.
+	nextLargeAnswerAt map[string]time.Duration
 }
 
 type polledWitness struct {
 	statemachine.Witness
-	// hasAnswered is set while the last answer had nothing that the machine lacks. isComplete is set
-	// by such an answer after timeoutAt, which includes what was in transit to the witness at the restart.
-	hasAnswered, isComplete bool
+	// report is nil until the witness answers.
+	report *witnessReport
+	// timeOffset is the time of report minus the monotonic time of its arrival.
+	timeOffset time.Duration
+	// pendingCount is the number of the answers' transactions that are admitted and not final.
+	pendingCount int
+	// isConfirmed is set while the last answer agrees with the machine. If nothing of that answer was admitted,
+	// refusal says why it does not. isComplete is set by an agreeing answer after transitEnd.
+	isConfirmed, isComplete bool
+	refusal                 *ir.Error
+	// inactive has the last answer's transactions of revoked or ended keys. Each offer would log a refusal.
+	inactive [][]byte
 }
 
 // recordRunningMembers notes the members' incarnations at a time when a leader has served.
@@ -73,20 +90,13 @@ func (r *Replica) startWitnessPoll() {
 	if !ok {
 		return
 	}
-	p := &witnessPoll{replica: r, machine: machine}
+	p := &witnessPoll{replica: r, machine: machine, nextLargeAnswerAt: map[string]time.Duration{}}
 	if !r.hasRunningMajority() {
-		p.isBlocking, p.timeoutAt = true, r.env.Elapsed()+witnessTimeout
-		p.maxTimeoutAt = r.env.Elapsed() + 2*(witnessTimeout+r.config.FinalityDelay.Std())
-	}
-	for _, witness := range machine.ListWitnesses() {
-		p.witnesses = append(p.witnesses, &polledWitness{Witness: witness})
+		p.wait, p.transitEnd = newWitnessWait(r), r.env.Elapsed()+witnessTransitTime
 	}
 	r.proposer.witnesses = p
-	p.offerTransactions(machine.AnswerWitnessQuery(machine.EncodeWitnessQuery()))
 	p.sendQueries()
 }
-
-func (p *witnessPoll) isWaiting() bool { return p != nil && p.isBlocking }
 
 func (p *witnessPoll) stop() {
 	if p != nil {
@@ -94,103 +104,163 @@ func (p *witnessPoll) stop() {
 	}
 }
 
+// hasUnannouncedMember asks for a block after a member's start. The block tells every member that a leader has served
+// since, so that an idle ledger does not wait for its witnesses after a leader change or a rolling restart.
+func (p *witnessPoll) hasUnannouncedMember() bool {
+	return p != nil && p.wait == nil && slices.ContainsFunc(p.replica.members, func(m *member) bool {
+		return m.incarnation != m.servingIncarnation && m.incarnation != p.announcedIncarnations[m.index]
+	})
+}
+
+// announceMembers is called for each block that the leader closes.
+func (p *witnessPoll) announceMembers() {
+	if p != nil && p.wait == nil {
+		for _, m := range p.replica.members {
+			p.announcedIncarnations[m.index] = m.incarnation
+		}
+	}
+}
+
+// updateWitnesses follows the revisions that have added or removed a witness.
+func (p *witnessPoll) updateWitnesses() {
+	listed := append([]statemachine.Witness{{Ledger: p.replica.config.Ledger}}, p.machine.ListWitnesses()...)
+	updated := make([]*polledWitness, len(listed))
+	for index, witness := range listed {
+		if updated[index] = p.findWitness(witness.Ledger); updated[index] == nil {
+			updated[index] = &polledWitness{Witness: witness}
+		}
+	}
+	p.witnesses = updated
+}
+
+func (p *witnessPoll) findWitness(id ir.LedgerID) *polledWitness {
+	for _, witness := range p.witnesses {
+		if witness.Ledger == id {
+			return witness
+		}
+	}
+	return nil
+}
+
 func (p *witnessPoll) sendQueries() {
-	r := p.replica
-	p.finishWait()
+	r, query := p.replica, p.machine.EncodeWitnessQuery()
+	p.updateWitnesses()
+	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
-	query := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{p.machine.EncodeWitnessQuery()}}
-	frame, isComplete := query.Encode(), !p.isBlocking
+	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
+	isWaiting, isInTransit, isComplete := p.wait != nil, r.env.Elapsed() < p.transitEnd, true
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
-		if witness.isComplete || witness.hasAnswered && r.env.Elapsed() < p.timeoutAt {
+		if witness.isComplete || witness.pendingCount > 0 || !isWaiting && witness.isConfirmed && isInTransit {
 			continue
 		}
 		for index, name := range witness.Replicas {
-			if p.isBlocking || index == p.roundCount%len(witness.Replicas) {
+			if isWaiting || index == p.roundCount%len(witness.Replicas) {
 				r.env.Send(name, frame)
 			}
 		}
 	}
 	interval := longWitnessInterval
-	if p.isBlocking {
-		interval = shortWitnessInterval
+	if isWaiting {
+		interval = min(time.Duration(p.roundCount)*shortWitnessInterval, longWitnessInterval)
 	}
 	if !isComplete {
 		r.setDeadline(&p.timer, r.env.Elapsed()+interval, func(*Replica) { p.sendQueries() })
 	}
 }
 
-// finishWait lets the leader serve once the witnesses have answered or timed out, and the
-// transactions of their answers are final, or once a late peer completes a running majority.
-func (p *witnessPoll) finishWait() {
-	r := p.replica
-	if p.isBlocking && r.hasRunningMajority() {
-		p.isBlocking, p.timeoutAt, p.maxTimeoutAt = false, 0, 0
-		r.notifyWatchers()
-	}
-	isAnswerMissing := slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool { return !w.hasAnswered })
-	now := r.env.Elapsed()
-	if !p.isBlocking || p.pendingCount > 0 && now < p.maxTimeoutAt || isAnswerMissing && now < p.timeoutAt {
-		return
-	}
-	for _, witness := range p.witnesses {
-		if !witness.hasAnswered {
-			r.env.Logger().Warn("serving without the rollback check of a neighbour that does not answer",
-				"ledger", r.config.Ledger, "neighbour", witness.Ledger)
-		}
-	}
-	p.isBlocking = false
-	r.notifyWatchers()
-}
-
-// offerTransactions reports whether the machine needs none of transactions.
-func (p *witnessPoll) offerTransactions(transactions [][]byte) (isUpToDate bool) {
-	r := p.replica
-	isUpToDate = true
+// offerTransactions sets isConfirmed and refusal of the witness that has answered with transactions.
+func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][]byte) {
+	var inactive [][]byte
+	witness.refusal = nil
 	for _, transaction := range transactions {
-		refusal := r.admitTransaction(transaction, func([]byte, *ir.Error) {
-			p.pendingCount--
-			p.timeoutAt = min(r.env.Elapsed()+witnessTimeout, p.maxTimeoutAt)
-		})
-		if refusal == nil {
-			p.pendingCount++
+		if slices.ContainsFunc(witness.inactive, func(known []byte) bool { return bytes.Equal(known, transaction) }) {
+			inactive = append(inactive, transaction)
+			continue
 		}
-		// A transaction may be refused only because a pending one is not final yet. The revision with a
-		// certificate's epoch may be pending from an earlier leader, so that pendingCount lacks it.
-		isUpToDate = isUpToDate && p.pendingCount == 0 &&
-			refusal.Code != ir.CodeOverloaded && refusal.Code != ir.CodeUnknownEpoch
+		switch refusal := p.replica.admitTransaction(transaction, func([]byte, *ir.Error) { witness.pendingCount-- }); {
+		case refusal == nil:
+			witness.pendingCount++
+		case refusal.Code == ir.CodeInactiveProfile:
+			inactive = append(inactive, transaction)
+		case witness.refusal == nil && refusal.Code != ir.CodeDuplicateBatch:
+			witness.refusal = refusal
+		}
 	}
-	return isUpToDate
+	witness.inactive = inactive
+	if witness.pendingCount > 0 {
+		witness.refusal = nil // A transaction may be refused only because a pending one is not final yet.
+	} else if witness.refusal == nil {
+		witness.refusal = p.machine.CheckWitnessAnswer(transactions)
+	}
+	witness.isConfirmed = witness.pendingCount == 0 && witness.refusal == nil
 }
 
-func (p *witnessPoll) receiveAnswer(from string, transactions [][]byte) error {
-	index := slices.IndexFunc(p.witnesses, func(w *polledWitness) bool { return slices.Contains(w.Replicas, from) })
-	if index < 0 {
-		return errors.New("the sender is not a replica of a witness")
+func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
+	env := p.replica.env
+	witness.report, witness.timeOffset = report, report.time-env.Elapsed()
+	if p.wait != nil {
+		p.checkTime(witness)
 	}
-	env, witness := p.replica.env, p.witnesses[index]
-	witness.hasAnswered = p.offerTransactions(transactions)
-	witness.isComplete = witness.hasAnswered && env.Elapsed() >= p.timeoutAt
+	if !p.isCheckingTime() && witness.pendingCount == 0 {
+		p.offerTransactions(witness, transactions)
+	}
+	if p.wait != nil {
+		p.advanceWait(witness)
+	}
+	witness.isComplete = p.wait == nil && witness.isConfirmed && env.Elapsed() >= p.transitEnd
 	if witness.isComplete {
 		for _, name := range witness.Replicas {
 			env.ReleaseConnection(name)
 		}
 	}
-	p.finishWait()
+}
+
+func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame) (err error) {
+	index := slices.IndexFunc(p.witnesses, func(w *polledWitness) bool { return slices.Contains(w.Replicas, from) })
+	if index < 0 {
+		return errors.New("the sender is not a replica of a witness")
+	}
+	// A witness of an earlier release sends no report, and counts as serving.
+	witness := p.witnesses[index]
+	report := &witnessReport{progress: progressTable{witness.Ledger: {stage: stageServing}}}
+	if answer.Kind == clientwire.KindWitnessReport {
+		if report, err = decodeWitnessReport(answer.Items[0]); err != nil {
+			return err
+		}
+		answer.Items = answer.Items[1:]
+	}
+	p.handleAnswer(witness, report, answer.Items)
 	return nil
 }
 
-// receiveFrame answers a query without a read barrier, because the asking ledger verifies the answer. A
-// waiting leader answers too, or ledgers that restart together would wait for each other.
+// answerQuery answers without a read barrier, because the asking ledger verifies the answer. A waiting leader
+// answers too, or ledgers that restart together would wait for each other.
+func (p *witnessPoll) answerQuery(from string, query []byte) error {
+	acceptsReport, err := p.machine.CheckWitnessQuery(query)
+	now := p.replica.env.Elapsed()
+	if err != nil || now < p.nextLargeAnswerAt[from] {
+		return err
+	}
+	answer := clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: p.machine.AnswerWitnessQuery(query)}
+	if acceptsReport {
+		answer.Kind, answer.Items = clientwire.KindWitnessReport, slices.Insert(answer.Items, 0, p.newReport().encode())
+	}
+	frame := answer.Encode()
+	if len(frame) > maxSmallAnswerSize {
+		p.nextLargeAnswerAt[from] = now + longWitnessInterval
+	}
+	p.replica.env.Send(from, frame)
+	return nil
+}
+
 func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
-	received, err := clientwire.DecodeWitnessFrame(frame)
-	switch {
+	switch received, err := clientwire.DecodeWitnessFrame(frame); {
 	case p == nil || err != nil:
 		return err
-	case received.Kind == clientwire.KindWitnessAnswer:
-		return p.receiveAnswer(from, received.Items)
+	case received.Kind == clientwire.KindWitnessQuery:
+		return p.answerQuery(from, received.Items[0])
+	default:
+		return p.receiveAnswer(from, received)
 	}
-	transactions := p.machine.AnswerWitnessQuery(received.Items[0])
-	p.replica.env.Send(from, clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: transactions}.Encode())
-	return nil
 }

@@ -19,6 +19,8 @@ const (
 	kindProtocol
 	kindPendingSources
 	kindStreamEnds
+	kindHead
+	kindWitnessed
 )
 
 const (
@@ -50,7 +52,7 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 	response := wire.AppendUint(append(make([]byte, 0, 64), Version), server.GetRegistry().Revision())
 	var refusal *ir.Error
 	kind := reader.Byte()
-	if err := server.CheckRollback(); err != nil && kind != kindRevision {
+	if err := server.CheckRollback(); err != nil && kind != kindRevision && kind != kindWitnessed {
 		return nil, err
 	}
 	switch kind {
@@ -81,6 +83,12 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 		}
 	case kindStreamEnds:
 		response = server.GetStreamEnds(ir.ReadLedgerID(reader)).Append(response)
+	case kindHead:
+		response = server.GetHead().append(response)
+	case kindWitnessed:
+		for _, encoded := range server.ListWitnessedCheckpoints(ir.ReadLedgerID(reader)) {
+			response = wire.AppendBytes(response, encoded)
+		}
 	default:
 		reader.Fail("unknown kind %d", kind)
 	}

@@ -44,6 +44,10 @@ type Server interface {
 	ListPendingSources() []ir.LedgerID
 	// GetStreamEnds returns the statement for a restored destination, or zero.
 	GetStreamEnds(destination ir.LedgerID) ir.StreamEnds
+	// GetHead returns what the ledger's witnesses should retain.
+	GetHead() Head
+	// ListWitnessedCheckpoints returns the encoded ir.CheckpointTransactions of neighbour, the newest first.
+	ListWitnessedCheckpoints(neighbour ir.LedgerID) [][]byte
 	// QueryProtocol calls protocol.Protocol.Query for a link into this ledger.
 	QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error)
 }

@@ -10,12 +10,20 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// requireOperator reports whether the caller is netdir.OperatorTool, and otherwise responds that it may not do action.
+func requireOperator(response http.ResponseWriter, request *http.Request, action string) bool {
+	caller, err := keys.GetPeerIdentity(*request.TLS)
+	isOperator := err == nil && caller.Kind == keys.KindProcess && caller.Name == netdir.OperatorTool
+	if !isOperator {
+		http.Error(response, "only "+netdir.OperatorTool+" may "+action, http.StatusForbidden)
+	}
+	return isOperator
+}
+
 // newClockHandler serves netdir.ClockPath. A step shortens challenge windows, so only the operator may ask for it.
 func (n *node) newClockHandler(replica *ledger.Replica) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		caller, err := keys.GetPeerIdentity(*request.TLS)
-		if err != nil || caller.Kind != keys.KindProcess || caller.Name != netdir.OperatorTool {
-			http.Error(response, "only "+netdir.OperatorTool+" may step the ledger's time", http.StatusForbidden)
+		if !requireOperator(response, request, "step the ledger's time") {
 			return
 		}
 		offset, err := time.ParseDuration(request.URL.Query().Get("offset"))

@@ -132,10 +132,11 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		},
 		Handlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
-			"POST " + netdir.ClockPath:  n.newClockHandler(replica),
-			api.ProfilePath:             http.HandlerFunc(pprof.Index),
-			api.ProfilePath + "profile": http.HandlerFunc(pprof.Profile),
-			api.ProfilePath + "trace":   http.HandlerFunc(pprof.Trace),
+			"POST " + netdir.ClockPath:       n.newClockHandler(replica),
+			"POST " + netdir.SkipWitnessPath: n.newSkipWitnessHandler(replica),
+			api.ProfilePath:                  http.HandlerFunc(pprof.Index),
+			api.ProfilePath + "profile":      http.HandlerFunc(pprof.Profile),
+			api.ProfilePath + "trace":        http.HandlerFunc(pprof.Trace),
 		},
 	}, n.credentials.ServerConfig())
 }

@@ -90,6 +90,7 @@ func (n *node) loadSavedTime() *ledger.TimeBounds {
 // keepTimeSaved keeps the saved time up to date until ctx or the runtime ends.
 func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
 	var saved savedTime
+	var isFailing bool
 	for ticks := time.Tick(savedTimeInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -105,14 +106,27 @@ func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
 		}) != nil || clockErr != nil {
 			return
 		}
-		if !isKnown || saved.agreesWith(current) {
+		if !isKnown {
 			continue
 		}
-		saved = current
-		if err := atomicfile.Write(n.getSavedTimePath(), saved.encode(), 0o600); err != nil {
+		err := saved.update(n.getSavedTimePath(), current)
+		if err != nil && !isFailing {
 			n.logger.Warn("cannot save the ledger's time", "error", err)
 		}
+		isFailing = err != nil
 	}
+}
+
+// update writes current to path unless s agrees with it. After an error s is unchanged, so the next call writes again.
+func (s *savedTime) update(path string, current savedTime) error {
+	if s.agreesWith(current) {
+		return nil
+	}
+	if err := atomicfile.Write(path, current.encode(), 0o600); err != nil {
+		return err
+	}
+	*s = current
+	return nil
 }
 
 func (s savedTime) agreesWith(current savedTime) bool {

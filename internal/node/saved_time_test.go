@@ -1,6 +1,9 @@
 package node
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -34,5 +37,23 @@ func TestSavedTimeCountsOnlyIntactAndWithinOneBoot(t *testing.T) {
 	bounds := saved.getBounds(bootTime{id: "first", elapsed: 65 * time.Second})
 	if bounds == nil || *bounds != expected {
 		t.Errorf("bounds after 5 s are %v, expected %v", bounds, expected)
+	}
+}
+
+func TestFailedWriteOfTheTimeIsRepeated(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	if err := os.WriteFile(directory, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	path, current := filepath.Join(directory, savedTimeName), savedTime{at: bootTime{id: "first"}}
+	var saved savedTime
+	if saved.update(path, current) == nil {
+		t.Fatal("the write below a regular file succeeded")
+	}
+	if err := errors.Join(os.Remove(directory), os.Mkdir(directory, 0o700), saved.update(path, current)); err != nil {
+		t.Fatal(err)
+	}
+	if encoded, err := os.ReadFile(path); err != nil || !slices.Equal(encoded, current.encode()) {
+		t.Errorf("the file has %x and the error %v, expected %x", encoded, err, current.encode())
 	}
 }

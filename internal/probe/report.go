@@ -6,6 +6,7 @@ package probe
 import (
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -56,6 +57,8 @@ type LinkFailure struct {
 type Replica struct {
 	RecoveryWait string        `json:"recovery_wait,omitempty"`
 	ClockOffset  time.Duration `json:"clock_offset_ns,omitempty"`
+	// Blockers is set on a restarted leader that waits for its witnesses.
+	Blockers []ledger.Blocker `json:"blockers,omitempty"`
 	// WasDiskCorrupt is set if the process has erased its data directory because of a checksum error.
 	WasDiskCorrupt      bool              `json:"disk_corrupt,omitempty"`
 	WasDiskEmpty        bool              `json:"disk_empty,omitempty"`

@@ -13,7 +13,7 @@ const (
 	// maxWindow bounds the batches that are submitted and not confirmed as admitted.
 	maxWindow = 128
 	// lossWindow bounds the window after a loss or a takeover, when the receiver may drop every batch.
-	lossWindow = 16
+	lossWindow = 12
 	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
 	pollThreshold = 48
 
@@ -129,6 +129,7 @@ func (l *link) submit(delivery *ir.Delivery) {
 	round := l.round
 	isRepeat := delivery.Sequence <= l.highestSent
 	l.highestSent = max(l.highestSent, delivery.Sequence)
+	l.receiver.submitRevisions()
 	l.receiver.ledger.Submit(delivery, func(err *ir.Error) {
 		switch {
 		case round != l.round:

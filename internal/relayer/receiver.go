@@ -1,6 +1,8 @@
 package relayer
 
 import (
+	"time"
+
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
@@ -12,6 +14,9 @@ type receiver struct {
 	ledger    *agent.Ledger
 	links     []*link
 	isPolling bool
+	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.
+	submittedRevision uint64
+	submittedAt       time.Duration
 }
 
 // poll is what a link had done when its progress was requested. The leader handles requests in
@@ -37,7 +42,22 @@ func (r *relayer) getReceiver(id ir.LedgerID) *receiver {
 	return found
 }
 
+// submitRevisions precedes a batch with the revisions that the ledger may lack. The leader ends a block after a
+// revision, so the batch is decided under a registry that is as new as the relayer's.
+func (r *receiver) submitRevisions() {
+	revisions, now := r.host.Registry().Revisions(), r.host.Env.Elapsed()
+	first := r.ledger.Revision
+	if now < r.submittedAt+tickInterval {
+		first = max(first, r.submittedRevision)
+	}
+	for ; first < uint64(len(revisions)); first++ {
+		r.ledger.Submit(&ir.RevisionTransaction{Revision: revisions[first]}, nil)
+		r.submittedRevision, r.submittedAt = first+1, now
+	}
+}
+
 func (r *receiver) handleNewLeader() {
+	r.submittedRevision = 0
 	for _, served := range r.links {
 		// The primary could not deliver without a leader, so a standby's timeout starts again.
 		served.readyAt = r.host.Env.Elapsed()

@@ -13,6 +13,9 @@ type restoreFeed struct {
 	completed ir.Incarnation
 }
 
+// handleNewLeader polls again, because the ledger may have gone back to a backup from before its stream ends.
+func (f *restoreFeed) handleNewLeader() { f.completed = 0 }
+
 func (f *restoreFeed) pollPendingSources() {
 	current := f.host.Registry()
 	incarnation := current.GetLedger(f.restored.ID).Incarnation

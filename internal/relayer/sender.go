@@ -36,15 +36,16 @@ type sender struct {
 	submittedRevision uint64
 	revisionDueAt     time.Duration
 
-	witnessFeed witnessFeed
+	witnessFeed *witnessFeed
 	restoreFeed restoreFeed
 }
 
 func newSender(r *relayer, id ir.LedgerID) *sender {
 	created := &sender{relayer: r, ledger: r.host.Connect(id), rank: -1}
-	created.witnessFeed = witnessFeed{relayer: r}
+	created.witnessFeed = newWitnessFeed(r, created.ledger)
 	created.restoreFeed = restoreFeed{host: r.host, restored: created.ledger}
 	created.ledger.WatchLeader(func() { created.witnessFeed.resubmit(created.ledger) })
+	created.ledger.WatchLeader(created.restoreFeed.handleNewLeader)
 	created.ledger.WatchLeader(created.listOutboxes)
 	r.host.Repeat(tickInterval, created.handleTick)
 	r.host.Repeat(releaseInterval, func() {
@@ -135,6 +136,9 @@ func (s *sender) handleTick() {
 	if s.rank > 0 || s.tickCount%2 == 0 {
 		s.listOutboxes()
 		s.restoreFeed.pollPendingSources()
+	}
+	if s.tickCount%standbyHeadTickCount == 0 || s.rank == 0 && s.tickCount%primaryHeadTickCount == 0 {
+		s.witnessFeed.pollHead()
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // acceptedStepDuration is how long a leader may step after the operator has accepted an offset.
 const acceptedStepDuration = 3 * time.Second
 
+// minVisibleStep exceeds the lead over a witness's time that a restarted ledger tolerates (docs/ledger.md).
+const minVisibleStep = 2 * time.Second
+
 // clockStep is a step of most clocks of a ledger. It is zero while there is none.
 type clockStep struct {
 	processes []string
@@ -102,8 +105,15 @@ func (s *simulation) trackClockStep(l *ledgerState, block *blockRecord) {
 	}
 }
 
-// handleReplicaStart corrects a forward step that no block stores, if the group starts with the replica called name.
-// No rebooted machine could tell that step from a longer outage, so the manual asks for a check of the clocks.
+// isStepVisible reports whether a witness's time shows the forward step of l's clocks to its restarted leader.
+func (s *simulation) isStepVisible(l *ledgerState) bool {
+	return l.clock.step.offset > minVisibleStep && !slices.ContainsFunc(s.ledgers, func(other *ledgerState) bool {
+		return other != l && other.clock.step.offset > 0
+	})
+}
+
+// handleReplicaStart corrects a forward step that no block stores and no witness shows, if the group starts with the
+// replica called name. No rebooted machine could tell that step from a longer outage.
 func (s *simulation) handleReplicaStart(l *ledgerState, name string) {
 	c := &l.clock
 	if !c.hasStepped || s.hasServingMajority(l, name) {
@@ -119,7 +129,7 @@ func (s *simulation) handleReplicaStart(l *ledgerState, name string) {
 	}
 	switch step := &c.step; {
 	case step.offset == 0:
-	case step.offset > 0 && !step.isStored:
+	case step.offset > 0 && !step.isStored && !s.isStepVisible(l):
 		s.count("exempt/clock_step_corrected_before_start")
 		s.setClockStep(l, 0)
 	default:

@@ -11,7 +11,7 @@ import (
 
 const (
 	// lostDuration is the longest time from the backup to the rollback, and isolationDuration how long a
-	// rolled-back ledger may be cut from its witnesses, which is longer than it waits for them.
+	// rolled-back ledger may be cut from its witnesses.
 	lostDuration, isolationDuration = 7 * time.Second, 10 * time.Second
 	rollbackSendInterval            = 300 * time.Millisecond
 	stopTimeout                     = time.Minute
@@ -22,6 +22,8 @@ type rollback struct {
 	ledger *ledgerState
 	// isOnlyFault is set if the phase has no random faults, so that nothing excuses a late detection.
 	isOnlyFault, isIsolated bool
+	// isSkipped is set once the operator, as isSkipPlanned says, has let the ledger serve without a silent witness.
+	isSkipPlanned, isSkipped bool
 	// backupHeight is the last height that the backup certainly has.
 	backupHeight uint64
 	// time is the true time of the rollback and lastHeight the height then. Both are 0 before it.
@@ -39,12 +41,14 @@ type rollback struct {
 	// restoreRevision is 0 until the operator signs the restore, which isRestoredFirst puts before the replicas' start.
 	restoreRevision uint64
 	isRestoredFirst bool
+	abandoned       abandonedDisk
 }
 
 // runRollback rolls back a ledger during a phase, restores it, and reports whether it carries traffic again.
 func (s *simulation) runRollback() bool {
 	r := &rollback{ledger: s.drawLedger(), isOnlyFault: s.drawChance(30), isIsolated: s.drawChance(35)}
 	s.rollback, r.isRestoredFirst = r, s.drawChance(20)
+	r.isSkipPlanned = r.isIsolated && s.result.Seed%2 == 0
 	backupDelay := drawElement(s, 0, s.drawDuration(lostDuration))
 	if r.isOnlyFault {
 		s.plan.faults, backupDelay = nil, 0
@@ -65,9 +69,10 @@ func (s *simulation) runRollback() bool {
 		return state != nil && state.GetRegistry().Revision() >= r.restoreRevision &&
 			state.CheckRollback() == nil && len(state.ListPendingSources()) == 0
 	}) {
-		s.fail(CheckRemedy, "%s is stopped or waits for stream ends after its restore", l.name)
+		s.fail(CheckRemedy, "%s is stopped or waits for stream ends after its restore%s", l.name, s.describeWaits())
 		return false
 	}
+	s.returnAbandonedDisk()
 	s.replaceProducer(s.getUser(l))
 	s.replaceProducer(s.getAdministrator(l))
 	s.submitOperations(s.getAdministrator(l), operation{Operation: &ir.Reconcile{Channels: true}})
@@ -117,6 +122,7 @@ func (s *simulation) restoreBackups(restored []string, backups map[string]*stora
 	r.time, r.lastHeight = s.getTime(), l.getLastBlock().height
 	r.maxBlockTime = s.getClientTime(l.id).Add(s.plan.maxClockSkew)
 	l.clock.step.isStored, l.clock.step.reporter = false, ""
+	s.keepAbandonedDisk(restored[0])
 	for _, name := range restored {
 		s.World.PowerOff(name)
 		s.Disks[name], l.backups[name], l.hasLostData[name] = backups[name], backups[name].Clone(), true
@@ -166,6 +172,9 @@ func (s *simulation) restoreLedger() {
 	if r := s.rollback; r.restoreRevision == 0 {
 		s.reviseLedger("restore", r.ledger, func(record *registry.Ledger) { record.Incarnation++ })
 		r.restoreRevision = s.operator.registry.Revision()
+		for _, l := range s.ledgers { // The command does not depend on one ledger, which may wait for its witnesses.
+			s.deliverRevisions(l, s.operator.registry.Revisions())
+		}
 		s.crashProcess()
 	}
 }

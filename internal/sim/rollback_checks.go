@@ -8,9 +8,6 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// witnessTimeout is how long a ledger waits for its witnesses after a restart (docs/operations.md).
-const witnessTimeout = 5 * ir.Second
-
 type attemptKey struct {
 	id     ir.MessageID
 	number uint64
@@ -108,11 +105,11 @@ func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID,
 	r, block, reason := s.rollback, l.getLastBlock(), ""
 	switch {
 	case !earlier.isLost || l.hasRevision(r.restoreRevision):
+	case r.isRestoredFirst:
 	case block.time <= r.maxBlockTime:
 		reason = "in_block_from_before_rollback" // a lagging replica proposed it, and the next election committed it
-	case r.isRestoredFirst:
-	case (r.isIsolated || !r.isOnlyFault) && s.getTime().Sub(r.time) > witnessTimeout:
-		reason = "after_witness_timeout"
+	case r.isSkipped:
+		reason = "after_skipped_witness"
 	case !r.isOnlyFault && !s.isProvable():
 		reason = "without_evidence"
 	}

@@ -94,6 +94,7 @@ func (s *simulation) startNetwork() (err error) {
 	s.Network, err = virtualnet.New(s.plan.topology, virtualnet.Options{
 		Seed: s.result.Seed, World: actortest.Options{Logger: s.logger}, ConfigureReplica: s.configureReplica,
 		GetClockOffset: s.getClockSkew, Applications: s.listApplications(), ObserveHistory: s.observeHistory,
+		OnCreate: func(created *virtualnet.Network) { s.Network = created },
 	})
 	if err != nil {
 		return err
@@ -108,6 +109,7 @@ func (s *simulation) startNetwork() (err error) {
 		s.saveTimes()
 	}
 	s.startOperator()
+	s.skipWitnesses()
 	s.startWorkload()
 	return nil
 }

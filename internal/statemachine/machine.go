@@ -61,6 +61,8 @@ type Admission struct {
 	DueAt ir.Time
 	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
 	IsDeferrable bool
+	// EndsBlock is set if Include takes effect only after its block, and later transactions must be subject to it.
+	EndsBlock bool
 	// Work estimates what Include adds to Result.Work.
 	Work int
 }

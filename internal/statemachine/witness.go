@@ -14,7 +14,13 @@ type Witnessed interface {
 	ListWitnesses() []Witness
 	// EncodeWitnessQuery returns the query for the witnesses.
 	EncodeWitnessQuery() []byte
+	// CheckWitnessQuery fails if query is malformed. acceptsReport is false for the query of an earlier release.
+	CheckWitnessQuery(query []byte) (acceptsReport bool, err error)
 	// AnswerWitnessQuery returns the transactions that the asking ledger should offer to its machine,
 	// which verifies them. A leader also passes it its own query.
 	AnswerWitnessQuery(query []byte) (transactions [][]byte)
+	// CheckWitnessAnswer fails unless the applied state agrees with an answer of which nothing was admitted.
+	CheckWitnessAnswer(transactions [][]byte) *ir.Error
+	// IsStopped reports whether the machine has found that the ledger lost final blocks.
+	IsStopped() bool
 }

@@ -137,7 +137,7 @@ func TestLeaderChangeDuringTheWaitForWitnessesDoesNotEndIt(t *testing.T) {
 	n.World.RunFor(3 * time.Second)
 	n.Start(witness.askingLeader)
 	if n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, 4*time.Second) {
-		t.Error("the second leader serves before any witness has confirmed its state or timed out")
+		t.Error("the second leader serves before any witness has confirmed its state")
 	}
 }
 

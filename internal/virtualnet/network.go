@@ -41,6 +41,8 @@ type Options struct {
 	ConfigureReplica func(name string, config *ledger.Config)
 	// GetClockOffset, if set, gives the offset of a process's wall clock before its first start.
 	GetClockOffset func(name string) time.Duration
+	// OnCreate, if set, gets the network before any process starts. Ledgers may apply blocks before New returns.
+	OnCreate func(created *Network)
 	// ObserveHistory is that of every replica's gateway.Config.
 	ObserveHistory func(current *registry.Registry, history *ir.History)
 }
@@ -83,6 +85,9 @@ func New(description *topology.Topology, options Options) (*Network, error) {
 		members:    map[ir.LedgerID][]string{},
 		replicas:   map[string]*ledger.Replica{},
 		registries: map[string]*registry.Registry{},
+	}
+	if options.OnCreate != nil {
+		options.OnCreate(n)
 	}
 	for _, process := range n.Registry.Records().Processes {
 		n.Add(process.Name, n.Registry)

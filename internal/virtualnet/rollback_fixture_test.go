@@ -54,11 +54,17 @@ type backup map[string]*storage.MemoryDisk
 
 func startPair(t *testing.T, protocol string) *pair {
 	t.Helper()
-	n := &pair{t: t}
-	description, err := topology.Parse([]byte(`
+	return startTopology(t, `
 signers: {attestor: {size: 3, threshold: 2}}
 ledgers: [{name: alpha, replicas: 5, finality_delay_ms: 200}, {name: beta, replicas: 4, finality_delay_ms: 200}]
-links: [{between: [alpha, beta], protocol: ` + protocol + `}]`))
+links: [{between: [alpha, beta], protocol: `+protocol+`}]`)
+}
+
+// startTopology starts a network whose first ledgers are alpha and beta.
+func startTopology(t *testing.T, text string) *pair {
+	t.Helper()
+	n := &pair{t: t}
+	description, err := topology.Parse([]byte(text))
 	n.requireNoError(err)
 	n.Network, err = virtualnet.New(description, virtualnet.Options{
 		Seed: 1, ChallengeWindow: 2 * ir.Second,

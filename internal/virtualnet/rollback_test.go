@@ -8,6 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -169,9 +170,7 @@ func TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater(t *testing.T) {
 			}
 			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
 			n.restartFrom(disks)
-			for _, name := range n.Registry.GetLedger(alpha).Relayers {
-				n.Start(name) // A relayer that keeps running has a certificate too.
-			}
+			n.powerOff(n.listRelayers()) // They would bring the witness's certificate.
 			n.World.RunFor(2 * time.Second)
 			var errs []error
 			for _, name := range n.listReplicas(alpha) {
@@ -183,16 +182,18 @@ func TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater(t *testing.T) {
 					})
 				})
 			}
-			n.waitForLeader(alpha)
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.skipWitness(alpha, beta)
 			if len(errs) != len(disks) {
 				t.Errorf("reads during the wait have the errors %v, expected one per replica", errors.Join(errs...))
 			}
-			// The ledger passes its lost heights, and the witness gets newer checkpoints.
+			// The ledger passes its lost heights.
 			for range 100 {
 				n.saveMessage(alpha, "undetected")
 			}
 			n.World.Heal()
-			n.waitUntil("alpha stops", func() bool { return n.GetGateway(alpha).CheckRollback() != nil })
+			n.waitForStop(alpha)
+			n.startAll(n.listRelayers())
 			n.restoreAlpha()
 			n.exchangeMessages()
 		})
@@ -247,17 +248,14 @@ func TestLeaderChangeDoesNotWaitForWitnesses(t *testing.T) {
 	}
 }
 
-func TestWitnessCannotProlongTheWait(t *testing.T) {
+func TestStallingWitnessCanBeSkipped(t *testing.T) {
 	n := startPair(t, "light_client")
 	for _, name := range n.listReplicas(beta) {
 		n.World.Start(name, func(env actor.Environment) actor.Actor { return &stallingWitness{pair: n, env: env} })
 	}
 	n.restartFrom(n.backUpAlpha())
-	start := n.World.Elapsed()
-	n.waitForLeader(alpha)
-	if waited := n.World.Elapsed() - start; waited < 10*time.Second || waited > 13*time.Second {
-		t.Errorf("alpha waited %s of virtual time, expected two timeouts of 5 s", waited)
-	}
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+	n.skipWitness(alpha, beta)
 }
 
 // stallingWitness answers every query with a new transaction that the asking ledger admits.

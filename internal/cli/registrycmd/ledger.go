@@ -33,6 +33,7 @@ func newLedgerCommand(c *command.Context) *cobra.Command {
 		newLedgerEditCommand(c, "resume", "Lift a ledger's pause", func(ledger *registry.Ledger) { ledger.Paused = false }),
 		newLedgerSetCommand(c),
 		newAcceptClockCommand(c),
+		newSkipWitnessCommand(c),
 		newLedgerRestoreCommand(c),
 		newLedgerLossesCommand(c), newLedgerReconcileCommand(c),
 	)

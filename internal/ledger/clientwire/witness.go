@@ -1,11 +1,17 @@
 package clientwire
 
-import "github.com/fallowmere/hopgate/internal/wire"
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+)
 
 // Kinds of frames between a ledger's leader and the replicas of its witnesses.
 const (
 	KindWitnessQuery  Kind = 0x2d
 	KindWitnessAnswer Kind = 0x3e
+	// KindWitnessReport is an answer whose first item describes the witness itself.
+	KindWitnessReport Kind = 0x3d
 )
 
 // WitnessFrame has one query, or the transactions of an answer.
@@ -16,7 +22,8 @@ type WitnessFrame struct {
 
 // IsWitnessFrame reports whether frame has the kind of a WitnessFrame.
 func IsWitnessFrame(frame []byte) bool {
-	return len(frame) > 0 && (Kind(frame[0]) == KindWitnessQuery || Kind(frame[0]) == KindWitnessAnswer)
+	return len(frame) > 0 &&
+		slices.Contains([]Kind{KindWitnessQuery, KindWitnessAnswer, KindWitnessReport}, Kind(frame[0]))
 }
 
 // Encode returns the frame.
@@ -37,6 +44,9 @@ func DecodeWitnessFrame(frame []byte) (WitnessFrame, error) {
 	}
 	if kind == KindWitnessQuery && len(decoded.Items) != 1 {
 		reader.Fail("a witness query has %d items, expected 1", len(decoded.Items))
+	}
+	if kind == KindWitnessReport && len(decoded.Items) == 0 {
+		reader.Fail("a witness report has no items, expected at least 1")
 	}
 	return decoded, reader.Finish()
 }

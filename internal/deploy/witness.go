@@ -1,0 +1,63 @@
+package deploy
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// SkipWitnesses lets the restarted leaders of ledgers serve without witnesses, and returns the sorted names of the
+// ledgers that waited for one of them. Without ledgers, it applies to all but witnesses. directory must be the
+// operator's.
+func SkipWitnesses(ctx context.Context, directory netdir.Directory, witnesses, ledgers []string) ([]string, error) {
+	current, err := directory.LoadRegistry()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Concat(witnesses, ledgers) {
+		if _, err := current.ResolveLedger(name); err != nil {
+			return nil, err
+		}
+	}
+	credentials, err := directory.LoadProcessCredentials(netdir.OperatorTool)
+	if err != nil {
+		return nil, fmt.Errorf("skipping a witness needs the operator's directory, not a bundle: %w", err)
+	}
+	query := url.Values{}
+	var selected []registry.Ledger
+	for _, record := range current.Records().Ledgers {
+		isWitness := slices.Contains(witnesses, record.Name)
+		if isWitness {
+			query.Add("ledger", fmt.Sprint(record.ID))
+		}
+		if slices.Contains(ledgers, record.Name) || len(ledgers) == 0 && !isWitness {
+			selected = append(selected, record)
+		}
+	}
+	var released []string
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	path, requests := netdir.SkipWitnessPath+"?"+query.Encode(), &prober{credentials: credentials}
+	for _, record := range selected {
+		for _, member := range current.GetValidators(record.ID).Members {
+			group.Go(func() {
+				var isSkipped bool
+				body, err := requests.sendRequest(ctx, http.MethodPost, current.GetProcess(member), path)
+				if err == nil && json.Unmarshal(body, &isSkipped) == nil && isSkipped {
+					mutex.Lock()
+					defer mutex.Unlock()
+					released = append(released, record.Name)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(released))), ctx.Err()
+}

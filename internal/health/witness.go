@@ -1,0 +1,82 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// listBlockers returns the ledgers for which the restarted leader of record waits.
+func (d *diagnosis) listBlockers(record *registry.Ledger) (blockers []ledger.Blocker) {
+	for _, name := range d.listMembers(record) {
+		blockers = append(blockers, d.Processes[name].Replica.Blockers...)
+	}
+	return blockers
+}
+
+// diagnoseWitnessWait returns the problem of a restarted ledger that waits for its witnesses, or nil. If those wait
+// too, it is the problem of the first one that waits for another reason.
+func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
+	var fallback *Problem
+	for index, queue := 0, []*registry.Ledger{record}; index < len(queue); index++ {
+		waiting := queue[index]
+		blockers := d.listBlockers(waiting)
+		var unexplained []ledger.Blocker
+		for _, blocker := range blockers {
+			other := d.Registry.GetLedger(blocker.Ledger)
+			switch {
+			case blocker.Reason != ledger.BlockWaiting || other == nil || len(d.listBlockers(other)) == 0:
+				unexplained = append(unexplained, blocker)
+			case !slices.Contains(queue, other):
+				queue = append(queue, other)
+			}
+		}
+		if len(unexplained) > 0 {
+			return d.describeBlockers(waiting.Name, unexplained)
+		}
+		if len(blockers) > 0 {
+			fallback = cmp.Or(fallback, d.describeBlockers(waiting.Name, blockers))
+		}
+	}
+	return fallback
+}
+
+// describeBlockers describes those of blockers that have the reason of the first.
+func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Problem {
+	first := blockers[0]
+	var names []string
+	for _, blocker := range blockers {
+		if blocker.Reason == first.Reason {
+			names = append(names, d.Registry.GetLedgerName(blocker.Ledger))
+		}
+	}
+	listed, skipForAll := formatNames(names), "ledger skip-witness "+strings.Join(names, " ")
+	skip, restore := skipForAll+" --ledger "+name, "ledger restore "+name
+	switch {
+	case first.Reason == ledger.BlockClock:
+		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and its clocks are %s the time of %s",
+			name, formatOffset(first.TimeLead), listed).
+			setRemedy("correct the clocks or, only if those of the restarted ledger are right, run %s", skip)
+	case first.Reason == ledger.BlockStopped:
+		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
+			setRemedy("run %s, with the name of every other ledger that started from old disks",
+				"ledger restore "+strings.Join(names, " "))
+	case first.Refusal != nil && first.Refusal.Code == ir.CodeRolledBack:
+		return newProblem(CauseWitnessMissing, "%s has restarted, and %s contradicts it: %s",
+			name, listed, first.Refusal.Detail).
+			setRemedy("run %s or, only if the keys of that epoch were stolen, %s", restore, skip)
+	case first.Refusal != nil && first.Refusal.Code != ir.CodeUnavailable:
+		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
+			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost, run %s", skip)
+	case first.Reason == ledger.BlockAnswer:
+		return newProblem(CauseWitnessMissing, "%s has restarted, and applies the answer of %s", name, listed).
+			setRemedy("wait for the ledger's finality delay")
+	}
+	return newProblem(CauseWitnessMissing, "%s has restarted, and waits for the rollback check of %s", name, listed).
+		setRemedy("make that witness serve or, only if the restarted ledgers have their current disks, run %s",
+			skipForAll)
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A witness that waits too may have been rolled back with this ledger, or have the same wrong clocks. So its answer
+// counts only once its own witnesses have confirmed it, and so on. A stage depends only on a ledger's own witnesses'
+// answers, never on their service, and the reports spread the stages: ledgers that restart together do not deadlock.
+
+// maxWitnessTimeLead is how far a ledger's time may be ahead of a witness's after an unmeasured outage.
+const maxWitnessTimeLead = time.Second
+
+// witnessWait is the state of a leader that waits for its witnesses.
+type witnessWait struct {
+	// isTimeChecked is false from an unmeasured outage until every ledger on which this one depends has
+	// stageTimeAgreed. No block is closed meanwhile, because block time never decreases.
+	isTimeChecked bool
+	progress      progressTable
+	// skipped lists the ledgers without which the operator lets this one serve.
+	skipped []ir.LedgerID
+}
+
+// BlockReason says why a ledger keeps a restarted one from serving.
+type BlockReason string
+
+// Values of BlockReason.
+const (
+	// BlockSilent is for a witness that has not answered.
+	BlockSilent BlockReason = "silent"
+	// BlockClock is for a witness whose time is behind after an unmeasured outage.
+	BlockClock BlockReason = "clock"
+	// BlockStopped is for a witness that has lost blocks itself.
+	BlockStopped BlockReason = "stopped"
+	// BlockAnswer is for an answer that is not final yet, or that the machine refuses.
+	BlockAnswer BlockReason = "answer"
+	// BlockWaiting is for a ledger that waits for its own witnesses.
+	BlockWaiting BlockReason = "waiting"
+)
+
+// Blocker is a ledger for which a restarted leader waits.
+type Blocker struct {
+	Ledger ir.LedgerID `json:"ledger"`
+	Reason BlockReason `json:"reason"`
+	// TimeLead is set for BlockClock, and Refusal for BlockAnswer unless the answer is being applied.
+	TimeLead time.Duration `json:"time_lead_ns,omitempty"`
+	Refusal  *ir.Error     `json:"refusal,omitempty"`
+}
+
+func newWitnessWait(r *Replica) *witnessWait {
+	isMeasured := r.clock.skipped.getClockStep(r.proposer.lastBlockTime) == 0
+	return &witnessWait{isTimeChecked: isMeasured, progress: progressTable{}}
+}
+
+// isBlocking reports whether the wait has not ended.
+func (p *witnessPoll) isBlocking() bool { return p != nil && p.wait != nil }
+
+func (p *witnessPoll) isCheckingTime() bool { return p.isBlocking() && !p.wait.isTimeChecked }
+
+func (p *witnessPoll) isAheadOfWitness() bool {
+	return p.isCheckingTime() &&
+		slices.ContainsFunc(p.listOwnBlockers(stageTimeAgreed), func(b Blocker) bool { return b.Reason == BlockClock })
+}
+
+// isWaiting reports whether the leader refuses requests. A stopped machine refuses them itself, and needs a revision.
+func (p *witnessPoll) isWaiting() bool {
+	return p.isBlocking() && (p.isCheckingTime() || !p.machine.IsStopped())
+}
+
+// listRequiredWitnesses returns the ledgers of the witnesses that are not skipped.
+func (p *witnessPoll) listRequiredWitnesses() (ids []ir.LedgerID) {
+	for _, witness := range p.witnesses {
+		if !slices.Contains(p.wait.skipped, witness.Ledger) {
+			ids = append(ids, witness.Ledger)
+		}
+	}
+	return ids
+}
+
+// listOwnBlockers returns the witnesses whose answers keep this ledger from stage.
+func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
+	for _, id := range p.listRequiredWitnesses() {
+		witness := p.findWitness(id)
+		switch lead := p.replica.clock.ledgerOffset - witness.timeOffset; {
+		case witness.report == nil:
+			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockSilent})
+		case stage == stageTimeAgreed:
+			if witness.report.time > 0 && lead > maxWitnessTimeLead {
+				blockers = append(blockers, Blocker{Ledger: id, Reason: BlockClock, TimeLead: lead})
+			}
+		case !witness.isConfirmed:
+			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockAnswer, Refusal: witness.refusal})
+		case witness.report.isStopped:
+			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockStopped})
+		}
+	}
+	return blockers
+}
+
+// listBlockers returns the ledgers that keep the wait from its next step.
+func (p *witnessPoll) listBlockers() []Blocker {
+	stage := stageConfirmed
+	if p.isCheckingTime() {
+		stage = stageTimeAgreed
+	}
+	blockers, ignored := p.listOwnBlockers(stage), append(slices.Clone(p.wait.skipped), p.replica.config.Ledger)
+	for _, blocker := range blockers {
+		ignored = append(ignored, blocker.Ledger)
+	}
+	for _, id := range p.wait.progress.listBelow(stage, p.listRequiredWitnesses(), ignored) {
+		blockers = append(blockers, Blocker{Ledger: id, Reason: BlockWaiting})
+	}
+	return blockers
+}
+
+func (p *witnessPoll) newReport() *witnessReport {
+	r := p.replica
+	report := &witnessReport{time: r.getLedgerTime(), isStopped: p.machine.IsStopped(), progress: progressTable{}}
+	own := waitProgress{stage: stageServing}
+	if p.wait != nil {
+		maps.Copy(report.progress, p.wait.progress)
+		own = waitProgress{witnesses: p.listRequiredWitnesses()}
+		switch {
+		case p.wait.isTimeChecked && !report.isStopped && len(p.listOwnBlockers(stageConfirmed)) == 0:
+			own.stage = stageConfirmed
+		case p.wait.isTimeChecked || len(p.listOwnBlockers(stageTimeAgreed)) == 0:
+			own.stage = stageTimeAgreed
+		}
+	}
+	report.progress[r.config.Ledger] = own
+	return report
+}
+
+// checkTime takes the new report of witness into account for isTimeChecked.
+func (p *witnessPoll) checkTime(witness *polledWitness) {
+	p.wait.progress.merge(witness.report.progress, stageTimeAgreed)
+	p.wait.isTimeChecked = p.wait.isTimeChecked || len(p.listBlockers()) == 0
+}
+
+// advanceWait takes the new answer of witness into account, and ends the wait if no ledger blocks it or if a late peer
+// completes a running majority. Later stages count only from an agreeing answer: the ledger then has every revision
+// that the witness had got from others.
+func (p *witnessPoll) advanceWait(witness *polledWitness) {
+	r := p.replica
+	p.updateWitnesses()
+	if witness.isConfirmed && !witness.report.isStopped {
+		p.wait.progress.merge(witness.report.progress, stageServing)
+	}
+	switch {
+	case r.hasRunningMajority():
+		p.transitEnd = 0
+	case p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
+		return
+	case len(p.wait.skipped) > 0:
+		r.env.Logger().Warn("serving without the rollback check of skipped ledgers",
+			"ledger", r.config.Ledger, "skipped", p.wait.skipped)
+		r.closeBlock() // The machine records the restart, for the evidence that arrives later.
+	}
+	p.wait = nil
+	r.notifyWatchers()
+}
+
+// ListBlockers returns the ledgers for which this replica waits as a restarted leader.
+func (r *Replica) ListBlockers() []Blocker {
+	if p := r.proposer.witnesses; p.isWaiting() {
+		return p.listBlockers()
+	}
+	return nil
+}
+
+// SkipWitnesses lets a waiting leader serve without those of ledgers that it waits for, and reports whether there were
+// any. If the ledger was rolled back, it may then reuse IDs and execute messages again until they answer.
+func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
+	r.runEvent(func() {
+		for _, blocker := range r.ListBlockers() {
+			if wait := r.proposer.witnesses.wait; slices.Contains(ledgers, blocker.Ledger) {
+				wait.skipped, isSkipped = append(wait.skipped, blocker.Ledger), true
+			}
+		}
+	})
+	return isSkipped
+}

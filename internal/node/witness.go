@@ -1,0 +1,34 @@
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// newSkipWitnessHandler serves netdir.SkipWitnessPath. It disables a rollback check, so only the operator may call it.
+func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !requireOperator(response, request, "skip a witness") {
+			return
+		}
+		var ids []ir.LedgerID
+		for _, text := range request.URL.Query()["ledger"] {
+			id, err := strconv.ParseUint(text, 10, 16)
+			if err != nil {
+				http.Error(response, "ledger: "+err.Error(), http.StatusBadRequest)
+				return
+			}
+			ids = append(ids, ir.LedgerID(id))
+		}
+		var isSkipped bool
+		if err := n.runEvent(request.Context(), func() { isSkipped = replica.SkipWitnesses(ids) }); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(response).Encode(isSkipped) // It fails only if the client has left.
+	})
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// skipInterval is the time between the operator's checks for ledgers that wait for their witnesses.
+	skipInterval = time.Second
+	// rollbackSkipDelay is the time after a rollback from which an operator may wrongly skip the silent witnesses.
+	rollbackSkipDelay = 5 * ir.Second
+)
+
+// skipWitnesses runs `ledger skip-witness` where selectSkip allows it, now and at every skipInterval.
+func (s *simulation) skipWitnesses() {
+	for _, l := range s.ledgers {
+		for _, name := range l.replicas {
+			replica := s.GetReplica(name)
+			if replica == nil {
+				continue
+			}
+			for _, blocker := range replica.ListBlockers() {
+				if reason := s.selectSkip(l, replica, blocker); reason != "" {
+					s.logger.Info("a witness is skipped", "ledger", l.name, "witness", blocker.Ledger, "reason", reason)
+					s.count("run/witness_skipped_" + reason)
+					s.World.Post(name, func() { replica.SkipWitnesses([]ir.LedgerID{blocker.Ledger}) })
+				}
+			}
+		}
+	}
+	s.World.After(skipInterval, s.skipWitnesses)
+}
+
+// selectSkip returns why the operator lets the leader of l serve without blocker, or "".
+func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker ledger.Blocker) string {
+	r := s.rollback
+	switch isRolledBack := r.hasHappened(l) && r.restoreRevision == 0; {
+	case isRolledBack && r.isSkipPlanned && blocker.Reason == ledger.BlockSilent &&
+		s.getTime().Sub(r.time) > rollbackSkipDelay:
+		r.isSkipped = true
+		return "after_rollback"
+	case isRolledBack:
+	case r.isRestored(blocker.Ledger) && blocker.Reason == ledger.BlockStopped:
+		return "by_restore"
+	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
+		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():
+		return "with_slow_time"
+	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped,
+		s.theft.hasValidatorKeys(l) && blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack:
+		return "after_theft"
+	}
+	return ""
+}
+
+// describeWaits lists the ledgers that wait for their witnesses, for the text of a failure.
+func (s *simulation) describeWaits() (text string) {
+	for _, l := range s.ledgers {
+		for _, name := range l.replicas {
+			if replica := s.GetReplica(name); replica != nil && len(replica.ListBlockers()) > 0 {
+				text += fmt.Sprintf("; %s waits for %+v", name, replica.ListBlockers())
+			}
+		}
+	}
+	return text
+}
