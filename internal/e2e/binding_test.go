@@ -183,6 +183,9 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	network.MustRun("down")
 	copyReplicaData(t, network, getBackup, network.Directory.GetDataDirectory)
 	network.MustRun("up", "a")
+	testnet.WaitUntil(t, "the operator has wrongly let a serve without b", func() bool {
+		return network.Run("ledger", "skip-witness", "b").ExitCode == 0
+	})
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

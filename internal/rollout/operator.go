@@ -52,10 +52,12 @@ type Operator struct {
 	// states has the ledgers that were asked. One that has failed is not asked again.
 	states map[ir.LedgerID]*LedgerState
 	signed []Summary
+
+	isOffline bool
 }
 
 // Open locks the directory's revisions, catches up with the ledgers and finishes an interrupted
-// proposal. It fails without the operator keys, and if no ledger answers.
+// proposal. It fails without the operator keys, and if no ledger answers unless all are restored.
 func Open(ctx context.Context, config Config) (*Operator, error) {
 	o, err := lockDirectory(ctx, config)
 	if err != nil {
@@ -142,7 +144,9 @@ func (o *Operator) catchUp(ctx context.Context) error {
 		return err
 	}
 	if !slices.ContainsFunc(states, (*LedgerState).isReachable) {
-		return ir.Errorf(ir.CodeUnavailable, "no ledger answers, so the newest revision is unknown; start the network with `hopgate up` (%s)", states[0].Error)
+		if err := o.startOfflineRestore(ctx, current, states); err != nil {
+			return err
+		}
 	}
 	o.current = current
 	for index, ledger := range current.Records().Ledgers {
@@ -168,7 +172,7 @@ func (o *Operator) Revise(ctx context.Context, description string, changes regis
 // saveRevision signs, commits and saves the next revision. Unless it is nil, saveSecrets runs once the
 // revision is known to be valid and before it is proposed, so no revision names a lost key.
 func (o *Operator) saveRevision(ctx context.Context, description string, changes registry.Records, saveSecrets func() error) error {
-	if _, err := o.getSequencer(); err != nil {
+	if _, err := o.getSequencer(); err != nil && !o.isOffline {
 		return err
 	}
 	signed, err := o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring())
@@ -203,7 +207,7 @@ func (o *Operator) install(ctx context.Context) error {
 		}
 	}
 	err := forEachLedger(states, func(state *LedgerState) error { return installRevisions(ctx, o.Ledgers, o.current, state) })
-	if err == nil && !slices.ContainsFunc(o.GetStatus().Ledgers, (*LedgerState).isReachable) {
+	if err == nil && !o.isOffline && !slices.ContainsFunc(o.GetStatus().Ledgers, (*LedgerState).isReachable) {
 		err = ir.Errorf(ir.CodeUnavailable, "no ledger answers")
 	}
 	if err = errors.Join(ctx.Err(), err); err != nil {

@@ -43,11 +43,15 @@ func (o *Operator) surveyWithSequencer(
 	startedAt, name := time.Now(), o.getSequencerName(saved)
 	current, states, err := Survey(ctx, o.Ledgers, saved)
 	index := slices.IndexFunc(states, func(state *LedgerState) bool { return state.Ledger == name })
-	if err != nil || index < 0 || states[index].isReachable() {
+	isAnyReachable := slices.ContainsFunc(states, (*LedgerState).isReachable)
+	if err == nil && o.Sequencer == "" && slices.Contains(o.RestoredLedgers, name) {
+		// A sequencer that answers may have lost revisions too. Without any answer, catchUp decides.
+		if isAnyReachable {
+			o.Sequencer, err = selectSubstituteSequencer(states, o.RestoredLedgers)
+		}
 		return current, states, err
 	}
-	if o.Sequencer == "" && slices.Contains(o.RestoredLedgers, name) {
-		o.Sequencer, err = selectSubstituteSequencer(states, o.RestoredLedgers)
+	if err != nil || index < 0 || states[index].isReachable() {
 		return current, states, err
 	}
 	sequencer := states[index]
@@ -95,6 +99,9 @@ func (o *Operator) getSequencer() (*LedgerState, error) {
 // commitProposal has the sequencer commit the last revision of next, which is in the proposal file,
 // and then saves it. Until then no process can read it, so a refused one can be discarded.
 func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
+	if o.isOffline {
+		return o.saveProposal(next, description)
+	}
 	sequencer, err := o.getSequencer()
 	startedAt := time.Now()
 	propose := func(ctx context.Context) error {
@@ -119,6 +126,11 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	if err != nil {
 		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`", err, next.Revision())
 	}
+	return o.saveProposal(next, description)
+}
+
+// saveProposal moves the last revision of next from the proposal file to the directory's revisions.
+func (o *Operator) saveProposal(next *registry.Registry, description string) error {
 	if err := o.Directory.SaveRevision(next.Revisions()[next.Revision()-1]); err != nil {
 		return err
 	}

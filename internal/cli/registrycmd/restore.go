@@ -4,17 +4,24 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/rollout"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-const restoreCommandName = "restore"
+const (
+	restoreCommandName  = "restore"
+	restoreSkipInterval = 500 * time.Millisecond
+)
 
 func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 	restore := func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
@@ -38,10 +45,36 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 				"unknown idempotency keys until `hopgate ledger reconcile %[1]s`.",
 				restored.Name, restored.Incarnation, restored.Incarnation.GetOffset())
 		}
+		if operator.IsOffline() {
+			c.Logf("No ledger runs, so only %s has this revision. If the replicas run from other directories, copy "+
+				"its revisions directory into each BEFORE you start them, or they serve the old incarnation.",
+				c.Directory)
+		}
 		return nil
 	}
-	return newChangeCommand(c, restoreCommandName+" LEDGER...",
+	restoreCommand := newChangeCommand(c, restoreCommandName+" LEDGER...",
 		"Start a new incarnation of ledgers that lost final blocks", cobra.MinimumNArgs(1), restore)
+	runChange := restoreCommand.RunE
+	restoreCommand.RunE = func(running *cobra.Command, names []string) error {
+		ctx, cancel := context.WithCancel(running.Context())
+		var skipper sync.WaitGroup
+		defer skipper.Wait()
+		defer cancel()
+		skipper.Go(func() { skipRestoredWitnesses(ctx, c, names) })
+		return runChange(running, names)
+	}
+	return restoreCommand
+}
+
+// skipRestoredWitnesses lets the other ledgers serve without those in names until ctx ends. The restore needs them,
+// and they would wait for the restored ones if they have restarted too. The operator has named every ledger that lost
+// blocks, so the others have lost none.
+func skipRestoredWitnesses(ctx context.Context, c *command.Context, names []string) {
+	for timeutil.Sleep(ctx, restoreSkipInterval) {
+		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil); err != nil {
+			return // The change fails for the same reason, and reports it.
+		}
+	}
 }
 
 // lossRow is a range of a stream that the lost blocks of a restored ledger may have saved or executed.

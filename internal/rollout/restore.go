@@ -1,0 +1,36 @@
+package rollout
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// IsOffline reports whether the change restores every ledger while all are down. No ledger can order its revision, so
+// it is only saved in the directory.
+func (o *Operator) IsOffline() bool { return o.isOffline }
+
+// startOfflineRestore is called if no ledger answers. It fails unless the change restores every ledger of current and
+// no replica runs, because a process reads the directory's revisions only at its start.
+func (o *Operator) startOfflineRestore(ctx context.Context, current *registry.Registry, states []*LedgerState) error {
+	if slices.ContainsFunc(states, func(s *LedgerState) bool { return !slices.Contains(o.RestoredLedgers, s.Ledger) }) {
+		remedy := "start the network with `hopgate up`"
+		if len(o.RestoredLedgers) > 0 {
+			remedy = "start only the ledgers that lost nothing, or name every ledger if all were rolled back"
+		}
+		return ir.Errorf(ir.CodeUnavailable, "no ledger answers, so the newest revision is unknown; %s (%s)",
+			remedy, states[0].Error)
+	}
+	o.isOffline = true
+	return forEachLedger(states, func(state *LedgerState) error {
+		for _, name := range current.GetValidators(current.GetLedgerByName(state.Ledger).ID).Members {
+			if o.Ledgers.CheckListening(ctx, current.GetProcess(name)) == nil {
+				return ir.Errorf(ir.CodeUnavailable, "%s runs although no ledger answers, so it would miss the "+
+					"restore; stop every replica with `hopgate down`, and repeat the command", name)
+			}
+		}
+		return ctx.Err()
+	})
+}

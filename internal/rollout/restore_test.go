@@ -1,0 +1,60 @@
+package rollout
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol/standard"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func (n *fakeNetwork) restoreLedgers(names ...string) error {
+	operator, err := Open(n.t.Context(), Config{
+		Directory: n.directory, RestoredLedgers: names, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf,
+	})
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	var changes registry.Records
+	for _, name := range names {
+		restored := *operator.Registry().GetLedgerByName(name)
+		restored.Incarnation++
+		changes.Ledgers = append(changes.Ledgers, restored)
+	}
+	return operator.Revise(n.t.Context(), "restore", changes)
+}
+
+func (n *fakeNetwork) requireSavedIncarnation(name string, expected ir.Incarnation) {
+	n.t.Helper()
+	saved, err := n.directory.LoadRegistry()
+	requireNoError(n.t, err)
+	if actual := saved.GetLedgerByName(name).Incarnation; actual != expected {
+		n.t.Fatalf("the directory has incarnation %d of %s, expected %d", actual, name, expected)
+	}
+}
+
+func TestEveryLedgerIsRestoredWhileAllAreDown(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown["a"], n.isDown["b"] = true, true
+	requireCode(t, n.restoreLedgers("a"), ir.CodeUnavailable)
+	requireCode(t, n.restoreLedgers("b"), ir.CodeUnavailable)
+	n.areAddedProcessesListening = true
+	requireCode(t, n.restoreLedgers("a", "b"), ir.CodeUnavailable)
+	n.requireSavedIncarnation("a", 0)
+	n.areAddedProcessesListening = false
+	requireNoError(t, n.restoreLedgers("a", "b"))
+	n.requireSavedIncarnation("a", 1)
+	n.requireSavedIncarnation("b", 1)
+}
+
+// Only b may have the revisions that a has lost, so a second revision with one of their numbers would fork the registry.
+func TestRestoreOfARunningSequencerNeedsEveryOtherLedger(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.stoppedLedger, n.isDown["b"] = "a", true
+	requireCode(t, n.restoreLedgers("a"), ir.CodeUnavailable)
+	n.requireSavedIncarnation("a", 0)
+	n.isDown["b"] = false
+	requireNoError(t, n.restoreLedgers("a"))
+	n.requireSavedIncarnation("a", 1)
+}
