@@ -52,8 +52,9 @@ type Config struct {
 
 // Client is a connection pool for a whole network. It is safe for concurrent use.
 type Client struct {
-	config   Config
-	registry atomic.Pointer[registry.Registry]
+	config    Config
+	registry  atomic.Pointer[registry.Registry]
+	createdAt time.Time
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -102,7 +103,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
 		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
-		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions),
+		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions), createdAt: time.Now(),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.registry.Store(config.Registry)

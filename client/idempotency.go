@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -21,7 +22,9 @@ func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedW
 
 // recordKeyedResult returns the error to report for a try of write that ended with result and err. Only the response
 // that the ledger stores for the key says whether an earlier try was saved.
-func (c *Client) recordKeyedResult(write keyedWrite, result ir.OperationResult, err error) error {
+func (c *Client) recordKeyedResult(
+	write keyedWrite, keyCreatedAt time.Time, result ir.OperationResult, err error,
+) error {
 	isUnknown := c.unknownKeys.getValue(write)
 	switch {
 	case err == nil || result.Err != nil || ir.GetCode(err) == ir.CodeIdempotencyConflict:
@@ -34,6 +37,8 @@ func (c *Client) recordKeyedResult(write keyedWrite, result ir.OperationResult, 
 		return err
 	case isUnknown:
 		return newUnknownFateError(err)
+	case !keyCreatedAt.Before(c.createdAt):
+		return err // No earlier process has used the key.
 	}
 	return fmt.Errorf("%w (an earlier write with its idempotency key, if there was one, may have been saved)", err)
 }

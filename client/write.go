@@ -127,7 +127,7 @@ func (c *Client) executeWithKey(
 		producer := c.startProducer(ledger, write.producer, options)
 		defer producer.cancel()
 		result, err := producer.awaitResult(ctx, value)
-		return result, c.recordKeyedResult(write, result, err)
+		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}
 	if c.barriers.findBarrier(ledger, value).isActive() {
 		// In the shared producer, the message would delay the writes that follow it.

@@ -39,6 +39,9 @@ func Parse(trusted *registry.Registry, encoded []byte) (*ir.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := jsontree.CheckSurrogates(text); err != nil {
+		return nil, ir.AsError(err, ir.CodeMalformed)
+	}
 	decoded, err := decodeDocument(trusted.Network(), text, actual)
 	if err != nil {
 		return nil, err

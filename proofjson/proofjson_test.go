@@ -189,6 +189,7 @@ func TestMalformedTextNamesTheCause(t *testing.T) {
 		`"attempt" at line`:                      strings.Replace(text, `"journey"`, `"status"`, 1),
 		"version is 3, expected 1 or 2":          strings.Replace(text, `"version": 2`, `"version": 3`, 1),
 		"pass the manifest of the proof's":       strings.Replace(text, n.Registry.Network().String(), ir.Hash{1}.String(), 1),
+		`\ud800 is a surrogate without its pair`: strings.Replace(text, `"channel": "`, `"channel": "\ud800`, 1),
 		"unexpected data after the value":        text + "{}",
 		"EOF":                                    text[:len(text)/2],
 		"8 levels":                               `{"a":` + strings.Repeat("[", 1<<20),

@@ -77,6 +77,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(hopgatev1connect.NewLedgerServiceHandler(s,
 		// Without compression, the size of a body bounds its memory.
 		connect.WithCompression("gzip", nil, nil),
+		withStrictJSON(),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 			return []connect.HandlerOption{connect.WithReadMaxBytes(procedures[spec.Procedure].getMaxRequestSize())}
 		}),

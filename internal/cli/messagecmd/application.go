@@ -111,11 +111,12 @@ func newCallCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		ensureIdempotencyKey(key, &keyCreatedAt)
 		result, err := network.Call(ctx, *flags.ledger, client.Call{
 			Application: *flags.application, Input: input, IdempotencyKey: *key, KeyCreatedAt: keyCreatedAt,
 		})
 		if err != nil {
-			return explainUnknownFate(err)
+			return explainUnknownFate(err, *key, keyCreatedAt)
 		}
 		sent := make([]string, len(result.Sent))
 		for index, id := range result.Sent {

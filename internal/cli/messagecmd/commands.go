@@ -3,6 +3,7 @@ package messagecmd
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -108,12 +109,24 @@ func explainOutputError(err error, effect string) error {
 	return fmt.Errorf("%s, but the output failed: %w", effect, err)
 }
 
-// explainUnknownFate adds the remedy to the error of a write that takes --idempotency-key.
-func explainUnknownFate(err error) error {
+// ensureIdempotencyKey generates a key unless the user gave one. Only a repeat under its key tells whether a write with
+// an unknown fate is saved: a read shows neither a block that is not final nor a transaction in the network.
+func ensureIdempotencyKey(key *string, createdAt *time.Time) {
+	if *key == "" && createdAt.IsZero() {
+		*key, *createdAt = rand.Text(), time.Now()
+	}
+}
+
+// explainUnknownFate adds the remedy to the error of a write with key.
+func explainUnknownFate(err error, key string, createdAt time.Time) error {
 	if !errors.Is(err, client.ErrUnknownFate) {
 		return err
 	}
-	return fmt.Errorf("%w. It can still be saved later. Repeating it is safe only if it had an --idempotency-key", err)
+	flags := "--idempotency-key " + quoteArgument(key)
+	if !createdAt.IsZero() {
+		flags += " --key-created-at " + createdAt.UTC().Format(time.RFC3339Nano)
+	}
+	return fmt.Errorf("%w. To get its result and save it only once, repeat the command within 24 hours with %s", err, flags)
 }
 
 // formatTime returns the local time of day, with the date unless it is within 12 hours, or "-" for zero.

@@ -2,10 +2,12 @@ package messagecmd_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/cli"
 	"github.com/fallowmere/hopgate/internal/cli/command"
@@ -60,4 +62,23 @@ func checkBadKeyedLines(t *testing.T, network *testnet.Network) {
 				test.expectedUnsentCount)
 		}
 	}
+}
+
+func TestErrorOfAnUnknownFateNamesTheKeyForItsRepeat(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4, finality_delay_ms: 3000}, {name: B, replicas: 4, finality_delay_ms: 20}]
+links: [{between: [A, B], protocol: light_client}]
+`})
+	send := []string{"send", "--from", "A", "--to", "B", "--payload", "x", "--dir", string(network.Directory)}
+	var flags string
+	testnet.WaitUntil(t, "a send is interrupted after its transmission", func() (isUnknown bool) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var output bytes.Buffer
+		cli.Run(ctx, &command.Context{Stdout: &output, Stderr: &output}, send)
+		_, flags, _ = strings.Cut(output.String(), "within 24 hours with ")
+		return strings.Contains(output.String(), "fate unknown")
+	})
+	expectText(t, network.MustRun(append(send, strings.Fields(flags)...)...), "A/B/inbox/1\n")
+	expectText(t, network.MustRun(send...), "A/B/inbox/2\n")
 }

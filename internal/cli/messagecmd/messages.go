@@ -140,6 +140,14 @@ func printFailed(
 
 var plainArgument = regexp.MustCompile(`^[\w.,/:@+-]+$`)
 
+// quoteArgument returns value as one argument for a POSIX shell.
+func quoteArgument(value string) string {
+	if plainArgument.MatchString(value) {
+		return value
+	}
+	return "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+}
+
 // formatMessagesCommand returns the command line, for a POSIX shell, that lists the messages of query.
 func formatMessagesCommand(query *health.MessageQuery) string {
 	line := "hopgate messages"
@@ -147,10 +155,8 @@ func formatMessagesCommand(query *health.MessageQuery) string {
 		{"ledger", query.Source}, {"to", query.Destination}, {"app", query.Application},
 		{"sender", query.Sender}, {"channel", query.Channel}, {"via", strings.Join(query.Via, ",")},
 	} {
-		if name, value := flag[0], flag[1]; plainArgument.MatchString(value) {
-			line += " --" + name + " " + value
-		} else if value != "" {
-			line += " --" + name + " '" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		if name, value := flag[0], flag[1]; value != "" {
+			line += " --" + name + " " + quoteArgument(value)
 		}
 	}
 	if query.MinSequence > 0 {

@@ -55,9 +55,10 @@ func newSendCommand(c *command.Context) *cobra.Command {
 		if message.Payload, err = readInput(c, *payload, *payloadPath); err != nil {
 			return err
 		}
+		ensureIdempotencyKey(&message.IdempotencyKey, &message.KeyCreatedAt)
 		id, err := network.Send(ctx, *from, message)
 		if err != nil {
-			return explainUnknownFate(err)
+			return explainUnknownFate(err, message.IdempotencyKey, message.KeyCreatedAt)
 		}
 		if text := network.FormatMessageID(id); !*wait {
 			err := c.Print(idOutput{ID: text, Digest: network.GetSentDigest(id)}, "%s", text)

@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Endpoint, ReplicaError } from "../src/client/endpoint.js";
 import { Client, HopgateError, type InboxEntry, loadRegistry, UnknownFateError, verifyProof } from "../src/index.js";
 
 interface Process {
@@ -256,6 +257,68 @@ test("a write without an answer has an unknown fate, and its repeat saves it onc
   }
   assert.equal(await client.send("hub", message, options), "hub/alpha/inbox/1");
   await assert.rejects(shortTimeoutClient.send("hub", message), { code: "closed" });
+});
+
+test("input that would be changed or ignored is refused by name", OPTIONS, async () => {
+  const message = { destination: "hub", payload: "" };
+  const signal = AbortSignal.timeout(20_000);
+  for (const [name, request] of [
+    ["payload", () => client.send("alpha", { ...message, payload: "\ud83d" })],
+    ["input", () => client.call("alpha", "lending", "\ud83d")],
+    ["request", () => client.query("alpha", "lending", "\ud83d")],
+    ["idempotencyKey", () => client.send("alpha", { ...message, idempotencyKey: "key" } as never)],
+    ["idempotency_key", () => client.send("alpha", message, { idempotency_key: "key" } as never)],
+    ["max_hops", () => client.send("alpha", { ...message, policy: { max_hops: 1 } as never })],
+    ["ordered", () => client.send("alpha", { ...message, ordered: "false" as never })],
+    ["digets", () => client.getStatus("alpha/hub/inbox/1", { digets: "" } as never)],
+    ["digets", () => client.waitForOutcome("alpha/hub/inbox/1", { digets: "" } as never)],
+    ["client", () => Client.open(directory, { client: "billing" } as never)],
+    ["cursor", () => client.followInbox("hub", { cursor: 1n, signal } as never).next()],
+    ...[null, "", "1\n", 1.5].map((cursor) => ["cursor", () => client.followInbox("hub", { after: cursor as never, signal }).next()] as const),
+  ] as const) {
+    await assert.rejects(request(), { code: "invalid_argument", detail: new RegExp(name) }, name);
+  }
+});
+
+test("an ordered message does not overtake one of unknown fate", OPTIONS, async (context) => {
+  const sender = await Client.open(directory, { requestTimeoutMs: 0, failoverTimeoutMs: 20_000 });
+  context.after(() => {
+    sender.close();
+  });
+  const sendOrdered = (payload: string) =>
+    sender.send("bypass", { destination: "beta", payload, channel: "fate", ordered: true }, { idempotencyKey: `fate-${payload}` });
+  const failSubmissions = (error: ReplicaError) => {
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with its endpoint.
+    const { call } = Endpoint.prototype;
+    return context.mock.method(Endpoint.prototype, "call", function (this: Endpoint, ...parameters: Parameters<Endpoint["call"]>) {
+      return parameters[0] === "Submit" ? Promise.reject(error) : call.apply(this, parameters);
+    }).mock;
+  };
+  const delay = failSubmissions(new ReplicaError("unavailable", "the request is delayed", true));
+  await assert.rejects(sendOrdered("m1"), UnknownFateError);
+  await assert.rejects(sendOrdered("m2"), { name: "HopgateError", detail: /not sent, because an earlier message/ });
+  delay.restore();
+  const refusal = failSubmissions(new ReplicaError("backlog_full", "the ledger is full", false));
+  await assert.rejects(sendOrdered("m1"), UnknownFateError);
+  refusal.restore();
+  // Without a request timeout, each redirection to the leader is an error.
+  let secondId: string | undefined;
+  while (secondId === undefined) secondId = await sendOrdered("m2").catch(() => sleep(10, undefined));
+  const getSequence = (id: string) => BigInt(id.slice(id.lastIndexOf("/") + 1));
+  assert.equal(getSequence(await sendOrdered("m1")) + 1n, getSequence(secondId));
+});
+
+test("a settled message has a proof while its destination is down", OPTIONS, async () => {
+  const id = await client.send("beta", { destination: "bypass", payload: "settled" });
+  while ((await runCommand("messages", "--ledger", "beta", "--to", "bypass", "--json")) !== "") await sleep(100);
+  const reader = await Client.open(directory, { requestTimeoutMs: 5000 });
+  await runCommand("down", "bypass");
+  try {
+    for (const digest of [undefined, client.getSentDigest(id)]) assert.equal((await reader.getProof(id, { digest })).report.verdict, "executed");
+  } finally {
+    reader.close();
+    await runCommand("up", "bypass");
+  }
 });
 
 test("a replica's revoked certificate is refused, on an open connection and with an old bundle too", OPTIONS, async (context) => {

@@ -77,6 +77,13 @@ test("a manifest with a repeated or differently cased key is refused", () => {
   assert.throws(() => Registry.parseManifest(manifest.replace('"threshold"', '"Threshold"')), /unknown key "Threshold"/);
 });
 
+test("a JSON proof with a surrogate without its pair is refused", () => {
+  const proof = readVectorFile("json/executed_1_hops.json").toString();
+  for (const surrogate of ["\\ud800", "\ud800"]) {
+    assert.throws(() => verifyProof(genesis, proof.replace('"channel": "', `"channel": "${surrogate}`)), /malformed: .*surrogate without its pair/);
+  }
+});
+
 test("a directory with a missing revision is refused", async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "hopgate-revisions-"));
   context.after(() => rm(directory, { recursive: true }));

@@ -5,11 +5,12 @@ import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
 import type { Ledger } from "../verifier/records.js";
 import type { Registry } from "../verifier/registry.js";
 import { type Report, verifyProof } from "../verifier/verify.js";
-import { MAX_UINT, Writer } from "../verifier/wire.js";
+import { Writer } from "../verifier/wire.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
-import { isRetryable, ReplicaSet, type Timeouts } from "./failover.js";
+import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
+import { checkKeys, convertCursor, convertToBytes } from "./input.js";
 import { explainPending } from "./pending.js";
 import {
   type CallResult,
@@ -33,12 +34,15 @@ import {
   signTransaction,
 } from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
+import { listOrderedChannels, UnknownFates } from "./unknown-fates.js";
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
 /** Times `failoverTimeoutMs`, how long a status waits for a ledger on the path. */
 const TRACE_TIMEOUT_FACTOR = 3;
 const REVISION_POLL_INTERVAL_MS = 30_000;
+/** The age of a ledger's last poll from which a request waits for the next one. */
+const MAX_POLL_AGE_MS = REVISION_POLL_INTERVAL_MS + 5000;
 const DISCOVERY_INTERVAL_MS = 1000;
 const DISCOVERY_BATCH_SIZE = 5;
 
@@ -69,6 +73,7 @@ export class Client {
   readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<unknown> }>();
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
+  readonly #unknownFates = new Map<number, UnknownFates>();
   readonly #sentDigests = new SentDigests();
 
   private constructor(
@@ -81,7 +86,9 @@ export class Client {
   }
 
   /** Reads a network directory. Connections are made when they are first needed. */
-  static async open(directory: string, { name = "admin", failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 }: ClientOptions = {}): Promise<Client> {
+  static async open(directory: string, options: ClientOptions = {}): Promise<Client> {
+    checkKeys("the options", options, ["name", "failoverTimeoutMs", "requestTimeoutMs"]);
+    const { name = "admin", failoverTimeoutMs = 1000, requestTimeoutMs = 20_000 } = options;
     return new Client(await loadRegistry(directory), await loadCredentials(directory, name), { failoverTimeoutMs, requestTimeoutMs });
   }
 
@@ -135,11 +142,11 @@ export class Client {
     this.#nextDiscoveryAt = performance.now() + DISCOVERY_INTERVAL_MS;
   }
 
-  #pollReplicas(ledger: Ledger): Promise<{ hasAnswer: boolean }> {
+  #pollReplicas(ledger: Ledger): Promise<PollResult> {
     return this.#getReplicas(ledger).poll((read) => this.#fetchRevisions((request) => read("ListRevisions", request)));
   }
 
-  /** Returns the replicas after the first poll for revisions, and starts a poll if one is due. A revoked replica thus cannot hide its revocation. */
+  /** Returns the replicas after a recent poll for revisions, and starts a poll if one is due. A revoked replica thus cannot hide its revocation. */
   async #awaitReplicas(ledger: Ledger): Promise<ReplicaSet> {
     await this.#pollRevisions(ledger);
     return this.#getReplicas(ledger);
@@ -147,9 +154,15 @@ export class Client {
 
   #pollRevisions(ledger: Ledger): Promise<unknown> {
     let poll = this.#revisionPolls.get(ledger.id);
-    if (!poll || performance.now() - poll.startedAt >= REVISION_POLL_INTERVAL_MS) {
-      const done = this.#pollReplicas(ledger);
-      this.#revisionPolls.set(ledger.id, (poll = { startedAt: performance.now(), firstDone: poll?.firstDone ?? done }));
+    const ageMs = performance.now() - (poll?.startedAt ?? 0);
+    if (!poll || ageMs >= REVISION_POLL_INTERVAL_MS) {
+      const done = this.#pollReplicas(ledger).then(async ({ hasAnswer, hasMajority }) => {
+        // The replicas of a minority may all be revoked.
+        if (hasAnswer && !hasMajority)
+          await Promise.race([this.#discoverAddresses(), sleep(this.timeouts.failoverTimeoutMs, undefined, { ref: false })]);
+      });
+      poll = { startedAt: performance.now(), firstDone: poll && ageMs < MAX_POLL_AGE_MS ? poll.firstDone : done };
+      this.#revisionPolls.set(ledger.id, poll);
     }
     return poll.firstDone;
   }
@@ -194,19 +207,26 @@ export class Client {
   async #execute(
     ledgerName: string,
     encode: (registry: Registry) => Uint8Array[],
-    { idempotencyKey, keyCreatedAt }: WriteOptions,
+    options: WriteOptions,
+    messages: readonly Message[] = [],
   ): Promise<(CallResult | HopgateError)[]> {
+    checkKeys("the options", options, ["idempotencyKey", "keyCreatedAt"]);
+    const { idempotencyKey, keyCreatedAt } = options;
     checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
-    const { ledger, operations } = await this.#resolve(ledgerName, (registry) => ({
+    const { ledger, operations, channels } = await this.#resolve(ledgerName, (registry) => ({
       ledger: registry.resolveLedger(ledgerName),
       operations: encode(registry),
+      channels: listOrderedChannels(messages),
     }));
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
     const producer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
     const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
-    const { results = [] } = (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+    const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates();
+    this.#unknownFates.set(ledger.id, unknownFates);
+    const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
+    const { results = [] } = (await unknownFates.submitInOrder(channels, idempotencyKey, submit)) as Responses["Submit"];
     // After an error the producer's next sequence is uncertain, so only a success returns it.
     if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
     for (const { sent = [], digests = [] } of results) {
@@ -223,7 +243,7 @@ export class Client {
   /** Saves up to 4,096 messages or 2 MiB in order, in one transaction. It returns each message's ID or refusal. */
   async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
     if (messages.length === 0) return [];
-    const results = await this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options);
+    const results = await this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options, messages);
     return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
   }
 
@@ -239,7 +259,8 @@ export class Client {
 
   /** Runs an application's query handler. */
   async query(ledger: string, application: string, request: Uint8Array | string): Promise<Uint8Array> {
-    return decodeBytes((await this.#read(ledger, "Query", { application, request: Buffer.from(request).toString("base64") })).response);
+    const encoded = Buffer.from(convertToBytes("request", request)).toString("base64");
+    return decodeBytes((await this.#read(ledger, "Query", { application, request: encoded })).response);
   }
 
   /** Returns the digest of one of the last 65,536 messages that this client saved. */
@@ -338,10 +359,9 @@ export class Client {
    * Polls until the message has an outcome or `signal` aborts. It outlasts unreachable ledgers, and rejects with
    * `outcome_unknown` for a message that waits for an administrator.
    */
-  async waitForOutcome(
-    id: string,
-    { signal, onPending, digest }: MessageOptions & { signal?: AbortSignal; onPending?: (status: Pending) => void } = {},
-  ): Promise<Outcome> {
+  async waitForOutcome(id: string, options: MessageOptions & { signal?: AbortSignal; onPending?: (status: Pending) => void } = {}): Promise<Outcome> {
+    checkKeys("the options", options, ["digest", "signal", "onPending"]);
+    const { signal, onPending, digest } = options;
     const query = this.#sentDigests.createQuery(id, { digest });
     for (let intervalMs = MIN_POLL_INTERVAL_MS; ; intervalMs = Math.min(intervalMs * 1.25, MAX_POLL_INTERVAL_MS)) {
       try {
@@ -356,17 +376,22 @@ export class Client {
     }
   }
 
-  /** Returns the destination's proof, or the source's once the destination has pruned the digest. */
+  /** Returns the destination's proof, or the source's if the destination has pruned the digest or does not answer. */
   async #readProof(query: MessageQuery): Promise<Responses["GetProof"]> {
     const { source, destination } = parseEnds(query.id);
-    const status = query.digest === undefined ? await this.#tryReadSource(query) : undefined;
-    if (status && "error" in status) return this.#read(destination, "GetProof", { id: query.id });
+    const firstStatus = query.digest === undefined ? await this.#tryReadSource(query) : undefined;
+    if (firstStatus && "error" in firstStatus) return this.#read(destination, "GetProof", { id: query.id });
+    let status = firstStatus;
     query.digest ??= status?.digest;
     if (query.digest !== undefined || (!status?.resolved && status?.verdict !== "id_conflict")) {
       try {
         return await this.#read(destination, "GetProof", { id: query.id, digest: query.digest });
       } catch (error) {
-        if (!(error instanceof HopgateError) || error.code !== "pruned") throw error;
+        if (!(error instanceof HopgateError) || error.code !== "pruned") {
+          ignoreOutage(error);
+          status ??= await this.#readSource(query).catch(() => undefined);
+          if (!status?.verdict) throw error;
+        }
       }
     }
     const { digest } = status ?? (await this.#readSource(query));
@@ -385,10 +410,12 @@ export class Client {
   }
 
   /** Yields each inbox entry with a cursor above `after` once and in order, across failovers and outages, until `signal` aborts. */
-  async *followInbox(ledgerName: string, { after = 0n, signal }: { after?: bigint; signal?: AbortSignal } = {}): AsyncGenerator<InboxEntry, void> {
+  async *followInbox(ledgerName: string, options: { after?: bigint; signal?: AbortSignal } = {}): AsyncGenerator<InboxEntry, void> {
+    checkKeys("the options", options, ["after", "signal"]);
+    const { after = 0n, signal } = options;
     const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
     const replicas = await this.#awaitReplicas(ledger);
-    let cursor = checkCursor(after);
+    let cursor = convertCursor(after);
     for await (const response of replicas.follow("FollowInbox", () => ({ after: String(cursor) }), signal)) {
       void this.#pollRevisions(ledger);
       for (const entry of ((response as Responses["FollowInbox"]).entries ?? []).map(convertInboxEntry)) {
@@ -400,7 +427,7 @@ export class Client {
 
   /** Releases the inbox entries up to and including `cursor`, for every consumer. It needs an administrator and is safe to repeat. */
   async commitInbox(ledger: string, cursor: bigint): Promise<void> {
-    await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(checkCursor(cursor)).finish());
+    await this.call(ledger, "inbox", new Writer().writeByte(1).writeUint(convertCursor(cursor)).finish());
   }
 }
 
@@ -418,11 +445,6 @@ function ignoreOutage(error: unknown): undefined {
 
 function getGeneration(registry: Registry, processName: string): number {
   return registry.records.processes.get(processName)?.generation ?? 0;
-}
-
-function checkCursor(cursor: bigint): bigint {
-  checkRule(cursor >= 0n && cursor <= MAX_UINT, "invalid_argument", `cursor is ${cursor}, expected 0 to 2^64 - 1`);
-  return cursor;
 }
 
 function getOnlyResult<T>([result]: (T | HopgateError)[]): T {

@@ -1,5 +1,6 @@
 // Names a message by its digest. An ID alone does not: stolen keys or a source's rollback can give one ID to two.
 import { checkRule } from "../verifier/errors.js";
+import { checkKeys } from "./input.js";
 
 /** The least number of recent messages whose digests a client keeps. */
 const CAPACITY = 1 << 16;
@@ -40,7 +41,9 @@ export class SentDigests {
     this.#current.set(id, { digest, isReused: earlier !== undefined });
   }
 
-  createQuery(id: string, { digest }: MessageOptions): MessageQuery {
+  createQuery(id: string, options: MessageOptions): MessageQuery {
+    checkKeys("the options", options, ["digest"]);
+    const { digest } = options;
     if (digest !== undefined) {
       checkRule(/^[\da-f]{64}$/i.test(digest), "invalid_argument", "digest must have 64 hexadecimal digits");
       return { id, digest: digest.toLowerCase(), isExplicit: true };

@@ -40,7 +40,10 @@ function convertRpcError({ code, message = "", details }: RpcError): ReplicaErro
     if ((tag & 7) === 0) reader.readUint();
     else texts[tag >> 3] = decodeText(reader.readBytes());
   }
-  const [, hopgateCode = code === "resource_exhausted" ? "too_large" : "unavailable", , detail = message, leader] = texts;
+  // Connect also gives `invalid_argument` to a request that a broken connection truncated.
+  const isUndecodable = code === "invalid_argument" && message.startsWith("unmarshal");
+  const defaultCode = isUndecodable ? code : code === "resource_exhausted" ? "too_large" : "unavailable";
+  const [, hopgateCode = defaultCode, , detail = message, leader] = texts;
   return new ReplicaError(hopgateCode, detail, hopgateCode === "unavailable" || hopgateCode === "internal", leader);
 }
 

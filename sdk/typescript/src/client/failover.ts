@@ -14,7 +14,7 @@ const MAX_TIMEOUT_FACTOR = 8;
 export class UnknownFateError extends HopgateError {
   override name = "UnknownFateError";
 
-  constructor(cause: HopgateError) {
+  constructor(override readonly cause: HopgateError) {
     super("unknown_fate", `the write may have been saved (${cause.message})`);
   }
 }
@@ -29,6 +29,11 @@ export interface Timeouts {
   failoverTimeoutMs: number;
   /** After this time, plus the finality delay for a write, a request is not tried again. The default is 20,000. */
   requestTimeoutMs: number;
+}
+
+export interface PollResult {
+  hasAnswer: boolean;
+  hasMajority: boolean;
 }
 
 /** The replicas of one ledger. */
@@ -63,7 +68,7 @@ export class ReplicaSet {
       const leaderIndex = this.getEndpoints().findIndex(({ name }) => error instanceof ReplicaError && name === error.leader);
       this.#preferredIndex = leaderIndex >= 0 ? leaderIndex : (this.#preferredIndex + 1) % this.getEndpoints().length;
     }
-    if (error.code === "unavailable" && failureCount + 1 >= this.getEndpoints().length) this.startDiscovery();
+    if (error.code === "unavailable") this.startDiscovery();
     await sleep(Math.min(failureCount * BACKOFF_STEP_MS, MAX_BACKOFF_MS));
   }
 
@@ -95,7 +100,7 @@ export class ReplicaSet {
   }
 
   /** Calls `visit` for every replica. It returns when a majority has succeeded, all have finished, or the failover timeout has passed. */
-  async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<{ hasAnswer: boolean }> {
+  async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<PollResult> {
     let timer: NodeJS.Timeout | undefined;
     let answerCount = 0;
     await new Promise((resolve) => {
@@ -111,7 +116,7 @@ export class ReplicaSet {
       void Promise.allSettled(visits).then(resolve);
     });
     clearTimeout(timer);
-    return { hasAnswer: answerCount > 0 };
+    return { hasAnswer: answerCount > 0, hasMajority: answerCount > this.getEndpoints().length / 2 };
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */

@@ -6,11 +6,12 @@ import type { Registry } from "../verifier/registry.js";
 import { encodePolicy, MAX_HOPS, MAX_POLICY_LIST_LENGTH } from "../verifier/values.js";
 import { MAX_NAME_SIZE, Writer } from "../verifier/wire.js";
 import type { Credentials } from "./directory.js";
+import { checkKeys, convertToBytes } from "./input.js";
 
 const MAX_OPERATIONS = 4096;
 const MAX_OPERATIONS_SIZE = 2 ** 21;
 const MAX_TIMEOUT_MS = 30 * 24 * 3_600_000;
-const VALIDITY_MS = 3_600_000;
+export const VALIDITY_MS = 3_600_000;
 const UNKNOWN_KEY_TIME_MS = 1;
 const MAX_KEY_CLOCK_SKEW_MS = 60_000;
 const PRODUCER_ID_SIZE = 16;
@@ -89,12 +90,10 @@ function checkInteger(field: string, value: number, maximum: number): number {
   return value;
 }
 
-function convertToBytes(field: string, data: Uint8Array | string): Uint8Array {
-  checkRule(typeof data === "string" || data instanceof Uint8Array, "invalid_argument", `${field} must be a string or a Uint8Array`);
-  return typeof data === "string" ? Buffer.from(data) : data;
-}
-
 export function encodeSend(registry: Registry, message: Message): Uint8Array {
+  checkKeys("a message", message, ["destination", "payload", "application", "channel", "ordered", "timeoutMs", "path", "policy"]);
+  checkKeys("a policy", message.policy ?? {}, ["protocols", "minThreshold", "maxHops", "excludedLedgers"]);
+  checkRule(typeof (message.ordered ?? false) === "boolean", "invalid_argument", "ordered must be a boolean");
   const { application = "inbox", channel = "", timeoutMs = 0, path = [] } = message;
   const { protocols = [], minThreshold = 0, maxHops = 0, excludedLedgers = [] } = message.policy ?? {};
   const resolveIds = (names: string[]) => names.map((name) => registry.resolveLedger(name).id);
@@ -134,7 +133,9 @@ export interface Reconciliation {
   keys?: boolean;
 }
 
-export function encodeReconcile(sender: string, { channels, keys }: Reconciliation): Uint8Array {
+export function encodeReconcile(sender: string, reconciliation: Reconciliation): Uint8Array {
+  checkKeys("the reconciliation", reconciliation, ["channels", "keys"]);
+  const { channels, keys } = reconciliation;
   const writer = new Writer().writeByte(0x0a).writeText(sender).writeText("");
   return writer.writeRaw(Uint8Array.of(channels ? 1 : 0, keys ? 1 : 0)).finish();
 }

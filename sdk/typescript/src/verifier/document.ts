@@ -100,7 +100,7 @@ export function isJsonForm(input: Uint8Array): boolean {
 
 /** Applies rule J1. */
 function parseDocument(input: Uint8Array): Document {
-  const tree = parseJson(removeByteOrderMark(input));
+  const tree = parseJson(removeByteOrderMark(input), { refusesSurrogates: true });
   const document = tree instanceof Map && tree.get("kind") === "status" ? asStatusDocument(tree, "proof") : asJourneyDocument(tree, "proof");
   const { signers, signatures } = document.outcome.certificate;
   checkRule(document.version === 1 || document.version === 2, "malformed", `proof.version is ${document.version}, expected 1 or 2`);

@@ -25,7 +25,10 @@ class Parser {
   #offset = 0;
   #valueCount = 0;
 
-  constructor(private readonly text: string) {}
+  constructor(
+    private readonly text: string,
+    private readonly refusesSurrogates: boolean,
+  ) {}
 
   #newError(problem: string): HopgateError {
     let line = 1;
@@ -55,11 +58,14 @@ class Parser {
   #parseString(): string {
     const start = this.#offset - 1;
     while (this.#offset < this.text.length && this.text[this.#offset] !== '"') this.#offset += this.text[this.#offset] === "\\" ? 2 : 1;
+    let value: string;
     try {
-      return (JSON.parse(this.text.slice(start, ++this.#offset)) as string).replace(UNPAIRED_SURROGATE, "\uFFFD");
+      value = JSON.parse(this.text.slice(start, ++this.#offset)) as string;
     } catch {
       throw this.#newError("string is invalid");
     }
+    if (this.refusesSurrogates && !isWellFormed(value)) throw this.#newError("string has a surrogate without its pair");
+    return value.replace(UNPAIRED_SURROGATE, "\uFFFD");
   }
 
   #parseElements(closer: string, parseElement: () => void): void {
@@ -107,7 +113,7 @@ export function removeByteOrderMark(input: Uint8Array): Uint8Array {
   return input[0] === 0xef && input[1] === 0xbb && input[2] === 0xbf ? input.subarray(3) : input;
 }
 
-/** Parses one JSON document. */
-export function parseJson(input: Uint8Array): JsonValue {
-  return new Parser(decodeText(input)).parseDocument();
+/** Parses one JSON document. Without `refusesSurrogates`, an escaped surrogate without its pair stands for U+FFFD. */
+export function parseJson(input: Uint8Array, { refusesSurrogates = false } = {}): JsonValue {
+  return new Parser(decodeText(input), refusesSurrogates).parseDocument();
 }

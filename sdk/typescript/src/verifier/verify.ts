@@ -5,6 +5,7 @@ import { checkChain } from "./chain.js";
 import { isJsonForm, parseJsonProof } from "./document.js";
 import { checkRule } from "./errors.js";
 import { hashStatus } from "./hashes.js";
+import { isWellFormed } from "./json.js";
 import { decodeProof, getDecidingRegistry, type Journey, type JourneyProof, openJourney, type StatusProof } from "./proof.js";
 import type { Registry } from "./registry.js";
 import { openRevisions } from "./revisions.js";
@@ -168,6 +169,7 @@ function verifyStatus(proof: StatusProof, last: RegistryView, known: Registry): 
  * If `known` has revisions, a proof that contradicts them is refused, and one whose keys they revoke has warnings.
  */
 export function verifyProof(known: Registry, input: Uint8Array | string): Report {
+  checkRule(typeof input !== "string" || isWellFormed(input), "malformed", "proof has a surrogate without its pair");
   const bytes = typeof input === "string" ? encodeText(input) : input;
   checkRule(bytes.length <= MAX_PROOF_SIZE, "too_large", `proof has ${bytes.length} bytes, the limit is ${MAX_PROOF_SIZE}`);
   const parsed = isJsonForm(bytes) ? parseJsonProof(known.genesis, bytes) : undefined;
