@@ -24,6 +24,8 @@ type block struct {
 	// events holds the block's header and eventCount events.
 	events     []byte
 	eventCount int
+	// earlyCount is the number of messages that the block has stored for a predecessor.
+	earlyCount int
 	// isIncarnationEnded is set by a revision that restores this ledger.
 	isIncarnationEnded, hasClientTransaction bool
 	// effects hashes the responses and the applications' writes.

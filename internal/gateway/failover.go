@@ -27,6 +27,8 @@ type failoverState struct {
 	// number of the failover's first test, or 0.
 	TestAt     ir.Time
 	TestNumber uint64
+	// ExpiredAt is when an expiry last counted as a failure. Messages that were saved before it say nothing new.
+	ExpiredAt ir.Time `json:",omitempty"`
 }
 
 type pathFailure struct {
@@ -89,14 +91,11 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 }
 
 // avoidPath records that an attempt over failed timed out, and chooses the group's next path. A slower
-// path is allowed once the stall has lasted as long as its extra floor, or if the oldest message's
+// path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
 func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) {
 	failover, now := &group.Failover, g.state.Time
-	if now > failover.ForgetAt {
-		failover.Failures, failover.Count = nil, 0
-	}
-	failover.addFailure(failed)
+	failover.recordFailure(failed, now)
 	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
 	remaining := oldest.decodeHeader().Deadline.Sub(now)
 	request := g.newRouteRequest(stream, group)
@@ -104,12 +103,61 @@ func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
 	route, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
 	slow, found := routing.FindAlternate(g.registry, request, remaining, getPenalty)
+	if g.hasRulesV3() {
+		remaining = group.getEarliestDeadline(oldest).Sub(now)
+	}
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
 		route, ok = slow, true
 	}
 	if !ok {
 		route = group.Preferred
 	}
+	g.selectRoute(stream, group, route)
+}
+
+func (d *failoverState) recordFailure(failed ir.Path, now ir.Time) {
+	if now > d.ForgetAt {
+		d.Failures, d.Count = nil, 0
+	}
+	d.addFailure(failed)
+}
+
+// getEarliestDeadline returns a time before which none of the group's messages expires.
+func (group *routeGroup) getEarliestDeadline(oldest *savedMessage) ir.Time {
+	return oldest.first.Time.Add(group.Expiry.MinTimeout)
+}
+
+// avoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it
+// ever to be overdue. The message has left its group by now, so this concerns each group that it may have been in.
+func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *savedMessage, deadline ir.Time) {
+	failed, timeout := message.first.Path, deadline.Sub(message.first.Time)
+	if !g.hasRulesV3() || timeout > g.getRoundTrip(stream, failed)+maxCongestionDelay {
+		return
+	}
+	for _, group := range stream.Groups {
+		g.work.addWork(stepWork)
+		failover := &group.Failover
+		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
+			!group.acceptsDeferral() || group.IsRouteStale || len(group.Via) > 0 ||
+			message.first.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.sequence {
+			continue
+		}
+		failover.ExpiredAt = g.state.Time
+		failover.recordFailure(failed, g.state.Time)
+		request := g.newRouteRequest(stream, group)
+		route, ok := routing.FindAlternate(g.registry, request, timeout, g.newPenalty(failover.Failures))
+		if !ok {
+			route = group.Route
+		}
+		if g.selectRoute(stream, group, route); route.Path != failed && !group.Unsettled.IsEmpty() {
+			g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+		}
+	}
+}
+
+// selectRoute makes route the group's path after a failure.
+func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routing.Route) {
+	failover, now := &group.Failover, g.state.Time
 	failover.limitFailures(route.Path)
 	if group.Route == group.Preferred && route != group.Preferred {
 		failover.TestAt = now.Add(failover.getTestInterval())
@@ -148,10 +196,15 @@ func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, pat
 		group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
 		return
 	}
-	if group.Route.Floor > group.Preferred.Floor+g.getRoundTrip(stream, path) && !group.Unsettled.IsEmpty() {
+	if g.isMuchSlower(stream, group.Route, group.Preferred) && !group.Unsettled.IsEmpty() {
 		g.startResend(stream, group, path, group.Unsettled.Maximum())
 	}
 	group.Route = group.Preferred
 	group.Failover.TestNumber = 0
 	group.Failover.Count++
+}
+
+// isMuchSlower reports whether an outcome returns over fast before an attempt over slow has arrived.
+func (g *Gateway) isMuchSlower(stream *outStream, slow, fast routing.Route) bool {
+	return slow.Floor > fast.Floor+g.getRoundTrip(stream, fast.Path)
 }

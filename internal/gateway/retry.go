@@ -124,8 +124,18 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	isAnswered := group.isDeferred() && retry.Probe == nil
 	if !isLoss && !isAnswered && !group.IsSettlement {
 		g.avoidPath(stream, group, attempt.Path, oldest)
+		if g.hasRulesV3() && group.Route.Path != attempt.Path && !g.canWaitForProbe(stream, group, oldest) {
+			g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
+			return
+		}
 	}
 	g.startProbe(stream, group)
+}
+
+// canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
+func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
+	needed := g.getRoundTrip(stream, group.Route.Path) + group.Route.Floor + overdueSlack
+	return group.getEarliestDeadline(oldest).Sub(g.state.Time) > needed
 }
 
 func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {

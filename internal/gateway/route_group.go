@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -60,6 +61,8 @@ type routeGroup struct {
 func newRouteGroup(key groupKey) *routeGroup {
 	return &routeGroup{groupKey: key, CheckAt: ir.Never, Expiry: newExpiryState()}
 }
+
+func getTimeoutClass(timeout ir.Duration) int { return bits.Len64(uint64(timeout)) }
 
 // getOwnerKey returns the key of the owner's groups that have no send options.
 func (k *groupKey) getOwnerKey() groupKey { return groupKey{Owner: k.Owner, Sender: k.Sender} }
@@ -211,11 +214,19 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
 		group.Route = group.Preferred
 	}
-	if group.Route != before && !group.Unsettled.IsEmpty() {
-		group.Retry.Probe = nil
-		group.Retry.Resend = nil
-		group.CheckAt = g.state.Time
+	if group.Route == before || group.Unsettled.IsEmpty() {
+		return
 	}
+	// The timer follows the oldest message's last attempt. On a slow path that would leave lost messages, and all
+	// later ones, without a retry for a whole round trip.
+	if g.hasRulesV3() && group.NoPath == nil && (group.Retry.Resend != nil ||
+		!routing.IsAllowed(g.registry, request, before.Path) || g.isMuchSlower(stream, before, group.Route)) {
+		g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
+		return
+	}
+	group.Retry.Probe = nil
+	group.Retry.Resend = nil
+	group.CheckAt = g.state.Time
 }
 
 // addToGroup starts the timers for a message that has just made an attempt on the group's path.

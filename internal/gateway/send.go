@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"crypto/sha256"
-	"math/bits"
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -32,7 +31,7 @@ type plannedSend struct {
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
 func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
-	key := groupKey{Policy: send.Policy, Via: send.Via, TimeoutClass: bits.Len64(uint64(timeout))}
+	key := groupKey{Policy: send.Policy, Via: send.Via, TimeoutClass: getTimeoutClass(timeout)}
 	size := uint64(len(send.Payload))
 	if !g.hasRulesV1() {
 		key.Owner, key.Sender = plan.owner, sender

@@ -109,6 +109,9 @@ func (g *Gateway) settleMessage(
 	} else {
 		g.finishMessage(stream, group, message, &header, outcome)
 	}
+	if outcome.Verdict == ir.VerdictExpired {
+		g.avoidExpiredPath(stream, &group.groupKey, message, header.Deadline)
+	}
 	return nil
 }
 

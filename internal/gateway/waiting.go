@@ -113,6 +113,7 @@ func (g *Gateway) storeWaiting(
 	g.store.Set(getMessageKey(prefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:
+		g.block.earlyCount++
 		stream.Waiting.Early.Add(sequence)
 		stream.Waiting.Awaited.Add(header.Extension.Predecessor)
 		g.getStalledChannel(header).addMessage(header, since)
@@ -199,10 +200,16 @@ func (g *Gateway) drainWaiting() {
 	defer g.work.setClass(g.work.setClass(workWaiting))
 	g.retryDeferredMessages()
 	g.drainChannelsV1()
-	remaining := maxDrainedPerBlock
+	remaining, limit := maxDrainedPerBlock, workLimits[workWaiting]
+	if g.hasRulesV3() {
+		// While a channel has early messages, each arrival is early too, so more must leave than arrive. Those
+		// arrivals have left their budget of execution unused.
+		remaining += 2 * g.block.earlyCount
+		limit += max(workLimits[workExecution]-g.work.used[workExecution], 0)
+	}
 	for index := range g.state.InStreams {
 		stream := getRotated(g.state.InStreams, index, g.state.Height)
-		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.isSpent(); remaining-- {
+		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.hasReached(limit); remaining-- {
 			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}
 	}

@@ -1,0 +1,99 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestTimeoutBelowTheRoundTripLeavesADeadHubAndReturns(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.hub.IsDown, send.Timeout = true, 4*ir.Second
+	f.runLoad(10*ir.Second, 1, send)
+	id := f.alpha.Send(1, send)[0]
+	f.Run(10 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, id)
+
+	f.hub.IsDown = false
+	f.runLoad(20*ir.Second, 1, send)
+	bypassed := f.getBypassedCount()
+	f.runLoad(3*ir.Second, 1, send)
+	f.Finish(ir.Minute)
+	expectEqual(t, "the bypass's forwards after the hub's return", f.getBypassedCount(), bypassed)
+}
+
+func TestWholeBacklogTakesTheSlowPathBeforeItsDeadline(t *testing.T) {
+	forEachOrdering(t, func(f *fixture, send *ir.Send) {
+		f.addSlowLink()
+		f.hub.IsDown, f.GetLedger("bypass").IsDown, send.Timeout = true, true, 6*ir.Minute
+		ids := f.alpha.Send(300, send)
+		f.Finish(20 * ir.Minute)
+		f.expectVerdict(ir.VerdictExecuted, ids...)
+	})
+}
+
+func TestSlowPathIsTakenBeforeTheEarliestDeadlineOfAGroup(t *testing.T) {
+	f, later, earlier := newFixture(t), newSend(beta), newSend(beta)
+	f.addSlowLink()
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = true, true
+	later.Timeout, earlier.Timeout = 260*ir.Second, 140*ir.Second
+	ids := append(f.alpha.Send(1, later), f.alpha.Send(1, earlier)...)
+	f.Finish(20 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func (f *fixture) pauseLinksOfAlpha(isPaused bool) {
+	for _, neighbour := range []string{"hub", "bypass"} {
+		f.reviseLink("alpha", neighbour, func(link *registry.Link) { link.Paused = isPaused })
+	}
+}
+
+func TestMessageOnASlowPathDoesNotDelayTheFailoverOfLaterOnes(t *testing.T) {
+	f := newFixture(t)
+	f.addSlowLink()
+	f.pauseLinksOfAlpha(true)
+	f.alpha.Send(1, newSend(beta))
+	f.pauseLinksOfAlpha(false)
+	f.hub.IsDown = true
+	id := f.alpha.Send(1, newSend(beta))[0]
+	f.Run(30 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, id)
+}
+
+func TestMessagesOfARemovedLinkAreResentAtOnce(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.addSlowLink()
+	f.pauseLinksOfAlpha(true)
+	send.Timeout = 200 * ir.Second
+	ids := f.alpha.Send(10, send)
+	removed := *f.Registry.GetProfile(100).Link
+	added := removed
+	removed.Removed, added.ID = true, 102
+	f.Revise(registry.Records{Links: []registry.Link{added}})
+	f.Revise(registry.Records{Links: []registry.Link{removed}})
+	f.Settle(10 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+// While a channel has early messages, each new one is early too.
+func TestBlockDecidesMoreEarlyMessagesThanItStores(t *testing.T) {
+	const arrivalsPerBlock = 4000 // 25,000 per second at the longest default block interval
+	f, send := newFixture(t), newOrderedSend("c")
+	send.Via = []ir.LedgerID{alpha, hub, beta}
+	f.dropFirstAttempts(1)
+	f.alpha.Send(arrivalsPerBlock, send)
+	f.Run(ir.Second)
+	link := f.GetLink("hub", "beta")
+	link.IsCut = true
+	f.RunUntil(ir.Minute, "the probe", func() bool { return f.alpha.GetOverview(f.Now).Totals.Retried > 0 })
+	f.alpha.Send(arrivalsPerBlock, send)
+	f.Run(ir.Second)
+
+	link.IsCut = false // One block gets the missing message and the arrivals.
+	getExecutedCount := func() uint64 { return f.beta.GetOverview(f.Now).Totals.Executed }
+	f.RunUntil(ir.Minute, "an execution", func() bool { return getExecutedCount() > 0 })
+	if count := getExecutedCount(); count <= arrivalsPerBlock {
+		t.Fatalf("the block executed %d messages, expected more than the %d that arrived", count, arrivalsPerBlock)
+	}
+}
