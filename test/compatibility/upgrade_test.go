@@ -3,7 +3,6 @@ package compatibility
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -40,7 +39,7 @@ type upgradeRun struct {
 	sent map[string]map[string][]string
 }
 
-// TestUpgradeWithMessagesInFlight stops a network of the previous release and starts it with this one.
+// TestUpgradeWithMessagesInFlight stops a network of 2c549c8 and starts it with this one.
 // HOPGATE_PREVIOUS_BINARY is the path of that release's binary; .ci/run builds it.
 func TestUpgradeWithMessagesInFlight(t *testing.T) {
 	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
@@ -50,28 +49,9 @@ func TestUpgradeWithMessagesInFlight(t *testing.T) {
 	for name, stop := range map[string][]string{"stopped": {"down"}, "killed": {"chaos", "kill", "--all"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			basePort := testnet.ReservePorts(t, 128)
-			run := &upgradeRun{Network: testnet.New(t, ""), t: t, sent: map[string]map[string][]string{}}
-			current, archive := run.Executable, filepath.Join(t.TempDir(), "archive")
-
-			run.Executable = previous
-			topology := testnet.WriteFile(t, "topology.yaml", upgradeTopology)
-			run.MustRun("up", "--topology", topology, "--base-port", fmt.Sprint(basePort))
-			proofs := run.recordHistory(archive)
-			run.leaveMessagesInFlight()
-			run.MustRun(stop...)
-
-			run.Executable = current
+			run, proofs, archive := startEarlierRelease(t, previous, stop)
 			run.MustRun("up")
-			run.sendOnAllRoutes()
-			run.MustRun("link", "resume", "a", "bypass")
-			run.waitUntilSettled()
-			run.checkInboxes()
-			run.checkEarlierState()
-			run.checkProofs(proofs, archive)
-			testnet.WaitUntil(t, "the network is healthy", func() bool {
-				return run.Run("health", "--strict").ExitCode == 0
-			})
+			run.finishUpgrade(proofs, archive)
 		})
 	}
 }

@@ -1,0 +1,79 @@
+package compatibility
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+// TestUpgradeFromRulesV2WithMessagesInFlight follows the changelog's steps on a network of ea271bc.
+// HOPGATE_RULES_V2_BINARY is the path of that release's binary; .ci/run builds it.
+func TestUpgradeFromRulesV2WithMessagesInFlight(t *testing.T) {
+	previous := os.Getenv("HOPGATE_RULES_V2_BINARY")
+	if previous == "" {
+		t.Skip("HOPGATE_RULES_V2_BINARY is not set")
+	}
+	for name, replaceBinaries := range map[string]func(run *upgradeRun){
+		"rolling": func(run *upgradeRun) {
+			// Each group first has members of both releases.
+			run.MustRun("restart", "--rolling", "a-r1", "a-r2", "b-r1", "c-r1", "c-r2", "c-r3", "d-r1", "relayer-1")
+			run.sendOnAllRoutes()
+			run.MustRun("restart", "--rolling")
+		},
+		"killed": func(run *upgradeRun) {
+			run.MustRun("chaos", "kill", "--all")
+			run.MustRun("up")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run, proofs, archive := startEarlierRelease(t, previous, nil)
+			replaceBinaries(run)
+			run.finishUpgrade(proofs, archive)
+		})
+	}
+}
+
+// startEarlierRelease leaves a network of the binary at previous with messages in flight, and runs that binary's
+// command stop unless it is nil. Later commands run this release.
+func startEarlierRelease(t *testing.T, previous string, stop []string) (_ *upgradeRun, proofs []string, archive string) {
+	basePort := testnet.ReservePorts(t, 128)
+	run := &upgradeRun{Network: testnet.New(t, ""), t: t, sent: map[string]map[string][]string{}}
+	current, archive := run.Executable, filepath.Join(t.TempDir(), "archive")
+
+	run.Executable = previous
+	topology := testnet.WriteFile(t, "topology.yaml", upgradeTopology)
+	run.MustRun("up", "--topology", topology, "--base-port", fmt.Sprint(basePort))
+	proofs = run.recordHistory(archive)
+	run.leaveMessagesInFlight()
+	if stop != nil {
+		run.MustRun(stop...)
+	}
+	run.Executable = current
+	return run, proofs, archive
+}
+
+// finishUpgrade activates this release's rules and applications under traffic, and checks what the network holds.
+func (r *upgradeRun) finishUpgrade(proofs []string, archive string) {
+	r.sendOnAllRoutes()
+	r.MustRun("registry", "activate-rules")
+	for _, application := range []string{"lending", "governance"} {
+		r.MustRun("application", "upgrade", application)
+	}
+	if ledgers := r.MustRun("--json", "ledger", "list"); strings.Count(ledgers, `"rules_version":3`) != 5 {
+		r.t.Fatalf("not every ledger has rules version 3:\n%s", ledgers)
+	}
+	r.sendOnAllRoutes()
+	r.MustRun("link", "resume", "a", "bypass")
+	r.waitUntilSettled()
+	r.checkInboxes()
+	r.checkEarlierState()
+	r.checkProofs(proofs, archive)
+	testnet.WaitUntil(r.t, "the network is healthy", func() bool {
+		return r.Run("health", "--strict").ExitCode == 0
+	})
+}
