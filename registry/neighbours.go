@@ -17,5 +17,5 @@ func (r *Registry) ListNeighbours(ledger ir.LedgerID) (neighbours []ir.LedgerID)
 }
 
 // GetUnfreezeCount increases whenever the operator lifts the link's freeze and reinstates its proposers. A restore
-// of the sender does that too, because its lost blocks conflict with those that replaced them.
+// of the sender lifts a freeze too, because its lost blocks conflict with those that replaced them.
 func (p *Profile) GetUnfreezeCount() uint32 { return p.Link.UnfreezeCount + uint32(p.From.Incarnation) }

@@ -68,6 +68,7 @@ const (
 	CauseLinkFrozen          Cause = "link_frozen"
 	CauseBatchesRefused      Cause = "batches_refused"
 	CauseEvidenceMissing     Cause = "evidence_missing"
+	CauseWatchersFailing     Cause = "watchers_failing"
 	CauseRelayLate           Cause = "relay_late"
 	CauseForgery             Cause = "forgery"
 	CauseFalseClaim          Cause = "false_claim"

@@ -56,6 +56,7 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 			d.ledgerFaults[ends[0]],
 			d.findAgentFault(profile, outbound.GetStalled()),
 			d.findRelayerFailure(profile),
+			d.findWatcherFailure(profile),
 		)
 	}
 	if outbound.GetStalled() {
@@ -124,10 +125,39 @@ func (d *diagnosis) findAgentFault(profile *registry.Profile, isStalled bool) *P
 // findRelayerFailure returns the lasting error that one of the link's relayers reports, or nil.
 func (d *diagnosis) findRelayerFailure(profile *registry.Profile) *Problem {
 	for _, name := range profile.From.Relayers {
-		for _, failure := range d.Processes[name].LinkFailures {
-			if failure.Link == profile.ID && failure.Age >= minFailureAge && failure.Error != nil {
-				return describeRelayerFailure(profile, name, failure)
-			}
+		if failure := d.findLinkFailure(profile, name); failure != nil {
+			return describeRelayerFailure(profile, name, *failure)
+		}
+	}
+	return nil
+}
+
+// findLinkFailure returns the lasting error that the process name reports for the link, or nil.
+func (d *diagnosis) findLinkFailure(profile *registry.Profile, name string) *probe.LinkFailure {
+	for _, failure := range d.Processes[name].LinkFailures {
+		if failure.Link == profile.ID && failure.Age >= minFailureAge && failure.Error != nil {
+			return &failure
+		}
+	}
+	return nil
+}
+
+// findWatcherFailure returns a problem if fewer watchers than the link's threshold have no lasting error, or nil.
+func (d *diagnosis) findWatcherFailure(profile *registry.Profile) *Problem {
+	keySet := profile.KeySets[optimistic.RoleWatcher]
+	if keySet == nil {
+		return nil
+	}
+	workingCount := len(keySet.Members)
+	for _, name := range keySet.Members {
+		failure := d.findLinkFailure(profile, name)
+		if failure == nil {
+			continue
+		}
+		if workingCount--; workingCount < keySet.GetEpoch(keySet.Active).Threshold {
+			problem := newProblem(CauseWatchersFailing, "%s reports %v", name, failure.Error)
+			problem.Remedy = "remove the cause that the error names; see the logs of " + formatNames(keySet.Members)
+			return problem
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ type RefusalBurst struct {
 	LastAge  time.Duration `json:"last_age_ns"`
 }
 
-// LinkFailure is a relayer's latest error on a link that has not advanced since its first one.
+// LinkFailure is a relayer's or a watcher's latest error on a link that has not advanced since its first one.
 type LinkFailure struct {
 	Link ir.LinkID `json:"link"`
 	// IsRefusal is set if the receiver refused a batch. Otherwise the relayer got no evidence for it.

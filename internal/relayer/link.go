@@ -54,7 +54,7 @@ type link struct {
 	hasLostSubmissions bool
 
 	pacer       pacer
-	lastFailure failure
+	lastFailure agent.Failure
 	failover
 	release
 }
@@ -148,7 +148,7 @@ func (l *link) takeBackSubmissions() {
 }
 
 func (l *link) handleRefusal(err *ir.Error) {
-	l.lastFailure.recordError(err, true, l.host.Env.Elapsed())
+	l.lastFailure.RecordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
 	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
@@ -161,6 +161,8 @@ func (l *link) handleRefusal(err *ir.Error) {
 		if needsNewEvidence(err.Code) {
 			l.host.DiscardEvidence(err.Code)
 			l.clearQueue()
+		} else if err.Code == ir.CodeWindowOpen && backoff > minBackoff {
+			l.clearQueue() // an outage of the receiver has extended the window of every queued batch
 		}
 		l.requestPoll()
 	})
@@ -200,7 +202,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.dropEntries(int(min(head-l.base, uint64(len(l.entries)))))
 		l.backoff = 0
 		l.window = min(2*l.window, maxWindow)
-		l.hasLostSubmissions, l.lastFailure = false, failure{}
+		l.hasLostSubmissions, l.lastFailure = false, agent.Failure{}
 	}
 	l.base, l.final, l.isSynced = head, progress.Final, true
 	if polled.round == l.round && head < polled.sentEnd {

@@ -90,7 +90,7 @@ func (l *link) requestEvidence(waiting *entry) {
 				l.advance()
 				return
 			}
-			l.lastFailure.recordError(err, false, now)
+			l.lastFailure.RecordError(err, false, now)
 			if now >= l.nextWarningAt {
 				l.nextWarningAt = now + warningInterval
 				l.host.Env.Logger().Warn("cannot get evidence; retrying", "link", l.host.Registry().FormatLink(l.id), "error", err)

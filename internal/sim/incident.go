@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// Of incidentSeedInterval consecutive seeds, one ends with a rollback and one with a key theft.
+	// Of incidentSeedInterval consecutive seeds, one ends with a rollback and one with a key theft. The others
+	// end with a forged claim if they have an optimistic link.
 	incidentSeedInterval = 4
 	// repairInterval is the time between two checks by the operator.
 	repairInterval = 2 * time.Second
@@ -31,6 +32,8 @@ func (s *simulation) runIncident() {
 		isRepaired = s.runRollback()
 	case 2:
 		isRepaired = s.runTheft()
+	default:
+		isRepaired = s.runForgedClaim()
 	}
 	if isRepaired {
 		s.repeatReleases()

@@ -37,6 +37,7 @@ const (
 	CheckExecution       Check = "wrong_execution"
 	CheckCallback        Check = "callback_count"
 	CheckWindow          Check = "window_short_in_true_time"
+	CheckForgedClaim     Check = "forged_claim_accepted"
 	CheckRevokedKeys     Check = "revoked_keys"
 	CheckForeignDisk     Check = "foreign_disk"
 	CheckRemedy          Check = "remedy_failed"

@@ -10,6 +10,7 @@ func editGateway(fileName, oldText, newText string) Edit {
 // cuts of agents reveal.
 func listIncidentBugs() []Mutation {
 	followClockStep := disableCondition("internal/ledger/clock_step.go", "if", "!c.limit.takeStep(step, now)")
+	countOutage := Edit{Path: "protocol/optimistic/uptime.go", Old: "if !s.hasRulesV3() || gap", New: "if true || gap"}
 	return []Mutation{
 		newMutation("settlement_ignores_digest", sim.CheckFalseOutcome,
 			editGateway("match.go", "case commitment == group.Commitment:", "case true:")),
@@ -27,8 +28,13 @@ func listIncidentBugs() []Mutation {
 			disableCondition("internal/gateway/order.go", "case",
 				"isRetained && digest != header.Extension.PredecessorDigest")),
 		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
-		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, Edit{
+		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, countOutage, Edit{
 			Path: "internal/ledger/clock_step.go", Old: "if s.size <= maxClockStep ||", New: "if true ||",
+		}),
+		newMutation("outage_counts_towards_window", sim.CheckForgedClaim, countOutage),
+		newMutation("unconfirmed_claim_stands", sim.CheckForgedClaim, Edit{
+			Path: "internal/agent/optimisticagent/watcher_dispute.go",
+			Old:  "(header != nil || l.isOverdue(claim))", New: "header != nil",
 		}),
 		newMutation("waiting_message_outlives_revocation", sim.CheckRevokedKeys,
 			editGateway("waiting.go", "_, err := g.block.batch.CheckChain(packet, g.config.Ledger)",
