@@ -20,11 +20,16 @@ func LoadNewestRegistry(ctx context.Context, directory netdir.Directory) (*regis
 			return saved, nil
 		}
 	}
-	probe, err := newProber(directory, saved)
+	residency, err := directory.LoadResidency(saved)
 	if err != nil {
 		return nil, err
 	}
-	connection := client.New(client.Config{Registry: saved, NewTLSConfig: probe.credentials.ClientConfig})
-	defer connection.Close()
-	return connection.RefreshRegistry(ctx), nil
+	// A directory without credentials cannot ask, and a network that has not been deployed cannot answer.
+	probe, _ := newProber(directory, saved)
+	if probe != nil && (!directory.IsOperator() || residency.IsAnyHostDeployed()) {
+		connection := client.New(client.Config{Registry: saved, NewTLSConfig: probe.credentials.ClientConfig})
+		defer connection.Close()
+		return connection.RefreshRegistry(ctx), nil
+	}
+	return saved, nil
 }

@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -117,7 +118,7 @@ func (p *prober) sendRequest(
 	return body, err
 }
 
-// checkHealth fails unless a replica can serve a linearizable read, or an agent accepts connections.
+// checkHealth fails unless a replica can serve a linearizable read, or an agent completes a handshake.
 func (p *prober) checkHealth(ctx context.Context, process *registry.Process) error {
 	if process.Role == registry.RoleReplica {
 		body, err := p.sendRequest(ctx, http.MethodGet, process, "/healthz")
@@ -127,7 +128,16 @@ func (p *prober) checkHealth(ctx context.Context, process *registry.Process) err
 		}
 		return err
 	}
-	return CheckListening(ctx, process)
+	// The kernel accepts connections for a paused process too. Without a certificate the probe cannot displace
+	// the connection of the process whose credentials it has.
+	config := p.credentials.ClientConfig(process.Name)
+	config.GetClientCertificate = nil
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: probeTimeout}, Config: config}
+	connection, err := dialer.DialContext(ctx, "tcp", process.Address)
+	if err == nil {
+		_ = connection.Close() // The agent may have closed it first.
+	}
+	return err
 }
 
 // CheckListening fails unless the address of process accepts connections.

@@ -28,11 +28,14 @@ func (d Directory) GetOperatorKeyring() *keys.Directory {
 	return keys.NewDirectory(filepath.Join(d.GetOperatorDirectory(), "keys"))
 }
 
-// HasOperatorKey reports whether the directory has a key of the current or of earlier operators.
-func (d Directory) HasOperatorKey() bool {
+// ListOperatorKeys returns the public halves of the keys in GetOperatorKeyring.
+func (d Directory) ListOperatorKeys() []ir.PublicKey {
 	publicKeys, _ := listKeys(filepath.Join(d.GetOperatorDirectory(), "keys"))
-	return len(publicKeys) > 0
+	return publicKeys
 }
+
+// HasOperatorKey reports whether the directory has a key of the current or of earlier operators.
+func (d Directory) HasOperatorKey() bool { return len(d.ListOperatorKeys()) > 0 }
 
 // GetProcessKeyring returns a process's signing keys.
 func (d Directory) GetProcessKeyring(name string) *keys.Directory {

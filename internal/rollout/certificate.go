@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -16,6 +17,10 @@ func (o *Operator) RevokeCertificates(ctx context.Context, names []string) error
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	processes := make([]registry.Process, len(names))
 	for index, name := range names {
+		if name == netdir.OperatorTool {
+			return ir.Errorf(ir.CodeInvalidArgument, "%s has no registry record, and its certificate is only in the "+
+				"operator's directory; revoke it with `hopgate certificate rotate-authority`", name)
+		}
 		process, err := netdir.ResolveProcess(o.current, name)
 		if err != nil {
 			return err

@@ -114,8 +114,7 @@ func (o *Operator) restartReplica(ctx context.Context, name string) error {
 	return o.addStartRemedy(deploy.RestartProcess(ctx, o.Directory, name))
 }
 
-// restartReplacedReplicas restarts the local replicas that have not started since their replacement, and
-// returns their names.
+// restartReplacedReplicas restarts the local replicas whose replacement is unfinished, and returns their names.
 func (o *Operator) restartReplacedReplicas(ctx context.Context) (names []string, err error) {
 	replacements, err := netdir.MapReplacementGenerations(o.current)
 	if err != nil {
@@ -123,7 +122,8 @@ func (o *Operator) restartReplacedReplicas(ctx context.Context) (names []string,
 	}
 	for _, name := range slices.Sorted(maps.Keys(replacements)) {
 		diskGeneration, exists, err := o.Directory.LoadDiskGeneration(name)
-		if err == nil && exists && diskGeneration < replacements[name] && isLocal(o.current.GetProcess(name)) {
+		isUnfinished := exists && diskGeneration < replacements[name] || isReplacementStaged(o.current, name)
+		if err == nil && isUnfinished && isLocal(o.current.GetProcess(name)) {
 			names, err = append(names, name), o.restartReplica(ctx, name)
 		}
 		if err != nil {
@@ -131,6 +131,20 @@ func (o *Operator) restartReplacedReplicas(ctx context.Context) (names []string,
 		}
 	}
 	return names, nil
+}
+
+// isReplacementStaged reports whether an epoch waits for activation in which only the replica called name has a
+// new key.
+func isReplacementStaged(current *registry.Registry, name string) bool {
+	return slices.ContainsFunc(listStagedKeySets(current), func(keySet registry.KeySet) bool {
+		active, staged := keySet.GetEpoch(keySet.Active), keySet.Epochs[len(keySet.Epochs)-1]
+		for index, member := range keySet.Members {
+			if hasNewKey := active.Keys[index] != staged.Keys[index]; hasNewKey != (member == name) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // checkReplaceable fails unless the other members can serve the ledger, and the old process is

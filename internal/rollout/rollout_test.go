@@ -428,3 +428,23 @@ func TestMoveReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestLedgerIsAddedAfterAMoveToAHighPort(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	_, err := n.runChange(func(o *Operator) error {
+		moved, err := moveReplica(o.current, *o.current.GetProcess("a-r1"), Target{Port: 20000})
+		requireNoError(t, err)
+		requireNoError(t, o.Revise(t.Context(), "move a-r1", registry.Records{Processes: []registry.Process{moved}}))
+		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 7}}, nil, Activation{})
+	})
+	requireNoError(t, err)
+	owners := map[string]string{}
+	for _, process := range n.registries["b"].Records().Processes {
+		for _, address := range []string{process.Address, process.APIAddress} {
+			if owner := owners[address]; owner != "" && address != "" {
+				t.Errorf("%s and %s both have the address %s", owner, process.Name, address)
+			}
+			owners[address] = process.Name
+		}
+	}
+}

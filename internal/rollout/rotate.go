@@ -69,7 +69,7 @@ func (o *Operator) saveRotation(
 // finishRotations makes the key files agree with the committed revisions. It is idempotent, and must
 // not run while a proposal is pending, or in a directory without the current operator keys.
 func (o *Operator) finishRotations() error {
-	return errors.Join(o.installStagedClientKeys(), o.deleteReplacedOperatorKeys())
+	return errors.Join(o.installStagedClientKeys(), o.deleteReplacedOperatorKeys(), o.deleteUnusedOperatorKeys())
 }
 
 func (o *Operator) installStagedClientKeys() error {
@@ -108,6 +108,16 @@ func (o *Operator) deleteReplacedOperatorKeys() error {
 		o.Logf("Back up %s now, and destroy the earlier backups and copies of it.", o.Directory.GetOperatorDirectory())
 	}
 	return keyring.Delete(replaced...)
+}
+
+// deleteUnusedOperatorKeys deletes the keys of rotations that were interrupted before their proposal, or
+// discarded. It needs every ledger's answer, because a silent one may have a handover to them.
+func (o *Operator) deleteUnusedOperatorKeys() error {
+	if slices.ContainsFunc(o.GetStatus().Ledgers, func(state *LedgerState) bool { return !state.isReachable() }) {
+		return nil
+	}
+	return o.Directory.GetOperatorKeyring().Delete(slices.DeleteFunc(o.Directory.ListOperatorKeys(),
+		func(key ir.PublicKey) bool { return slices.Contains(o.current.Records().Operators.Keys, key) })...)
 }
 
 // listHandovers returns the revisions of current that replace the operators.

@@ -168,3 +168,16 @@ func TestBundleRefusesReplacedClientSecrets(t *testing.T) {
 		})
 	}
 }
+
+func TestKeyOfAnInterruptedHandoverIsDeleted(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	requireNoError(t, n.directory.GetOperatorKeyring().Save(generateKey()))
+	for _, expectedCount := range []int{2, 1} {
+		n.isDown["b"] = expectedCount == 2
+		n.resume(false)
+		if stored := n.directory.ListOperatorKeys(); len(stored) != expectedCount {
+			t.Fatalf("the directory has the operator keys %v, expected %d", stored, expectedCount)
+		}
+	}
+	requireNoError(t, n.addClient("shop"))
+}

@@ -92,22 +92,34 @@ func CheckHostAddress(address string) error {
 type portAllocator struct {
 	basePort  int
 	nextPorts map[string]int
+	// isUsed has the addresses of a network that is being extended, and is nil for a new one.
+	isUsed map[string]bool
 }
 
 // assignAddresses puts process on host.
 func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) error {
+	lastPort := maxHostPort
+	if host.Name == LocalHost {
+		lastPort = maxPort
+	}
+	format := func(port int) string { return net.JoinHostPort(host.Address, strconv.Itoa(port)) }
 	allocate := func() string {
 		port := max(a.basePort, a.nextPorts[host.Address])
-		a.nextPorts[host.Address] = port + 1
-		return net.JoinHostPort(host.Address, strconv.Itoa(port))
+		if port > lastPort && a.isUsed != nil {
+			// A replaced replica may have any port, so the ports below it are not all in use.
+			port = a.basePort
+		}
+		for a.isUsed[format(port)] {
+			port++
+		}
+		if a.nextPorts[host.Address] = port + 1; a.isUsed != nil {
+			a.isUsed[format(port)] = true
+		}
+		return format(port)
 	}
 	process.Host, process.Address = host.Name, allocate()
 	if process.Role == registry.RoleReplica {
 		process.APIAddress = allocate()
-	}
-	lastPort := maxHostPort
-	if host.Name == LocalHost {
-		lastPort = maxPort
 	}
 	if a.basePort < 1 || a.nextPorts[host.Address]-1 > lastPort {
 		return newArgumentError("the ports of host %s from base port %d do not fit in 1 to %d; change the base port",
@@ -119,7 +131,7 @@ func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) e
 // placeAddedProcesses puts each process of added on the host with the fewest processes among those
 // with the fewest members of its key set.
 func placeAddedProcesses(existing []registry.Process, added *registry.Records) error {
-	ports := portAllocator{basePort: 1, nextPorts: map[string]int{}}
+	ports := portAllocator{basePort: maxPort, nextPorts: map[string]int{}, isUsed: map[string]bool{}}
 	hosts := map[string]*Host{}
 	processCounts := map[string]int{}
 	for _, process := range existing {
@@ -132,6 +144,7 @@ func placeAddedProcesses(existing []registry.Process, added *registry.Records) e
 			}
 			hosts[process.Host] = &Host{Name: process.Host, Address: hostAddress}
 			ports.nextPorts[hostAddress] = max(ports.nextPorts[hostAddress], port+1)
+			ports.basePort, ports.isUsed[address] = min(ports.basePort, port), true
 		}
 	}
 	hostNames := slices.Sorted(maps.Keys(hosts))

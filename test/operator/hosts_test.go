@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
@@ -80,6 +81,10 @@ func TestReplicaMovesAwayAndBack(t *testing.T) {
 	// The first host has the revoked certificate of a-r1, and the client's bundle has no revision.
 	waitUntilAllServe(t, first)
 	waitUntilAllServe(t, client)
+	address := d.LoadRegistry().GetProcess("a-r1").APIAddress
+	if config := client.MustRun("metrics", "config"); !strings.Contains(config, address) {
+		t.Errorf("the configuration lacks the address %s of a-r1:\n%s", address, config)
+	}
 	requireFailure(t, first.Run("up", "a-r1"), "was replaced")
 	moveReplica(firstName)
 	requireEmptyStart(t, first, "a-r1")

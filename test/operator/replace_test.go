@@ -52,7 +52,15 @@ func proposeReplacement(t *testing.T, network *testnet.Network, name string) {
 
 func TestInterruptedReplacementResumes(t *testing.T) {
 	t.Parallel()
-	for name, isStopped := range map[string]bool{"running replica": false, "stopped replica": true} {
+	for name, interrupt := range map[string]func(*testing.T, *testnet.Network){
+		"running replica": func(_ *testing.T, network *testnet.Network) { network.MustRun("up") },
+		"stopped replica": func(_ *testing.T, network *testnet.Network) { network.MustRun("down", "b-r1") },
+		"stopped after its own restart": func(t *testing.T, network *testnet.Network) {
+			network.MustRun("client", "add", "shop") // Every change commits the proposal first.
+			waitUntilAllServe(t, network)
+			network.MustRun("down", "b-r1")
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := testnet.Start(t, testnet.Options{Topology: pairTopology})
@@ -61,11 +69,7 @@ func TestInterruptedReplacementResumes(t *testing.T) {
 				t.Fatalf("the data of b-r1 is gone before the commit (error %v)", err)
 			}
 			requireFailure(t, network.Run("registry", "status"), "is signed and not in effect")
-			if isStopped {
-				network.MustRun("down", "b-r1")
-			} else {
-				network.MustRun("up")
-			}
+			interrupt(t, network)
 			network.MustRun("registry", "resume")
 			waitUntilAllServe(t, network)
 			requireEmptyStart(t, network, "b-r1")
@@ -132,4 +136,12 @@ func TestUpWaitsForReplicasThatAlreadyRun(t *testing.T) {
 	requireFailure(t, network.Run("up", "b-r4", "--timeout", "20s"), "b-r4 is not ready")
 	network.ResumeProcesses("b-r4")
 	network.MustRun("up")
+}
+
+func TestRollingRestartDoesNotCountAPausedAgent(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.PauseProcesses("relayer-2")
+	defer network.ResumeProcesses("relayer-2")
+	requireFailure(t, network.Run("restart", "--rolling", "relayer-1", "--timeout", "3s"), "not ready: relayer-2")
 }

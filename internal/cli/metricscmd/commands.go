@@ -2,6 +2,7 @@
 package metricscmd
 
 import (
+	"context"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/ir"
@@ -20,7 +22,7 @@ func NewCommands(c *command.Context) []*cobra.Command {
 	var ruleFiles []string
 	config := &cobra.Command{
 		Use: "config", Short: "Print a Prometheus configuration that scrapes every replica as --client", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return printConfig(c, ruleFiles) },
+		RunE: func(running *cobra.Command, _ []string) error { return printConfig(running.Context(), c, ruleFiles) },
 	}
 	config.Flags().StringArrayVar(&ruleFiles, "rules", nil, "a rule file to load, such as monitoring/alerts.yml")
 	var host string
@@ -36,12 +38,12 @@ func NewCommands(c *command.Context) []*cobra.Command {
 
 type object = map[string]any
 
-func printConfig(c *command.Context, ruleFiles []string) error {
+func printConfig(ctx context.Context, c *command.Context, ruleFiles []string) error {
 	manifest, err := c.Directory.LoadManifest()
 	if err != nil {
 		return err
 	}
-	current, err := c.Directory.LoadRegistry()
+	current, err := deploy.LoadNewestRegistry(ctx, c.Directory)
 	if err != nil {
 		return err
 	}

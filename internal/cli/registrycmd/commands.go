@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/rollout"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -97,15 +97,9 @@ func describeStatus(status *rollout.Status) string {
 	return strings.Join(lines, "\n")
 }
 
-// loadRegistry returns the newest registry. The operator's directory has it; any other asks the ledgers.
+// loadRegistry returns the newest registry.
 func loadRegistry(ctx context.Context, c *command.Context) (*registry.Registry, error) {
-	if rollout.CheckOperatorKeys(c.Directory) != nil {
-		if connection, err := client.Open(string(c.Directory), client.Options{Name: c.Client}); err == nil {
-			defer connection.Close()
-			return connection.RefreshRegistry(ctx), nil
-		}
-	}
-	return c.Directory.LoadRegistry()
+	return deploy.LoadNewestRegistry(ctx, c.Directory)
 }
 
 // newListCommand returns a command that prints the rows of the newest registry.
