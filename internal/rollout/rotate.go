@@ -116,8 +116,11 @@ func (o *Operator) deleteUnusedOperatorKeys() error {
 	if slices.ContainsFunc(o.GetStatus().Ledgers, func(state *LedgerState) bool { return !state.isReachable() }) {
 		return nil
 	}
-	return o.Directory.GetOperatorKeyring().Delete(slices.DeleteFunc(o.Directory.ListOperatorKeys(),
-		func(key ir.PublicKey) bool { return slices.Contains(o.current.Records().Operators.Keys, key) })...)
+	unused := slices.DeleteFunc(o.Directory.ListOperatorKeys(), func(key ir.PublicKey) bool {
+		return slices.Contains(o.current.Records().Operators.Keys, key)
+	})
+	keyring := o.Directory.GetOperatorKeyring()
+	return errors.Join(keyring.Delete(unused...), keyring.DeletePartialFiles())
 }
 
 // listHandovers returns the revisions of current that replace the operators.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -172,10 +173,12 @@ func TestBundleRefusesReplacedClientSecrets(t *testing.T) {
 func TestKeyOfAnInterruptedHandoverIsDeleted(t *testing.T) {
 	n := newFakeNetwork(t, 0)
 	requireNoError(t, n.directory.GetOperatorKeyring().Save(generateKey()))
-	for _, expectedCount := range []int{2, 1} {
-		n.isDown["b"] = expectedCount == 2
+	keysPath := filepath.Join(n.directory.GetOperatorDirectory(), "keys")
+	requireNoError(t, os.WriteFile(filepath.Join(keysPath, "."+generateKey().Public().String()+".key.123"), nil, 0o600))
+	for _, expectedCount := range []int{3, 1} {
+		n.isDown["b"] = expectedCount > 1
 		n.resume(false)
-		if stored := n.directory.ListOperatorKeys(); len(stored) != expectedCount {
+		if stored, _ := os.ReadDir(keysPath); len(stored) != expectedCount {
 			t.Fatalf("the directory has the operator keys %v, expected %d", stored, expectedCount)
 		}
 	}

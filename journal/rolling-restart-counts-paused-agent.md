@@ -1,0 +1,13 @@
+# A rolling restart counted a paused agent as ready
+
+**Found by** a model tester, by reading ea271bc.
+
+**Symptom.** `restart --rolling` stopped a relayer while its standby was paused.
+
+**Cause.** The probe only connected, and the kernel accepts connections for a paused process.
+
+**Fix.** The probe completes a TLS handshake. A member without its signing key still counts as ready.
+
+**Tests.** `TestRollingRestartDoesNotCountAPausedAgent`.
+
+**Cost.** None.
