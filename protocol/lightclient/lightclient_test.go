@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/lightclient"
 	"github.com/fallowmere/hopgate/protocol/protocoltest"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 type step = protocoltest.Step
@@ -87,5 +88,27 @@ func TestSettlementLinkHasNoState(t *testing.T) {
 	first, second := newHeader(5, 50, 1), newHeader(5, 50, 2)
 	if err := link.Run(deliver(first, ""), deliver(second, ""), showConflict(first, second, ir.CodeInvalidArgument)); err != nil || len(link.Entries) > 0 {
 		t.Errorf("error %v with %d stored entries", err, len(link.Entries))
+	}
+}
+
+func TestRevocationDiscardsTheLastCheckpoint(t *testing.T) {
+	revoke := step{Run: func(link *protocoltest.Link) *ir.Error {
+		validators := link.Profile.Validators
+		validators.Epochs = append(validators.Epochs, registry.Epoch{Revoked: true})
+		return nil
+	}}
+	forged, genuine, conflicting := newHeader(1<<30, 900, 1), newHeader(5, 50, 2), newHeader(5, 50, 3)
+	for rulesVersion, steps := range map[uint32][]step{
+		2: {deliver(forged, ""), revoke, deliver(genuine, ir.CodeLinkFrozen)},
+		3: {
+			deliver(forged, ""), revoke, deliver(genuine, ""), deliver(conflicting, ir.CodeLinkFrozen),
+			revoke, deliver(genuine, ir.CodeLinkFrozen),
+		},
+	} {
+		link := protocoltest.NewLink(lightclient.Protocol{})
+		link.Profile.To.RulesVersion = rulesVersion
+		if err := link.Run(steps...); err != nil {
+			t.Errorf("rules version %d: %v", rulesVersion, err)
+		}
 	}
 }

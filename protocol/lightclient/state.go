@@ -12,7 +12,8 @@ var stateKey = []byte{'s'}
 
 // state is the receiver's view of the sender's chain.
 type state struct {
-	// last is the checkpoint of the last accepted batch; it is zero at first, after a freeze and after a restore.
+	// last is the checkpoint of the last accepted batch; it is zero at first, and after a freeze, a
+	// restore or a revocation.
 	last ir.Checkpoint
 	// frozenReason is empty unless the link is frozen.
 	frozenReason string
@@ -44,12 +45,26 @@ func loadState(link *protocol.Link) *state {
 	if loaded.last.GetIncarnation() < link.Profile.From.Incarnation {
 		loaded.last = ir.Checkpoint{}
 	}
+	if link.Profile.To.HasRulesV3() {
+		var revokedCount uint64
+		if reader.Remaining() > 0 {
+			revokedCount = reader.Uint()
+		}
+		// The revoked keys may have certified a future height or time, which conflicts with genuine batches.
+		if uint64(link.Profile.Validators.CountRevokedEpochs()) > revokedCount {
+			loaded.last = ir.Checkpoint{}
+		}
+	}
 	return loaded
 }
 
 func (s *state) save(link *protocol.Link) {
 	encoded := wire.AppendBytes(s.last.Append(append(make([]byte, 0, 64), version)), s.frozenReason)
-	link.Store.Set(stateKey, wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, s.frozenAt), s.unfreezeCount), s.freezeCount))
+	encoded = wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, s.frozenAt), s.unfreezeCount), s.freezeCount)
+	if link.Profile.To.HasRulesV3() {
+		encoded = wire.AppendUint(encoded, link.Profile.Validators.CountRevokedEpochs())
+	}
+	link.Store.Set(stateKey, encoded)
 }
 
 func (s *state) checkFrozen() *ir.Error {
