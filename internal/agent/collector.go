@@ -108,11 +108,7 @@ func (c *collector) start(started *collection) {
 	c.collections[started.id] = started
 	c.requestSignatures(started, keySet.GetEpoch(keySet.Active).Threshold)
 	started.timer = env.After(hedgeDelay, func() {
-		for index := range keySet.Members {
-			if (started.asked&^started.answered)&(1<<index) != 0 {
-				started.group.demote(index)
-			}
-		}
+		started.demoteUnanswered()
 		c.requestSignatures(started, len(keySet.Members))
 		started.timer = env.After(collectionTimeout, func() { c.fail(started) })
 	})
@@ -163,6 +159,7 @@ func (c *collector) handleReply(from string, reader *wire.Reader) {
 	isEpochValid := c.host.isEpochValid(pending.Checkpoint.Ledger, keySet, reply.signer.Epoch)
 	if isEpochValid && c.isUsable(pending, epoch, index, reply.signer) {
 		if quorum := pending.add(index, reply.signer); len(quorum.Signatures) == epoch.Threshold {
+			pending.demoteUnanswered() // a member that was only late must not stay behind one that is down
 			c.finishCollection(pending, quorum, nil)
 			return
 		}
@@ -187,6 +184,15 @@ func (c *collector) isUsable(pending *collection, epoch *registry.Epoch, memberI
 	}
 	digest := ir.HashForRole(pending.Role, pending.Checkpoint.Hash(c.host.Registry().Network()))
 	return c.host.config.Signatures.Verify(signature.Check{Key: epoch.Keys[memberIndex], Digest: digest, Signature: signer.Signatures[0]})
+}
+
+// demoteUnanswered moves the members that were asked and have not answered to the end of their group.
+func (c *collection) demoteUnanswered() {
+	for index := range c.group.members {
+		if (c.asked&^c.answered)&(1<<index) != 0 {
+			c.group.demote(index)
+		}
+	}
 }
 
 // add returns the quorum of signer's epoch with signer's signature added.
