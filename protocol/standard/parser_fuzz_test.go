@@ -26,6 +26,7 @@ func FuzzDecodeProtocolInput(f *testing.F) {
 			_, _ = link.Protocol.DecodeTransaction(ir.Hash{1}, link.Profile, input) // from here on only a panic matters
 		}
 		_, _ = optimistic.DecodeLogPage(input)
+		_, _ = optimistic.DecodeWatchPage(input)
 		_, _ = optimistic.DecodeStatusResponse(input, 2, 2)
 	})
 }
