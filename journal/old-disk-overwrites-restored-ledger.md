@@ -23,6 +23,7 @@ misses a ledger that ran from its backups before it got the revision.
 **A failed attempt.** A member that had been cut off stopped for its state digest before it heard from the leader. The digest now stops only a replica whose log a leader has accepted.
 
 **Not fixed.** A ledger that runs from old disks with neither a restore nor a forced recovery is in no new history. Until the restore, a returning disk can still replace what it has done since.
+A ledger that ea271bc restored is protected only once a replica of this release has led it.
 
 **Tests.** `TestDiskOfAbandonedHistoryIsSetAside`, `TestRunningMemberOfAbandonedHistoryIsSetAside`, `TestLaggingDiskOfRestoredHistoryIsKept`. The simulator returns such a disk after its restores.
 The Spin model has no histories.

@@ -93,7 +93,8 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
 			return newProblem(CauseDiskEmpty,
 				"most replicas started on empty data directories, so final blocks may be lost").
-				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s",
+				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s, "+
+					"and name the replicas that cannot start with --lost-replicas",
 					"down "+record.Name, "up --force-recovery "+record.Name)
 		}
 		if replica := d.findReplica(name); replica != nil && replica.Recovering {
