@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -11,13 +12,16 @@ import (
 type sentMessage struct {
 	digest ir.Hash
 	// isReused is set if the source gave the ID to an earlier message of the Client too.
-	isReused bool
+	isReused    bool
+	confirmedAt time.Time
 }
 
 func (c *Client) recordSent(result *ir.OperationResult) {
 	for index, digest := range result.Digests {
 		if earlier := c.sent.getValue(result.Sent[index]); earlier.digest != digest {
-			c.sent.setValue(result.Sent[index], sentMessage{digest: digest, isReused: earlier != sentMessage{}})
+			c.sent.setValue(result.Sent[index], sentMessage{
+				digest: digest, isReused: earlier.digest != ir.Hash{}, confirmedAt: time.Now(),
+			})
 		}
 	}
 }
@@ -56,6 +60,8 @@ func (c *Client) newMessageQuery(ctx context.Context, id ir.MessageID, digest ir
 // readSource returns the source's status of the message, and fails if the source has another one.
 func (c *Client) readSource(ctx context.Context, query messageQuery) (*hopgatev1.SourceStatus, error) {
 	hedge, request := c.selectClockHedge(&c.hedges.sourceStatus), &hopgatev1.GetSourceStatusRequest{Id: query.text}
+	sent := c.sent.getValue(query.id)
+	age := time.Since(sent.confirmedAt)
 	response, err := readForStatus(ctx, c, query.id.Source, hedge, service.GetSourceStatus, request)
 	switch source := response.GetStatus(); {
 	case err != nil:
@@ -64,6 +70,10 @@ func (c *Client) readSource(ctx context.Context, query messageQuery) (*hopgatev1
 		return nil, ir.Errorf(ir.CodePruned,
 			"the source has pruned the digest of %s, and the destination does not confirm it; ask by ID, or an archive",
 			query.text)
+	case source.Digest == "" && query.digest == sent.digest.String() &&
+		source.MaxAgeMs > 0 && uint64(age.Milliseconds()) > source.MaxAgeMs:
+		return nil, ir.Errorf(ir.CodeOutcomeUnknown, "the source saved its message %s after this client's send was "+
+			"confirmed, so it has lost that one in a rollback; ask an archive", query.text)
 	case source.Digest == "" && query.digest != "":
 		// Only a rollback gives the ID to another message of the source, and a detected one ends in a restore.
 		isAmbiguous, err := c.precedesRestore(ctx, query.id)

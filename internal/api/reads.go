@@ -46,14 +46,20 @@ func parseDigest(text string) (digest ir.Hash, _ *ir.Error) {
 }
 
 func (s *server) GetSourceStatus(ctx context.Context, request *connect.Request[hopgatev1.GetSourceStatusRequest]) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
+	var now ir.Time
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.SourceStatus, *ir.Error) {
 		id, err := s.parseID(gateway, request.Msg.Id, true)
 		if err != nil {
 			return inspect.SourceStatus{}, err
 		}
+		now = s.getLedgerTime()
 		return gateway.GetSourceStatus(id)
 	}, func(status inspect.SourceStatus, current *registry.Registry) *hopgatev1.GetSourceStatusResponse {
-		return &hopgatev1.GetSourceStatusResponse{Status: converter{current}.convertSourceStatus(status)}
+		converted := converter{current}.convertSourceStatus(status)
+		if status.SavedAfter > 0 {
+			converted.MaxAgeMs = uint64(max(now.Sub(status.SavedAfter), 1))
+		}
+		return &hopgatev1.GetSourceStatusResponse{Status: converted}
 	})
 }
 

@@ -35,6 +35,8 @@ type outStream struct {
 	Matched []ir.OutcomeRange `json:",omitempty"`
 	// IsSpilling is set while releaseSettled has work left.
 	IsSpilling bool `json:",omitempty"`
+	// Restarts has the first sequence after each of the ledger's last restarts.
+	Restarts []streamRestart `json:",omitempty"`
 
 	// messages has the saved messages from the oldest unsettled one on, indexed by their sequence.
 	messages messageQueue

@@ -13,8 +13,8 @@ type rollbackEvidence struct {
 	Epoch      uint32
 }
 
-// maxRestartCount bounds state.Restarts.
-const maxRestartCount = 64
+// Bounds of state.Restarts and outStream.Restarts.
+const maxRestartCount, maxStreamRestartCount = 64, 16
 
 // restartPoint is a block of a leader that waited for its witnesses. Block time never decreases, so a checkpoint
 // at or above Height and before Time is of a lost block, even after the ledger has pruned its own.
@@ -25,9 +25,37 @@ type restartPoint struct {
 
 func (g *Gateway) recordRestart(input statemachine.Block) {
 	if input.PrecedesService && g.hasRulesV3() && len(g.state.Rollbacks) == 0 {
-		kept := g.state.Restarts[max(len(g.state.Restarts)+1-maxRestartCount, 0):]
-		g.state.Restarts = slices.Concat(kept, []restartPoint{{Height: g.state.Height, Time: g.state.Time}})
+		added := restartPoint{Height: g.state.Height, Time: g.state.Time}
+		g.state.Restarts = appendBounded(g.state.Restarts, added, maxRestartCount)
 	}
+}
+
+// streamRestart says that the sequences from First on were saved after Time. If an undetected rollback has reused one,
+// that tells its first sender so even after the digest is pruned.
+type streamRestart struct {
+	First uint64
+	Time  ir.Time
+}
+
+// markRestart precedes each message that stream saves.
+func (g *Gateway) markRestart(stream *outStream) {
+	if len(g.state.Restarts) == 0 {
+		return
+	}
+	added := streamRestart{First: stream.messages.Next(), Time: g.state.Restarts[len(g.state.Restarts)-1].Time}
+	if stream.findRestartBefore(added.First) < added.Time {
+		stream.Restarts = appendBounded(stream.Restarts, added, maxStreamRestartCount)
+	}
+}
+
+// findRestartBefore returns the time of the last known restart before sequence was saved, or 0.
+func (s *outStream) findRestartBefore(sequence uint64) ir.Time {
+	for _, restart := range slices.Backward(s.Restarts) {
+		if restart.First <= sequence {
+			return restart.Time
+		}
+	}
+	return 0
 }
 
 func (g *Gateway) contradictsRestart(checkpoint ir.Checkpoint) bool {

@@ -132,6 +132,7 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 		first: inspect.AttemptStatus{Number: 1, Kind: ir.KindDeliver, Path: route.Path, Height: g.state.Height, Time: g.state.Time},
 	}
 	g.record = message.appendRecord(g.record[:0])
+	g.markRestart(stream)
 	stream.messages.Append(g.record)
 	if !g.hasRulesV3() {
 		g.chargeSendRate(group.Owner)

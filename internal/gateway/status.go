@@ -18,7 +18,7 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 		digest, _ := g.findSentDigest(stream, id.Sequence)
 		return inspect.SourceStatus{
 			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest,
-			IsResolved: stream.Resolved.Contains(id.Sequence),
+			IsResolved: stream.Resolved.Contains(id.Sequence), SavedAfter: stream.findRestartBefore(id.Sequence),
 		}, nil
 	}
 	return g.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil

@@ -37,9 +37,9 @@ type witnessedCheckpoints struct {
 	BeforeRotations [][]byte `json:",omitzero"`
 }
 
-// appendCheckpoint returns a new list of the last maxEarlierCount checkpoints of earlier and encoded.
-func appendCheckpoint(earlier [][]byte, encoded []byte) [][]byte {
-	return slices.Concat(earlier[max(len(earlier)+1-maxEarlierCount, 0):], [][]byte{encoded})
+// appendBounded returns a new list of the last maxCount elements of earlier and added.
+func appendBounded[T any](earlier []T, added T, maxCount int) []T {
+	return slices.Concat(earlier[max(len(earlier)+1-maxCount, 0):], []T{added})
 }
 
 // witnessState maps neighbours to their retained checkpoints.
@@ -64,10 +64,10 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 	}
 	retained := (*w)[certified.Checkpoint.Ledger]
 	if retained.Newest != nil && certified.Checkpoint.Time.Sub(retained.Time) >= minGapDuration {
-		retained.BeforeGaps = appendCheckpoint(retained.BeforeGaps, retained.Newest)
+		retained.BeforeGaps = appendBounded(retained.BeforeGaps, retained.Newest, maxEarlierCount)
 	}
 	if retained.Newest != nil && certified.Certificate.Epoch > retained.Epoch {
-		retained.BeforeRotations = appendCheckpoint(retained.BeforeRotations, retained.Newest)
+		retained.BeforeRotations = appendBounded(retained.BeforeRotations, retained.Newest, maxEarlierCount)
 	}
 	retained.Newest, retained.Time = certified.Encode(), certified.Checkpoint.Time
 	retained.Epoch, retained.Height = certified.Certificate.Epoch, certified.Checkpoint.Height

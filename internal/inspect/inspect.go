@@ -143,6 +143,8 @@ type SourceStatus struct {
 	OverdueAt ir.Time
 	// NoPath says why the source has no allowed path for another attempt, or is empty.
 	NoPath string
+	// SavedAfter is set for a settled message: the time of the source's last restart before it was saved, if known.
+	SavedAfter ir.Time
 }
 
 // DestinationStatus is a message at its destination. It has no Packet and no verdict if nothing arrived.

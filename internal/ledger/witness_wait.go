@@ -155,10 +155,12 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 		p.transitEnd = 0
 	case p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
 		return
-	case len(p.wait.skipped) > 0:
+	default:
+		r.closeBlock() // The machine records the restart, in case it has lost blocks that no witness has shown.
+	}
+	if len(p.wait.skipped) > 0 {
 		r.env.Logger().Warn("serving without the rollback check of skipped ledgers",
 			"ledger", r.config.Ledger, "skipped", p.wait.skipped)
-		r.closeBlock() // The machine records the restart, for the evidence that arrives later.
 	}
 	p.wait = nil
 	r.notifyWatchers()

@@ -212,3 +212,25 @@ func TestLedgerInstallsMissedRevisionsBeforeItDecides(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceTellsThatItSavedAReusedIDAfterItsRestart(t *testing.T) {
+	n := startPair(t, "light_client")
+	kept, _ := n.exchangeMessages()
+	keptAt := n.getOverview(alpha).Time
+	n.World.RunFor(time.Minute)
+	n.powerOff(n.listRelayers())
+	disks := n.backUpAlpha()
+	lost := n.saveMessage(alpha, "seen by no witness")
+	lostAt := n.getOverview(alpha).Time
+	n.restartFrom(disks)
+	n.startAll(n.listRelayers())
+	if reused := n.waitForExecution(n.saveMessage(alpha, "other")); reused != lost {
+		t.Fatalf("the ID after the rollback is %v, expected %v again", reused, lost)
+	}
+	keptStatus, _ := n.GetGateway(alpha).GetSourceStatus(kept)
+	reusedStatus, _ := n.GetGateway(alpha).GetSourceStatus(lost)
+	if keptStatus.SavedAfter >= keptAt || reusedStatus.SavedAfter <= lostAt {
+		t.Errorf("the messages were saved after %d and %d, expected a time before %d and one after %d",
+			keptStatus.SavedAfter, reusedStatus.SavedAfter, keptAt, lostAt)
+	}
+}

@@ -423,7 +423,10 @@ type SourceStatus struct {
 	// When the source should have learned the outcome of the first attempt. Retries do not move it.
 	OverdueAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=overdue_at,json=overdueAt,proto3" json:"overdue_at,omitempty"`
 	// Set once the destination has reported the message, or one before it on its channel, as deferred.
-	Deferred      bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	Deferred bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	// Unless 0, the settled message was saved at most this long ago, after a restart of the source.
+	// A send with this ID that was confirmed earlier was lost in a rollback, and is another message.
+	MaxAgeMs      uint64 `protobuf:"varint,14,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +550,13 @@ func (x *SourceStatus) GetDeferred() bool {
 		return x.Deferred
 	}
 	return false
+}
+
+func (x *SourceStatus) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1621,7 +1631,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xfa\x03\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\x98\x04\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1640,7 +1650,9 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\bresolved\x18\v \x01(\bR\bresolved\x129\n" +
 	"\n" +
 	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\x12\x1a\n" +
-	"\bdeferred\x18\r \x01(\bR\bdeferred\"\x80\x01\n" +
+	"\bdeferred\x18\r \x01(\bR\bdeferred\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +

@@ -269,8 +269,14 @@ export class Client {
   }
 
   async #readSource(query: MessageQuery): Promise<Responses["GetSourceStatus"]["status"]> {
+    const age = this.#sentDigests.getAge(query);
     const { status } = await this.#read(parseEnds(query.id).source, "GetSourceStatus", { id: query.id });
     checkSourceDigest(query, status.digest);
+    checkRule(
+      status.digest !== undefined || age <= Number(status.maxAgeMs ?? Infinity),
+      "outcome_unknown",
+      `the source saved its message ${query.id} after this client's send was confirmed, so it has lost that one`,
+    );
     checkRule(
       status.digest !== undefined || query.digest === undefined || !(await this.#precedesRestore(query.id)),
       "outcome_unknown",

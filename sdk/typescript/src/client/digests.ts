@@ -20,6 +20,8 @@ interface SentMessage {
   digest: string;
   /** Set if the source gave the ID to an earlier message of this client too. */
   isReused: boolean;
+  /** The value of `performance.now()` when the send was confirmed. */
+  confirmedAt: number;
 }
 
 /** The digests of a client's recent messages, in two generations. */
@@ -38,7 +40,13 @@ export class SentDigests {
       this.#previous = this.#current;
       this.#current = new Map();
     }
-    this.#current.set(id, { digest, isReused: earlier !== undefined });
+    this.#current.set(id, { digest, isReused: earlier !== undefined, confirmedAt: performance.now() });
+  }
+
+  /** Returns the milliseconds since the send of the message of `query` was confirmed, or 0 if it is not known. */
+  getAge({ id, digest }: MessageQuery): number {
+    const sent = this.findMessage(id);
+    return sent !== undefined && sent.digest === digest ? performance.now() - sent.confirmedAt : 0;
   }
 
   createQuery(id: string, options: MessageOptions): MessageQuery {

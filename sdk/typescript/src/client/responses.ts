@@ -31,6 +31,7 @@ interface RawSourceStatus {
   digest?: string;
   needsResolution?: boolean;
   resolved?: boolean;
+  maxAgeMs?: string;
   header?: { deadline?: string };
   attempts?: RawAttempt[];
   expectedBy?: string;
