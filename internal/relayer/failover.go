@@ -16,7 +16,7 @@ const (
 	lagTimeout = 5 * time.Second
 	// noticeInterval is the least time between a primary's yield notices for one link.
 	noticeInterval = 500 * time.Millisecond
-	// A standby that must take over again within falseNoticePeriod of a notice ignores the primary's
+	// A standby that must take over again within falseNoticePeriod of yielding ignores contention and the primary's
 	// notices for distrustPeriod.
 	falseNoticePeriod = 10 * time.Second
 	distrustPeriod    = time.Minute
@@ -75,7 +75,7 @@ func (l *link) watchProgress(hasAdvanced bool) {
 func (l *link) handleContention() {
 	now := l.host.Env.Elapsed()
 	if l.sender.rank > 0 {
-		l.yield()
+		l.handleYieldNotice() // A slow primary wins a race now and then too.
 		return
 	}
 	if now >= l.nextNoticeAt {
