@@ -25,13 +25,16 @@ const (
 
 func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 	restore := func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
-		var changes registry.Records
 		names := slices.Compact(slices.Sorted(slices.Values(arguments)))
-		for _, name := range names {
-			id, err := operator.Registry().ResolveLedger(name)
-			if err != nil {
-				return err
-			}
+		ids, err := operator.Registry().ResolveLedgers(names)
+		if err != nil {
+			return err
+		}
+		if err := operator.ActivateRulesForRestore(ctx); err != nil {
+			return err
+		}
+		var changes registry.Records
+		for _, id := range ids {
 			restored := *operator.Registry().GetLedger(id)
 			restored.Incarnation++
 			changes.Ledgers = append(changes.Ledgers, restored)

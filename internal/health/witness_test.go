@@ -1,0 +1,47 @@
+package health_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// B waits for C, and A for B. Both findings name the command that ends the wait of B.
+func TestWaitForAWitnessNamesItsCauseAndOneCommand(t *testing.T) {
+	current := testnet.Init(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}, {name: C, replicas: 4}]
+links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: light_client}]`}).LoadRegistry()
+	conflict := ir.Errorf(ir.CodeRolledBack, "a block is missing")
+	for expected, blocker := range map[string]ledger.Blocker{
+		"ledger skip-witness C":            {Ledger: 3, Reason: ledger.BlockSilent},
+		"ledger skip-witness C --ledger B": {Ledger: 3, Reason: ledger.BlockClock, TimeLead: time.Hour},
+		"ledger restore C":                 {Ledger: 3, Reason: ledger.BlockStopped},
+		"ledger restore B":                 {Ledger: 3, Reason: ledger.BlockAnswer, Refusal: conflict},
+	} {
+		observed := newHealthyObservation(current)
+		blockers := map[string]ledger.Blocker{"A": {Ledger: 2, Reason: ledger.BlockWaiting}, "B": blocker}
+		for name, blocker := range blockers {
+			observed.Ledgers[name] = health.LedgerObservation{Err: ir.Errorf(ir.CodeUnavailable, "no leader")}
+			observed.editProcess(name+"-r1", func(process *health.ProcessObservation) {
+				process.Replica.Blockers = []ledger.Blocker{blocker}
+			})
+		}
+		findings := slices.DeleteFunc(health.Diagnose(observed.Observation), func(finding health.Finding) bool {
+			return finding.Kind != health.KindLedger || finding.Condition != health.Stuck
+		})
+		if len(findings) != len(blockers) {
+			t.Fatalf("the stuck ledgers are %+v, expected A and B", findings)
+		}
+		for _, finding := range findings {
+			if len(finding.Commands) == 0 || strings.Join(finding.Commands[0], " ") != expected {
+				t.Errorf("%s has the remedy %q, expected the command %q", finding.Name, finding.Remedy, expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package virtualnet_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// expectKnownIssue skips a test that shows a known issue, and fails it once the issue no longer occurs.
+func expectKnownIssue(t *testing.T, hasOccurred bool, description string) {
+	t.Helper()
+	if !hasOccurred {
+		t.Fatalf("the known issue did not occur, so make this a regular test: %s", description)
+	}
+	t.Skipf("expected failure: %s", description)
+}
+
+// Every disk and every process is as after a power cut at the time of the backup.
+func TestKnownIssueRollbackOfEveryLedgerReusesIDs(t *testing.T) {
+	n := startPair(t, "light_client")
+	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta))...)
+	lost, _ := n.exchangeMessages()
+	n.restartFrom(disks)
+	n.startAll(n.listRelayers())
+	expectKnownIssue(t, n.saveMessage(alpha, "other") == lost, "a rollback that no witness saw reuses an ID")
+}
+
+// Every disk and every clock is as after an outage of two hours.
+func TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	send := &ir.Send{Destination: beta, Application: "inbox", Timeout: ir.Hour}
+	id := n.submitTransaction(alpha, n.SignOperations(alpha, send)).Results[0].Sent[0]
+	n.setClocks(alpha, 2*time.Hour)
+	n.setClocks(beta, 2*time.Hour)
+	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta), n.listRelayers()))
+	expectKnownIssue(t, n.waitForVerdict(id) == ir.VerdictExpired, "a message expires before its deadline")
+}
