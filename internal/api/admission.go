@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"net/http"
+	"runtime/debug"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -43,6 +45,7 @@ func (s *server) newCaller(identity keys.Identity, called procedure, request *ht
 	c.body = meteredBody{
 		ReadCloser: request.Body, memory: &c.memory,
 		maxSize: called.getMaxRequestSize(), mayIdle: called.isStream && called.hasTransactions,
+		hasEnvelopes: called.isStream || strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc"),
 	}
 	return c
 }
@@ -52,15 +55,41 @@ func (s *server) newCaller(identity keys.Identity, called procedure, request *ht
 func (s *server) addAdmission(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer s.logPanic(request)
+		timed := &timedWriter{ResponseWriter: writer}
+		timed.stall.setDeadline = http.NewResponseController(writer).SetWriteDeadline
+		defer timed.stall.close()
 		c, err := s.identifyCaller(request)
 		if err == nil {
-			err = s.serveCaller(c, next, writer, request)
+			err = s.serveCaller(c, next, timed, request)
 		}
 		if err != nil {
 			s.Logger.Debug("API request refused", "path", request.URL.Path, "peer", request.RemoteAddr, "error", err)
-			_ = errorWriter.Write(writer, request, toRPCError(err)) // The client has gone if this fails.
+			writeRefusal(errorWriter, timed, request, err)
 		}
 	})
+}
+
+// logPanic must be deferred. net/http would log the panic with the failed handshakes, at the debug level.
+func (s *server) logPanic(request *http.Request) {
+	if recovered := recover(); recovered != nil {
+		s.Logger.Error("API handler panicked", "path", request.URL.Path, "panic", recovered, "stack", string(debug.Stack()))
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// writeRefusal closes the connection instead if its client has too many refusals that it does not read.
+func writeRefusal(errorWriter *connect.ErrorWriter, writer *timedWriter, request *http.Request, err *ir.Error) {
+	if socket, ok := request.Context().Value(connectionKey{}).(*connection); ok {
+		unread := reservation{account: &socket.owner.Load().refusals}
+		defer unread.close()
+		if !unread.tryAdd(1) {
+			socket.Close()
+			return
+		}
+	}
+	_ = errorWriter.Write(writer, request, toRPCError(err)) // The client has gone if this fails.
+	writer.flushRemainder()
 }
 
 func (s *server) identifyCaller(request *http.Request) (*caller, *ir.Error) {
@@ -95,7 +124,7 @@ func (s *server) identifyCaller(request *http.Request) (*caller, *ir.Error) {
 
 // serveCaller calls next unless it returns a refusal, and then releases all that the request holds.
 func (s *server) serveCaller(
-	c *caller, next http.Handler, writer http.ResponseWriter, request *http.Request,
+	c *caller, next http.Handler, writer *timedWriter, request *http.Request,
 ) *ir.Error {
 	release, err := c.acquire(c.procedure.isStream)
 	if err != nil {
@@ -112,12 +141,11 @@ func (s *server) serveCaller(
 	if err := s.checkRole(request.Context(), c); err != nil {
 		return err
 	}
-	controller, timed := http.NewResponseController(writer), &timedWriter{ResponseWriter: writer}
-	c.body.stall.setDeadline, timed.stall.setDeadline = controller.SetReadDeadline, controller.SetWriteDeadline
+	c.body.stall.setDeadline = http.NewResponseController(writer).SetReadDeadline
 	defer c.body.stall.close()
-	defer timed.stall.close()
 	request.Body = &c.body
-	next.ServeHTTP(timed, request)
+	next.ServeHTTP(writer, request)
+	writer.flushRemainder()
 	return nil
 }
 

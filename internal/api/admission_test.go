@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -88,5 +90,63 @@ func TestLaggingReplicaAdmitsAClientWhoseRoleWasRaised(t *testing.T) {
 		newClientRequest(t, "admin", hopgatev1connect.LedgerServiceReadInboxProcedure, "{}"))
 	if response.Code != http.StatusOK {
 		t.Errorf("the response is %d %s, expected 200", response.Code, response.Body)
+	}
+}
+
+func TestErrorsDoNotEchoALongRequest(t *testing.T) {
+	f := newReadFixture(t)
+	f.GetNewestRegistry = func() *registry.Registry { return f.network.Registry }
+	long := strings.Repeat("é", maxReadSize/4)
+	for _, request := range []struct{ target, body, expected string }{
+		{hopgatev1connect.LedgerServiceQueryProcedure, `{"application":"` + long + `"}`, "is not in the registry"},
+		{hopgatev1connect.LedgerServiceGetSourceStatusProcedure, `{"id":"` + long + `"}`, "invalid_argument"},
+		{hopgatev1connect.LedgerServiceReadInboxProcedure, `{"limit":"` + long + `"}`, "invalid value"},
+	} {
+		response := httptest.NewRecorder()
+		f.newHandler().ServeHTTP(response, newClientRequest(t, "admin", request.target, request.body))
+		if body := response.Body.String(); len(body) > 5*maxDetailSize || !strings.Contains(body, request.expected) {
+			t.Errorf("%s answers with %d bytes, expected a short error with %q: %.200s",
+				request.target, len(body), request.expected, body)
+		}
+	}
+}
+
+func TestHandlerPanicIsLoggedAsAnError(t *testing.T) {
+	f := newReadFixture(t)
+	var log strings.Builder
+	f.Logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))
+	f.GetNewestRegistry = func() *registry.Registry { return f.network.Registry }
+	defer func() {
+		if recovered := recover(); recovered != any(http.ErrAbortHandler) || !strings.Contains(log.String(), "defect") {
+			t.Errorf("the handler ends with %v and logs %q, expected an abort and the panic", recovered, log.String())
+		}
+	}()
+	f.addAdmission(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("defect") })).
+		ServeHTTP(httptest.NewRecorder(), newClientRequest(t, "admin", HealthPath, ""))
+}
+
+// flushObserver calls onFlush where net/http would wait for the client.
+type flushObserver struct {
+	http.ResponseWriter
+	onFlush func()
+}
+
+func (w flushObserver) Flush() { w.onFlush() }
+
+func TestUnreadShortResponsesCountAgainstTheirClient(t *testing.T) {
+	f := newReadFixture(t)
+	f.GetNewestRegistry = func() *registry.Registry { return f.network.Registry }
+	owner, socket := f.limiter.getQuota(keys.Identity{Kind: keys.KindClient, Name: "admin"}), &connection{}
+	socket.owner.Store(owner)
+	for target, counted := range map[string]*account{
+		hopgatev1connect.LedgerServiceReadInboxProcedure: &owner.requestBytes, "/unlisted": &owner.refusals,
+	} {
+		usedAtFlush, request := 0, newClientRequest(t, "admin", target, "{}")
+		f.newHandler().ServeHTTP(flushObserver{httptest.NewRecorder(), func() { usedAtFlush = counted.used }},
+			request.WithContext(context.WithValue(t.Context(), connectionKey{}, socket)))
+		if usedAtFlush == 0 || counted.used != 0 {
+			t.Errorf("%s holds %d during its flush and %d afterwards, expected a reservation and 0",
+				target, usedAtFlush, counted.used)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -19,6 +20,8 @@ const (
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 5 * time.Minute
 	pingInterval  = time.Minute
+	// maxPendingHandshakes bounds the connections whose client is not known yet.
+	maxPendingHandshakes = 1024
 	// maxStreamCount bounds the concurrent requests of one HTTP/2 connection.
 	maxStreamCount = 1000
 	maxHeaderSize  = 8 << 10
@@ -43,6 +46,7 @@ type Server struct {
 // NewServer returns the API's server. tlsConfig must require a client certificate.
 func NewServer(config Config, tlsConfig *tls.Config) Server {
 	s := newServer(config)
+	s.limiter.reserveMinimumShares(func() int { return len(s.GetNewestRegistry().Records().Clients) })
 	return Server{limiter: s.limiter, Server: &http.Server{
 		Handler: s.newHandler(), TLSConfig: tlsConfig, ConnState: s.countConnection,
 		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
@@ -60,13 +64,17 @@ func NewServer(config Config, tlsConfig *tls.Config) Server {
 
 // Serve accepts connections from a TCP listener until Shutdown or Close.
 func (s Server) Serve(listener net.Listener) error {
-	return s.ServeTLS(pacedListener{Listener: listener, anonymous: s.limiter.getQuota(keys.Identity{})}, "", "")
+	return s.ServeTLS(pacedListener{
+		Listener: listener, anonymous: s.limiter.getQuota(keys.Identity{}),
+		handshakes: transport.NewHandshakeLimiter(transport.ScaleConnectionLimit(maxPendingHandshakes)),
+	}, "", "")
 }
 
 type pacedListener struct {
 	net.Listener
 	// anonymous is shared by all connections that have not finished their handshake.
-	anonymous *quota
+	anonymous  *quota
+	handshakes *transport.HandshakeLimiter
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
@@ -74,7 +82,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &connection{Conn: socket}
+	accepted := &connection{PendingConnection: l.handshakes.AddConnection(socket)}
 	accepted.owner.Store(l.anonymous)
 	return accepted, nil
 }
@@ -83,7 +91,7 @@ type connectionKey struct{}
 
 // connection is a client's socket, below TLS.
 type connection struct {
-	net.Conn
+	*transport.PendingConnection
 	owner atomic.Pointer[quota]
 	// slot is the connection's part of quota.connections, or nil before its client is known.
 	slot *reservation
@@ -100,7 +108,7 @@ type connection struct {
 // Go has no priorities. Without this, thousands of requests are runnable at once, and Raft's
 // heartbeats wait behind them until an election starts (journal/api-budgets.md).
 func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.PendingConnection.Read(buffer)
 	if owner := c.owner.Load(); count > 0 && !owner.unpacedRate.AllowN(time.Now(), count+socketReadOverhead) {
 		turn := &reservation{account: &owner.socketReads}
 		<-turn.enqueue(1)
@@ -122,9 +130,13 @@ func (s *server) countConnection(stream net.Conn, state http.ConnState) {
 	}
 	if identity, err := keys.GetPeerIdentity(stream.(*tls.Conn).ConnectionState()); err == nil {
 		owner := s.limiter.getQuota(identity)
+		if CheckRevocation(identity, s.GetNewestRegistry()) != nil {
+			owner = counted.owner.Load() // All revoked certificates have one share, in which they get their error.
+		}
 		counted.owner.Store(owner)
 		counted.slot, counted.window.account = &reservation{account: &owner.connections}, &owner.requestBytes
 		if counted.slot.tryAdd(1) {
+			counted.Release()
 			return
 		}
 		s.Logger.Debug("API connection refused",

@@ -40,6 +40,18 @@ var rpcCodes = map[ir.Code]connect.Code{
 // toValidText makes text fit a protobuf string, which must be UTF-8.
 func toValidText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
+// maxDetailSize bounds an error's text, which may quote a request and has no reservation.
+const maxDetailSize = 1024
+
+// truncateDetail omits the middle of a long text, because the reason often follows the quoted value.
+func truncateDetail(text string) string {
+	const ellipsis, suffixSize = "...", maxDetailSize / 4
+	if text = toValidText(text); len(text) <= maxDetailSize {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxDetailSize-suffixSize-len(ellipsis)]+ellipsis+text[len(text)-suffixSize:], "")
+}
+
 // convertError returns nil for nil. leader is kept only with ir.CodeNotLeader.
 func convertError(err *ir.Error, leader string) *hopgatev1.Error {
 	if err == nil {
@@ -48,7 +60,9 @@ func convertError(err *ir.Error, leader string) *hopgatev1.Error {
 	if err.Code != ir.CodeNotLeader {
 		leader = ""
 	}
-	return &hopgatev1.Error{Code: string(err.Code), Hop: uint32(err.Hop), Detail: toValidText(err.Detail), Leader: leader}
+	return &hopgatev1.Error{
+		Code: string(err.Code), Hop: uint32(err.Hop), Detail: truncateDetail(err.Detail), Leader: leader,
+	}
 }
 
 func toRPCError(err *ir.Error) error { return toRedirectingError(err, "") }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -47,6 +48,8 @@ type limiter struct {
 	connectionPool pool
 	// socketReadPool counts the reads that are yielding the processor.
 	socketReadPool pool
+	// refusalPool counts the refusals at admission that are being written. Those requests hold nothing else.
+	refusalPool pool
 }
 
 type quota struct {
@@ -58,9 +61,11 @@ type quota struct {
 
 	requestBytes, responseBytes, answerBytes                     account
 	decoders, certifications, handlers, connections, socketReads account
+	refusals                                                     account
 }
 
 func newLimiter(limits Limits) *limiter {
+	maxConnections := transport.ScaleConnectionLimit(2048)
 	return &limiter{
 		limits: Limits{
 			RequestsPerSecond: cmp.Or(limits.RequestsPerSecond, 20_000),
@@ -73,8 +78,17 @@ func newLimiter(limits Limits) *limiter {
 		decoderPool:       pool{unit: "history record being decoded", capacity: 2, share: 1},
 		certificationPool: pool{unit: "certificates being collected", capacity: 256, share: 64},
 		handlerPool:       pool{unit: "concurrent scrapes and profiles", capacity: 16, share: 4},
-		connectionPool:    pool{unit: "connections", capacity: 2048, share: 1024},
+		connectionPool:    pool{unit: "connections", capacity: maxConnections, share: maxConnections / 2},
 		socketReadPool:    pool{capacity: 1, share: 1},
+		refusalPool:       pool{capacity: 8192, share: 4096},
+	}
+}
+
+// reserveMinimumShares gives a reserve to each pool in which a client cannot wait for its turn, or holds its part
+// for as long as it reads. It must precede their use.
+func (l *limiter) reserveMinimumShares(getClientCount func() int) {
+	for _, reserved := range []*pool{&l.requestPool, &l.responsePool, &l.answerPool, &l.connectionPool, &l.refusalPool} {
+		reserved.getClientCount = getClientCount
 	}
 }
 
@@ -92,6 +106,7 @@ func (l *limiter) getQuota(identity keys.Identity) *quota {
 			handlers:       account{pool: &l.handlerPool},
 			connections:    account{pool: &l.connectionPool},
 			socketReads:    account{pool: &l.socketReadPool},
+			refusals:       account{pool: &l.refusalPool},
 			unpacedRate:    rate.NewLimiter(unpacedBytesPerSecond, unpacedBurstBytes),
 		})
 	}

@@ -13,14 +13,20 @@ import (
 // poolTimeout bounds a unary request's wait for a pool.
 const poolTimeout = 5 * time.Second
 
+// reserveDivisor is the ratio of a pool's capacity to its reserve.
+const reserveDivisor = 8
+
 // pool divides a limited resource among clients.
 //
 // A client holds at most share. It gets more only if what it holds already does not exceed what
-// remains free afterwards, so clients at their limits leave a part for one that holds nothing.
+// remains free afterwards, so clients at their limits leave a part for one that holds nothing. That part
+// halves with each further client, so every client also has a minimum share of a reserve beyond capacity.
 type pool struct {
 	// unit names what the pool counts, for errors.
 	unit            string
 	capacity, share int
+	// getClientCount returns the number of clients that divide the reserve. If it is nil, there is no reserve.
+	getClientCount func() int
 
 	// mutex also guards the pool's accounts and reservations.
 	mutex sync.Mutex
@@ -53,7 +59,12 @@ type reservation struct {
 }
 
 func (a *account) hasRoom(amount int) bool {
-	return a.used+amount <= a.pool.share && a.used <= a.pool.capacity-a.pool.used-amount
+	return a.used+amount <= a.pool.share && (a.used <= a.pool.capacity-a.pool.used-amount || a.fitsMinimumShare(amount))
+}
+
+func (a *account) fitsMinimumShare(amount int) bool {
+	p, reserve := a.pool, a.pool.capacity/reserveDivisor
+	return p.getClientCount != nil && (a.used+amount)*p.getClientCount() <= reserve && p.used+amount <= p.capacity+reserve
 }
 
 func (a *account) newOverloadedError() *ir.Error {

@@ -103,3 +103,20 @@ func TestPoolKeepsItsBoundsAndGetsEverythingBack(t *testing.T) {
 		t.Errorf("the pool has %d used and %d waiting accounts after every close", p.used, len(p.waiting))
 	}
 }
+
+func TestEveryClientKeepsItsMinimumShare(t *testing.T) {
+	const clientCount, minimumShare = 20, 50
+	p := &pool{capacity: clientCount * minimumShare * reserveDivisor, share: 3000}
+	p.getClientCount = func() int { return clientCount }
+	for index := range clientCount {
+		held := &reservation{account: &account{pool: p}}
+		for held.tryAdd(1) {
+			if p.used > p.capacity+p.capacity/reserveDivisor {
+				t.Fatalf("the clients hold %d, above the capacity of %d and its reserve", p.used, p.capacity)
+			}
+		}
+		if held.amount < minimumShare {
+			t.Errorf("client %d holds %d, expected at least %d", index, held.amount, minimumShare)
+		}
+	}
+}

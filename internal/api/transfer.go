@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"io"
 	"net/http"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	transferChunkSize = 32 << 10
 	// bodyExpansion covers a body's buffer, which doubles as it grows, and the decoded message.
 	bodyExpansion = 4
+	// envelopePrefixSize covers a streamed message's flags and its big-endian size.
+	envelopePrefixSize = 5
 )
 
 // stallTimer interrupts a read or a write that blocks for stallTimeout. Moving an HTTP/2 stream's
@@ -63,6 +66,9 @@ type meteredBody struct {
 	maxSize int
 	// mayIdle permits a pause of any length between two messages.
 	mayIdle bool
+	// hasEnvelopes is set if each message starts with prefix.
+	hasEnvelopes bool
+	prefix       [envelopePrefixSize]byte
 	// readSize and reservedSize count the bytes of the current message.
 	readSize, reservedSize int
 }
@@ -84,10 +90,20 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 		defer b.stall.stop()
 	}
 	count, err := b.ReadCloser.Read(buffer)
-	if b.readSize += count; !b.reserve(b.readSize) {
+	copy(b.prefix[min(b.readSize, envelopePrefixSize):], buffer[:count])
+	if b.readSize += count; !b.reserve(max(b.readSize, b.getDeclaredSize())) {
 		return 0, toRPCError(b.memory.account.newOverloadedError())
 	}
 	return count, err
+}
+
+// getDeclaredSize returns the size of the current envelope, or 0. If memory were reserved only as bytes arrive,
+// concurrent partial messages would fill the share, and none would be completed.
+func (b *meteredBody) getDeclaredSize() int {
+	if !b.hasEnvelopes || b.readSize < envelopePrefixSize {
+		return 0
+	}
+	return envelopePrefixSize + int(min(binary.BigEndian.Uint32(b.prefix[1:]), uint32(b.maxSize)))
 }
 
 // finishMessage returns the amount of memory that the last message holds. The caller must release it.
@@ -101,10 +117,13 @@ func (b *meteredBody) finishMessage() int {
 type timedWriter struct {
 	http.ResponseWriter
 	stall stallTimer
+	// hasUnflushed is set if net/http may have buffered bytes.
+	hasUnflushed bool
 }
 
 func (w *timedWriter) Write(data []byte) (total int, err error) {
 	for chunk := range slices.Chunk(data, transferChunkSize) {
+		w.hasUnflushed = true
 		w.stall.start()
 		count, err := w.ResponseWriter.Write(chunk)
 		w.stall.stop()
@@ -117,9 +136,17 @@ func (w *timedWriter) Write(data []byte) (total int, err error) {
 
 // Flush implements http.Flusher.
 func (w *timedWriter) Flush() {
+	w.hasUnflushed = false
 	w.stall.start()
 	defer w.stall.stop()
 	_ = http.NewResponseController(w.ResponseWriter).Flush() // The next write reports a failure.
+}
+
+// flushRemainder ends a handler. net/http would wait for the client without a timeout, and outside every limit.
+func (w *timedWriter) flushRemainder() {
+	if w.hasUnflushed {
+		w.Flush()
+	}
 }
 
 // Unwrap is for http.ResponseController.

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -8,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -65,4 +68,17 @@ func TestResponseEndsOnlyWhenItsReaderStalls(t *testing.T) {
 			t.Errorf("%d bytes were written with the error %v, expected %d chunks and a timeout", count, err, readCount)
 		}
 	})
+}
+
+func TestEnvelopeIsReservedBeforeItsContent(t *testing.T) {
+	client := &account{pool: &pool{capacity: 1 << 20, share: 1500 * bodyExpansion}}
+	for index, expected := range []ir.Code{"", ir.CodeOverloaded} {
+		prefix := iotest.OneByteReader(bytes.NewReader(binary.BigEndian.AppendUint32([]byte{0}, 1000)))
+		body := &meteredBody{
+			ReadCloser: io.NopCloser(prefix), memory: &reservation{account: client}, maxSize: 2000, hasEnvelopes: true,
+		}
+		if _, err := io.ReadAll(body); ir.GetCode(err) != expected {
+			t.Errorf("the prefix of message %d has the error %v, expected the code %q", index, err, expected)
+		}
+	}
 }

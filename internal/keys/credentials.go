@@ -97,13 +97,26 @@ func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x50
 // ServerConfig returns a new TLS 1.3 configuration that requires a client certificate of any Kind
 // from the authority.
 func (c *Credentials) ServerConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The other curves cost several times the processor time, at the choice of an unauthenticated peer.
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
+		ClientAuth:             tls.RequireAnyClientCert,
 		ClientCAs:              c.roots,
 		SessionTicketsDisabled: true,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getCertificate(), nil },
 	}
+	// The authority issues no intermediate certificates. The default verification would check up to 100
+	// signatures among those that the peer sends.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		options := x509.VerifyOptions{Roots: config.ClientCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+		if config.Time != nil {
+			options.CurrentTime = config.Time()
+		}
+		_, err := state.PeerCertificates[0].Verify(options) // RequireAnyClientCert has refused an empty chain.
+		return err
+	}
+	return config
 }
 
 // ClientConfig returns a new TLS 1.3 configuration that accepts only the process expectedPeerName,

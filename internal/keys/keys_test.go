@@ -3,6 +3,7 @@ package keys
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"io/fs"
@@ -93,7 +94,10 @@ func TestHandshakeRefusals(t *testing.T) {
 	anonymousClient, futureServer := client.ClientConfig(""), server.ServerConfig()
 	anonymousClient.GetClientCertificate = nil
 	futureServer.Time = func() time.Time { return time.Now().Add(2 * DefaultValidity) }
+	expensiveClient := client.ClientConfig("")
+	expensiveClient.CurvePreferences = []tls.CurveID{tls.CurveP521}
 	for name, configs := range map[string][2]*tls.Config{
+		"expensive curve":       {server.ServerConfig(), expensiveClient},
 		"wrong name":            {server.ServerConfig(), client.ClientConfig("beta/replica-0")},
 		"foreign server":        {foreignServer, client.ClientConfig("")},
 		"foreign client":        {server.ServerConfig(), foreignClient},
@@ -188,5 +192,25 @@ func TestDirectoryChecksKeyFiles(t *testing.T) {
 		if _, err := NewDirectory(path).Load(key.Public()); ir.GetCode(err) != expected {
 			t.Errorf("%q: got %v, expected code %q", contents, err, expected)
 		}
+	}
+}
+
+func TestServerIgnoresIntermediateCertificates(t *testing.T) {
+	authority, other := createAuthority(t), createAuthority(t)
+	server, foreign := issueCredentials(t, authority, serverIdentity), issueCredentials(t, other, clientIdentity)
+	// A verifier that reads intermediate finds a valid chain to root.
+	root, serverConfig := *authority.pair.Leaf, server.ServerConfig()
+	root.MaxPathLen, root.MaxPathLenZero, serverConfig.ClientCAs = -1, false, x509.NewCertPool()
+	serverConfig.ClientCAs.AddCert(&root)
+	foreignRoot := other.pair.Leaf
+	intermediate, err := x509.CreateCertificate(nil, foreignRoot, &root, foreignRoot.PublicKey, authority.pair.PrivateKey)
+	requireSuccess(t, err)
+	chain := *foreign.getCertificate()
+	chain.Certificate = [][]byte{chain.Certificate[0], intermediate}
+	config := foreign.ClientConfig("")
+	config.VerifyConnection = nil
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &chain, nil }
+	if _, _, err := runHandshake(serverConfig, config); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("the handshake has the error %v, expected an unknown authority", err)
 	}
 }

@@ -14,10 +14,13 @@ import (
 const (
 	acceptRetryDelay   = 100 * time.Millisecond
 	refusalLogInterval = time.Second
+	// maxClientConnections bounds the connections in Config.ServeClient.
+	maxClientConnections = 256
 )
 
 func (r *Runtime) acceptConnections() {
-	var pending pendingHandshakes
+	handshakes := NewHandshakeLimiter(ScaleConnectionLimit(maxPendingHandshakes))
+	clients := NewHandshakeLimiter(ScaleConnectionLimit(maxClientConnections))
 	var nextLogTime atomic.Int64
 	reportRefusal := func(err error) {
 		r.counters.connectionsFailed.Add(1)
@@ -35,13 +38,16 @@ func (r *Runtime) acceptConnections() {
 			reportRefusal(err)
 			continue
 		}
-		pending.addConnection(tcp)
+		pending := handshakes.AddConnection(tcp)
 		r.goroutines.Go(func() {
-			opened, err := r.authenticatePeer(tcp)
-			pending.removeConnection(tcp)
+			opened, err := r.authenticatePeer(pending)
+			pending.Release()
 			if err != nil {
 				reportRefusal(err)
 				return
+			}
+			if opened.peerIdentity.Kind == keys.KindClient {
+				defer clients.AddConnection(tcp).Release()
 			}
 			r.serveConnection(opened)
 		})

@@ -73,7 +73,7 @@ func openConnection(parent context.Context, tcp net.Conn, config *tls.Config, is
 	stopWatching := context.AfterFunc(limited, func() { tcp.Close() })
 	opened := &connection{isDialled: isDialled}
 	var err error
-	if opened.socket, err = newSocket(tcp.(*net.TCPConn)); err == nil {
+	if opened.socket, err = newSocket(tcp); err == nil {
 		config.DynamicRecordSizingDisabled = true
 		if isDialled {
 			opened.stream = tls.Client(opened.socket, config)

@@ -30,6 +30,8 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// pending is nil for a dialled connection.
+	pending *PendingConnection
 
 	// The callbacks for raw are bound once, and pass their arguments through fields, so that a read
 	// or write allocates nothing.
@@ -50,8 +52,13 @@ type socket struct {
 	isDraining    bool
 }
 
-func newSocket(tcp *net.TCPConn) (*socket, error) {
-	raw, err := tcp.SyscallConn()
+// newSocket takes a *net.TCPConn, or a *PendingConnection of one.
+func newSocket(tcp net.Conn) (*socket, error) {
+	pending, isPending := tcp.(*PendingConnection)
+	if isPending {
+		tcp = pending.Conn
+	}
+	raw, err := tcp.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +66,16 @@ func newSocket(tcp *net.TCPConn) (*socket, error) {
 	if err := raw.Control(func(descriptor uintptr) { optionErr = setUserTimeout(descriptor, unacknowledgedTimeout) }); err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: tcp, raw: raw}
+	s := &socket{Conn: tcp, raw: raw, pending: pending}
 	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
 	return s, optionErr
 }
 
 // Read implements net.Conn.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.pending != nil && !s.pending.isReleased.Load() {
+		return s.pending.Read(buffer)
+	}
 	s.consecutiveReads++
 	if s.consecutiveReads > maxConsecutiveReads || len(buffer) == 0 {
 		// The peer is flooding. An ordinary read also wakes the Go runtime's monitor thread, which
