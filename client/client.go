@@ -75,11 +75,12 @@ type Client struct {
 	// hedges has a delay for each method that a follower can answer without its leader.
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 
-	mutex     sync.Mutex
-	endpoints map[string]*endpoint      // by process name
-	preferred map[ir.LedgerID]*ranking  // which replica to try first
-	producers map[ir.LedgerID]*Producer // shared by the synchronous writes
-	polls     map[ir.LedgerID]revisionPoll
+	mutex       sync.Mutex
+	endpoints   map[string]*endpoint      // by process name
+	preferred   map[ir.LedgerID]*ranking  // which replica to try first
+	producers   map[ir.LedgerID]*Producer // shared by the synchronous writes
+	keyedLimits map[ir.LedgerID]*keyedLimit
+	polls       map[ir.LedgerID]revisionPoll
 }
 
 // Open returns a client for the network in directory. It opens connections on first use.
@@ -104,6 +105,7 @@ func New(config Config) *Client {
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
 		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
 		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions), createdAt: time.Now(),
+		keyedLimits: map[ir.LedgerID]*keyedLimit{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.registry.Store(config.Registry)

@@ -112,6 +112,10 @@ func (query messageQuery) hasDecided(destination *hopgatev1.GetDestinationStatus
 func (c *Client) newUnconfirmedError(query messageQuery, destination *hopgatev1.GetDestinationStatusResponse) error {
 	current := c.Registry()
 	sourceName, destinationName := current.GetLedgerName(query.id.Source), current.GetLedgerName(query.id.Destination)
+	if destination.GetVerdict() == ir.VerdictUnknown.String() {
+		return ir.Errorf(ir.CodeUnavailable, "%s can no longer tell whether %s executed, and the source %s "+
+			"does not answer; `hopgate health` shows why", destinationName, query.text, sourceName)
+	}
 	if destination.GetDigest() == "" {
 		return ir.Errorf(ir.CodeUnavailable, "%s has no outcome of %s, and the source %s does not answer, "+
 			"so it is unknown whether the message was saved; `hopgate health` shows why",

@@ -25,7 +25,8 @@ type FailedMessage struct {
 	*Status
 	// Message sends it again, at most once while its IdempotencyKey is kept. Its Timeout is 0 if the source has
 	// pruned the event of the send. Its Path is empty: no ledger records whether a settled message was pinned.
-	// It is nil unless payloads were requested, and for an ID conflict, whose payload no ledger keeps.
+	// It is nil unless payloads were requested, and for a failure that is not in the destination's history: no
+	// ledger keeps its payload.
 	Message *Message `json:"-"`
 
 	id ir.MessageID
@@ -41,8 +42,9 @@ type failureScan struct {
 }
 
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
-// filter needs a Source and a Destination. It reads the destination's whole history; isComplete is false if a
-// part of that is pruned, which may have had further matches. ID conflicts match no Sender or Channel.
+// filter needs a Source and a Destination. It reads the destination's whole history and the source's event log;
+// isComplete is false if a pruned part of those may have had further matches. A failure whose send is pruned too has no
+// Sender or Channel, and matches any.
 func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
@@ -60,14 +62,7 @@ func (c *Client) ListFailed(
 	if err := scan.confirmAtSource(ctx); err != nil {
 		return nil, false, err
 	}
-	if err := scan.readTimeouts(ctx); err != nil {
-		return nil, false, err
-	}
-	overview, err := c.GetOverview(ctx, filter.Source)
-	if overview.GetTotals().GetIdConflicts() > 0 {
-		err = scan.readEvents(ctx, scan.addConflicts)
-	}
-	if err != nil {
+	if err := scan.addSettledFailures(ctx); err != nil {
 		return nil, false, err
 	}
 	slices.SortFunc(scan.failures, func(a, b FailedMessage) int {
@@ -192,44 +187,80 @@ func (s *failureScan) confirmAtSource(ctx context.Context) error {
 	return err
 }
 
-// readTimeouts sets the timeouts of the rebuilt messages. A header has only the deadline, and the source's
-// event log has the time of the send.
-func (s *failureScan) readTimeouts(ctx context.Context) error {
-	if !s.includesPayloads || len(s.failures) == 0 {
+// addSettledFailures adds the failures that only the source records: ID conflicts, resolutions, and decisions that
+// the destination has lost or pruned. It also sets the timeouts of the rebuilt messages, because a header has only the
+// deadline.
+func (s *failureScan) addSettledFailures(ctx context.Context) error {
+	listed, unlisted := map[ir.MessageID]*Message{}, map[ir.MessageID]*settledFailure{}
+	for _, failure := range s.failures {
+		listed[failure.id] = failure.Message
+	}
+	wasPruned := s.isPruned
+	overview, err := s.client.GetOverview(ctx, s.filter.Source)
+	if err != nil {
+		return err
+	}
+	if err := s.readEvents(ctx, func(e *event.Event, at ir.Time) {
+		if _, isListed := listed[e.ID]; e.Kind == event.Saved && listed[e.ID] != nil {
+			listed[e.ID].Timeout = e.Message.Deadline.Sub(at).Std()
+		} else if e.Kind == event.Settled && !e.Verdict.IsExecuted() && !isListed &&
+			s.client.Registry().GetLedgerName(e.ID.Destination) == s.filter.Destination {
+			unlisted[e.ID] = &settledFailure{verdict: e.Verdict, settledAt: at}
+		}
+	}); err != nil {
+		return err
+	}
+	// Without a conflict or a restore, the destination's history has every failure, so pruned events hide none.
+	if !s.hasRestoredEnd() && overview.GetTotals().GetIdConflicts() == 0 {
+		s.isPruned = wasPruned
+	}
+	if len(unlisted) == 0 {
 		return nil
 	}
-	messages := map[ir.MessageID]*Message{}
-	for _, failure := range s.failures {
-		messages[failure.id] = failure.Message
-	}
-	defer func(wasPruned bool) { s.isPruned = wasPruned }(s.isPruned) // Pruned events hide no decision.
-	return s.readEvents(ctx, func(block *event.Block) {
-		for index := range block.Events {
-			if e := &block.Events[index]; e.Kind == event.Saved && messages[e.ID] != nil {
-				messages[e.ID].Timeout = e.Message.Deadline.Sub(block.Time).Std()
+	defer func(wasPruned bool) { s.isPruned = wasPruned }(s.isPruned)
+	err = s.readEvents(ctx, func(e *event.Event, _ ir.Time) {
+		if failure := unlisted[e.ID]; failure != nil && e.Kind == event.Saved {
+			failure.header = &ir.Header{
+				ID: e.ID, Sender: e.Message.Sender, Channel: e.Message.Channel,
+				ChannelSequence: e.Message.ChannelSequence,
 			}
 		}
 	})
+	for id, failure := range unlisted {
+		// A message whose send is pruned may be of the sender and the channel that the filter selects.
+		header := cmp.Or(failure.header, &ir.Header{ID: id, Sender: s.filter.Sender, Channel: s.filter.Channel})
+		if status := s.matchFailure(header, failure.verdict, failure.settledAt); status != nil {
+			if failure.header == nil {
+				status.Sender, status.Channel = "", ""
+			}
+			s.failures = append(s.failures, FailedMessage{Status: status, id: id})
+		}
+	}
+	return err
 }
 
-func (s *failureScan) readEvents(ctx context.Context, visit func(*event.Block)) error {
+// settledFailure is a failure in the source's event log. header is nil if the event of the send is pruned.
+type settledFailure struct {
+	verdict   ir.Verdict
+	settledAt ir.Time
+	header    *ir.Header
+}
+
+func (s *failureScan) hasRestoredEnd() bool {
+	current := s.client.Registry()
+	return current.GetLedgerByName(s.filter.Source).Incarnation > 0 ||
+		current.GetLedgerByName(s.filter.Destination).Incarnation > 0
+}
+
+func (s *failureScan) readEvents(ctx context.Context, visit func(e *event.Event, blockTime ir.Time)) error {
 	return s.readLog(ctx, s.filter.Source, LogEvents, func(record []byte) error {
 		var block event.Block
 		if err := block.Decode(record); err != nil {
 			return ir.Errorf(ir.CodeMalformed, "an event record of ledger %s: %v", s.filter.Source, err)
 		}
-		visit(&block)
+		for index := range block.Events {
+			visit(&block.Events[index], block.Time)
+		}
 		return nil
 	})
-}
-
-// addConflicts adds the failures that only the source records.
-func (s *failureScan) addConflicts(block *event.Block) {
-	for index := range block.Events {
-		if e := &block.Events[index]; e.Kind == event.Settled && e.Verdict == ir.VerdictIDConflict {
-			if status := s.matchFailure(&ir.Header{ID: e.ID}, e.Verdict, block.Time); status != nil {
-				s.failures = append(s.failures, FailedMessage{Status: status, id: e.ID})
-			}
-		}
-	}
 }

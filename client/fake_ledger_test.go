@@ -32,6 +32,8 @@ type fault struct {
 	endsStream bool
 	// omitsAnswer applies the transaction and goes on with heartbeats, as for a block that is not final.
 	omitsAnswer bool
+	// acceptedCount, unless 0, is the number of operations after which the rate limit refuses the others.
+	acceptedCount int
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -67,7 +69,12 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 	}
 	if transaction.Sequence > uint64(len(stored)) {
 		var response ir.Response
-		for _, operation := range transaction.Operations {
+		for index, operation := range transaction.Operations {
+			if chosen.acceptedCount > 0 && index >= chosen.acceptedCount {
+				refusal := ir.Errorf(ir.CodeRateLimited, "no tokens")
+				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
+				continue
+			}
 			l.payloads = append(l.payloads, string(operation.(*ir.Send).Payload))
 			response.Results = append(response.Results, ir.OperationResult{Sent: []ir.MessageID{{Sequence: uint64(len(l.payloads))}}})
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,6 +19,24 @@ type keyedWrite struct {
 func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedWrite {
 	hash := sha256.Sum256([]byte("hopgate idempotency key\x00" + c.Name() + "\x00" + idempotencyKey))
 	return keyedWrite{ledger: ledger, producer: ir.ProducerID(hash[:len(ir.ProducerID{})])}
+}
+
+func (c *Client) executeKeyedWrite(
+	ctx context.Context, write keyedWrite, value ir.Operation, options ProducerOptions,
+) (ir.OperationResult, error) {
+	release, err := c.getKeyedLimit(write.ledger).acquire(ctx, getSizeBound(value))
+	if err != nil {
+		return ir.OperationResult{}, err
+	}
+	producer := c.startProducer(write.ledger, write.producer, options)
+	defer producer.cancel()
+	result, err := producer.awaitResult(ctx, value)
+	if result.Err != nil {
+		release(nil)
+	} else {
+		release(err)
+	}
+	return result, err
 }
 
 // recordKeyedResult returns the error to report for a try of write that ended with result and err. Only the response

@@ -119,12 +119,15 @@ func (c *Client) walkPath(
 				status.Unreachable = append(status.Unreachable, link.To)
 			}
 		}
+		for later := index; arrival == nil && later < len(attempt.Path); later++ {
+			status.Hops[later].Unknown = true
+		}
 		if ir.GetCode(err) == ir.CodeRolledBack {
 			status.BlockedBy, status.Reason = BlockedByUnreachable, ir.AsError(err, ir.CodeInternal).Detail
 			return false
 		}
 		if arrival == nil {
-			status.BlockedBy, status.Reason = BlockedByUnreachable, fmt.Sprintf("ledger %s, the next on the path, does not answer", link.To)
+			status.BlockedBy, status.Reason = BlockedByUnreachable, c.explainUntraced(attempt.Path[index:])
 			return false
 		}
 		if !arrival.Accepted {
@@ -144,6 +147,20 @@ func (c *Client) walkPath(
 	status.BlockedBy = BlockedByRetry
 	status.Reason = fmt.Sprintf("the attempt's batch reached %s without an outcome: the attempt was dropped or refused (see `hopgate refusals`), and the source will retry", status.At)
 	return true
+}
+
+// explainUntraced describes a message whose trace ends at the receiver of the first link of path.
+func (c *Client) explainUntraced(path []*hopgatev1.Link) string {
+	reason := fmt.Sprintf("ledger %s, the next on the path, does not answer", path[0].To)
+	if len(path) > 1 {
+		reason += ", so it is unknown whether the message has passed it"
+	}
+	for _, link := range path[1:] {
+		if profile := c.Registry().GetProfile(ir.LinkID(link.Id)); profile != nil && profile.Link.Paused {
+			return reason + fmt.Sprintf("; the later link %s->%s is paused", link.From, link.To)
+		}
+	}
+	return reason
 }
 
 // explainHop says why the receiver has not accepted, as of now, what the sender's block at sentAt put on a link.

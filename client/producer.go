@@ -36,6 +36,8 @@ type ProducerOptions struct {
 
 	// keyCreatedAt is as in ir.ClientTransaction.
 	keyCreatedAt ir.Time
+	// waitsForRateLimit makes the ledger's rate limit delay ordered messages instead of failing them.
+	waitsForRateLimit bool
 }
 
 // operation is an accepted write. done is called exactly once, unless it is withdrawn.
@@ -94,6 +96,7 @@ func (c *Client) NewProducerWithOptions(ledgerName string, options ProducerOptio
 	if err != nil {
 		return nil, err
 	}
+	options.waitsForRateLimit = true
 	return c.startProducer(ledger, newProducerID(), options), nil
 }
 

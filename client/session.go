@@ -107,6 +107,9 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 			p.window.recordRefusal(refused, tag, failure.cause)
 		}
 	}
+	if code := failure.cause.Code; !isEndedByClient && (code == ir.CodeOverloaded || code == ir.CodeRateLimited) {
+		p.window.overload = failure // The replica can refuse the stream before its first transaction.
+	}
 	p.window.rewind(0)
 	if errors.Is(err, errSessionDone) {
 		return nil
@@ -154,6 +157,9 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
 	}
 	answered := p.window.popAnswered()
+	if len(answered) > 0 && len(p.window.transactions) == 0 {
+		p.requeueRateLimited(answered[len(answered)-1])
+	}
 	isRefused := p.window.isOldestRefused()
 	p.mutex.Unlock()
 	p.wakeTransmitter()

@@ -135,7 +135,9 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 	if sourceErr == nil {
 		status = convertSourceStatus(source)
 	}
-	if !hasArrived && locate {
+	// The destination knows the hops of the attempt that it holds, which need not be the latest.
+	isLatestAttempt := sourceErr != nil || getLatestAttempt(source).GetNumber() <= destination.GetAttempt().GetNumber()
+	if (!hasArrived || !isLatestAttempt) && locate {
 		status = <-located
 	}
 	if destinationErr != nil && !slices.Contains(status.Unreachable, destinationName) {
@@ -150,25 +152,40 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 	if query.hasDecided(destination) {
 		return convertDecision(text, destination), nil
 	}
-	if status.State == StatePending && destination.GetWaitsFor() > 0 {
-		status.setArrival(destination)
-		status.At = destinationName
-		status.BlockedBy = BlockedByPredecessor
-		if sequence := destination.BlockerSequence; sequence > 0 {
-			status.BlockerID = c.FormatMessageID(ir.MessageID{Stream: id.Stream, Sequence: sequence})
-		}
-		status.Reason = fmt.Sprintf("verified at %s; waits for %s of the ordered channel %q",
-			destinationName, cmp.Or(status.BlockerID, "the oldest undecided message"), status.Channel)
+	if status.State == StatePending {
+		c.explainArrival(status, id, destination)
 	}
-	if status.State == StatePending && destination.GetDeferralReason() != "" {
-		status.setArrival(destination)
-		status.At, status.BlockedBy = destinationName, BlockedByApplication
-		status.Reason = fmt.Sprintf("verified at %s; deferred because %s", destinationName, destination.DeferralReason)
+	if status.State == StatePending && destination.GetVerdict() == ir.VerdictUnknown.String() && !status.OutcomeUnknown {
+		status.OutcomeUnknown, status.Late = true, true
+		status.Reason = fmt.Sprintf("the destination %s cannot tell whether this message executed, "+
+			"and will not execute it now; the source has yet to learn that: %s", destinationName, status.Reason)
 	}
 	if status.State == StatePending && destinationErr != nil && !status.OutcomeUnknown {
 		status.setOutcomeUnknown(destinationName)
 	}
 	return status, ctx.Err()
+}
+
+// explainArrival says what the pending message id waits for at its destination, if that holds it.
+func (c *Client) explainArrival(status *Status, id ir.MessageID, destination *hopgatev1.GetDestinationStatusResponse) {
+	if destination.GetWaitsFor() == 0 && destination.GetDeferralReason() == "" {
+		return
+	}
+	if count := len(status.Attempts); count == 0 || status.Attempts[count-1].Number <= destination.Attempt.GetNumber() {
+		status.setArrival(destination)
+	}
+	status.At = c.Registry().GetLedgerName(id.Destination)
+	if destination.DeferralReason != "" {
+		status.BlockedBy = BlockedByApplication
+		status.Reason = fmt.Sprintf("verified at %s; deferred because %s", status.At, destination.DeferralReason)
+		return
+	}
+	status.BlockedBy = BlockedByPredecessor
+	if sequence := destination.BlockerSequence; sequence > 0 {
+		status.BlockerID = c.FormatMessageID(ir.MessageID{Stream: id.Stream, Sequence: sequence})
+	}
+	status.Reason = fmt.Sprintf("verified at %s; waits for %s of the ordered channel %q",
+		status.At, cmp.Or(status.BlockerID, "the oldest undecided message"), status.Channel)
 }
 
 // setOutcomeUnknown marks a pending status that the destination has not confirmed.

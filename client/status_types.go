@@ -56,6 +56,8 @@ type Hop struct {
 	Link
 	// Passed is set once the receiver has accepted the hop.
 	Passed bool `json:"passed"`
+	// Unknown marks a hop that may have been passed: the trace ends at a ledger that does not answer.
+	Unknown bool `json:"unknown,omitempty"`
 	// Receipt is the receipt's hash in hexadecimal, once the destination has verified it.
 	Receipt string `json:"receipt,omitempty"`
 	// Time is the time of the receiver's accepting block, if it is known.

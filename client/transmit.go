@@ -28,10 +28,11 @@ func (p *Producer) hasFullBatch() bool {
 
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
+	maxCount := min(len(p.queue), ir.MaxOperations, cmp.Or(p.getRateLimit(), ir.MaxOperations))
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
 		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, ir.Time(now.UnixMilli())),
-		Operations:   make([]ir.Operation, 0, min(len(p.queue), ir.MaxOperations)),
+		Operations:   make([]ir.Operation, 0, maxCount),
 	}}
 	for _, queued := range p.queue[:cap(batch.Operations)] {
 		if batch.size > 0 && batch.size+queued.size > maxBatchBytes || queued.barrier.isActive() {
@@ -64,7 +65,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		return nil, 0, 0 // Another transmission would turn the refusal into an unknown fate.
 	}
 	if w.next == len(w.transactions) {
-		if len(p.queue) == 0 || w.isFull() {
+		if len(p.queue) == 0 || w.isFull() || p.awaitsOrderedResult() {
 			return nil, 0, 0
 		}
 		if p.queue[0].barrier.isActive() {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -74,7 +75,7 @@ func (c *Client) ListUnsettled(
 }
 
 // FilterUnsettled calls visit for each matching message whose outcome the source has not learned, oldest
-// first. It does not ask the destinations for outcomes, so the statuses have OutcomeUnknown.
+// first. It takes no outcomes from the destinations, so the statuses have OutcomeUnknown.
 func (c *Client) FilterUnsettled(ctx context.Context, filter MessageFilter, visit func(*Status) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -111,6 +112,8 @@ type listTracer struct {
 	arrivals *arrivalReader
 	// latest has each path's last trace.
 	latest map[ir.Path]attemptTrace
+	// unreachable has the ID of each destination that did not answer as a key.
+	unreachable sync.Map
 }
 
 // attemptTrace is the result of walkAttempts for the attempts that the source made at height.
@@ -146,6 +149,7 @@ func (t *listTracer) readPage(
 		}
 	}
 	traceBudget := maxTracesPerPage
+	var candidates []*Status
 	for index, status := range matches {
 		if sources[index].NeedsResolution {
 			continue
@@ -159,8 +163,35 @@ func (t *listTracer) readPage(
 		}
 		status.explainOverdue(sources[index], time.Now())
 		status.markLate()
+		// A message that has reached its destination has no blocker on its path, or only that of a retry.
+		hasNoBlocker := status.BlockedBy == "" || status.BlockedBy == BlockedByRetry
+		if sources[index].GetHeader().GetChannelSequence() > 1 && hasNoBlocker && len(candidates) < maxTracesPerPage {
+			candidates = append(candidates, status)
+		}
 	}
+	t.findPredecessors(ctx, candidates)
 	return matches, response.NextPageToken, ctx.Err()
+}
+
+// findPredecessors asks the destinations of ordered messages what those wait for there.
+func (t *listTracer) findPredecessors(ctx context.Context, statuses []*Status) {
+	var group sync.WaitGroup
+	for _, status := range statuses {
+		id, err := t.client.Registry().ParseMessageID(status.ID)
+		if _, isUnreachable := t.unreachable.Load(id.Destination); err != nil || isUnreachable {
+			continue
+		}
+		group.Go(func() {
+			query := messageQuery{id: id, text: status.ID, digest: status.Digest}
+			destination, err := t.client.readDestination(ctx, query)
+			if err != nil {
+				t.unreachable.Store(id.Destination, nil)
+			}
+			t.client.explainArrival(status, id, destination)
+			status.markLate()
+		})
+	}
+	group.Wait()
 }
 
 func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *hopgatev1.SourceStatus, budget *int) {

@@ -124,9 +124,7 @@ func (c *Client) executeWithKey(
 	if idempotencyKey != "" {
 		write := c.newKeyedWrite(ledger, idempotencyKey)
 		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
-		producer := c.startProducer(ledger, write.producer, options)
-		defer producer.cancel()
-		result, err := producer.awaitResult(ctx, value)
+		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}
 	if c.barriers.findBarrier(ledger, value).isActive() {
@@ -147,17 +145,18 @@ func (c *Client) executeWithKey(
 // awaitResult enqueues value and waits for its result or the end of ctx.
 func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.OperationResult, error) {
 	var result ir.OperationResult
-	finished := make(chan error, 1)
+	var resultErr error
+	finished := make(chan struct{})
 	pending := &operation{value: value, size: getSizeBound(value), done: func(final ir.OperationResult, err error) {
-		result = final
-		finished <- err
+		result, resultErr = final, err
+		close(finished)
 	}}
 	if err := p.enqueue(ctx, pending); err != nil {
 		return ir.OperationResult{}, err
 	}
 	select {
-	case err := <-finished:
-		return result, err
+	case <-finished:
+		return result, resultErr
 	case <-ctx.Done():
 		if p.withdraw(pending) {
 			return ir.OperationResult{}, pending.explainUnsent(ctx.Err())

@@ -106,14 +106,19 @@ func printFailed(
 	}
 	if !isComplete {
 		c.Logf(
-			"warning: %s has pruned its older history, so the list lacks any message that failed there before",
-			filter.Destination,
+			"warning: %s has pruned its older history, or %s its events, so the list may lack earlier failures",
+			filter.Destination, filter.Source,
 		)
 	}
 	if printsBatch {
+		var gapErr error
 		for _, failure := range failures {
 			if failure.Message == nil {
 				c.Logf("warning: no ledger keeps the payload of %s, which failed with %s", failure.ID, failure.Verdict)
+				if failure.Ordered && gapErr == nil {
+					gapErr = fmt.Errorf("the lines lack the ordered message %s; add it from your own records, "+
+						"or the resend skips it", failure.ID)
+				}
 				continue
 			}
 			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
@@ -130,7 +135,7 @@ func printFailed(
 		if len(failures) > 0 {
 			c.Logf(`The source routes these messages anew within their policies; add "path" to a line to pin it.`)
 		}
-		return nil
+		return gapErr
 	}
 	header := []string{"ID", "CHANNEL", "FAILED AT", "REASON"}
 	return command.PrintList(c, failures, header, func(status client.FailedMessage) []any {

@@ -101,6 +101,8 @@ func printStatus(c *command.Context, status *client.Status) error {
 		progress := "not passed"
 		if hop.Passed {
 			progress = "received " + formatTime(hop.Time)
+		} else if hop.Unknown {
+			progress = "unknown"
 		}
 		if hop.Receipt != "" {
 			progress += fmt.Sprintf(", receipt %.16s", hop.Receipt)

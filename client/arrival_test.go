@@ -1,0 +1,131 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
+)
+
+// pendingMessage is every ledger's view of the ordered message A/C/inbox/2, whose path is A, B, C.
+type pendingMessage struct {
+	hopgatev1connect.UnimplementedLedgerServiceHandler
+	source      *hopgatev1.SourceStatus
+	destination *hopgatev1.GetDestinationStatusResponse
+}
+
+func (m *pendingMessage) GetSourceStatus(
+	context.Context, *connect.Request[hopgatev1.GetSourceStatusRequest],
+) (*connect.Response[hopgatev1.GetSourceStatusResponse], error) {
+	return connect.NewResponse(&hopgatev1.GetSourceStatusResponse{Status: m.source}), nil
+}
+
+func (m *pendingMessage) ListUnsettled(
+	context.Context, *connect.Request[hopgatev1.ListUnsettledRequest],
+) (*connect.Response[hopgatev1.ListUnsettledResponse], error) {
+	return connect.NewResponse(&hopgatev1.ListUnsettledResponse{Messages: []*hopgatev1.SourceStatus{m.source}}), nil
+}
+
+func (m *pendingMessage) GetDestinationStatus(
+	context.Context, *connect.Request[hopgatev1.GetDestinationStatusRequest],
+) (*connect.Response[hopgatev1.GetDestinationStatusResponse], error) {
+	return connect.NewResponse(m.destination), nil
+}
+
+// ListArrivals has the batches of the first attempt.
+func (m *pendingMessage) ListArrivals(
+	context.Context, *connect.Request[hopgatev1.ListArrivalsRequest],
+) (*connect.Response[hopgatev1.ListArrivalsResponse], error) {
+	return connect.NewResponse(newArrivalList(false, attemptHeight, 2*attemptHeight)), nil
+}
+
+// startPendingMessage starts with a message that waits at C for its predecessor, and then calls modify.
+func startPendingMessage(t *testing.T, stoppedLedger string, modify func(*pendingMessage)) *client.Client {
+	message := &pendingMessage{}
+	sdk := startFakeNetwork(t, newTopology("AB", "BC"), client.Options{},
+		func(name string) hopgatev1connect.LedgerServiceHandler {
+			if name[:1] == stoppedLedger {
+				return hopgatev1connect.UnimplementedLedgerServiceHandler{}
+			}
+			return message
+		})
+	attempt := &hopgatev1.Attempt{Number: 1, Kind: "deliver", Height: attemptHeight}
+	header := &hopgatev1.Header{Channel: "orders", ChannelSequence: 2}
+	digest := ir.Hash{1}.String()
+	message.source = &hopgatev1.SourceStatus{
+		Id: "A/C/inbox/2", Digest: digest, Header: header, Attempts: []*hopgatev1.Attempt{attempt},
+	}
+	message.destination = &hopgatev1.GetDestinationStatusResponse{
+		Digest: digest, Header: header, Attempt: attempt, WaitsFor: 1, BlockerSequence: 1,
+	}
+	for _, ends := range []string{"AB", "BC"} {
+		for _, profile := range sdk.Registry().GetOutbound(sdk.Registry().GetLedgerByName(ends[:1]).ID) {
+			link := &hopgatev1.Link{Id: uint32(profile.ID), From: ends[:1], To: ends[1:]}
+			if profile.To.Name == link.To {
+				attempt.Path = append(attempt.Path, link)
+				message.destination.Hops = append(message.destination.Hops, &hopgatev1.Hop{Link: link, Receipt: "receipt"})
+			}
+		}
+	}
+	modify(message)
+	return sdk
+}
+
+func TestHopsAreThoseOfTheLatestAttempt(t *testing.T) {
+	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+		cancellation := &hopgatev1.Attempt{Number: 2, Kind: "cancel", Height: 1000, Path: m.source.Attempts[0].Path}
+		m.source.Attempts = append(m.source.Attempts, cancellation)
+	})
+	status := getStatus(t, sdk, "A/C/inbox/2")
+	if status.Hops[0].Passed || status.Hops[0].Receipt != "" || status.BlockerID != "A/C/inbox/1" || status.At != "C" {
+		t.Errorf("the status is %+v, expected a cancellation before hop 1 and the message at C", status)
+	}
+}
+
+func TestHopsBehindAnUnreachableLedgerAreUnknown(t *testing.T) {
+	sdk := startPendingMessage(t, "B", func(m *pendingMessage) { m.destination.Reset() })
+	sdk.Registry().GetOutbound(sdk.Registry().GetLedgerByName("C").ID)[0].Link.Paused = true
+	status := getStatus(t, sdk, "A/C/inbox/2")
+	if !status.Hops[0].Unknown || !status.Hops[1].Unknown || !strings.Contains(status.Reason, "B->C is paused") {
+		t.Errorf("the status is %+v, expected unknown hops and the paused link", status)
+	}
+}
+
+func TestListNamesThePredecessor(t *testing.T) {
+	for _, overdueAt := range []*timestamppb.Timestamp{nil, {Seconds: 1}} {
+		sdk := startPendingMessage(t, "", func(m *pendingMessage) { m.source.OverdueAt = overdueAt })
+		listed, _, err := sdk.ReadUnsettledPage(t.Context(), client.MessageFilter{Source: "A"}, nil, 10)
+		mustSucceed(t, err)
+		if status := listed[0]; !status.Late || status.BlockerID != "A/C/inbox/1" ||
+			status.Reason != getStatus(t, sdk, "A/C/inbox/2").Reason {
+			t.Errorf("the list has %+v, expected the predecessor, as in the status", status)
+		}
+	}
+}
+
+func TestDecisionThatTheDestinationLostIsAnUnknownOutcome(t *testing.T) {
+	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+	})
+	if status := getStatus(t, sdk, "A/C/inbox/2"); status.State != client.StatePending || !status.OutcomeUnknown {
+		t.Errorf("the status is %+v, expected pending with an unknown outcome", status)
+	}
+}
+
+func TestPrunedDigestIsNotReportedAsAMissingOutcome(t *testing.T) {
+	sdk := startPendingMessage(t, "A", func(m *pendingMessage) {
+		m.destination = &hopgatev1.GetDestinationStatusResponse{Verdict: ir.VerdictUnknown.String()}
+	})
+	id, err := sdk.ParseMessageID(t.Context(), "A/C/inbox/2")
+	mustSucceed(t, err)
+	if _, err := sdk.GetStatus(t.Context(), id); err == nil || !strings.Contains(err.Error(), "can no longer tell") {
+		t.Errorf("the error is %v, expected one that leaves the outcome open", err)
+	}
+}

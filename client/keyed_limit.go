@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Each keyed write has a stream of its own. These limits keep their sum below a client's share of a replica's memory
+// and streams, beyond which the replica refuses uploads faster than it finishes them.
+const (
+	maxKeyedBytes     = 8 << 20
+	minKeyedWriteSize = maxKeyedBytes / 768
+)
+
+// keyedLimit bounds a client's keyed writes in flight to one ledger.
+type keyedLimit struct {
+	bytes *semaphore.Weighted
+	mutex sync.Mutex
+	// outage ends, with its cause, when a write in flight has given up on the ledger. It is then replaced.
+	outage       context.Context
+	reportOutage context.CancelCauseFunc
+}
+
+func (c *Client) getKeyedLimit(ledger ir.LedgerID) *keyedLimit {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.keyedLimits[ledger] == nil {
+		limit := &keyedLimit{bytes: semaphore.NewWeighted(maxKeyedBytes)}
+		limit.outage, limit.reportOutage = context.WithCancelCause(context.Background())
+		c.keyedLimits[ledger] = limit
+	}
+	return c.keyedLimits[ledger]
+}
+
+// acquire waits until a write of size bytes may start. The caller passes release the write's error, unless
+// that is the ledger's result. The waiting writes fail with one that has stalled, as those in a producer's queue do, so
+// that RequestTimeout bounds them too.
+func (l *keyedLimit) acquire(ctx context.Context, size int) (release func(error), err error) {
+	l.mutex.Lock()
+	outage := l.outage
+	l.mutex.Unlock()
+	waitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(outage, cancel)()
+	weight := int64(max(size, minKeyedWriteSize))
+	err = l.bytes.Acquire(waitCtx, weight)
+	if outage.Err() != nil {
+		if err == nil {
+			l.bytes.Release(weight)
+		}
+		return nil, context.Cause(outage)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return func(writeErr error) {
+		defer l.bytes.Release(weight)
+		if cause := ir.AsError(writeErr, ir.CodeInternal); cause != nil && (&replicaError{cause: cause}).isRetryable() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.reportOutage(cause)
+			l.outage, l.reportOutage = context.WithCancelCause(context.Background())
+		}
+	}, nil
+}
