@@ -76,6 +76,11 @@ func (l *linkAdmission) addBatch(sequence uint64) {
 // ResetAdmission implements statemachine.Machine.
 func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 	g.admission = admission{links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{}}
+	g.ExtendAdmission(pending)
+}
+
+// ExtendAdmission implements statemachine.Machine.
+func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 	for _, block := range pending {
 		batch := g.newBatch(g.registry, block.Time) // never verified: a leader admitted these transactions
 		for _, encoded := range block.Transactions {

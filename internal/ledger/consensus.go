@@ -113,7 +113,11 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 	if isFromLeader && r.holdForComparison(peer, message) {
 		return nil
 	}
-	r.step(message)
+	if message.GetType() == pb.MsgTimeoutNow {
+		r.startCampaign(message)
+	} else {
+		r.step(message)
+	}
 	r.processReady()
 	r.consensus.isProbing = false
 	if isFromLeader && peer == r.leader && message.GetTerm() == r.hardState.Term {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -42,6 +43,9 @@ type election struct {
 	campaignCount        int
 	tickCount            uint64
 	stalledTickCount     int
+	// A leader has been behind a follower at the applied height tickHeight for unappliedTickCount ticks.
+	tickHeight         uint64
+	unappliedTickCount int
 	// termLeader is the current term's leader. Unlike Replica.leader it outlasts a pre-vote, which a follower starts
 	// when a snapshot's chunk delays the heartbeats.
 	termLeader *member
@@ -96,8 +100,16 @@ func (r *Replica) handleElectionTimer() {
 	isLagging := r.getApplyLag() > maxAgentApplyLag && e.campaignCount <= skippedCampaignCount
 	if !r.log.last.isBefore(r.recovery.floor) && !isLagging {
 		r.counters.Elections++
-		_ = r.node.Campaign() // Campaign has no error path with a static membership.
+		r.startCampaign(&pb.Message{Type: pb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
+}
+
+// startCampaign delivers a message that makes Raft campaign. Raft first searches every committed entry that is not
+// applied for a change of the membership. The log has no such entries, so it is not read.
+func (r *Replica) startCampaign(message *pb.Message) {
+	r.log.omitsData = true
+	r.step(message)
+	r.log.omitsData = false
 }
 
 // isElectionMessageAllowed applies the leader's lease and the recovery rule's floor.
@@ -135,7 +147,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 		r.scheduleCampaign(r.election.timeout)
 	}
 	if r.leader == r.self {
-		r.election.campaignCount = 0
+		r.election.campaignCount, r.election.unappliedTickCount = 0, 0
 		r.election.leaseEnd = 0
 		r.consensus.readContext = 0
 		r.consensus.proposedIndex = r.log.last.index
@@ -182,11 +194,29 @@ func (r *Replica) handleHeartbeatTimer() {
 			r.handOverLeadership()
 		}
 	}
+	r.checkApplyProgress()
 	r.updateQuorumClock()
 	r.stepLocal(pb.MsgBeat)
 	r.election.tickCount++
 	if r.election.tickCount%2 == 0 {
 		r.keepSubscribersAlive()
+	}
+}
+
+// checkApplyProgress hands over once a leader has applied no block for maxStalledTickCount ticks, in each of which
+// a responsive follower had applied a later one.
+func (r *Replica) checkApplyProgress() {
+	e := &r.election
+	isBehind := slices.ContainsFunc(r.peers, func(peer *member) bool {
+		return peer.follower.silentTickCount <= maxSilentTickCount && peer.appliedHeight > r.applied.height
+	})
+	if !isBehind || e.tickHeight != r.applied.height {
+		e.tickHeight, e.unappliedTickCount = r.applied.height, 0
+		return
+	}
+	if e.unappliedTickCount++; e.unappliedTickCount%maxStalledTickCount == 0 {
+		r.env.Logger().Warn("handing over the leadership because applying is stalled", "ledger", r.config.Ledger)
+		r.handOverLeadership()
 	}
 }
 

@@ -24,6 +24,8 @@ type testMachine struct {
 	wake    ir.Time
 	epoch   uint32
 	digest  ir.Hash
+	// admittedHeight is the last block that the admission state was rebuilt from.
+	admittedHeight uint64
 }
 
 type savedMachine struct {
@@ -69,9 +71,14 @@ func (m *testMachine) GetSubmitter(transaction []byte) string {
 }
 
 func (m *testMachine) ResetAdmission(pending []statemachine.Block) {
-	for offset, block := range pending {
-		if expected := m.height + uint64(offset) + 1; block.Height != expected {
-			m.group.t.Fatalf("pending block has height %d, expected %d", block.Height, expected)
+	m.admittedHeight = m.height
+	m.ExtendAdmission(pending)
+}
+
+func (m *testMachine) ExtendAdmission(pending []statemachine.Block) {
+	for _, block := range pending {
+		if m.admittedHeight++; block.Height != m.admittedHeight || block.Height <= m.height {
+			m.group.t.Fatalf("pending block has height %d, expected %d above %d", block.Height, m.admittedHeight, m.height)
 		}
 	}
 }

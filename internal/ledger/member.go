@@ -28,6 +28,8 @@ const (
 	frameLostData
 	frameLogQuery
 	frameLogAnswer
+	// frameReceiving tells a leader that a part of one of its frames has arrived.
+	frameReceiving
 )
 
 // member is a replica's view of a member of its ledger.
@@ -157,6 +159,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveLogQuery(peer, reader)
 	case kind == frameLogAnswer:
 		err = r.receiveLogAnswer(reader)
+	case kind == frameReceiving:
+		err = r.receiveProgress(peer, reader)
 	case kind == frameDigest:
 		err = r.receiveDigest(peer, reader)
 	default:

@@ -77,6 +77,7 @@ type proposer struct {
 	timer deadline
 
 	witnesses *witnessPoll
+	scan      admissionScan
 }
 
 // Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
@@ -117,6 +118,10 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 	}
 	if len(transaction) > ir.MaxTransactionSize {
 		return ir.Errorf(ir.CodeTooLarge, "transaction of %d bytes exceeds the limit of %d", len(transaction), ir.MaxTransactionSize)
+	}
+	if p.scan.isRunning() {
+		return ir.Errorf(ir.CodeOverloaded, "the new leader of ledger %d has %d more pending blocks to read; retry later",
+			r.config.Ledger, p.scan.endIndex-p.scan.index)
 	}
 	maxBytes := r.config.MaxUncommittedBytes
 	lag, maxLag := r.getApplyLag(), maxClientApplyLag
@@ -248,23 +253,9 @@ func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	return never
 }
 
-// startProposer rebuilds the machine's admission state from the blocks that are not applied yet.
 func (r *Replica) startProposer() {
-	var blocks []statemachine.Block
-	lastBlockTime := r.applied.time
-	for index := r.applied.index + 1; index <= r.log.last.index; {
-		entries, err := r.log.Entries(index, r.log.last.index+1, maxBlockSize)
-		checkError(err)
-		for _, entry := range entries {
-			if len(entry.GetData()) > 0 {
-				block, _ := decodeBlock(r.applied.height+uint64(len(blocks))+1, entry.GetData())
-				blocks, lastBlockTime = append(blocks, block), block.Time
-			}
-		}
-		index += uint64(len(entries))
-	}
-	r.machine.ResetAdmission(blocks)
-	r.proposer = proposer{isActive: true, lastBlockTime: lastBlockTime, wake: r.machine.GetNextWake()}
+	r.proposer = proposer{isActive: true, lastBlockTime: r.readLastBlockTime(), wake: r.machine.GetNextWake()}
+	r.startAdmissionScan()
 	r.startWitnessPoll()
 	r.notifyWatchers()
 }
@@ -331,6 +322,7 @@ func (p *proposer) takeWaiters(position logPosition) []waiter {
 
 func (r *Replica) stopProposer() {
 	r.proposer.timer.stop()
+	r.proposer.scan.timer.stop()
 	r.proposer.witnesses.stop()
 	stopped := r.proposer
 	r.proposer = proposer{}

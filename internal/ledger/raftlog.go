@@ -35,6 +35,8 @@ type raftLog struct {
 	tail             []*pb.Entry
 	tailBytes        int
 	beforeTail, last logPosition
+	// omitsData makes Entries return blank entries. See Replica.startCampaign.
+	omitsData bool
 }
 
 func newRaftLog(disk storage.Disk, memberCount int) *raftLog {
@@ -140,6 +142,9 @@ func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	if low <= l.baseIndex {
 		return nil, raft.ErrCompacted
+	}
+	if l.omitsData {
+		return slices.Repeat([]*pb.Entry{{}}, int(high-low)), nil
 	}
 	if low > l.beforeTail.index {
 		entries := l.tail[low-l.beforeTail.index-1 : high-l.beforeTail.index-1]

@@ -188,7 +188,7 @@ func (n *node) runRole(ctx context.Context) error {
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
 	}
-	if err := n.startTransport(n.newAgent); err != nil {
+	if err := n.startTransport(n.newAgent, nil); err != nil {
 		return err
 	}
 	return errors.Join(n.serve(ctx), n.runtime.Close())
@@ -205,12 +205,12 @@ func (n *node) newAgent(env actor.Environment) actor.Actor {
 	return agent
 }
 
-func (n *node) startTransport(create func(actor.Environment) actor.Actor) (err error) {
+func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPartialFrame func(string)) (err error) {
 	blocked := n.loadFaults()
 	n.reports = &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
-		ServeClient: n.reports.serveReport,
-		Name:        n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
+		ServeClient: n.reports.serveReport, OnPartialFrame: onPartialFrame,
+		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {
 		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)

@@ -47,7 +47,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk)
 		return replica
-	}); err != nil {
+	}, func(from string) { replica.ReceivePartialFrame(from) }); err != nil {
 		return err
 	}
 	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })

@@ -90,6 +90,8 @@ type Machine interface {
 	// ResetAdmission rebuilds that view on a new leader from the blocks that are in its log but
 	// not yet applied, oldest first. The leader calls it before the first Admit of its term.
 	ResetAdmission(pending []Block)
+	// ExtendAdmission adds the next such blocks to the view. Blocks that the view has may be applied in between.
+	ExtendAdmission(pending []Block)
 	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns
 	// one value per block, which does not depend on the other blocks; only its cost does.
 	Prepare(blocks ...Block) []any

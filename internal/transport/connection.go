@@ -23,6 +23,9 @@ const (
 	maxRecordSize = 16 << 10
 	// readBufferSize is allocated per connection, and bounds the frames that share one event.
 	readBufferSize = 4 << 10
+	// Two calls of Config.OnPartialFrame are at least framePartSize bytes and partReportInterval apart.
+	framePartSize      = 32 << 10
+	partReportInterval = 100 * time.Millisecond
 )
 
 var errCloseRequested = errors.New("peer requested to close the idle connection")
@@ -69,8 +72,15 @@ func (r *Runtime) receiveFrames(remote *peer, current *connection) {
 	reader := bufio.NewReaderSize(current.stream, readBufferSize)
 	var frames [][]byte
 	var err error
+	reportPart := func() {
+		r.runEvent(func() {
+			if r.config.OnPartialFrame != nil && remote.connection == current && !r.getBlockedPeers().inbound[remote.name] {
+				r.config.OnPartialFrame(remote.name)
+			}
+		})
+	}
 	for err == nil {
-		frames, err = readFrames(reader, frames[:0])
+		frames, err = readFrames(reader, frames[:0], reportPart)
 		r.runEvent(func() {
 			r.closeIfRevoked(remote)
 			r.deliverFrames(remote, current, frames)
@@ -108,7 +118,7 @@ func (r *Runtime) handleReadError(remote *peer, err error) {
 }
 
 // readFrames waits for one frame, and appends it and each further frame that is already buffered.
-func readFrames(reader *bufio.Reader, frames [][]byte) ([][]byte, error) {
+func readFrames(reader *bufio.Reader, frames [][]byte, reportPart func()) ([][]byte, error) {
 	for len(frames) == 0 || reader.Buffered() >= frameHeaderSize {
 		header, err := reader.Peek(frameHeaderSize)
 		if err != nil {
@@ -125,10 +135,25 @@ func readFrames(reader *bufio.Reader, frames [][]byte) ([][]byte, error) {
 		}
 		_, _ = reader.Discard(frameHeaderSize) // Peek has buffered these bytes.
 		frame := make([]byte, size)
-		if _, err := io.ReadFull(reader, frame); err != nil {
+		if err := readFrameParts(reader, frame, reportPart); err != nil {
 			return frames, err
 		}
 		frames = append(frames, frame)
 	}
 	return frames, nil
+}
+
+// readFrameParts fills frame. While that is slow, it calls reportPart between the parts.
+func readFrameParts(reader io.Reader, frame []byte, reportPart func()) error {
+	for reportedAt := time.Now(); len(frame) > framePartSize; frame = frame[framePartSize:] {
+		if _, err := io.ReadFull(reader, frame[:framePartSize]); err != nil {
+			return err
+		}
+		if time.Since(reportedAt) >= partReportInterval {
+			reportPart()
+			reportedAt = time.Now()
+		}
+	}
+	_, err := io.ReadFull(reader, frame)
+	return err
 }

@@ -47,6 +47,8 @@ type Config struct {
 	// ServeClient, if set, gets each connection with a client's certificate, on a goroutine of its own. ctx ends
 	// with the runtime. runEvent runs a callback as an event and waits for it, or skips it after that end.
 	ServeClient func(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func()))
+	// OnPartialFrame, if set, runs as an event now and then while a large frame from a peer arrives slowly.
+	OnPartialFrame func(from string)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// stalledCommitEnvironment never runs a state commit.
+type stalledCommitEnvironment struct{ actor.Environment }
+
+func (e stalledCommitEnvironment) Offload(slack time.Duration, work, done func()) {
+	if slack != stateCommitSlack {
+		e.Environment.Offload(slack, work, done)
+	}
+}
+
+func TestLeaderWithStalledStateCommitHandsOver(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, func(config *Config) { config.CommitBytes = 256 })
+		leader := g.waitForLeader()
+		g.commitNext()
+		leader.env = stalledCommitEnvironment{leader.env}
+		stopLoad := g.startLoad(20 * time.Millisecond)
+		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
+		g.waitUntil("handover", 3*time.Second, func() bool { return g.findLeader() != leader })
+		stopLoad()
+		g.commitNext()
+	})
+}
+
+// countingLog counts the bytes that are read from a log.
+type countingLog struct {
+	storage.Log
+	readBytes *int
+}
+
+func (l countingLog) Read(low, high, maxBytes uint64) ([]storage.Entry, error) {
+	entries, err := l.Log.Read(low, high, maxBytes)
+	for _, entry := range entries {
+		*l.readBytes += len(entry.Data)
+	}
+	return entries, err
+}
+
+func TestFailoverReadsPendingBlocksInBoundedEvents(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		const blockCount = 40
+		g := newTestGroup(t, seed, 4, func(config *Config) {
+			config.FinalityDelay, config.MaxPendingBytes = 60*ir.Second, 1<<20
+		})
+		leader := g.waitForLeader()
+		for index := range blockCount {
+			g.submit(leader, fmt.Sprint(index, strings.Repeat("x", 1<<20)))
+			g.world.RunFor(time.Second)
+		}
+		readBytes, maxEventBytes := 0, 0
+		for _, follower := range g.getOthers(leader) {
+			follower.log.disk = countingLog{follower.log.disk, &readBytes}
+		}
+		waitAndMeasure := func(description string, condition func() bool) {
+			g.waitUntil(description, time.Second, func() bool {
+				maxEventBytes, readBytes = max(maxEventBytes, readBytes), 0
+				return condition()
+			})
+		}
+		if seed == 1 {
+			g.world.Crash(leader.name)
+		} else {
+			g.world.Post(leader.name, leader.Close)
+		}
+		waitAndMeasure("successor", func() bool { return g.findLeader() != nil && g.findLeader() != leader })
+		successor := g.findLeader()
+		early := g.submitNext(successor)
+		waitAndMeasure("admission state", func() bool {
+			return successor.machine.(*testMachine).admittedHeight >= blockCount
+		})
+		if maxEventBytes > maxScanBytes+maxBlockSize {
+			t.Fatalf("one event read %d bytes of the log", maxEventBytes)
+		}
+		g.expectCode(early, ir.CodeOverloaded)
+		late := g.submitNext(successor)
+		g.world.RunFor(time.Minute)
+		g.expectCode(late, "")
+	})
+}
+
+func TestSlowLargeFrameCausesNoElection(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, nil)
+		leader := g.waitForLeader()
+		g.commitNext()
+		term, followers := leader.hardState.Term, g.getOthers(leader)
+		g.world.PartitionOneWay(getNames(leader), getNames(followers...))
+		stopTransfer := g.repeat(100*time.Millisecond, func() {
+			for _, follower := range followers {
+				g.world.Post(follower.name, func() { follower.ReceivePartialFrame(leader.name) })
+			}
+		})
+		g.world.RunFor(5 * time.Second)
+		if g.findLeader() != leader || leader.hardState.Term != term {
+			t.Fatalf("%s lost the leadership of term %d during a transfer", leader.name, term)
+		}
+		stopTransfer()
+		g.waitUntil("election after the transfer has stopped", 3*time.Second, func() bool {
+			return g.findLeader() != nil && g.findLeader() != leader
+		})
+	})
+}
