@@ -66,7 +66,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 	}()
 	for {
-		restore, err := c.readRestore(ctx)
+		overview, err := c.Client.GetOverview(ctx, c.ledger.Name)
+		restore := overview.GetRestore()
 		if err == nil {
 			err = c.copyRecords(ctx, restore)
 		}
@@ -79,6 +80,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 			continue // The next round reports the gap.
 		case !c.Follow:
 			return err
+		case code == ir.CodeUnauthorized && overview != nil && overview.Revision < c.Client.Registry().Revision():
+			// The ledger may lack the revision that has the client's key.
 		case !slices.Contains(transientCodes, code) && !errors.Is(err, client.ErrUnknownFate):
 			// A restore during the copy can make the cursor or a certificate invalid.
 			if current, readErr := c.readRestore(ctx); readErr != nil ||

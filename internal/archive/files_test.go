@@ -183,3 +183,34 @@ func BenchmarkLookup(b *testing.B) {
 		}
 	}
 }
+
+func TestBackupRepairsASealedSegment(t *testing.T) {
+	for _, damagedIndex := range []uint64{1, 3, 5} {
+		directory := t.TempDir()
+		path := segment{directory, 1}.getPath(segmentSuffix)
+		appendUpTo(t, directory, defaultSegmentSize, 1, 5)
+		backup := readFile(t, path)
+		replaceInFile(t, path, fmt.Sprint("history ", damagedIndex), "history 0")
+		appendUpTo(t, directory, defaultSegmentSize, 6, 7)
+		appendUpTo(t, directory, defaultSegmentSize, 6, 8) // This start rebuilds missing indexes.
+		expectDefect(t, directory, newID(1, damagedIndex), "damaged")
+		requireNoError(t, os.WriteFile(path, backup, fileMode))
+		expectRecords(t, directory, 1, 8)
+		appendUpTo(t, directory, defaultSegmentSize, 6, 8)
+		if _, entries, err := (segment{directory, 1}).readIndex(newID(1, 1)); len(entries) != 5 {
+			t.Errorf("the repaired segment's index has %d entries (%v), expected 5", len(entries), err)
+		}
+	}
+}
+
+func TestIndexWithoutSomeRecordsIsIgnored(t *testing.T) {
+	for _, omitted := range []int{2, 4} {
+		directory := t.TempDir()
+		appendUpTo(t, directory, defaultSegmentSize, 1, 5)
+		appendUpTo(t, directory, 1, 1, 6)
+		scan, err := segment{directory, 1}.scanRecords()
+		requireNoError(t, err)
+		requireNoError(t, segment{directory, 1}.writeIndex(slices.Delete(scan.entries, omitted, omitted+1)))
+		expectRecords(t, directory, 1, 6)
+	}
+}

@@ -106,9 +106,11 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
 		}
 		var entries []entry
-		// The last segment may have grown since an interrupted archiver wrote its index.
 		nextIndex, entries, err = current.readIndex(id)
-		if err != nil || position == len(segments)-1 {
+		// The last segment may have grown since an interrupted archiver wrote its index, and a backup may have
+		// restored the records that an index lacks.
+		if err != nil || position == len(segments)-1 || nextIndex < segments[position+1].firstIndex ||
+			current.countLostRecords(entries) > 0 {
 			scan, err := current.scanRecords()
 			if err != nil {
 				return nil, nil, err
@@ -119,7 +121,7 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 				defects = append(defects, fmt.Sprintf("%s is incomplete or damaged at offset %d", current.getPath(segmentSuffix), scan.intactSize))
 			}
 		}
-		if lostCount := nextIndex - current.firstIndex - uint64(len(entries)); len(entries) > 0 && lostCount > 0 {
+		if lostCount := current.countLostRecords(entries); lostCount > 0 {
 			defects = append(defects, fmt.Sprintf("%s lacks %d damaged records", current.getPath(segmentSuffix), lostCount))
 		}
 		if match := slices.IndexFunc(entries, func(candidate entry) bool { return candidate.hasMessage(id) }); match >= 0 {

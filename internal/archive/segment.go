@@ -23,7 +23,7 @@ const (
 	fileMode = 0o600
 )
 
-// segment is a file of one ledger's consecutive records. All but the last have an index file.
+// segment is a file of one ledger's consecutive records. All but the last and damaged ones have an index file.
 type segment struct {
 	directory  string
 	firstIndex uint64
@@ -103,6 +103,11 @@ func (s segment) getNextIndex(entries []entry) uint64 {
 		return s.firstIndex
 	}
 	return entries[len(entries)-1].index + 1
+}
+
+// countLostRecords returns how many records before the last of entries are not among them.
+func (s segment) countLostRecords(entries []entry) uint64 {
+	return s.getNextIndex(entries) - s.firstIndex - uint64(len(entries))
 }
 
 // writeIndex writes two frames: the segment's contents, and then entries.

@@ -56,8 +56,9 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 		err = w.file.Truncate(w.size)
 	case scan.isDamaged:
 		warn("%s is damaged at offset %d, and the ledger has pruned record %d; the file is kept as it is, and a backup can repair it", w.file.Name(), w.size, w.nextIndex)
-		w.entries, w.nextIndex = scan.entries, w.segment.getNextIndex(scan.entries)
-		err = w.sealSegment()
+		// An index would hide the damaged records after a repair, so the segment gets none.
+		w.nextIndex = w.segment.getNextIndex(scan.entries)
+		err = errors.Join(w.sync(), w.Close())
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.Close())
@@ -71,7 +72,7 @@ func rebuildIndexes(sealed []segment) error {
 			continue
 		}
 		scan, err := current.scanRecords()
-		if err == nil {
+		if err == nil && !scan.isDamaged {
 			err = current.writeIndex(scan.entries)
 		}
 		if err != nil {

@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/fallowmere/hopgate/event"
@@ -24,6 +25,8 @@ type Config struct {
 	IncludesStream func(ir.Stream) bool
 	// ClockTolerance is how far a client's clock may be behind a ledger's block time.
 	ClockTolerance ir.Duration
+	// ExpectsUnreported applies Finish's Expectation to the messages without a client record too.
+	ExpectsUnreported bool
 }
 
 // Auditor is a streaming checker. It is not safe for concurrent use.
@@ -57,9 +60,9 @@ type ledgerLog struct {
 	gapCount int
 	gapEnd   ir.Time
 	// claimTimes has this ledger's block time of each claim that is not accepted yet, and windowStarts
-	// that of each accepted one.
+	// those of the accepted ones.
 	claimTimes   map[event.Claim]ir.Time
-	windowStarts map[windowKey]ir.Time
+	windowStarts map[windowKey][]acceptedClaim
 }
 
 // New returns an Auditor that expects every log from index 1 on.
@@ -74,7 +77,7 @@ func New(config Config) *Auditor {
 func (a *Auditor) getLog(ledger ir.LedgerID) *ledgerLog {
 	log := a.logs[ledger]
 	if log == nil {
-		log = &ledgerLog{next: 1, claimTimes: map[event.Claim]ir.Time{}, windowStarts: map[windowKey]ir.Time{}}
+		log = &ledgerLog{next: 1, claimTimes: map[event.Claim]ir.Time{}, windowStarts: map[windowKey][]acceptedClaim{}}
 		a.logs[ledger] = log
 	}
 	return log
@@ -114,6 +117,22 @@ func (a *Auditor) recordGap(ledger ir.LedgerID, gap Gap, end ir.Time) {
 // The caller must afterwards read every log up to its current end. That includes the causes of all
 // events recorded before the cut, so Finish requires causes for those only.
 func (a *Auditor) MarkCut() { a.afterCut = true }
+
+// Registry returns the newest registry that the audit has needed.
+func (a *Auditor) Registry() *registry.Registry { return a.registry }
+
+// ListAddedLedgers returns the ledgers that Config.Registry lacks and that are on the path of a recorded event.
+func (a *Auditor) ListAddedLedgers() (ledgers []*registry.Ledger) {
+	for _, path := range a.paths {
+		for _, id := range path.ledgers {
+			ledger := a.registry.GetLedger(id)
+			if a.config.Registry.GetLedger(id) == nil && !slices.Contains(ledgers, ledger) {
+				ledgers = append(ledgers, ledger)
+			}
+		}
+	}
+	return ledgers
+}
 
 // CountOutstanding returns how many messages that were reported saved lack a decision and a settlement.
 func (a *Auditor) CountOutstanding() (undecided, unsettled uint64) { return a.undecided, a.unsettled }

@@ -179,6 +179,15 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		}},
 		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Claimed, rollup, 2)) }},
 		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Accepted, rollup, 2)) }},
+		{audit.RuleWindowShortened, func(s *scenario) {
+			// The next checkpoint has the same time, and its batch is accepted 1 ms early.
+			_, claimed := s.repeatClaim(3, 1001)
+			claimed.Claim.Height++
+			first := s.findEntry(event.Accepted, rollup, 3)
+			second := *first
+			second.Claim = claimed.Claim
+			s.entries = slices.Insert(s.entries, slices.Index(s.entries, first)+1, &second)
+		}},
 		{audit.RuleExecutedByOtherKind, func(s *scenario) { s.retryMessage(2, ir.KindCancel, mainPath) }},
 	} {
 		s := newScenario(current, 3)

@@ -11,7 +11,7 @@ import (
 )
 
 // Expectation is how far messages must have come by the end of the audit. Where there are client
-// records it applies to the messages that they report saved, and otherwise to all.
+// records it applies to the messages that they report saved, and otherwise or with Config.ExpectsUnreported to all.
 type Expectation uint8
 
 // Expectations.
@@ -146,7 +146,7 @@ func (f *finisher) mayBeMissing(ledger ir.LedgerID, since ir.Time) bool {
 
 func (f *finisher) finishOutcome(m message, savedAt ir.Time) {
 	expectation := f.expectation
-	if f.report.ClientSends > 0 && !m.has(flagReported) {
+	if f.report.ClientSends > 0 && !m.has(flagReported) && !f.config.ExpectsUnreported {
 		expectation = ExpectNothing
 	}
 	switch {

@@ -258,7 +258,7 @@ func (r *run) monitorRun(ctx context.Context, monitor *resourceMonitor, loadEnde
 
 func (r *run) waitForDrain(ctx context.Context) {
 	// An acknowledgement takes the reverse path, with the same floor.
-	floors := 2 * r.routes.getMaxFloor()
+	floors := 2 * r.routes.getMaxFloor(r.client.Registry())
 	if r.options.NoWaitSettled {
 		floors /= 2
 	}

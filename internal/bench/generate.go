@@ -86,7 +86,10 @@ func (r *run) sendMessage(ctx context.Context, next arrival, order uint64, paylo
 		Payload:     event.NewFingerprint(sha256.Sum256(payload)),
 		Ambiguous:   len(payload) < minUniquePayloadSize,
 	}
-	sent := inFlight{scheduledAt: next.offset, floorEnd: next.offset + next.route.floor, routeIndex: next.route.index}
+	sent := inFlight{
+		scheduledAt: next.offset, floorEnd: next.offset + next.route.floor, routeIndex: next.route.index,
+		floor: next.route.floor,
+	}
 	done := func(id ir.MessageID, err error) {
 		r.tracker.queueResult(sendResult{send: send, message: sent, sequence: id.Sequence, err: err, reportedAt: time.Now()}, &r.follower.Mutex)
 	}

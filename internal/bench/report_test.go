@@ -35,7 +35,8 @@ func TestOverheadFollowsTheDefinitions(t *testing.T) {
 	tracked.start = testStart
 	answerSend := func(r *route, channel string, sequence uint64, err error) {
 		send := &audit.Send{ID: ir.MessageID{Stream: r.getStream()}, Channel: channel, Ordered: channel != "", Order: sequence}
-		tracked.recordResult(send, inFlight{0, r.floor, r.index}, sequence, err, getTime(300))
+		sent := inFlight{floorEnd: r.floor, routeIndex: r.index, floor: r.floor}
+		tracked.recordResult(send, sent, sequence, err, getTime(300))
 	}
 	decideMessage := func(sequence uint64, verdict ir.Verdict, at int) {
 		decided := event.Event{Kind: event.Decided, ID: ir.MessageID{Stream: fast.getStream(), Sequence: sequence}, Verdict: verdict}

@@ -78,9 +78,17 @@ func (t *routeTable) findRoute(source, destination string, via []string) (*route
 	return r, nil
 }
 
-func (t *routeTable) getMaxFloor() (floor time.Duration) {
+// getMaxFloor returns the highest floor of the routes, in the table's registry or in newest.
+func (t *routeTable) getMaxFloor(newest *registry.Registry) (floor time.Duration) {
+	revised := t
+	if newest.Revision() > t.registry.Revision() {
+		revised = newRouteTable(newest)
+	}
 	for _, r := range t.routes {
 		floor = max(floor, r.floor)
+		if rerouted, err := revised.findRoute(r.source.Name, r.destination.Name, r.via); err == nil {
+			floor = max(floor, rerouted.floor)
+		}
 	}
 	return floor
 }

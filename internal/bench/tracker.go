@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/audit/history"
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -35,6 +37,8 @@ type sample struct {
 type inFlight struct {
 	scheduledAt, floorEnd time.Duration
 	routeIndex            uint32
+	// floor is that of the route, in the registry at the start of the run.
+	floor time.Duration
 }
 
 // decision is what the load generator saw of a Decided event.
@@ -43,6 +47,7 @@ type decision struct {
 	verdict       ir.Verdict
 	hopCount      uint8
 	evidenceBytes uint32
+	path          ir.Path
 }
 
 type streamTracker struct {
@@ -52,6 +57,8 @@ type streamTracker struct {
 	early map[uint64]decision
 	// floorEnds holds, per ordered channel, the end of its last saved message's floor.
 	floorEnds map[string]time.Duration
+	// hasFasterPath is set once a message has taken a path below its route's floor, after a registry change.
+	hasFasterPath bool
 }
 
 // tracker matches sends with decisions. Except for recordSent, it is guarded by its auditor's mutex.
@@ -174,7 +181,10 @@ func (t *tracker) recordBlock(block *event.Block, seenAt time.Time) {
 			continue
 		}
 		s := t.streams[e.ID.Stream]
-		decided := decision{seenAt: seenAt, verdict: e.Verdict, hopCount: e.HopCount, evidenceBytes: e.EvidenceBytes}
+		decided := decision{
+			seenAt: seenAt, verdict: e.Verdict, hopCount: e.HopCount, evidenceBytes: e.EvidenceBytes,
+			path: e.Attempt.Path,
+		}
 		if s == nil {
 			continue
 		}
@@ -187,11 +197,28 @@ func (t *tracker) recordBlock(block *event.Block, seenAt time.Time) {
 	}
 }
 
+// getFloorEnd returns the end of the floor of message, which was decided after it took path.
+func (t *tracker) getFloorEnd(s *streamTracker, message inFlight, path ir.Path) time.Duration {
+	current := t.auditor.Registry()
+	isUnknown := func(link ir.LinkID) bool { return current.GetProfile(link) == nil }
+	if path.Len() == 0 || slices.ContainsFunc(path.Links(), isUnknown) {
+		return message.floorEnd // The auditor reports the path.
+	}
+	floor := routing.GetFloor(current, path).Std()
+	if s.hasFasterPath = s.hasFasterPath || floor < message.floor; !s.hasFasterPath {
+		return message.floorEnd
+	}
+	return min(message.floorEnd, message.scheduledAt+floor)
+}
+
 func (t *tracker) recordOutcome(id ir.MessageID, message inFlight, decided decision) {
 	for _, recorder := range t.recorders {
 		recorder.RecordObservation(audit.Observation{ID: id, Verdict: decided.verdict, ObservedAt: toLedgerTime(decided.seenAt)})
 	}
 	endedAt := decided.seenAt.Sub(t.start)
+	if decided.verdict.IsExecuted() {
+		message.floorEnd = t.getFloorEnd(t.streams[id.Stream], message, decided.path)
+	}
 	overhead := infiniteOverhead
 	switch decided.verdict {
 	case ir.VerdictExecuted:

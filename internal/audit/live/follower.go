@@ -73,13 +73,14 @@ type position struct {
 // The caller must call Stop or Finish.
 func NewFollower(networkClient *client.Client, directory netdir.Directory, config audit.Config) *Follower {
 	config.Registry = networkClient.Registry()
+	f := &Follower{client: networkClient, positions: map[ir.LedgerID]*position{}}
 	config.ReloadRegistry = func() *registry.Registry {
-		if current, err := directory.ApplyRevisions(networkClient.Registry()); err == nil {
+		if current, err := directory.ApplyRevisions(networkClient.RefreshRegistry(f.lifetime)); err == nil {
 			return current
 		}
 		return networkClient.Registry()
 	}
-	f := &Follower{Auditor: audit.New(config), client: networkClient, positions: map[ir.LedgerID]*position{}}
+	f.Auditor = audit.New(config)
 	f.lifetime, f.cancel = context.WithCancel(context.Background())
 	f.records = make(chan receivedRecord, maxQueuedCount)
 	f.queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
@@ -193,13 +194,35 @@ func (f *Follower) Stop() {
 	f.running.Wait()
 }
 
+// readAddedLogs reads the logs of the ledgers that were added after NewFollower and that the audit needs.
+func (f *Follower) readAddedLogs(ctx context.Context) {
+	ledgers := f.listUnfollowedLedgers()
+	for _, ledger := range ledgers {
+		f.FollowLog(ledger, 0)
+	}
+	if len(ledgers) > 0 {
+		f.WaitForEnds(ctx)
+	}
+}
+
+func (f *Follower) listUnfollowedLedgers() []*registry.Ledger {
+	f.Mutex.Lock()
+	defer f.Mutex.Unlock()
+	isFollowed := func(ledger *registry.Ledger) bool { return f.positions[ledger.ID] != nil }
+	return slices.DeleteFunc(f.Auditor.ListAddedLedgers(), isFollowed)
+}
+
 // Finish reads the logs up to a consistent cut, stops and returns the Auditor's report.
 func (f *Follower) Finish(ctx context.Context, expectation audit.Expectation) *audit.Report {
+	f.readAddedLogs(ctx)
 	f.Mutex.Lock()
 	f.Auditor.MarkCut()
 	f.Mutex.Unlock()
 	f.WaitForEnds(ctx)
 	f.Stop()
+	for _, ledger := range f.listUnfollowedLedgers() {
+		f.Auditor.RecordUnread(ledger.ID, "the ledger was added at the end of the audit")
+	}
 	for _, ledger := range slices.Sorted(maps.Keys(f.positions)) {
 		if failure := f.positions[ledger].failure.Load(); failure != nil {
 			f.Auditor.RecordUnread(ledger, (*failure).Error())

@@ -13,7 +13,8 @@ import (
 // Run audits the histories in directory and the retained events of every ledger.
 func Run(ctx context.Context, networkClient *client.Client, directory netdir.Directory, expectation audit.Expectation, clockTolerance ir.Duration) (*audit.Report, error) {
 	current := networkClient.RefreshRegistry(ctx)
-	follower := NewFollower(networkClient, directory, audit.Config{ClockTolerance: clockTolerance})
+	config := audit.Config{ClockTolerance: clockTolerance, ExpectsUnreported: true}
+	follower := NewFollower(networkClient, directory, config)
 	defer follower.Stop()
 	// The histories are read first, so that the logs cover everything that they report.
 	if err := history.Replay(directory, current.Network(), follower.Auditor); err != nil {

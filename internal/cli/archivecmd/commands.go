@@ -75,10 +75,10 @@ func runArchive(ctx context.Context, c *command.Context, outputDirectory string,
 	if err != nil {
 		return err
 	}
-	if options.Client, err = client.Open(string(c.Directory), client.Options{Name: c.Client}); err != nil {
+	secrets, err := c.Directory.LoadClient(c.Client)
+	if err != nil {
 		return err
 	}
-	defer options.Client.Close()
 	output, err := archive.Open(outputDirectory, manifest)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func runArchive(ctx context.Context, c *command.Context, outputDirectory string,
 		c.Logf(format, arguments...)
 	}
 	options.OnProgress = func(messageCount uint64) { c.ShowProgress("archived %d messages in %s", messageCount, outputDirectory) }
-	results, err := output.Run(ctx, options)
+	results, err := output.RunAsClient(ctx, c.Directory, secrets, options)
 	c.ShowProgress("")
 	if len(results) == 0 {
 		return err

@@ -149,3 +149,18 @@ func TestArchiveOutlivesPruningRotationAndTheNetwork(t *testing.T) {
 	f.expectResult(f.Run("proof", pruned, "--archive", t.TempDir()), 1, "is not an archive")
 	f.expectResult(testnet.Init(t, testnet.Options{Topology: topology}).Run(runArchive...), 1, "is the archive of network")
 }
+
+func TestFollowingArchiverOutlivesClientRotations(t *testing.T) {
+	f := &fixture{Network: testnet.Start(t, testnet.Options{Topology: topology}), t: t, output: t.TempDir()}
+	f.MustRun("archive", "--output", f.output)
+	f.followUntilArchived(func() string {
+		for _, name := range []string{"shop", "admin", "admin"} {
+			id := f.sendMessage(1)
+			testnet.WaitUntil(t, id+" is archived", func() bool {
+				return f.Run("proof", id, "--archive", f.output).ExitCode == 0
+			})
+			f.MustRun("client", "rotate", name)
+		}
+		return f.sendMessage(1)
+	})
+}

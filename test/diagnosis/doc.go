@@ -1,0 +1,2 @@
+// Package diagnosis tests what health, audit and bench report about real processes.
+package diagnosis
