@@ -81,7 +81,7 @@ func TestRestoreMovesEveryLogAboveTheCursorsOfLostBlocks(t *testing.T) {
 	toAlpha := newSend(alpha)
 	first := f.hub.Send(1, toAlpha)[0]
 	f.Settle(ir.Minute)
-	f.alpha.Submit([]byte("malformed"), nil)
+	expectCode(t, f.alpha.Submit([]byte("malformed"), nil), ir.CodeMalformed)
 	f.Run(ir.Second)
 	f.restoreAlpha()
 

@@ -9,13 +9,12 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// waitStage is how far a ledger has come with its own witnesses.
+// waitStage is how far a ledger has come with its own witnesses. It is 0 at first.
 type waitStage uint8
 
 const (
-	stagePolling waitStage = iota
 	// stageTimeAgreed is reached if the outage was measured, or if no witness's time is behind the ledger's.
-	stageTimeAgreed
+	stageTimeAgreed waitStage = 1 + iota
 	// stageConfirmed is reached if the answer of every witness agrees with the ledger's state.
 	stageConfirmed
 	stageServing

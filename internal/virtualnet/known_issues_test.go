@@ -5,17 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// expectKnownIssue skips a test that shows a known issue, and fails it once the issue no longer occurs.
-func expectKnownIssue(t *testing.T, hasOccurred bool, description string) {
-	t.Helper()
-	if !hasOccurred {
-		t.Fatalf("the known issue did not occur, so make this a regular test: %s", description)
-	}
-	t.Skipf("expected failure: %s", description)
-}
 
 // Every disk and every process is as after a power cut at the time of the backup.
 func TestKnownIssueRollbackOfEveryLedgerReusesIDs(t *testing.T) {
@@ -24,7 +16,7 @@ func TestKnownIssueRollbackOfEveryLedgerReusesIDs(t *testing.T) {
 	lost, _ := n.exchangeMessages()
 	n.restartFrom(disks)
 	n.startAll(n.listRelayers())
-	expectKnownIssue(t, n.saveMessage(alpha, "other") == lost, "a rollback that no witness saw reuses an ID")
+	knownissue.Expect(t, n.saveMessage(alpha, "other") == lost, "a rollback that no witness saw reuses an ID")
 }
 
 // Every disk and every clock is as after an outage of two hours.
@@ -37,5 +29,5 @@ func TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly(t *test
 	n.setClocks(alpha, 2*time.Hour)
 	n.setClocks(beta, 2*time.Hour)
 	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta), n.listRelayers()))
-	expectKnownIssue(t, n.waitForVerdict(id) == ir.VerdictExpired, "a message expires before its deadline")
+	knownissue.Expect(t, n.waitForVerdict(id) == ir.VerdictExpired, "a message expires before its deadline")
 }
