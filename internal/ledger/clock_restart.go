@@ -37,12 +37,12 @@ func (r *Replica) hasCheckedTime() bool {
 	return r.clock.isKnown && !isUnchecked
 }
 
-// followUncheckedClocks steps the time back into the median's bounds, low and high, while it is ahead of a witness's
-// after an unmeasured outage. No block has that time, so corrected clocks need no operator.
+// followUncheckedClocks steps the time back into the median's bounds, low and high, while it is unchecked after an
+// unmeasured outage. No block has that time, so corrected clocks need no operator.
 func (r *Replica) followUncheckedClocks(low, high, now time.Duration) {
 	c, lastBlockTime := &r.clock, r.proposer.lastBlockTime
 	isStepBack := high < c.stampOffset-maxClockStep && now+high >= toClockValue(lastBlockTime)
-	if !isStepBack || !r.proposer.witnesses.isAheadOfWitness() {
+	if !isStepBack || !r.proposer.witnesses.isCheckingTime() {
 		return
 	}
 	c.maxOffset, c.nextMaxOffset.value = r.getFinalityOffset(lastBlockTime, now), low

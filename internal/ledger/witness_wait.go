@@ -61,11 +61,6 @@ func (p *witnessPoll) isBlocking() bool { return p != nil && p.wait != nil }
 
 func (p *witnessPoll) isCheckingTime() bool { return p.isBlocking() && !p.wait.isTimeChecked }
 
-func (p *witnessPoll) isAheadOfWitness() bool {
-	return p.isCheckingTime() &&
-		slices.ContainsFunc(p.listOwnBlockers(stageTimeAgreed), func(b Blocker) bool { return b.Reason == BlockClock })
-}
-
 // isWaiting reports whether the leader refuses requests. A stopped machine refuses them itself, and needs a revision.
 func (p *witnessPoll) isWaiting() bool {
 	return p.isBlocking() && (p.isCheckingTime() || !p.machine.IsStopped())

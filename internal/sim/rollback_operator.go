@@ -44,7 +44,8 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		r.isSkipped = true
 		return "after_rollback"
 	case isRolledBack:
-	case r.isRestored(blocker.Ledger) && blocker.Reason == ledger.BlockStopped:
+	case r.isRestored(blocker.Ledger) && l != r.ledger && blocker.Reason != ledger.BlockClock &&
+		!l.hasRevision(r.restoreRevision): // `ledger restore` does this until it has installed its revision.
 		return "by_restore"
 	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
 		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():

@@ -77,3 +77,20 @@ func TestReadAfterARebootWithClocksThatAreBehindSeesEveryConfirmedSend(t *testin
 		n.waitUntil("the read ends", func() bool { return isDone })
 	}
 }
+
+func TestClocksThatAreCorrectedWhileTheWitnessIsSilentSetTheTime(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.powerOff(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)))
+	n.World.RunFor(time.Minute)
+	n.setClocks(alpha, 48*time.Hour)
+	n.startAll(n.listReplicas(alpha))
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.setClocks(alpha, 0)
+	n.World.RunFor(time.Second)
+	n.skipWitness(alpha, beta)
+	n.callAlpha()
+	if lead := n.getOverview(alpha).Time.Sub(ir.Time(n.World.Now().UnixMilli())); lead > 0 || lead < -ir.Second {
+		t.Errorf("the last block's time is %d ms ahead of the corrected clocks, expected -1000 to 0", lead)
+	}
+}

@@ -234,3 +234,19 @@ func TestSourceTellsThatItSavedAReusedIDAfterItsRestart(t *testing.T) {
 			keptStatus.SavedAfter, reusedStatus.SavedAfter, keptAt, lostAt)
 	}
 }
+
+func TestRestoredLedgerWithoutTheRevisionWaitsForItsNeighbour(t *testing.T) {
+	n := startPair(t, "light_client")
+	disks := n.backUpAlpha()
+	n.exchangeMessages()
+	n.powerOff(slices.Concat(n.listReplicas(alpha), n.listRelayers()))
+	n.signRestore(beta)
+	n.powerOff(n.listReplicas(beta))
+	n.restartFrom(disks)
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.startAll(n.listReplicas(beta))
+	n.waitForLeader(alpha)
+	if incarnation := n.getOverview(alpha).Restore.Incarnation; incarnation != 1 {
+		t.Errorf("alpha serves incarnation %d, expected 1", incarnation)
+	}
+}
