@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -231,6 +232,18 @@ func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) 
 	}
 	if err != nil {
 		g.refusePacket(packet, &header, err)
+	}
+}
+
+// closeStalledChannelsV1 lets the next drains release the early messages of source, which have an unknown outcome
+// after a restore, like their predecessors. Limits.EarlyBytes bounds the channels of each source.
+func (g *Gateway) closeStalledChannelsV1(source ir.LedgerID) {
+	for _, c := range listChannels(g.store, prefixStalled, math.MaxInt, g.loadChannel) {
+		if stream, _, _ := decodeChannel(c.name); stream.Source == source {
+			c.closedAt = min(cmp.Or(c.closedAt, c.next), c.next)
+			g.saveChannel(c)
+			g.state.Draining = append(g.state.Draining, c.name)
+		}
 	}
 }
 

@@ -198,6 +198,9 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 			stream.markUnknown(end.Next)
 		}
 	}
+	if g.hasRulesV3() {
+		g.closeStalledChannelsV1(ends.Source)
+	}
 	return nil
 }
 

@@ -167,3 +167,34 @@ func TestRestoredLedgerWithoutAnArchiveCursorKeepsItsHistoryForAnArchiver(t *tes
 		})
 	}
 }
+
+func TestRestoreReleasesEarlyMessagesOfRulesVersion1(t *testing.T) {
+	f := newFixture(t)
+	f.alpha.HasRulesV1, f.beta.HasRulesV1 = true, true
+	f.dropFirstAttempts(1)
+	f.alpha.Send(3, newOrderedSend("stalled"))
+	isStalled := func() bool { return len(f.beta.GetOverview(f.Now).StalledChannels) > 0 }
+	f.RunUntil(ir.Minute, "the stall", isStalled)
+	f.GetLink("alpha", "hub").Filter = func(*ir.Packet) bool { return false }
+	f.alpha.HasRulesV1, f.beta.HasRulesV1 = false, false
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Incarnation++ })
+	f.Run(ir.Second)
+	expectEqual(t, "the stall before the stream ends", isStalled(), true)
+	ends := f.alpha.GetStreamEnds(beta)
+	f.beta.Include((&ir.StreamEndsTransaction{StreamEnds: ends, Certificate: f.certify(alpha, ends)}).Encode(), nil)
+	f.RunUntil(ir.Minute, "the end of the stall", func() bool { return !isStalled() })
+	expectEqual(t, "the execution count", f.beta.GetOverview(f.Now).Totals.Executed, 0)
+}
+
+func TestRestoreLeavesIdleChannelsOfRulesVersion1Open(t *testing.T) {
+	f := newFixture(t)
+	f.alpha.HasRulesV1, f.beta.HasRulesV1 = true, true
+	f.alpha.Send(2, newOrderedSend("idle"))
+	f.Settle(ir.Minute)
+	f.alpha.HasRulesV1, f.beta.HasRulesV1 = false, false
+	f.restoreAlpha()
+	expectCode(t, f.alpha.Execute(newOrderedSend("idle"))[0].Err, ir.CodeRolledBack)
+	f.alpha.Execute(&ir.Reconcile{Channels: true})
+	id := f.alpha.Send(1, newOrderedSend("idle"))[0]
+	f.RunUntil(ir.Minute, "the execution", func() bool { return f.getVerdict(id) == ir.VerdictExecuted })
+}

@@ -47,7 +47,9 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.ledger.Incarnation.GetOffset() {
-		c.next, c.last = 0, 0
+		if isIdleV1 := !c.isCounted && g.outStreams[stream].findGroup(c.last) == nil; !isIdleV1 || !g.hasRulesV3() {
+			c.next, c.last = 0, 0
+		}
 	}
 	return c
 }
