@@ -15,8 +15,10 @@ import (
 
 // SkipWitnesses lets the restarted leaders of ledgers serve without witnesses, and returns the sorted names of the
 // ledgers that waited for one of them. Without ledgers, it applies to all but witnesses. directory must be the
-// operator's.
-func SkipWitnesses(ctx context.Context, directory netdir.Directory, witnesses, ledgers []string) ([]string, error) {
+// operator's. With keepsClockCheck, a witness whose time contradicts a leader's is not skipped.
+func SkipWitnesses(
+	ctx context.Context, directory netdir.Directory, witnesses, ledgers []string, keepsClockCheck bool,
+) ([]string, error) {
 	current, err := directory.LoadRegistry()
 	if err != nil {
 		return nil, err
@@ -31,6 +33,9 @@ func SkipWitnesses(ctx context.Context, directory netdir.Directory, witnesses, l
 		return nil, fmt.Errorf("skipping a witness needs the operator's directory, not a bundle: %w", err)
 	}
 	query := url.Values{}
+	if keepsClockCheck {
+		query.Set("keep_clock_check", "true")
+	}
 	var selected []registry.Ledger
 	for _, record := range current.Records().Ledgers {
 		isWitness := slices.Contains(witnesses, record.Name)

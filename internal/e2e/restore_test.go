@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -161,7 +162,12 @@ func (n *restoreNetwork) requireStop(ledger string) {
 
 func (n *restoreNetwork) requireReportedLoss(ledger string, lost ir.MessageID) {
 	n.t.Helper()
-	losses := testnet.RunJSON[struct{ First, Last uint64 }](n.Network, "ledger", "losses", ledger)
+	type lossRow struct {
+		First, Last uint64
+		Unopened    bool
+	}
+	losses := testnet.RunJSON[lossRow](n.Network, "ledger", "losses", ledger)
+	losses = slices.DeleteFunc(losses, func(row lossRow) bool { return row.Unopened })
 	isCovered := len(losses) == 1 && losses[0].First <= lost.Sequence && lost.Sequence <= losses[0].Last
 	if ledger == "hub" && len(losses) > 0 || ledger != "hub" && !isCovered {
 		n.t.Errorf("the losses of %s are %+v, and a lost block had sequence %d", ledger, losses, lost.Sequence)

@@ -109,6 +109,6 @@ func TestSequencerIsRestoredBeforeItStarts(t *testing.T) {
 	n.MustRun("up", "alpha")
 	n.MustRun("registry", "resume")
 	testnet.WaitUntil(t, "alpha runs its next incarnation", func() bool {
-		return strings.Contains(n.Run("ledger", "losses", "alpha").Stderr, "A stream out of alpha")
+		return strings.Contains(n.Run("ledger", "losses", "alpha").Stdout, "alpha/beta/inbox")
 	})
 }

@@ -6,36 +6,44 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-var revisionFilePattern = regexp.MustCompile(`^\d+\.revision$`)
-
 // LoadCompleteRegistry is LoadRegistry, but fails if a revision's file follows a missing one. An offline
 // verifier cannot catch up, and would accept the keys that the later revisions replace.
 func (d Directory) LoadCompleteRegistry() (*registry.Registry, error) {
-	// Revisions are saved in order, so counting first tolerates a concurrent SaveRevision.
+	genesis, err := d.LoadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return d.ApplyAllRevisions(genesis)
+}
+
+// ApplyAllRevisions is ApplyRevisions, but fails if the file of a revision after known follows a missing one.
+func (d Directory) ApplyAllRevisions(known *registry.Registry) (*registry.Registry, error) {
+	// Revisions are saved in order, so listing first tolerates a concurrent SaveRevision.
 	entries, err := os.ReadDir(d.GetRevisionsDirectory())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var fileCount uint64
+	current, err := d.ApplyRevisions(known)
+	if err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
-		if revisionFilePattern.MatchString(entry.Name()) {
-			fileCount++
+		digits, isRevision := strings.CutSuffix(entry.Name(), ".revision")
+		if number, err := strconv.ParseUint(digits, 10, 64); isRevision && err == nil && number > current.Revision() {
+			return nil, ir.Errorf(ir.CodeInvalidRevision,
+				"%s is missing, and later revisions exist; copy it from the operator",
+				d.getRevisionPath(current.Revision()+1))
 		}
 	}
-	current, err := d.LoadRegistry()
-	if err == nil && current.Revision() < fileCount {
-		return nil, ir.Errorf(ir.CodeInvalidRevision,
-			"%s is missing, and later revisions exist; copy it from the operator",
-			d.getRevisionPath(current.Revision()+1))
-	}
-	return current, err
+	return current, nil
 }
 
 // SaveRevision saves a signed revision that the caller has checked. Saving it again does nothing.

@@ -38,6 +38,9 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if err := n.completeRevisions(ctx, record.ID, disk.Log()); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", netdir.GetListenAddress(n.process.APIAddress))
 	if err != nil {
 		return fmt.Errorf("open the API port: %w", err)

@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
@@ -25,7 +26,15 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 			ids = append(ids, ir.LedgerID(id))
 		}
 		var isSkipped bool
-		if err := n.runEvent(request.Context(), func() { isSkipped = replica.SkipWitnesses(ids) }); err != nil {
+		keepsClockCheck := request.URL.Query().Has("keep_clock_check")
+		if err := n.runEvent(request.Context(), func() {
+			for _, blocker := range replica.ListBlockers() {
+				if keepsClockCheck && blocker.Reason == ledger.BlockClock {
+					ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool { return id == blocker.Ledger })
+				}
+			}
+			isSkipped = replica.SkipWitnesses(ids)
+		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -71,10 +71,10 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 
 // skipRestoredWitnesses lets the other ledgers serve without those in names until ctx ends. The restore needs them,
 // and they would wait for the restored ones if they have restarted too. The operator has named every ledger that lost
-// blocks, so the others have lost none.
+// blocks, so the others have lost none. That says nothing about their clocks.
 func skipRestoredWitnesses(ctx context.Context, c *command.Context, names []string) {
 	for timeutil.Sleep(ctx, restoreSkipInterval) {
-		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil); err != nil {
+		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil, true); err != nil {
 			return // The change fails for the same reason, and reports it.
 		}
 	}
@@ -87,6 +87,24 @@ type lossRow struct {
 	Last   uint64 `json:"last"`
 	// Unknown is "saved" for an outbound stream and "executed" for an inbound one.
 	Unknown string `json:"unknown"`
+	// IsUnopened is set for an outbound stream that had no message in the backup.
+	IsUnopened bool `json:"unopened,omitempty"`
+}
+
+// appendUnopenedStreams adds the streams from the restored source to one destination, given as "source/destination" in
+// endpoints, that rows lacks for the incarnation lost. A lost block may have opened any of them.
+func appendUnopenedStreams(
+	rows []lossRow, endpoints string, applications []registry.Application, lost ir.Incarnation,
+) []lossRow {
+	first, last := lost.GetOffset()+1, (lost + 1).GetOffset()
+	for _, application := range applications {
+		stream := endpoints + "/" + application.Name
+		isCovering := func(row lossRow) bool { return row.Stream == stream && row.First <= last && last <= row.Last }
+		if !slices.ContainsFunc(rows, isCovering) {
+			rows = append(rows, lossRow{Stream: stream, First: first, Last: last, Unknown: "saved", IsUnopened: true})
+		}
+	}
+	return rows
 }
 
 func newLedgerLossesCommand(c *command.Context) *cobra.Command {
@@ -106,10 +124,6 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 		if pending := overview.Restore.GetPendingSources(); len(pending) > 0 {
 			c.Logf("The streams from %s are not known yet.", strings.Join(pending, ", "))
 		}
-		if overview.Restore.GetIncarnation() > 0 {
-			c.Logf("A stream out of %s without a row had no message in the backup; "+
-				"lost blocks may have saved its sequences from 1 on.", overview.Ledger)
-		}
 		var rows []lossRow
 		for _, lost := range overview.Restore.GetUnknownRanges() {
 			row := lossRow{
@@ -120,6 +134,18 @@ func newLedgerLossesCommand(c *command.Context) *cobra.Command {
 				row.Unknown = "saved"
 			}
 			rows = append(rows, row)
+		}
+		id, err := connection.Registry().ResolveLedger(overview.Ledger)
+		if err != nil {
+			return err
+		}
+		records := connection.RefreshRegistry(running.Context(), id).Records()
+		for lost := range ir.Incarnation(overview.Restore.GetIncarnation()) {
+			for _, destination := range records.Ledgers {
+				if destination.ID != id {
+					rows = appendUnopenedStreams(rows, overview.Ledger+"/"+destination.Name, records.Applications, lost)
+				}
+			}
 		}
 		return command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
 			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })

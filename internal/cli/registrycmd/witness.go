@@ -25,7 +25,7 @@ reuses IDs and executes messages again until a witness exposes it; it needs "led
 		if running.Flags().Changed("ledger") && len(*ledgers) == 0 {
 			return command.UsageErrorf("--ledger is empty, expected the name of a ledger")
 		}
-		released, err := deploy.SkipWitnesses(running.Context(), c.Directory, witnesses, *ledgers)
+		released, err := deploy.SkipWitnesses(running.Context(), c.Directory, witnesses, *ledgers, false)
 		if err != nil {
 			return err
 		}
