@@ -6,11 +6,16 @@ import (
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-func TestClientAcrossRestores(t *testing.T) {
+func TestClientAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "restore.js") }
+
+func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
+
+func runOnTwoLedgers(t *testing.T, scriptName string) {
+	t.Helper()
 	skipUnless(t, *useNode, "test")
 	network := testnet.Start(t, testnet.Options{Topology: `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, finality_delay_ms: 50}]
 links: [{between: [a, b], protocol: light_client}]
 `})
-	t.Logf("%s", runScript(t, "restore.js", nil, string(network.Directory), network.Executable))
+	t.Logf("%s", runScript(t, scriptName, nil, string(network.Directory), network.Executable))
 }

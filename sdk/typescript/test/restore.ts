@@ -1,30 +1,9 @@
 // Tests the client across restores of both ends, on the network of the ledgers a and b that
 // internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { cp, rm } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { Client } from "../src/index.js";
-
-const [directory = "", executable = ""] = process.argv.slice(2);
-const runCommand = (line: string) => promisify(execFile)(executable, ["--dir", directory, ...line.split(" ")]);
-
-/** Stops `ledger`, and replaces its replicas' directories under `target` by those under `source`. */
-async function copyData(ledger: string, source: string, target: string): Promise<void> {
-  await runCommand(`down ${ledger}`);
-  for (const replica of [1, 2, 3, 4].map((number) => `${ledger}-r${number}`)) {
-    await rm(join(directory, target, replica), { recursive: true, force: true });
-    await cp(join(directory, source, replica), join(directory, target, replica), { recursive: true });
-  }
-}
-
-async function restoreLedger(ledger: string, sequencer: string): Promise<void> {
-  await copyData(ledger, "backup", "data");
-  await runCommand(`ledger restore ${ledger} --sequencer ${sequencer}`);
-  await runCommand("up");
-}
+import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
 test("a message that one end has lost has an unknown outcome", { timeout: 180_000 }, async (context) => {
   const sender = await Client.open(directory, { requestTimeoutMs: 60_000 });

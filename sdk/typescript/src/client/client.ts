@@ -1,11 +1,11 @@
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createSecureContext, type SecureContext } from "node:tls";
 import { checkRule, HopgateError, quoteText } from "../verifier/errors.js";
 import type { Ledger } from "../verifier/records.js";
 import type { Registry } from "../verifier/registry.js";
 import { type Report, verifyProof } from "../verifier/verify.js";
 import { Writer } from "../verifier/wire.js";
+import { CertificateFile } from "./certificate.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
@@ -64,7 +64,7 @@ export interface WriteOptions {
 /** A connection to a network. Refusals are HopgateErrors. */
 export class Client {
   #registry: Registry;
-  readonly #secureContext: SecureContext;
+  readonly #certificate: CertificateFile;
   readonly #closer = new AbortController();
   /** The key is a replica's name and address. */
   readonly #endpoints = new Map<string, Endpoint>();
@@ -82,7 +82,7 @@ export class Client {
     private readonly timeouts: Timeouts,
   ) {
     this.#registry = registry;
-    this.#secureContext = createSecureContext({ ca: registry.authority, cert: credentials.tlsPem, key: credentials.tlsPem, minVersion: "TLSv1.3" });
+    this.#certificate = new CertificateFile(credentials.certificatePath, registry.authority);
   }
 
   /** Reads a network directory. Connections are made when they are first needed. */
@@ -108,7 +108,7 @@ export class Client {
     const key = `${name} ${address}`;
     let endpoint = this.#endpoints.get(key);
     if (!endpoint) {
-      endpoint = new Endpoint(name, address, this.#secureContext, () => getGeneration(this.#registry, name));
+      endpoint = new Endpoint(name, address, this.#certificate, () => getGeneration(this.#registry, name));
       this.#endpoints.set(key, endpoint);
     }
     return endpoint;
@@ -126,20 +126,26 @@ export class Client {
     return replicas;
   }
 
-  /**
-   * Polls the ledgers in batches until one answers, because an unreachable ledger may have moved. The start is
-   * random, so that a ledger that lacks a revision cannot hide it from every discovery.
-   */
+  /** Looks for revisions, because an unreachable ledger may have moved. */
   async #discoverAddresses(): Promise<void> {
     if (performance.now() < this.#nextDiscoveryAt) return;
     this.#nextDiscoveryAt = Infinity;
+    await this.#pollAnyLedger();
+    this.#nextDiscoveryAt = performance.now() + DISCOVERY_INTERVAL_MS;
+  }
+
+  /**
+   * Polls the ledgers in batches until one answers, and reports whether one did. The start is random, so that a ledger
+   * that lacks a revision cannot hide it from every poll.
+   */
+  async #pollAnyLedger(): Promise<boolean> {
     const ledgers = [...this.#registry.records.ledgers.values()];
     ledgers.push(...ledgers.splice(0, randomInt(ledgers.length)));
     while (ledgers.length > 0) {
       const polls = ledgers.splice(0, DISCOVERY_BATCH_SIZE).map((ledger) => this.#pollReplicas(ledger));
-      if ((await Promise.all(polls)).some(({ hasAnswer }) => hasAnswer)) break;
+      if ((await Promise.all(polls)).some(({ hasAnswer }) => hasAnswer)) return true;
     }
-    this.#nextDiscoveryAt = performance.now() + DISCOVERY_INTERVAL_MS;
+    return false;
   }
 
   #pollReplicas(ledger: Ledger): Promise<PollResult> {
@@ -191,15 +197,21 @@ export class Client {
     }
   }
 
-  /** Runs `lookUp`. If it meets an unknown ledger, it runs again after a refresh from `ledgerName`, or else from the first ledger. */
+  /** Runs `lookUp`. If it meets an unknown ledger, it runs again after a refresh from `ledgerName`, or else from any ledger. */
   async #resolve<T>(ledgerName: string, lookUp: (registry: Registry) => T): Promise<T> {
     try {
       return lookUp(this.#registry);
     } catch (error) {
+      if (!(error instanceof HopgateError) || error.code !== "unknown_ledger") throw error;
       const names = [...this.#registry.records.ledgers.values()].map(({ name }) => name);
-      const provider = names.includes(ledgerName) ? ledgerName : names[0];
-      if (!(error instanceof HopgateError) || error.code !== "unknown_ledger" || provider === undefined) throw error;
-      await this.refreshRegistry(provider);
+      if (names.includes(ledgerName)) {
+        await this.refreshRegistry(ledgerName);
+      } else if (!(await this.#pollAnyLedger())) {
+        // Unlike a poll, a refresh lasts for requestTimeoutMs and reports why it failed.
+        await Promise.any(names.map((name) => this.refreshRegistry(name))).catch((failure: unknown) => {
+          throw (failure as AggregateError).errors[0];
+        });
+      }
       return lookUp(this.#registry);
     }
   }
@@ -221,14 +233,23 @@ export class Client {
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
-    const producer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
-    const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
+    const firstProducer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates();
     this.#unknownFates.set(ledger.id, unknownFates);
-    const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
-    const { results = [] } = (await unknownFates.submitInOrder(channels, idempotencyKey, submit)) as Responses["Submit"];
-    // After an error the producer's next sequence is uncertain, so only a success returns it.
-    if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
+    const submitAs = async (producer: Producer) => {
+      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
+      const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
+      const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit);
+      // After an error the producer's next sequence is uncertain, so only a success returns it.
+      if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
+      return response as Responses["Submit"];
+    };
+    const { results = [] } = await submitAs(firstProducer).catch((error: unknown) => {
+      // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
+      if (!reused || !(error instanceof HopgateError) || error.code !== "rolled_back") throw error;
+      idle.length = 0;
+      return submitAs(createProducer(this.credentials.name));
+    });
     for (const { sent = [], digests = [] } of results) {
       for (const [index, id] of sent.entries()) this.#sentDigests.addMessage(id, digests[index]);
     }

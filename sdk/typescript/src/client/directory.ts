@@ -10,11 +10,11 @@ import { Registry } from "../verifier/registry.js";
 /** The PKCS #8 encoding of an Ed25519 key up to its seed (RFC 8410). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
-/** A client's secrets. `tlsPem` has its certificate and that certificate's key. */
+/** A client's secrets. The file at `certificatePath` has its certificate and that certificate's key. */
 export interface Credentials {
   name: string;
   signingKey: KeyObject;
-  tlsPem: Buffer;
+  certificatePath: string;
 }
 
 /** Reads a network directory's manifest and applies its saved revisions. It throws if a revision follows a missing one. */
@@ -46,5 +46,5 @@ export async function loadCredentials(directory: string, name: string): Promise<
   const seed = /^\s*hopgate-ed25519-seed-v1\s*([0-9a-fA-F]{64})\s*$/.exec(await readFile(join(clientDirectory, keyFile), "utf8"))?.[1];
   checkRule(seed, "malformed", `key file ${keyFile} must hold the line hopgate-ed25519-seed-v1 and 64 hexadecimal digits`);
   const signingKey = createPrivateKey({ key: Buffer.from(PKCS8_PREFIX + seed, "hex"), format: "der", type: "pkcs8" });
-  return { name, signingKey, tlsPem: await readFile(join(clientDirectory, "tls.pem")) };
+  return { name, signingKey, certificatePath: join(clientDirectory, "tls.pem") };
 }

@@ -1,9 +1,10 @@
 // The Connect protocol with JSON over HTTP/2 and mutual TLS, to one replica.
 import { once } from "node:events";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders } from "node:http2";
-import type { PeerCertificate, SecureContext } from "node:tls";
+import type { PeerCertificate } from "node:tls";
 import { HopgateError } from "../verifier/errors.js";
 import { decodeText, Reader } from "../verifier/wire.js";
+import type { CertificateFile } from "./certificate.js";
 
 const MAX_RESPONSE_SIZE = 256 * 2 ** 20;
 const ENVELOPE_HEADER_SIZE = 5;
@@ -62,7 +63,7 @@ export class Endpoint {
   constructor(
     readonly name: string,
     private readonly address: string,
-    private readonly secureContext: SecureContext,
+    private readonly certificate: CertificateFile,
     private readonly getMinGeneration: () => number,
   ) {}
 
@@ -78,7 +79,7 @@ export class Endpoint {
   #connect() {
     if (!this.#connection || this.#connection.session.closed || this.#connection.session.destroyed) {
       const session = connect(`https://${this.address}`, {
-        secureContext: this.secureContext,
+        secureContext: this.certificate.loadSecureContext(),
         maxSessionMemory: MAX_SESSION_MEGABYTES,
         checkServerIdentity: (_, certificate) => this.#checkIdentity(certificate),
       });
