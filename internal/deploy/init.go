@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/topology"
@@ -119,6 +120,10 @@ func writeNetwork(directory netdir.Directory, network *topology.Network) error {
 		if host != topology.LocalHost {
 			errs = append(errs, directory.SaveHostState(host, netdir.HostUnbundled))
 		}
+	}
+	if len(network.Hosts) > 0 {
+		encoded, err := topology.FormatHosts(network.Hosts)
+		errs = append(errs, err, atomicfile.Write(directory.GetHostsPath(), encoded, 0o600))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err

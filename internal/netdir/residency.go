@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
@@ -129,4 +130,9 @@ func (r *Residency) CheckProcess(process *registry.Process) error {
 	}
 	return ir.Errorf(ir.CodeInvalidArgument, "%s was replaced on host %s, and %s lacks its new keys; on that host, %s",
 		process.Name, process.Host, d, remedy)
+}
+
+// GetHostsPath returns the path of the operator's copy of the hosts file.
+func (d Directory) GetHostsPath() string {
+	return filepath.Join(d.GetOperatorDirectory(), "hosts.yaml")
 }

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +17,7 @@ import (
 // Extend installs new ledgers and pending links, starts the processes that they add, and then
 // activates the links.
 func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links []topology.Link, activation Activation) error {
-	extension, err := topology.Extend(o.current, ledgers, links, topology.Options{Protocols: o.Protocols, Random: rand.Reader})
+	extension, err := o.buildExtension(ctx, ledgers, links)
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func (o *Operator) Rotate(ctx context.Context, keySets []*registry.KeySet, thres
 	for _, keySet := range keySets {
 		keySet = change.addKeySet(keySet)
 		change.appendEpoch(o.current, keySet, keySet.Members, threshold)
+		if err := checkThreshold(o.current, keySet); err != nil {
+			return err
+		}
 		names = append(names, fmt.Sprintf("%s epoch %d", keySet.Name, len(keySet.Epochs)))
 	}
 	if err := o.reviseKeys(ctx, "install "+strings.Join(names, ", "), &change); err != nil {

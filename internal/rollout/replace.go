@@ -32,6 +32,8 @@ type Target struct {
 	// Port is the port for other processes, and Port + 1 is the API's. The default follows the
 	// highest port in use at Address, or is the replica's own on a new host.
 	Port int
+	// AllowsSharedHost accepts a host whose failure would then stop the ledger.
+	AllowsSharedHost bool
 }
 
 // ReplaceReplica moves the replica called name to target, with a new validator key, a new TLS
@@ -51,6 +53,9 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 		return err
 	}
 	moved, err := moveReplica(o.current, *o.current.GetProcess(name), target)
+	if err == nil && !target.AllowsSharedHost {
+		err = checkMove(o.current, validators, &moved)
+	}
 	if err != nil {
 		return err
 	}

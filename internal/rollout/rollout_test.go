@@ -35,7 +35,7 @@ type fakeNetwork struct {
 	isDown, isReadOnly map[string]bool
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
-	// areAddedProcessesListening is the result of CheckListening.
+	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.
 	areAddedProcessesListening bool
 }
 
@@ -114,7 +114,10 @@ func (n *fakeNetwork) CheckRollback(_ context.Context, _ *registry.Registry, nam
 }
 
 func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Process) error {
-	if !n.areAddedProcessesListening {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	isAdded := n.registries["a"].Genesis().GetProcess(process.Name) == nil
+	if (isAdded || n.isDown["a"]) && !n.areAddedProcessesListening {
 		return ir.Errorf(ir.CodeUnavailable, "%s is down", process.Name)
 	}
 	return nil

@@ -133,16 +133,13 @@ func (b *builder) addRelayer() string {
 	return name
 }
 
-// assignRelayers gives each new ledger a primary and a standby. A hub's primary serves nothing else.
+// assignRelayers gives each ledger of a new network a primary and a standby. A hub's primary serves nothing else.
 func (b *builder) assignRelayers() {
 	ledgers := b.added.Ledgers
 	linkCounts := CountLinks(b.added.Links)
-	hubs := map[ir.LedgerID]bool{}
-	if len(b.relayers) == 0 {
-		hubs = FindHubs(&b.added)
-		for range max(2, (len(ledgers)-len(hubs)+ledgersPerRelayer-1)/ledgersPerRelayer) {
-			b.addRelayer()
-		}
+	hubs := FindHubs(&b.added)
+	for range max(2, (len(ledgers)-len(hubs)+ledgersPerRelayer-1)/ledgersPerRelayer) {
+		b.addRelayer()
 	}
 	shared := slices.Clone(b.relayers)
 	standbyLoads := map[string]int{}

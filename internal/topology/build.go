@@ -31,8 +31,10 @@ type Options struct {
 	ChallengeWindow ir.Duration
 	// BasePort is the first port on each host; 0 is DefaultBasePort. Extend ignores it.
 	BasePort int
-	// Hosts are the machines; none puts every process on LocalHost. Extend ignores it.
+	// Hosts are the machines; none puts every process on LocalHost. Extend adds those of the existing processes.
 	Hosts []Host
+	// Unavailable is the set of the names of the hosts on which Extend places nothing.
+	Unavailable map[string]bool
 }
 
 // Network is a new network with all its private keys.
@@ -46,6 +48,8 @@ type Network struct {
 	ClientKeys   map[string]signature.PrivateKey
 	// ProcessKeys has a keyring for every process. A relayer's is empty.
 	ProcessKeys map[string]signature.Keyring
+	// Hosts is Options.Hosts.
+	Hosts []Host
 }
 
 // Extension is what a revision adds to a running network.
@@ -91,12 +95,13 @@ func Build(topology *Topology, options Options) (*Network, error) {
 	network := &Network{
 		Manifest:     &registry.Manifest{Version: registry.Version, Network: b.readRandom()},
 		OperatorKeys: signature.Keyring{}, ClientKeys: map[string]signature.PrivateKey{}, ProcessKeys: b.processKeys,
+		Hosts: options.Hosts,
 	}
 	b.added.Operators = &registry.Epoch{Keys: []ir.PublicKey{network.OperatorKeys.Add(b.newKey())}, Threshold: 1}
 	b.addClients(topology.Clients, network.ClientKeys)
 	b.addLedgersAndLinks(topology)
 	b.addApplications(topology.Applications)
-	if err := b.assignAgents(topology); err != nil {
+	if err := b.assignAgents(topology, nil); err != nil {
 		return nil, err
 	}
 	if err := placeProcesses(&b.added, options.Hosts, cmp.Or(options.BasePort, DefaultBasePort)); err != nil {
@@ -111,7 +116,7 @@ func Build(topology *Topology, options Options) (*Network, error) {
 }
 
 // Extend returns the records and keys that add ledgers and links to current. New links use the
-// network's signer groups if any fits, and new processes go to the hosts with the fewest processes.
+// network's signer groups if any fits, and new processes are placed as in Build.
 // The caller saves the keys, and signs and applies a revision with the records.
 func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options Options) (*Extension, error) {
 	b := newBuilder(options)
@@ -124,13 +129,13 @@ func Extend(current *registry.Registry, ledgers []Ledger, links []Link, options 
 	b.loadAgents(current)
 	topology := &Topology{Ledgers: ledgers, Links: links}
 	b.addLedgersAndLinks(topology)
-	if err := b.assignAgents(topology); err != nil {
+	if err := b.assignAgents(topology, current); err != nil {
 		return nil, err
 	}
 	for index := range b.added.Links {
 		b.added.Links[index].Pending = true
 	}
-	if err := placeAddedProcesses(current.Records().Processes, &b.added); err != nil {
+	if err := placeAddedProcesses(current.Records(), &b.added, options); err != nil {
 		return nil, err
 	}
 	return &Extension{Records: b.added, ProcessKeys: b.processKeys}, nil
@@ -221,11 +226,16 @@ func (b *builder) addLedgersAndLinks(topology *Topology) {
 }
 
 // assignAgents gives the added ledgers and links their agents, or returns every problem that was found.
-func (b *builder) assignAgents(topology *Topology) error {
+// current is nil for a new network.
+func (b *builder) assignAgents(topology *Topology, current *registry.Registry) error {
 	if err := b.problems.toError(ir.CodeInvalidArgument); err != nil {
 		return err
 	}
-	b.assignRelayers()
+	if len(b.relayers) == 0 {
+		b.assignRelayers()
+	} else {
+		b.assignExistingRelayers(current)
+	}
 	b.assignSigners(topology)
 	return b.randomError
 }

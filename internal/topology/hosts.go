@@ -3,12 +3,12 @@ package topology
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"net"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -80,6 +80,11 @@ func ParseHosts(encoded []byte) ([]Host, error) {
 	return file.Hosts, problems.toError(ir.CodeInvalidArgument)
 }
 
+// FormatHosts returns the hosts file of hosts.
+func FormatHosts(hosts []Host) ([]byte, error) {
+	return yaml.Marshal(map[string][]Host{"hosts": hosts})
+}
+
 // CheckHostAddress fails unless address is a DNS name or an IP address.
 func CheckHostAddress(address string) error {
 	if net.ParseIP(address) == nil && !dnsNamePattern.MatchString(address) {
@@ -124,50 +129,6 @@ func (a *portAllocator) assignAddresses(process *registry.Process, host *Host) e
 	if a.basePort < 1 || a.nextPorts[host.Address]-1 > lastPort {
 		return newArgumentError("the ports of host %s from base port %d do not fit in 1 to %d; change the base port",
 			host.Name, a.basePort, lastPort)
-	}
-	return nil
-}
-
-// placeAddedProcesses puts each process of added on the host with the fewest processes among those
-// with the fewest members of its key set.
-func placeAddedProcesses(existing []registry.Process, added *registry.Records) error {
-	ports := portAllocator{basePort: maxPort, nextPorts: map[string]int{}, isUsed: map[string]bool{}}
-	hosts := map[string]*Host{}
-	processCounts := map[string]int{}
-	for _, process := range existing {
-		processCounts[process.Host]++
-		for _, address := range []string{process.Address, cmp.Or(process.APIAddress, process.Address)} {
-			hostAddress, portText, _ := net.SplitHostPort(address)
-			port, err := strconv.Atoi(portText)
-			if err != nil {
-				return newArgumentError("process %s has the address %q, expected host:port", process.Name, address)
-			}
-			hosts[process.Host] = &Host{Name: process.Host, Address: hostAddress}
-			ports.nextPorts[hostAddress] = max(ports.nextPorts[hostAddress], port+1)
-			ports.basePort, ports.isUsed[address] = min(ports.basePort, port), true
-		}
-	}
-	hostNames := slices.Sorted(maps.Keys(hosts))
-	memberCounts := map[string]map[string]int{}
-	for _, keySet := range added.KeySets {
-		counts := map[string]int{}
-		for _, member := range keySet.Members {
-			memberCounts[member] = counts
-		}
-	}
-	for index := range added.Processes {
-		process := &added.Processes[index]
-		counts := memberCounts[process.Name]
-		name := slices.MinFunc(hostNames, func(left, right string) int {
-			return cmp.Or(counts[left]-counts[right], processCounts[left]-processCounts[right])
-		})
-		processCounts[name]++
-		if counts != nil {
-			counts[name]++
-		}
-		if err := ports.assignAddresses(process, hosts[name]); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package topology
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/fallowmere/hopgate/registry"
@@ -22,6 +24,9 @@ const (
 	signerLinkLoad = 0.25
 )
 
+// ErrTooFewHosts ends the error for a process that no host may hold.
+var ErrTooFewHosts = errors.New("add hosts")
+
 // QuorumGroup is a set of processes that stops if more than Tolerance of them are down.
 type QuorumGroup struct {
 	Name      string
@@ -29,14 +34,30 @@ type QuorumGroup struct {
 	Tolerance int
 }
 
+// FindSharedHost returns the host with the most members, and those members, if they are more than chooseHost
+// allows. getProcess returns a member's record.
+func (g QuorumGroup) FindSharedHost(getProcess func(name string) *registry.Process) (host string, members []string) {
+	membersByHost := map[string][]string{}
+	for _, member := range g.Members {
+		name := getProcess(member).Host
+		membersByHost[name] = append(membersByHost[name], member)
+		if name != LocalHost && len(membersByHost[name]) > max(1, g.Tolerance, len(members)) {
+			host, members = name, membersByHost[name]
+		}
+	}
+	return host, members
+}
+
+// NewQuorumGroup returns the group of keySet in the epoch with the given number.
+func NewQuorumGroup(keySet *registry.KeySet, epoch uint32) QuorumGroup {
+	tolerance := len(keySet.Members) - keySet.GetEpoch(epoch).Threshold
+	return QuorumGroup{Name: keySet.Name, Members: keySet.Members, Tolerance: tolerance}
+}
+
 // ListQuorumGroups returns the key sets and each ledger's relayers.
 func ListQuorumGroups(records *registry.Records) (groups []QuorumGroup) {
 	for _, keySet := range records.KeySets {
-		groups = append(groups, QuorumGroup{
-			Name:      keySet.Name,
-			Members:   keySet.Members,
-			Tolerance: len(keySet.Members) - keySet.GetEpoch(keySet.Active).Threshold,
-		})
+		groups = append(groups, NewQuorumGroup(&keySet, keySet.Active))
 	}
 	for _, ledger := range records.Ledgers {
 		groups = append(groups, QuorumGroup{
@@ -97,33 +118,51 @@ type candidate struct {
 	loadPerCore   float64
 }
 
-// placeProcesses sets the host and addresses of every process. It takes the processes in order of
-// decreasing load, so that the hubs get the largest machines.
+// chooseHosts adds one of hosts to chosen for each process of records that has none there. It takes the
+// processes in order of decreasing load, so that the hubs get the largest machines.
+func chooseHosts(records *registry.Records, hosts []Host, chosen map[string]*Host) error {
+	loads := estimateLoads(records)
+	hostLoads := map[*Host]float64{}
+	groups := map[string][]*placementGroup{}
+	for _, group := range ListQuorumGroups(records) {
+		placed := &placementGroup{QuorumGroup: group, hostCounts: map[*Host]int{}, siteCounts: map[string]int{}}
+		for _, member := range group.Members {
+			groups[member] = append(groups[member], placed)
+		}
+	}
+	assignHost := func(name string, host *Host) {
+		chosen[name] = host
+		hostLoads[host] += loads[name]
+		for _, group := range groups[name] {
+			group.hostCounts[host]++
+			group.siteCounts[host.Site]++
+		}
+	}
+	var unplaced []string
+	for _, process := range records.Processes {
+		if host := chosen[process.Name]; host != nil {
+			assignHost(process.Name, host)
+		} else {
+			unplaced = append(unplaced, process.Name)
+		}
+	}
+	slices.SortStableFunc(unplaced, func(left, right string) int { return cmp.Compare(loads[right], loads[left]) })
+	for _, name := range unplaced {
+		host, err := chooseHost(name, loads[name], groups[name], hosts, hostLoads)
+		if err != nil {
+			return err
+		}
+		assignHost(name, host)
+	}
+	return nil
+}
+
+// placeProcesses sets the host and addresses of every process.
 func placeProcesses(records *registry.Records, hosts []Host, basePort int) error {
 	chosen := map[string]*Host{}
 	if len(hosts) > 0 {
-		loads := estimateLoads(records)
-		hostLoads := map[*Host]float64{}
-		groups := map[string][]*placementGroup{}
-		for _, group := range ListQuorumGroups(records) {
-			placed := &placementGroup{QuorumGroup: group, hostCounts: map[*Host]int{}, siteCounts: map[string]int{}}
-			for _, member := range group.Members {
-				groups[member] = append(groups[member], placed)
-			}
-		}
-		for _, process := range slices.SortedStableFunc(slices.Values(records.Processes), func(left, right registry.Process) int {
-			return cmp.Compare(loads[right.Name], loads[left.Name])
-		}) {
-			host, err := chooseHost(process.Name, loads[process.Name], groups[process.Name], hosts, hostLoads)
-			if err != nil {
-				return err
-			}
-			chosen[process.Name] = host
-			hostLoads[host] += loads[process.Name]
-			for _, group := range groups[process.Name] {
-				group.hostCounts[host]++
-				group.siteCounts[host.Site]++
-			}
+		if err := chooseHosts(records, hosts, chosen); err != nil {
+			return err
 		}
 	}
 	ports := portAllocator{basePort: basePort, nextPorts: map[string]int{}}
@@ -158,9 +197,9 @@ func chooseHost(name string, load float64, groups []*placementGroup, hosts []Hos
 		}
 	}
 	if best.host == nil {
-		return nil, newArgumentError("cannot place %s on %d hosts: one host may hold at most %d "+
-			"of the %d members of %s, or its failure stops the group; add hosts",
-			name, len(hosts), max(1, fullGroup.Tolerance), len(fullGroup.Members), fullGroup.Name)
+		return nil, fmt.Errorf("%w; %w", newArgumentError("cannot place %s on %d hosts: one host may hold at most %d "+
+			"of the %d members of %s, or its failure stops the group",
+			name, len(hosts), max(1, fullGroup.Tolerance), len(fullGroup.Members), fullGroup.Name), ErrTooFewHosts)
 	}
 	return best.host, nil
 }

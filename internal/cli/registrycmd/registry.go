@@ -157,6 +157,8 @@ func newReplicaCommand(c *command.Context) *cobra.Command {
 	replace.Flags().StringVar(&target.Host, "host", "", "name of the new host (default the replica's)")
 	replace.Flags().StringVar(&target.Address, "address", "", "DNS name or IP address of the host (default a known host's, or else its name)")
 	replace.Flags().IntVar(&target.Port, "port", 0, "first of the replica's two ports (default the next free one)")
+	replace.Flags().BoolVar(&target.AllowsSharedHost, "allow-shared-host", false,
+		"accept a host whose failure would then stop the ledger")
 	addGraceFlag(replace, &activation)
 	return newGroup("replica", "Replace a replica", replace)
 }

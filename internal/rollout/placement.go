@@ -1,0 +1,125 @@
+package rollout
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// buildExtension is topology.Extend for the hosts that are available.
+func (o *Operator) buildExtension(
+	ctx context.Context, ledgers []topology.Ledger, links []topology.Link,
+) (extension *topology.Extension, err error) {
+	options := topology.Options{Protocols: o.Protocols, Random: rand.Reader}
+	if len(listRemoteHosts(o.current.Records().Processes)) > 0 {
+		if options.Hosts, err = o.loadHosts(); err != nil {
+			return nil, fmt.Errorf("%s: %w", o.Directory.GetHostsPath(), err)
+		}
+		if options.Unavailable, err = o.findSilentHosts(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if len(options.Unavailable) > 0 {
+		o.Logf("No process answers on %s, so new processes go to the other hosts.",
+			strings.Join(slices.Sorted(maps.Keys(options.Unavailable)), ", "))
+	}
+	extension, err = topology.Extend(o.current, ledgers, links, options)
+	if errors.Is(err, topology.ErrTooFewHosts) {
+		err = fmt.Errorf("%w to %s", err, o.Directory.GetHostsPath())
+	}
+	return extension, err
+}
+
+// loadHosts returns no hosts for a directory without a hosts file.
+func (o *Operator) loadHosts() ([]topology.Host, error) {
+	encoded, err := os.ReadFile(o.Directory.GetHostsPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := topology.ParseHosts(encoded)
+	processes := o.current.Genesis().Records().Processes
+	for _, host := range hosts {
+		isLoopback := netdir.IsLoopback(net.JoinHostPort(host.Address, "1"))
+		hasSameScope := func(process registry.Process) bool { return netdir.IsLoopback(process.Address) == isLoopback }
+		if err == nil && !slices.ContainsFunc(processes, hasSameScope) {
+			err = ir.Errorf(ir.CodeInvalidArgument,
+				"only one of %s, the address of host %s, and %s is a loopback address",
+				host.Address, host.Name, processes[0].Address)
+		}
+	}
+	return hosts, err
+}
+
+// findSilentHosts returns the set of the hosts that have had a process, and on which none listens now.
+func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error) {
+	records := slices.Clone(o.current.Genesis().Records().Processes)
+	for _, signed := range o.current.Revisions() {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, revision.Processes...)
+	}
+	isSilent := map[string]bool{}
+	for _, process := range records {
+		isSilent[process.Host] = true
+	}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, process := range o.current.Records().Processes {
+		group.Go(func() {
+			if o.Ledgers.CheckListening(ctx, &process) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				delete(isSilent, process.Host)
+			}
+		})
+	}
+	group.Wait()
+	return isSilent, ctx.Err()
+}
+
+// checkMove fails if moved, a member of validators, would join so many members on its new host that the
+// host's failure stops them.
+func checkMove(current *registry.Registry, validators *registry.KeySet, moved *registry.Process) error {
+	group, memberCount := topology.NewQuorumGroup(validators, validators.Active), 1
+	for _, member := range group.Members {
+		if current.GetProcess(member).Host == moved.Host {
+			memberCount++
+		}
+	}
+	if current.GetProcess(moved.Name).Host == moved.Host || memberCount <= max(1, group.Tolerance) {
+		return nil
+	}
+	return ir.Errorf(ir.CodeInvalidArgument, "host %s would hold %d of the %d members of %s, so its failure would "+
+		"stop the ledger; choose another host, or pass --allow-shared-host",
+		moved.Host, memberCount, len(group.Members), group.Name)
+}
+
+// checkThreshold fails if the newest epoch of keySet raises its threshold so far that one host can stop it.
+func checkThreshold(current *registry.Registry, keySet *registry.KeySet) error {
+	group := topology.NewQuorumGroup(keySet, uint32(len(keySet.Epochs)))
+	host, members := group.FindSharedHost(current.GetProcess)
+	if host == "" || group.Tolerance >= topology.NewQuorumGroup(keySet, keySet.Active).Tolerance {
+		return nil
+	}
+	return ir.Errorf(ir.CodeInvalidArgument, "host %s holds %d of the %d members of %s, so its failure would stop "+
+		"the group with a threshold above %d", host, len(members), len(group.Members), group.Name,
+		len(group.Members)-len(members))
+}
