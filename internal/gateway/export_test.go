@@ -32,3 +32,10 @@ func SetMaxChannelsV1(t *testing.T, limit uint64) {
 	maxChannelsV1 = limit
 	t.Cleanup(func() { maxChannelsV1 = previous })
 }
+
+// MeasureWork returns the work that read adds, which includes the bytes of each message that it loads.
+func (g *Gateway) MeasureWork(read func()) int {
+	before := g.work.getUsed()
+	read()
+	return g.work.getUsed() - before
+}

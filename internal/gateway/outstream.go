@@ -40,6 +40,8 @@ type outStream struct {
 
 	// messages has the saved messages from the oldest unsettled one on, indexed by their sequence.
 	messages messageQueue
+	// heightCache maps the sequences of large unsettled messages to the heights that saved them. Only reads fill it.
+	heightCache map[uint64]uint64
 }
 
 func (g *Gateway) attachOutStream(stream *outStream) {

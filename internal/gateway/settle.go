@@ -123,6 +123,7 @@ func (g *Gateway) finishMessage(
 	g.trackConflict(stream, sequence, outcome.Verdict)
 	stream.Settled.add(sequence, outcome.Verdict)
 	stream.Cancelled.Remove(sequence)
+	delete(stream.heightCache, sequence)
 	group.remove(sequence)
 	if stream.Requested.CheckedRemove(sequence) {
 		g.store.Delete(getMessageKey(prefixLastAttempt, stream.Stream, sequence))

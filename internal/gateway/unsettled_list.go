@@ -12,6 +12,9 @@ import (
 // so the number of messages alone does not bound the time of a page.
 const maxListedPayloadBytes = 8 << 20
 
+// minCachedPayloadBytes is the size from which a message is in heightCache. The backlog limit thus bounds the cache.
+const minCachedPayloadBytes = 4 << 10
+
 func compareCursors(a, b inspect.UnsettledCursor) int {
 	return cmp.Or(cmp.Compare(a.Height, b.Height), a.ID.Compare(b.ID.Stream), cmp.Compare(a.ID.Sequence, b.ID.Sequence))
 }
@@ -21,14 +24,33 @@ type unsettledScan struct {
 	stream *outStream
 	// sequences has the messages of the groups that can match the filter.
 	sequences sequenceSet
-	// status and group are of the next message.
-	status inspect.SourceStatus
-	group  *routeGroup
+	// cursor is that of the next message.
+	cursor inspect.UnsettledCursor
+	// status is that of the next message, or nil if it is not loaded.
+	status *inspect.SourceStatus
+}
+
+// loadCursor returns the cursor of an unsettled message. It adds the size of a payload that it loads for
+// heightCache to payloadBytes.
+func (g *Gateway) loadCursor(stream *outStream, sequence uint64, payloadBytes *int) inspect.UnsettledCursor {
+	height, isCached := stream.heightCache[sequence]
+	if !isCached {
+		message := g.loadMessage(stream, sequence)
+		if height = message.first.Height; len(message.payload) >= minCachedPayloadBytes {
+			if stream.heightCache == nil {
+				stream.heightCache = map[uint64]uint64{}
+			}
+			stream.heightCache[sequence] = height
+			*payloadBytes += len(message.payload)
+		}
+	}
+	return inspect.UnsettledCursor{Height: height, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}}
 }
 
 // startScan returns a scan of stream and its first sequence after the cursor, which is 0 if there is none.
+// The result is invalid if payloadBytes has reached maxListedPayloadBytes.
 func (g *Gateway) startScan(
-	stream *outStream, after inspect.UnsettledCursor, filter inspect.UnsettledFilter,
+	stream *outStream, after inspect.UnsettledCursor, filter inspect.UnsettledFilter, payloadBytes *int,
 ) (*unsettledScan, uint64) {
 	if filter.Application != "" && stream.Stream.Application != filter.Application ||
 		filter.Destination != "" && g.registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
@@ -47,12 +69,8 @@ func (g *Gateway) startScan(
 	}
 	count := scan.sequences.GetCardinality()
 	rank := searchQueue(0, count, func(rank uint64) bool {
-		if after.Height == 0 {
-			return true
-		}
-		id := ir.MessageID{Stream: stream.Stream, Sequence: getSequence(rank)}
-		height := g.loadMessage(stream, id.Sequence).first.Height
-		return compareCursors(inspect.UnsettledCursor{Height: height, ID: id}, after) > 0
+		return after.Height == 0 || *payloadBytes >= maxListedPayloadBytes ||
+			compareCursors(g.loadCursor(stream, getSequence(rank), payloadBytes), after) > 0
 	})
 	if rank == count {
 		return nil, 0
@@ -65,34 +83,48 @@ func (g *Gateway) ReadUnsettledPage(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (page inspect.UnsettledPage) {
 	var scans []*unsettledScan
-	insertScan := func(scan *unsettledScan, sequence uint64) {
-		scan.group = scan.stream.findGroup(sequence)
-		scan.status = g.describeUnsettled(scan.stream, scan.group, sequence)
+	payloadBytes := 0
+	loadStatus := func(scan *unsettledScan, sequence uint64) {
+		status := g.describeUnsettled(scan.stream, scan.stream.findGroup(sequence), sequence)
+		scan.status, scan.cursor = &status, status.Cursor
+		payloadBytes += status.PayloadSize
+	}
+	insertScan := func(scan *unsettledScan) {
 		index, _ := slices.BinarySearchFunc(scans, scan, func(a, b *unsettledScan) int {
-			return compareCursors(a.status.Cursor, b.status.Cursor)
+			return compareCursors(a.cursor, b.cursor)
 		})
 		scans = slices.Insert(scans, index, scan)
 	}
 	for _, stream := range g.state.OutStreams {
-		if scan, sequence := g.startScan(stream, after, filter); sequence > 0 {
-			insertScan(scan, sequence)
+		if scan, sequence := g.startScan(stream, after, filter, &payloadBytes); sequence > 0 {
+			scan.cursor = g.loadCursor(stream, sequence, &payloadBytes)
+			insertScan(scan)
+		}
+		if after.Height == 0 {
+			payloadBytes = 0 // An empty first page would have no cursor, and would end the list.
+		} else if payloadBytes >= maxListedPayloadBytes {
+			return inspect.UnsettledPage{Next: after} // The next search continues from heightCache.
 		}
 	}
-	for payloadBytes := 0; len(scans) > 0; {
-		if len(page.Statuses) >= limit || payloadBytes >= maxListedPayloadBytes {
+	for len(scans) > 0 {
+		if len(page.Statuses) >= limit || payloadBytes > maxListedPayloadBytes {
 			return page
 		}
 		oldest := scans[0]
-		scans, page.Next = slices.Delete(scans, 0, 1), oldest.status.Cursor
-		payloadBytes += oldest.status.PayloadSize
-		if filter.OverdueOnly && !oldest.group.IsSettlement && oldest.status.OverdueAt >= now {
+		scans, page.Next = slices.Delete(scans, 0, 1), oldest.cursor
+		if oldest.status == nil {
+			loadStatus(oldest, page.Next.ID.Sequence)
+		}
+		group := oldest.stream.findGroup(page.Next.ID.Sequence)
+		if filter.OverdueOnly && !group.IsSettlement && oldest.status.OverdueAt >= now {
 			// The group's later messages are not overdue either.
-			oldest.sequences.AndNot(&oldest.group.Unsettled.Bitmap)
+			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
 		} else {
-			page.Statuses = append(page.Statuses, oldest.status)
+			page.Statuses = append(page.Statuses, *oldest.status)
 		}
 		for _, sequence := range oldest.sequences.list(page.Next.ID.Sequence+1, 1) {
-			insertScan(oldest, sequence)
+			loadStatus(oldest, sequence)
+			insertScan(oldest)
 		}
 	}
 	return inspect.UnsettledPage{Statuses: page.Statuses}

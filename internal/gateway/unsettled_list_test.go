@@ -28,3 +28,31 @@ func TestLargePayloadsShortenAPageOfUnsettledMessages(t *testing.T) {
 		t.Errorf("the pages have %v, expected %v", listed, expected)
 	}
 }
+
+func TestSearchForACursorCountsTowardsThePayloadLimitOfAPage(t *testing.T) {
+	f := newFixture(t)
+	f.GetLedger("hub").IsDown, f.GetLedger("bypass").IsDown = true, true
+	var expected, listed []ir.MessageID
+	for range 32 {
+		for _, ledger := range f.alpha.GetRegistry().Records().Ledgers[1:] {
+			send := newSend(ledger.ID)
+			send.Payload = make([]byte, 256<<10)
+			expected = append(expected, f.alpha.Send(1, send)...)
+		}
+	}
+	const maxWork = 8<<20 + 2*256<<10
+	for page, isFirst := (inspect.UnsettledPage{}), true; isFirst || page.Next.Height > 0; isFirst = false {
+		work := f.alpha.MeasureWork(func() {
+			page = f.alpha.ReadUnsettledPage(page.Next, 1000, inspect.UnsettledFilter{}, f.Now)
+		})
+		if work > maxWork && !isFirst {
+			t.Errorf("the page after %d messages takes the work %d, expected at most %d", len(listed), work, maxWork)
+		}
+		for _, status := range page.Statuses {
+			listed = append(listed, status.Header.ID)
+		}
+	}
+	if !slices.Equal(listed, expected) {
+		t.Errorf("the pages have %v, expected %v", listed, expected)
+	}
+}
