@@ -17,8 +17,9 @@ import (
 // pendingMessage is every ledger's view of the ordered message A/C/inbox/2, whose path is A, B, C.
 type pendingMessage struct {
 	hopgatev1connect.UnimplementedLedgerServiceHandler
-	source      *hopgatev1.SourceStatus
-	destination *hopgatev1.GetDestinationStatusResponse
+	source        *hopgatev1.SourceStatus
+	destination   *hopgatev1.GetDestinationStatusResponse
+	blockedReason string
 }
 
 func (m *pendingMessage) GetSourceStatus(
@@ -43,7 +44,9 @@ func (m *pendingMessage) GetDestinationStatus(
 func (m *pendingMessage) ListArrivals(
 	context.Context, *connect.Request[hopgatev1.ListArrivalsRequest],
 ) (*connect.Response[hopgatev1.ListArrivalsResponse], error) {
-	return connect.NewResponse(newArrivalList(false, attemptHeight, 2*attemptHeight)), nil
+	list := newArrivalList(false, attemptHeight, 2*attemptHeight)
+	list.Blocked = m.blockedReason
+	return connect.NewResponse(list), nil
 }
 
 // startPendingMessage starts with a message that waits at C for its predecessor, and then calls modify.
@@ -90,11 +93,27 @@ func TestHopsAreThoseOfTheLatestAttempt(t *testing.T) {
 }
 
 func TestHopsBehindAnUnreachableLedgerAreUnknown(t *testing.T) {
-	sdk := startPendingMessage(t, "B", func(m *pendingMessage) { m.destination.Reset() })
-	sdk.Registry().GetOutbound(sdk.Registry().GetLedgerByName("C").ID)[0].Link.Paused = true
+	sdk := startPendingMessage(t, "B", func(m *pendingMessage) {
+		m.destination.Reset()
+		m.blockedReason = "the link is paused"
+	})
 	status := getStatus(t, sdk, "A/C/inbox/2")
-	if !status.Hops[0].Unknown || !status.Hops[1].Unknown || !strings.Contains(status.Reason, "B->C is paused") {
+	if !status.Hops[0].Unknown || !status.Hops[1].Unknown || !strings.Contains(status.Reason, "B->C accepts nothing") {
 		t.Errorf("the status is %+v, expected unknown hops and the paused link", status)
+	}
+}
+
+func TestRetryDoesNotMoveTheStartOfALateRelay(t *testing.T) {
+	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
+		m.destination.Reset()
+		path := m.source.Attempts[0].Path
+		m.source.Attempts = []*hopgatev1.Attempt{
+			{Number: 1, Height: 1000, Path: path, Time: &timestamppb.Timestamp{Seconds: 3600}},
+			{Number: 2, Height: 2000, Path: path, Time: &timestamppb.Timestamp{Seconds: 7200}},
+		}
+	})
+	if reason := getStatus(t, sdk, "A/C/inbox/2").Reason; !strings.Contains(reason, "late since 1970-01-01T01:") {
+		t.Errorf("the reason is %q, expected the time of the first attempt", reason)
 	}
 }
 

@@ -65,6 +65,21 @@ func (r *arrivalReader) prefetchLink(ctx context.Context, link ir.LinkID) {
 	}()
 }
 
+// readLinkState returns why link accepts nothing, and when it last accepted a batch. Both are zero if its receiver
+// does not answer.
+func (r *arrivalReader) readLinkState(ctx context.Context, link ir.LinkID) (blocked string, acceptedAt time.Time) {
+	r.prefetchLink(ctx, link)
+	list := r.lists[link]
+	if list == nil {
+		return "", acceptedAt
+	}
+	<-list.done
+	if arrivals := list.response.GetArrivals(); len(arrivals) > 0 {
+		acceptedAt = convertTime(arrivals[len(arrivals)-1].Time)
+	}
+	return list.response.GetBlocked(), acceptedAt
+}
+
 // findArrival returns what FindArrival answers for the link of profile and senderHeight. It sends that
 // request only for a batch that may be older than the link's list.
 func (r *arrivalReader) findArrival(ctx context.Context, profile *registry.Profile, senderHeight uint64) (*linkArrival, error) {

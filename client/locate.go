@@ -35,8 +35,9 @@ func (c *Client) walkAttempts(
 	first, latest := source.Attempts[0], getLatestAttempt(source)
 	hasArrived = c.walkPath(ctx, status, latest, arrivals)
 	isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
-	if status.BlockedBy == BlockedByFinality && first != latest && isSamePath {
-		// A new attempt is not late until it reaches the fault that blocks the first.
+	isInTransit := status.BlockedBy == BlockedByFinality || status.BlockedBy == BlockedByRelay
+	if isInTransit && first != latest && isSamePath {
+		// A new attempt is not late until it reaches the fault that blocks the first, and then not for as long.
 		earlier := convertSourceStatus(source)
 		if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
 			status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
@@ -119,18 +120,12 @@ func (c *Client) walkPath(
 				status.Unreachable = append(status.Unreachable, link.To)
 			}
 		}
-		for later := index; arrival == nil && later < len(attempt.Path); later++ {
-			status.Hops[later].Unknown = true
-		}
-		if ir.GetCode(err) == ir.CodeRolledBack {
-			status.BlockedBy, status.Reason = BlockedByUnreachable, ir.AsError(err, ir.CodeInternal).Detail
-			return false
-		}
 		if arrival == nil {
-			status.BlockedBy, status.Reason = BlockedByUnreachable, c.explainUntraced(attempt.Path[index:])
+			c.explainUntraced(ctx, status, index, sentAt, err, arrivals)
 			return false
 		}
 		if !arrival.Accepted {
+			status.Hops[index].Blocked = arrival.Blocked != ""
 			status.BlockedBy, status.Reason = explainHop(profile, arrival.Blocked, sentAt, arrival.readAt)
 			return false
 		}
@@ -149,18 +144,30 @@ func (c *Client) walkPath(
 	return true
 }
 
-// explainUntraced describes a message whose trace ends at the receiver of the first link of path.
-func (c *Client) explainUntraced(path []*hopgatev1.Link) string {
-	reason := fmt.Sprintf("ledger %s, the next on the path, does not answer", path[0].To)
-	if len(path) > 1 {
-		reason += ", so it is unknown whether the message has passed it"
+// explainUntraced describes a message whose trace ends at the receiver of the hop at index, which was sent at sentAt
+// and whose read failed with readErr, if that is not nil.
+func (c *Client) explainUntraced(
+	ctx context.Context, status *Status, index int, sentAt time.Time, readErr error, arrivals *arrivalReader,
+) {
+	status.Hops[index].Unknown, status.BlockedBy = true, BlockedByUnreachable
+	status.Reason = fmt.Sprintf("ledger %s, the next on the path, does not answer", status.Hops[index].To)
+	if ir.GetCode(readErr) == ir.CodeRolledBack {
+		status.Reason = ir.AsError(readErr, ir.CodeInternal).Detail
+	} else if index+1 < len(status.Hops) {
+		status.Reason += ", so it is unknown whether the message has passed it"
 	}
-	for _, link := range path[1:] {
-		if profile := c.Registry().GetProfile(ir.LinkID(link.Id)); profile != nil && profile.Link.Paused {
-			return reason + fmt.Sprintf("; the later link %s->%s is paused", link.From, link.To)
+	for index++; index < len(status.Hops); index++ {
+		hop := &status.Hops[index]
+		blocked, acceptedAt := arrivals.readLinkState(ctx, hop.LinkID)
+		if blocked != "" {
+			status.Reason += fmt.Sprintf("; the later link %s->%s accepts nothing: %s", hop.From, hop.To, blocked)
 		}
+		if blocked != "" && acceptedAt.Before(sentAt) {
+			hop.Blocked, status.BlockedBy = true, BlockedByLink
+			return
+		}
+		hop.Unknown = true
 	}
-	return reason
 }
 
 // explainHop says why the receiver has not accepted, as of now, what the sender's block at sentAt put on a link.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"math"
 
@@ -34,6 +35,9 @@ func (c *Client) AdvanceStream(ctx context.Context, source, destination, applica
 
 // Resolve settles a message that is blocked by BlockedByOperator with outcome, and so runs its outcome
 // callback. It needs an administrator, who must have found out whether the message executed.
+//
+// The destination must answer. If its history still has the decision, Resolve refuses an outcome that contradicts
+// it, and gives the callback the decision's result.
 func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcome) error {
 	if _, err := c.resolveMessageID(ctx, id); err != nil {
 		return err
@@ -45,6 +49,41 @@ func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcom
 	if len(outcome.Result) > ir.MaxResultSize {
 		return ir.Errorf(ir.CodeTooLarge, "result has %d bytes, the limit is %d", len(outcome.Result), ir.MaxResultSize)
 	}
-	_, err := c.execute(ctx, id.Source, &ir.Resolve{ID: id, Outcome: outcome})
+	outcome, err := c.matchDecision(ctx, id, outcome)
+	if err == nil {
+		_, err = c.execute(ctx, id.Source, &ir.Resolve{ID: id, Outcome: outcome})
+	}
 	return err
+}
+
+// matchDecision returns outcome with the result of the destination's decision of id, if there is one. It fails if
+// outcome contradicts that decision. The verdicts of messages that did not execute are interchangeable.
+func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.Outcome) (ir.Outcome, error) {
+	query := messageQuery{id: id, text: c.FormatMessageID(id)}
+	sourceName, name := c.Registry().GetLedgerName(id.Source), c.Registry().GetLedgerName(id.Destination)
+	sourceRequest := &hopgatev1.GetSourceStatusRequest{Id: query.text}
+	source, err := readByName(ctx, c, sourceName, service.GetSourceStatus, sourceRequest)
+	if err != nil || source.GetStatus().GetVerdict() != "" { // The source refuses to resolve a settled message.
+		return outcome, err
+	}
+	query.digest = source.GetStatus().GetDigest()
+	request := &hopgatev1.GetDestinationStatusRequest{Id: query.text, Digest: query.digest}
+	decision, err := readByName(ctx, c, name, service.GetDestinationStatus, request)
+	if err != nil || !query.hasDecided(decision) {
+		return outcome, err
+	}
+	hasExecuted := convertDecision(query.text, decision).State == StateExecuted
+	switch {
+	case (hasExecuted || outcome.Verdict.IsExecuted()) && decision.Verdict != outcome.Verdict.String():
+		return outcome, ir.Errorf(ir.CodeInvalidArgument, "%s has decided %s as %s, so it cannot be resolved as %s",
+			name, query.text, decision.Verdict, outcome.Verdict)
+	case !hasResult(decision):
+	case len(outcome.Result) > 0 && !bytes.Equal(outcome.Result, decision.Result):
+		return outcome, ir.Errorf(ir.CodeInvalidArgument,
+			"%s has decided %s with the result %.200q; omit the result to resolve it with that one",
+			name, query.text, decision.Result)
+	default:
+		outcome.Result = decision.Result
+	}
+	return outcome, nil
 }

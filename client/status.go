@@ -55,7 +55,10 @@ func (c *Client) GetStatusByDigest(ctx context.Context, id ir.MessageID, digest 
 }
 
 // returnedVerdict is a verdict that a Client has returned, with the digest of its message.
-type returnedVerdict struct{ digest, verdict string }
+type returnedVerdict struct {
+	digest, verdict, resolvedVerdict string
+	isResolved                       bool
+}
 
 // composeStatus is GetStatus. Without locate it asks only the two ends.
 func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate bool) (*Status, error) {
@@ -67,10 +70,14 @@ func (c *Client) composeStatus(ctx context.Context, query messageQuery, locate b
 	if status.OutcomeUnknown && returned.verdict != "" && returned.digest == status.Digest {
 		status = &Status{ID: query.text, Digest: status.Digest, Hops: []Hop{}, Unreachable: status.Unreachable}
 		status.setVerdictWithoutResult(returned.verdict)
+		status.Resolved, status.ResolvedVerdict = returned.isResolved, returned.resolvedVerdict
 	}
 	status.markLate()
 	if status.Verdict != "" {
-		c.verdicts.setValue(query.id, returnedVerdict{digest: status.Digest, verdict: status.Verdict})
+		c.verdicts.setValue(query.id, returnedVerdict{
+			digest: status.Digest, verdict: status.Verdict,
+			isResolved: status.Resolved, resolvedVerdict: status.ResolvedVerdict,
+		})
 	}
 	return status, nil
 }
@@ -95,10 +102,24 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		}
 	}()
 	destination, destinationErr := c.readDestination(ctx, query)
-	if query.hasDecided(destination) {
+	if query.hasDecided(destination) && !destination.Released {
 		return convertDecision(text, destination), nil
 	}
 	sourceErr := <-sourceDone
+	sourceName := c.Registry().GetLedgerName(id.Source)
+	describeDecision := func() *Status {
+		status := convertDecision(text, destination)
+		if status.NeedsResolution = source.GetNeedsResolution(); source.GetResolved() {
+			status.Resolved, status.ResolvedVerdict = true, source.Verdict
+		}
+		if isUnreachable(sourceErr) {
+			status.Unreachable = []string{sourceName}
+		}
+		return status
+	}
+	if query.hasDecided(destination) {
+		return describeDecision(), nil
+	}
 	if sourceErr != nil {
 		status, err := c.describeWithoutSource(ctx, query, destination, sourceErr, destinationErr)
 		if status != nil || err != nil {
@@ -120,9 +141,8 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		destination, destinationErr = c.readDestination(ctx, query)
 	}
 	if query.hasDecided(destination) {
-		return convertDecision(text, destination), nil
+		return describeDecision(), nil
 	}
-	sourceName := c.Registry().GetLedgerName(id.Source)
 	destinationName := c.Registry().GetLedgerName(id.Destination)
 	hasArrived := isSameMessage && (destination.GetWaitsFor() > 0 || destination.GetDeferralReason() != "")
 	if sourceErr != nil && !hasArrived {
@@ -150,20 +170,35 @@ func (c *Client) readStatus(ctx context.Context, query messageQuery, locate bool
 		}
 	}
 	if query.hasDecided(destination) {
-		return convertDecision(text, destination), nil
+		return describeDecision(), nil
 	}
 	if status.State == StatePending {
 		c.explainArrival(status, id, destination)
-	}
-	if status.State == StatePending && destination.GetVerdict() == ir.VerdictUnknown.String() && !status.OutcomeUnknown {
-		status.OutcomeUnknown, status.Late = true, true
-		status.Reason = fmt.Sprintf("the destination %s cannot tell whether this message executed, "+
-			"and will not execute it now; the source has yet to learn that: %s", destinationName, status.Reason)
-	}
-	if status.State == StatePending && destinationErr != nil && !status.OutcomeUnknown {
-		status.setOutcomeUnknown(destinationName)
+		c.explainUnknownOutcome(status, id, destination, destinationErr)
 	}
 	return status, ctx.Err()
+}
+
+// explainUnknownOutcome sets OutcomeUnknown unless the destination confirms that the pending message id is undecided.
+func (c *Client) explainUnknownOutcome(
+	status *Status, id ir.MessageID, destination *hopgatev1.GetDestinationStatusResponse, destinationErr error,
+) {
+	isRolledBack := ir.GetCode(destinationErr) == ir.CodeRolledBack
+	isVerdictUnknown := destination.GetVerdict() == ir.VerdictUnknown.String()
+	if isRolledBack || isVerdictUnknown || status.NeedsResolution {
+		c.verdicts.setValue(id, returnedVerdict{}) // A rollback may have undone the decision that was returned.
+	}
+	switch name := c.Registry().GetLedgerName(id.Destination); {
+	case status.OutcomeUnknown:
+	case isVerdictUnknown:
+		status.Late = true
+		status.setOutcomeUnknown(name, "cannot tell whether this message executed, and will not execute it now; "+
+			"the source has yet to learn that")
+	case isRolledBack:
+		status.setOutcomeUnknown(name, "has lost blocks, which may have decided this message")
+	case destinationErr != nil:
+		status.setOutcomeUnknown(name, "does not answer, and may already be decided")
+	}
 }
 
 // explainArrival says what the pending message id waits for at its destination, if that holds it.
@@ -189,17 +224,22 @@ func (c *Client) explainArrival(status *Status, id ir.MessageID, destination *ho
 }
 
 // setOutcomeUnknown marks a pending status that the destination has not confirmed.
-func (s *Status) setOutcomeUnknown(destinationName string) {
-	reason := fmt.Sprintf("the outcome is unknown because the destination %s does not answer, and may already be decided", destinationName)
+func (s *Status) setOutcomeUnknown(destinationName, cause string) {
+	reason := fmt.Sprintf("the outcome is unknown because the destination %s %s", destinationName, cause)
 	if s.Reason != "" {
 		reason += "; " + s.Reason
 	}
 	s.OutcomeUnknown, s.Reason = true, reason
 }
 
+// hasResult reports whether decision.Result is the application's, even if it is empty.
+func hasResult(decision *hopgatev1.GetDestinationStatusResponse) bool {
+	return decision.Header != nil || len(decision.Result) > 0
+}
+
 func convertDecision(id string, destination *hopgatev1.GetDestinationStatusResponse) *Status {
 	status := &Status{ID: id, Digest: destination.Digest, DecidedAt: convertTime(destination.Time)}
-	if destination.Header == nil && len(destination.Result) == 0 {
+	if !hasResult(destination) {
 		status.setVerdictWithoutResult(destination.Verdict)
 	} else {
 		status.setVerdict(destination.Verdict, destination.Result)

@@ -54,10 +54,14 @@ type Link struct {
 // Hop is one link of a message's path.
 type Hop struct {
 	Link
+	// LinkID tells a removed link from a later one with the same ends.
+	LinkID ir.LinkID `json:"-"`
 	// Passed is set once the receiver has accepted the hop.
 	Passed bool `json:"passed"`
 	// Unknown marks a hop that may have been passed: the trace ends at a ledger that does not answer.
 	Unknown bool `json:"unknown,omitempty"`
+	// Blocked marks a hop that is not passed, on a link that accepts nothing.
+	Blocked bool `json:"blocked,omitempty"`
 	// Receipt is the receipt's hash in hexadecimal, once the destination has verified it.
 	Receipt string `json:"receipt,omitempty"`
 	// Time is the time of the receiver's accepting block, if it is known.
@@ -90,8 +94,13 @@ type Status struct {
 	Verdict string `json:"verdict,omitempty"`
 	// Digest is the message digest in hexadecimal. It is empty once the ledgers have pruned it.
 	Digest string `json:"digest,omitempty"`
-	// Resolved marks a verdict that an administrator chose, because the outcome was unknown.
+	// NeedsResolution is set while the source waits for Client.Resolve, even if the destination has a verdict.
+	NeedsResolution bool `json:"needs_resolution,omitempty"`
+	// Resolved is set once an administrator has settled the message, because its source could not learn the outcome.
+	// Verdict is then the administrator's, unless ResolvedVerdict is set.
 	Resolved bool `json:"resolved,omitempty"`
+	// ResolvedVerdict is the administrator's verdict, which the callback got, if Verdict is the destination's.
+	ResolvedVerdict string `json:"resolved_verdict,omitempty"`
 	// Result is the application's result.
 	Result []byte `json:"result,omitempty"`
 	// ResultUnknown marks the verdict "executed" without Result, which only the destination keeps, until it prunes it.
@@ -170,7 +179,10 @@ func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse)
 	s.setHeader(destination.Header)
 	s.Hops = []Hop{}
 	for _, hop := range destination.Hops {
-		s.Hops = append(s.Hops, Hop{Link: convertLink(hop.Link), Passed: true, Receipt: hop.Receipt, Time: convertTime(hop.ReceivedAt)})
+		s.Hops = append(s.Hops, Hop{
+			Link: convertLink(hop.Link), LinkID: ir.LinkID(hop.Link.GetId()),
+			Passed: true, Receipt: hop.Receipt, Time: convertTime(hop.ReceivedAt),
+		})
 	}
 	if destination.Attempt != nil && s.Attempts == nil {
 		s.Attempts = []Attempt{convertAttempt(destination.Attempt)}
@@ -192,11 +204,11 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 		status.Attempts = append(status.Attempts, convertAttempt(attempt))
 		status.Hops = status.Hops[:0]
 		for _, link := range attempt.Path {
-			status.Hops = append(status.Hops, Hop{Link: convertLink(link)})
+			status.Hops = append(status.Hops, Hop{Link: convertLink(link), LinkID: ir.LinkID(link.Id)})
 		}
 	}
 	if source.NeedsResolution {
-		status.OutcomeUnknown, status.Late = true, true
+		status.NeedsResolution, status.OutcomeUnknown, status.Late = true, true, true
 		status.BlockedBy, status.ExpectedBy = BlockedByOperator, time.Time{}
 		status.Reason = "the destination cannot tell whether this message executed, and will not execute it now; " +
 			"an administrator checks the application there and runs `hopgate resolve`"

@@ -115,7 +115,7 @@ func (c converter) convertDestinationStatus(status inspect.DestinationStatus) *h
 		Verdict: convertVerdict(status.Outcome.Verdict), Result: status.Outcome.Result,
 		Height: status.Height, Time: convertTime(status.Time), WaitsFor: status.WaitsFor,
 		Digest: convertDigest(status.GetDigest()), Unbound: status.IsUnbound && status.Packet == nil,
-		HighestDecided:  status.HighestDecided,
+		HighestDecided: status.HighestDecided, Released: status.IsReleased,
 		BlockerSequence: status.BlockerSequence, DeferralReason: status.DeferralReason,
 	}
 	packet := status.Packet

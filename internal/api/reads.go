@@ -72,6 +72,9 @@ func (s *server) GetDestinationStatus(ctx context.Context, request *connect.Requ
 	if err != nil {
 		return nil, toRPCError(err)
 	}
+	if err := decision.Status.RestoreErr; err != nil {
+		return nil, toRPCError(err)
+	}
 	status := decision.Status.Match(digest)
 	return connect.NewResponse(converter{decision.Registry}.convertDestinationStatus(status)), nil
 }

@@ -54,6 +54,9 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
 	candidate := inspect.Candidate{ID: id, Registry: g.registry}
 	stream, status := g.inStreams[id.Stream], &candidate.Status
+	if stream == nil || stream.Decided.get(id.Sequence) == 0 {
+		status.RestoreErr = g.checkSourceRestored(id.Source)
+	}
 	if stream == nil {
 		return candidate
 	}
@@ -63,7 +66,8 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 		g.describeWaiting(stream, id.Sequence, status)
 		return candidate
 	}
-	status.RetainedDigest, _ = stream.Digests.get(id.Sequence)
+	acknowledged, digest := g.loadBoundOutcome(stream, id.Sequence)
+	status.RetainedDigest, status.IsReleased = digest, acknowledged.Verdict == ir.VerdictUnknown
 	status.IsUnbound = stream.Unbound.Contains(id.Sequence)
 	isLost := func(lost inspect.SequenceRange) bool {
 		return lost.Stream == id.Stream && lost.First <= id.Sequence && id.Sequence <= lost.Last

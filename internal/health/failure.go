@@ -48,7 +48,7 @@ func GetAdvice(status *client.Status) *Advice {
 	if !isFound {
 		return nil
 	}
-	if status.Resolved {
+	if status.Resolved && status.ResolvedVerdict == "" && status.State == client.StateFailed {
 		advice.Explanation = "No ledger could tell the outcome, and an administrator settled the message as failed."
 	}
 	if parts := strings.Split(status.ID, "/"); status.State == client.StateFailed && status.Ordered {

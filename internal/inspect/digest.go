@@ -18,7 +18,7 @@ func (s *DestinationStatus) GetDigest() ir.Hash {
 // the destination has under the ID.
 func (s *DestinationStatus) Match(digest ir.Hash) DestinationStatus {
 	own, isAny := s.GetDigest(), digest == ir.Hash{}
-	other := DestinationStatus{HighestDecided: s.HighestDecided}
+	other := DestinationStatus{HighestDecided: s.HighestDecided, IsReleased: s.IsReleased}
 	switch {
 	case s.IsSkipped:
 	case own == ir.Hash{} && s.Outcome.Verdict != 0 && (!isAny || !s.IsUnbound):

@@ -29,7 +29,7 @@ type Gateway interface {
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
 	// is the Cursor of the last one.
 	ListUnsettled(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) []SourceStatus
-	// ReadUnsettledPage is ListUnsettled in bounded time, so large payloads make a page shorter.
+	// ReadUnsettledPage is ListUnsettled in bounded time, so large payloads make a page shorter or empty.
 	ReadUnsettledPage(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) UnsettledPage
 	// BuildProof returns the proof of a decided message without its Certificate, which the caller
 	// gets for GetStatement. It has no Revisions either: the caller adds those that the journey and the
@@ -158,6 +158,12 @@ type DestinationStatus struct {
 	// IsSkipped marks an ir.VerdictUnknown that only closes a sequence which the source skipped or lost.
 	// No message with that ID has executed.
 	IsSkipped bool
+	// IsReleased marks a decision that the destination can only acknowledge as ir.VerdictUnknown, because it has
+	// released the digest or the result. The history may still have both.
+	IsReleased bool
+	// RestoreErr is set for an undecided message while a restored destination lacks the source's stream ends.
+	// A lost block may have executed the message.
+	RestoreErr *ir.Error
 	// HighestDecided is the highest sequence of the stream that has a verdict.
 	HighestDecided uint64
 	// Packet led to the decision or waits for a predecessor. It is nil after pruning.

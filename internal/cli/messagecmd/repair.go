@@ -14,7 +14,9 @@ import (
 )
 
 // resolutionVerdicts maps the values of `resolve --as` to the verdict that the callback gets.
-var resolutionVerdicts = map[string]ir.Verdict{"executed": ir.VerdictExecuted, "failed": ir.VerdictCancelled}
+var resolutionVerdicts = map[string]ir.Verdict{
+	"executed": ir.VerdictExecuted, "application_error": ir.VerdictApplicationError, "failed": ir.VerdictCancelled,
+}
 
 type resolutionOutput struct {
 	ID      string `json:"id"`
@@ -23,21 +25,24 @@ type resolutionOutput struct {
 
 func newResolveCommand(c *command.Context) *cobra.Command {
 	target := &cobra.Command{
-		Use:   "resolve ID... --as executed|failed",
+		Use:   "resolve ID... --as executed|application_error|failed",
 		Short: "Settle messages whose outcome is unknown, and run their outcome callbacks",
 		Long: `Settle messages whose outcome is unknown, and run their outcome callbacks.
 
 "hopgate messages --unknown" lists them. Such a message may have executed, and never will again. Check the
-application's state on the destination first: a failure may refund it, and cannot be undone.`,
+application's state on the destination first: a failure may refund it, and cannot be undone.
+Use application_error if its handler returned an error. If the destination still has the decision,
+a resolution that contradicts it is refused.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	state := addRequiredFlag(target, "as", "executed or failed")
-	result := target.Flags().String("result", "", "the application's result, with --as executed")
+	state := addRequiredFlag(target, "as", "executed, application_error or failed")
+	result := target.Flags().String("result", "", "the application's result or error, unless the message failed")
 	var outcome ir.Outcome
 	target.PreRunE = func(*cobra.Command, []string) error {
 		outcome = ir.Outcome{Verdict: resolutionVerdicts[strings.ToLower(*state)], Result: []byte(*result)}
 		if outcome.Verdict == 0 {
-			return command.UsageErrorf("--as is %q, expected executed or failed", *state)
+			return command.UsageErrorf(
+				"--as is %q, expected executed or failed, or application_error for a handler's error", *state)
 		}
 		return nil
 	}

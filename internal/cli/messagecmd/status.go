@@ -3,6 +3,7 @@ package messagecmd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -69,8 +70,13 @@ func printStatus(c *command.Context, status *client.Status) error {
 	if status.OutcomeUnknown {
 		addRow("outcome", "unknown")
 	}
-	if status.Resolved {
+	switch {
+	case status.ResolvedVerdict != "":
+		addRow("source", "resolved by an administrator as "+status.ResolvedVerdict)
+	case status.Resolved:
 		addRow("outcome", "resolved by an administrator")
+	case status.NeedsResolution && status.Verdict != "":
+		addRow("source", "cannot learn this outcome; its callback waits for `hopgate resolve`")
 	}
 	addRow("reason", status.Reason)
 	if advice := health.GetAdvice(status); advice != nil {
@@ -85,7 +91,11 @@ func printStatus(c *command.Context, status *client.Status) error {
 		addRow("result", "unknown")
 	}
 	addRow("decided at", formatTime(status.DecidedAt))
-	addRow("at", status.At)
+	if slices.ContainsFunc(status.Hops, func(hop client.Hop) bool { return hop.Unknown && hop.From == status.At }) {
+		addRow("at", status.At+" or a later ledger")
+	} else {
+		addRow("at", status.At)
+	}
 	addRow("blocked by", string(status.BlockedBy))
 	addRow("expected by", formatTime(status.ExpectedBy))
 	addRow("channel", status.Channel)

@@ -455,8 +455,11 @@ type GetDestinationStatusResponse struct {
 	BlockerSequence uint64 `protobuf:"varint,12,opt,name=blocker_sequence,json=blockerSequence,proto3" json:"blocker_sequence,omitempty"`
 	// Why the application cannot execute the verified message yet, or empty.
 	DeferralReason string `protobuf:"bytes,13,opt,name=deferral_reason,json=deferralReason,proto3" json:"deferral_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the destination has released what an acknowledgement of this decision needs. A source that
+	// has not settled the message by now needs a resolution.
+	Released      bool `protobuf:"varint,14,opt,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetDestinationStatusResponse) Reset() {
@@ -578,6 +581,13 @@ func (x *GetDestinationStatusResponse) GetDeferralReason() string {
 		return x.DeferralReason
 	}
 	return ""
+}
+
+func (x *GetDestinationStatusResponse) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 type FindArrivalRequest struct {
@@ -2577,7 +2587,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x18.hopgate.v1.SourceStatusR\x06status\"E\n" +
 	"\x1bGetDestinationStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"\xe4\x03\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\"\x80\x04\n" +
 	"\x1cGetDestinationStatusResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
@@ -2592,7 +2602,8 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	" \x01(\bR\aunbound\x12'\n" +
 	"\x0fhighest_decided\x18\v \x01(\x04R\x0ehighestDecided\x12)\n" +
 	"\x10blocker_sequence\x18\f \x01(\x04R\x0fblockerSequence\x12'\n" +
-	"\x0fdeferral_reason\x18\r \x01(\tR\x0edeferralReason\"M\n" +
+	"\x0fdeferral_reason\x18\r \x01(\tR\x0edeferralReason\x12\x1a\n" +
+	"\breleased\x18\x0e \x01(\bR\breleased\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
 	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\x93\x01\n" +
