@@ -108,8 +108,8 @@ func (r ledgerReader) startScan(ctx context.Context, limit int, isMatch func(*ex
 func (r ledgerReader) fetchExecutions(ctx context.Context, previous executionLog) (executionLog, error) {
 	scan, err := r.startScan(ctx, maxListedMessages, func(*execution) bool { return true })
 	last := scan.end.record
-	if last < previous.cursor { // The ledger was restored from a backup.
-		previous = executionLog{}
+	if last < previous.cursor || last/ir.IncarnationSpan != previous.cursor/ir.IncarnationSpan {
+		previous = executionLog{} // The ledger was restored from a backup.
 	}
 	scan.minAfter = max(scan.minAfter, previous.cursor)
 	for err == nil && !scan.isDone() && scan.rangeCount < maxScannedBlocks {
@@ -152,7 +152,8 @@ func (s *server) listDecisions(r *http.Request) (any, error) {
 	if scan.end.record > scan.minAfter {
 		list.Next = fmt.Sprintf("%d-%d", scan.end.record, scan.end.event)
 	} else {
-		list.IsPruned = scan.minAfter > 0
+		// A restore renumbers the records: an older cursor is then below minAfter.
+		list.IsPruned = scan.minAfter%ir.IncarnationSpan > 0 || scan.end.record < scan.minAfter
 	}
 	return list, err
 }

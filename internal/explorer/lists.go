@@ -28,11 +28,11 @@ type listView[T any] struct {
 	Next string `json:"next,omitempty"`
 	// Missing lists the ledgers that have not answered.
 	Missing []string `json:"missing"`
-	// IsLoading is set until the first diagnosis is complete.
+	// IsLoading is set until a diagnosis is complete that covers each ledger that does not answer.
 	IsLoading bool `json:"loading,omitempty"`
 	// IsPruned is set if older rows may have existed.
 	IsPruned bool `json:"pruned,omitempty"`
-	// Counts has the number of rows for each value of the list's main filter.
+	// Counts has the number of rows for each value of the list's main filter. A refusal counts with its repeats.
 	Counts map[string]int `json:"counts"`
 }
 
@@ -102,7 +102,12 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 	}
 	list, kind := newList[health.Finding](), health.Kind(r.URL.Query().Get("kind"))
 	for _, ledger := range current.view.Ledgers {
-		if (ledger.IsLoading || ledger.Error != "") && request.matchLedger(ledger.Name) {
+		// The filter does not apply: a source reports the streams and closed channels that lead to another ledger.
+		if ledger.isSilent() || slices.ContainsFunc(current.problems, func(finding health.Finding) bool {
+			// A diagnosis can notice an outage before the read of the overview times out.
+			return finding.Kind == health.KindLedger && finding.Name == ledger.Name &&
+				finding.Condition == health.Stuck && finding.SilentReplicaCount > 0
+		}) {
 			list.Missing = append(list.Missing, ledger.Name)
 		}
 	}
@@ -154,12 +159,14 @@ func buildRefusalList(
 		rowLimit := len(rows) + request.offset + pageLength
 		for index := range slices.Backward(polled.Value) {
 			row := refusalView{Refusal: &polled.Value[index], Ledger: name}
-			if !request.matchText(row.ID, row.Detail) {
+			displayedCode := strings.ReplaceAll(string(row.Code), "_", " ")
+			if !request.matchText(row.ID, row.Detail, string(row.Code), displayedCode) {
 				continue
 			}
-			list.Counts[string(row.Code)]++
+			refusalCount := int(max(row.Count, 1))
+			list.Counts[string(row.Code)] += refusalCount
 			if row.IsForgery = row.Link != nil && health.IsForgery(row.Code); row.IsForgery {
-				list.Counts[codeForgeries]++
+				list.Counts[codeForgeries] += refusalCount
 			}
 			if code == "" || code == string(row.Code) || code == codeForgeries && row.IsForgery {
 				if list.Total++; len(rows) < rowLimit {

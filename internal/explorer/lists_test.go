@@ -58,6 +58,17 @@ func TestRepeatsDoNotHideForgeries(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreFoundByCodeAndCountedWithTheirRepeats(t *testing.T) {
+	refusal := client.Refusal{Code: ir.CodeInvalidSignature, Link: &client.Link{}, Count: 7}
+	results := map[string]result[[]client.Refusal]{"A": {Value: []client.Refusal{refusal, refusal}}}
+	for _, text := range []textFilter{"", "invalid_signature", "invalid signature"} {
+		list := buildRefusalList(results, listRequest{textFilter: text}, "")
+		if list.Total != 2 || list.Counts[codeForgeries] != 14 || list.Counts[string(refusal.Code)] != 14 {
+			t.Errorf("the list for %q is %+v, expected 14 refusals in 2 rows", text, list)
+		}
+	}
+}
+
 func openHandler(t *testing.T, network *testnet.Network, allowedHosts ...string) http.Handler {
 	sdk, err := client.Open(string(network.Directory), client.Options{})
 	if err != nil {

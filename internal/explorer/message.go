@@ -59,27 +59,15 @@ func describeHops(current *registry.Registry, status *client.Status) []hopView {
 	}
 	for _, hop := range status.Hops {
 		view := hopView{Hop: hop}
-		if profile := findProfile(current, hop.Link); profile != nil && profile.Link.ChallengeWindow > 0 {
+		if profile := current.GetProfile(hop.LinkID); profile != nil && profile.Link.ChallengeWindow > 0 {
 			view.WindowMs = profile.Link.ChallengeWindow
-			if !hop.Passed && !sentAt.IsZero() {
+			if !hop.Passed && !hop.Blocked && !hop.Unknown && !sentAt.IsZero() {
 				view.WindowEnd = sentAt.Add((profile.From.FinalityDelay + view.WindowMs).Std())
 			}
 		}
 		views, sentAt = append(views, view), hop.Time
 	}
 	return views
-}
-
-// findProfile returns the newest registered link with the ends and the protocol of link, or nil.
-func findProfile(current *registry.Registry, link client.Link) (found *registry.Profile) {
-	if sender := current.GetLedgerByName(link.From); sender != nil {
-		for _, profile := range current.GetOutbound(sender.ID) {
-			if profile.To.Name == link.To && profile.Link.Protocol == link.Protocol {
-				found = profile
-			}
-		}
-	}
-	return found
 }
 
 func (s *server) fetchProof(r *http.Request) (*ir.Proof, error) {
@@ -104,6 +92,7 @@ type verification struct {
 	Error        *ir.Error            `json:"error,omitempty"`
 	Kind         verifier.ProofKind   `json:"kind,omitempty"`
 	ID           string               `json:"id,omitempty"`
+	Digest       ir.Hash              `json:"digest,omitzero"`
 	Verdict      string               `json:"verdict,omitempty"`
 	BySource     bool                 `json:"by_source,omitempty"`
 	SentAt       ir.Time              `json:"sent_at,omitempty"`
@@ -150,6 +139,7 @@ func verifyProof(trusted *registry.Registry, proof *ir.Proof) verification {
 	checked := verification{
 		Kind: report.Kind, ID: report.Registry.FormatMessageID(report.ID), Verdict: report.Outcome.Verdict.String(),
 		Time: report.Checkpoint.Time, Hops: report.Hops, Warnings: report.Warnings, BySource: report.BySource,
+		Digest: report.Digest,
 	}
 	if report.Packet != nil {
 		checked.SentAt = report.Packet.Hops()[0].Checkpoint.Time

@@ -65,6 +65,8 @@ type ledgerView struct {
 	StalledChannels int    `json:"stalled_channels"`
 }
 
+func (v *ledgerView) isSilent() bool { return v.IsLoading || v.Error != "" }
+
 // linkView is one direction of a link.
 type linkView struct {
 	client.Link
@@ -99,7 +101,12 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 	current := s.network.Registry()
 	view := networkView{Revision: current.Revision(), Links: []linkView{}, IsDiagnosing: findings.IsLoading}
 	for _, ledger := range current.Records().Ledgers {
-		view.Ledgers = append(view.Ledgers, describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name]))
+		described := describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name])
+		view.Ledgers = append(view.Ledgers, described)
+		// The findings can be older than the overview.
+		if described.isSilent() && ledgerFindings[ledger.Name].Condition != health.Stuck {
+			view.IsDiagnosing = true
+		}
 		for _, profile := range current.GetOutbound(ledger.ID) {
 			if !profile.Link.Removed {
 				view.Links = append(view.Links, describeLink(profile, all[ledger.Name].Value, linkCauses[profile.ID]))

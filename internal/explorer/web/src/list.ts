@@ -82,11 +82,13 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
         renderLink({ [name]: value }, `${formatIdentifier(value)} ${formatCount(count)}`, parameters[name] === value),
       ),
     );
-  const renderRows = ({ rows, next, loading }: List<T>) => {
+  const isFiltered = Object.entries(parameters).some(([name, value]) => name !== "ledger" && value !== "");
+  const renderRows = ({ rows, next, loading, missing }: List<T>) => {
     if (rows.length > 0) return createElement("div", "stacked", definition.renderRows(rows));
-    return loading
-      ? renderLoading()
-      : renderEmpty(next ? "No match so far. The next page searches further." : definition.emptyText);
+    if (loading) return renderLoading();
+    if (next) return renderEmpty("No match so far. The next page searches further.");
+    if (missing.length > 0) return renderEmpty("No match on the ledgers that answer.");
+    return renderEmpty(isFiltered ? "Nothing matches the filter." : definition.emptyText);
   };
   const renderList = (list: List<T>) => [
     createElement(

@@ -1,7 +1,7 @@
 import { renderBadge, renderMessageLink, renderUserText, type Tone } from "./components";
 import { type Child, createElement } from "./dom";
 import { formatAge, formatIdentifier, formatQuantity } from "./format";
-import { renderReason } from "./reason";
+import { renderReason, renderRefusalDetail } from "./reason";
 import type { Finding, Ledger, MessageQuery } from "./types";
 import { buildUrl, getLedgerUrl, getMessagesUrl } from "./urls";
 
@@ -55,7 +55,7 @@ function renderFinding(finding: Finding): Child {
       renderBadge(TONES[status], formatIdentifier(finding.cause)),
       createElement("span", "muted", status !== "ok" && status, since && ` for ${formatAge(since)}`),
     ),
-    createElement("div", "", renderReason(reason)),
+    createElement("div", "", kind === "evidence" ? renderRefusalDetail(reason) : renderReason(reason)),
     remedy && createElement("div", "muted", "Remedy: ", renderReason(remedy)),
     createElement(
       "div",

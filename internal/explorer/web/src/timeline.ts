@@ -52,10 +52,16 @@ function renderCountdown({ window_ms: windowMs, window_end: windowEnd }: Hop, no
   );
 }
 
+function describeHopState(hop: Hop, isCurrent: boolean): string {
+  if (hop.passed) return `Accepted by ${hop.to}`;
+  if (hop.unknown) return "Unknown";
+  if (hop.blocked) return "Blocked: the link accepts nothing";
+  return isCurrent ? "In progress" : "Not started";
+}
+
 function describeHop(hop: Hop, isCurrent: boolean, threshold: number | undefined): string {
-  const state = hop.passed ? `Accepted by ${hop.to}` : isCurrent ? "In progress" : "Not started";
   return [
-    state,
+    describeHopState(hop, isCurrent),
     threshold && `threshold of ${formatQuantity(threshold, "signature")}`,
     hop.window_ms && `challenge window of ${formatDuration(hop.window_ms)}`,
   ]
@@ -133,6 +139,7 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
       createElement("span", "", `${outcome} on `, renderLedgerLink(destination)),
       status.decided_at,
       undefined,
+      status.outcome_unknown && createElement("div", "muted", "Unknown"),
       verdict === "application_error" && createElement("div", "muted", renderUserText(status.reason)),
     ),
   );

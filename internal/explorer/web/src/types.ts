@@ -72,6 +72,8 @@ export interface Network {
 
 export interface Hop extends Direction {
   passed: boolean;
+  unknown?: boolean;
+  blocked?: boolean;
   receipt?: string;
   time?: string;
   window_end?: string;
@@ -88,7 +90,11 @@ export interface Status {
   attempts?: { number: number; kind: string; path: string[]; time?: string }[];
   at?: string;
   digest?: string;
+  outcome_unknown?: boolean;
+  unconfirmed?: { verdict: string; digest?: string };
+  needs_resolution?: boolean;
   resolved?: boolean;
+  resolved_verdict?: string;
   late?: boolean;
   blocked_by?: string;
   blocker_id?: string;
@@ -166,6 +172,7 @@ export interface ValidProof {
   error?: undefined;
   kind: string;
   id: string;
+  digest?: string;
   verdict: string;
   by_source?: boolean;
   sent_at?: number;

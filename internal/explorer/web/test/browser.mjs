@@ -185,6 +185,17 @@ test("pasted and uploaded proofs are verified", async () => {
   await waitForText(journeyId, findCard("What it proves"));
 });
 
+test("a verification names the digest, and a mismatch shows the difference", async () => {
+  const { digest } = JSON.parse(runCommand("status --json", journeyId));
+  const alteredDigest = digest.slice(0, -1) + (digest.endsWith("0") ? "1" : "0");
+  await page.goto("/verify");
+  for (const pastedDigest of [digest, alteredDigest]) {
+    await page.getByLabel("Proof as JSON").fill(proofText.replace(digest, pastedDigest));
+    await page.getByRole("button", { name: "Verify", exact: true }).click();
+    await waitForText(pastedDigest, page.locator("main [aria-live]"));
+  }
+});
+
 test("a changed file that is chosen again gets its own verdict", async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "hopgate-proof-"));
   context.after(() => rm(directory, { recursive: true }));
@@ -307,6 +318,48 @@ test("forgeries stay one step away under a storm of repeats, with readable detai
   await page.goto("/refusals?ledger=rollup");
   await waitForText("is removed from the link");
   assert.doesNotMatch((await page.locator("tbody .user-text").allInnerTexts()).join(" "), rawValue);
+});
+
+test("a blocked hop has no countdown, and a channel's name stays as it is", async (context) => {
+  runCommand("link pause 8");
+  context.after(() => runCommand("link resume 8"));
+  await page.goto(`/message/${sendMessage("--from gamma --to rollup --payload text --path gamma,rollup")}`);
+  await waitForText("Blocked: the link accepts nothing");
+  assert.equal(await page.getByRole("timer").count(), 0);
+
+  runCommand("link pause 2");
+  context.after(() => runCommand("link resume 2"));
+  const channel = "run 1799472000000 0123456789abcdef0123 2027-01-09T05:20:00Z";
+  const flags = "--from alpha --to beta --ordered --payload text --path";
+  const firstId = sendMessage(flags, "alpha,hub,beta", "--channel", channel);
+  const secondId = sendMessage(flags, "alpha,bypass,beta", "--channel", channel);
+  for (const path of [`/message/${secondId}`, "/messages?ledger=alpha"]) {
+    await page.goto(path);
+    await waitForText(`waits for ${firstId} of the ordered channel "${channel}"`);
+  }
+});
+
+test("what only a stopped ledger knows is unknown", async (context) => {
+  const executedId = sendMessage("--wait --from bypass --to beta --payload text");
+  runCommand("link pause 8");
+  context.after(() => {
+    runCommand("up bypass");
+    runCommand("link resume 8");
+  });
+  const flags = "--from alpha --to rollup --payload text --path alpha,bypass,beta,gamma,rollup";
+  await page.goto(`/message/${sendMessage(flags)}`);
+  await waitForText("Accepted by gamma");
+  runCommand("down bypass");
+  await waitForText("the later link gamma->rollup accepts nothing");
+  assert.equal(await page.locator(".timeline").getByText("Unknown").count(), 3);
+  await saveScreenshot("unknown-hops");
+  await page.goto(`/message/${executedId}`);
+  await waitForText("outcome unknown");
+  assert.doesNotMatch(await page.locator("main").innerText(), /pending|\blate\b|once the destination has decided/);
+  await saveScreenshot("unknown-outcome");
+  await page.goto("/channels?ledger=rollup");
+  await waitForText("No answer from bypass.");
+  assert.equal(await page.getByText("No channel is stalled or closed.").count(), 0);
 });
 
 test("a stalled channel leads to its blocker, and a stalled link to its messages", async () => {

@@ -13,7 +13,7 @@ import { type Child, createElement } from "../dom";
 import { formatAge, formatCount, formatIdentifier, formatTime, UNKNOWN } from "../format";
 import { type Field, showList } from "../list";
 import { renderFindings } from "../problems";
-import { renderReason } from "../reason";
+import { renderReason, renderRefusalDetail } from "../reason";
 import type { Decision, Finding, Refusal, Status } from "../types";
 import { buildUrl } from "../urls";
 
@@ -142,7 +142,7 @@ export function showRefusals(page: Page): void {
   const renderDetail = ({ id, detail, hop }: Refusal) => [
     id && createElement("div", "", renderMessageLink(id)),
     hop > 0 && `hop ${hop}: `,
-    renderReason(detail),
+    renderRefusalDetail(detail),
   ];
   showList<Refusal>(page, {
     path: "refusals",

@@ -31,7 +31,7 @@ const BLOCKER_TITLES: Record<string, string> = {
   finality: "Waiting for finality",
   challenge_window: "Waiting for a challenge window",
   relay: "The relay is late",
-  link: "The next link is closed",
+  link: "A link of its path is closed",
   ledger_unreachable: "A ledger does not answer",
   channel_predecessor: "Waiting for an earlier message of its channel",
   application: "The application cannot execute it yet",
@@ -41,12 +41,17 @@ const BLOCKER_TITLES: Record<string, string> = {
   deadline: "The deadline has passed",
 };
 
+/** Whether the verdict is only an administrator's, which no ledger can prove. */
+function isUnprovable({ resolved, resolved_verdict: resolvedVerdict }: Status): boolean {
+  return resolved === true && resolvedVerdict === undefined;
+}
+
 export function showMessage({ root, signal }: Page, id: string): void {
   let clockOffsetMs = 0;
   let evidence: Resource<Verification> | undefined;
   let downloadError: string | undefined;
   const render = () => {
-    if (status.value?.verdict && !status.value.resolved) {
+    if (status.value?.verdict && !isUnprovable(status.value)) {
       evidence ??= pollResource(
         () => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal),
         signal,
@@ -68,7 +73,7 @@ export function showMessage({ root, signal }: Page, id: string): void {
     loadStatus,
     signal,
     render,
-    (value) => value.status !== "pending" && !value.unreachable,
+    (value) => value.status !== "pending" && !value.unreachable && !value.needs_resolution,
   );
   const countdown = setInterval(() => {
     if (status.value?.status === "pending") render();
@@ -131,7 +136,34 @@ function renderAdvice({ advice, status }: Status): Child {
   );
 }
 
-function renderEvidence(evidence: Resource<Verification> | undefined, downloadError: string | undefined): Child {
+function renderResolution(status: Status): Child {
+  const { verdict, resolved_verdict: resolvedVerdict = verdict } = status;
+  if (verdict && status.needs_resolution) {
+    const remedy = "The outcome callback waits until an administrator runs `hopgate resolve`.";
+    return renderNotice("warning", "The source cannot learn this outcome", renderReason(remedy));
+  }
+  return (
+    status.resolved &&
+    renderNotice(
+      resolvedVerdict === verdict ? "active" : "bad",
+      "Resolved by an administrator",
+      `The outcome callback got the verdict ${resolvedVerdict ?? ""}.`,
+    )
+  );
+}
+
+function renderState({ verdict, outcome_unknown: isUnknown, cancelling, late }: Status): Child {
+  if (verdict) return renderVerdict(verdict);
+  if (isUnknown) return renderBadge("warning", "outcome unknown");
+  return [renderBadge("active", cancelling ? "cancelling" : "pending"), late && renderBadge("warning", "late")];
+}
+
+function renderEvidence(
+  status: Status,
+  evidence: Resource<Verification> | undefined,
+  downloadError: string | undefined,
+): Child {
+  if (status.outcome_unknown) return renderEmpty("No proof is shown while the outcome is unknown.");
   if (!evidence) return renderEmpty("A proof is available once the destination has decided.");
   if (!evidence.value) return evidence.error ? renderEmpty(`Unavailable: ${evidence.error.message}`) : renderLoading();
   return createElement(
@@ -164,13 +196,13 @@ function renderMessage(
         renderDirection({ from, to }),
         !getRequestName(status) && [hops.length > 0 && ` · ${formatQuantity(hops.length, "hop")}`, latency],
       ],
-      verdict ? renderVerdict(verdict) : renderBadge("active", status.cancelling ? "cancelling" : "pending"),
-      status.late && renderBadge("warning", "late"),
+      renderState(status),
     ),
     createElement(
       "div",
       "notices",
       !verdict && renderWaitReason(status, now),
+      renderResolution(status),
       renderAdvice(status),
       unreachable && renderNotice("warning", "Details may be missing", `No answer from ${unreachable.join(", ")}.`),
     ),
@@ -195,7 +227,7 @@ function renderMessage(
             ["Sender", status.sender && renderUserText(status.sender)],
             ["Channel", status.channel && renderUserText(status.channel)],
             ["Delivery", status.deadline && (status.ordered ? "ordered" : "unordered")],
-            ["Digest", status.digest && renderReason(status.digest)],
+            ["Digest", status.digest && renderUserText(status.digest)],
             ["Deadline", status.deadline && formatTime(status.deadline)],
           ),
         ),
@@ -213,9 +245,9 @@ function renderMessage(
         renderCard(
           "Proof",
           "",
-          status.resolved
+          isUnprovable(status)
             ? renderEmpty("An administrator chose this outcome, so it has no proof.")
-            : renderEvidence(evidence, downloadError),
+            : renderEvidence(status, evidence, downloadError),
         ),
       ),
     ),

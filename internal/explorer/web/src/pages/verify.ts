@@ -103,7 +103,7 @@ export function renderPayload({ hops, payload, payload_bytes }: ValidProof): Chi
 
 function renderVerification(verification: Verification): Child {
   if (verification.error) return renderValidity(verification);
-  const { id, verdict, time, hops } = verification;
+  const { id, digest, verdict, time, hops } = verification;
   return [
     renderValidity(verification),
     renderCard(
@@ -111,6 +111,7 @@ function renderVerification(verification: Verification): Child {
       "",
       renderFields(
         ["Message", renderMessageLink(id)],
+        ["Digest", digest ? renderUserText(digest) : "None: the proof names the message by its ID alone."],
         ["Verdict", renderVerdict(verdict)],
         ["Decided", time !== undefined && formatTime(time)],
       ),
