@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apptest"
 	"github.com/fallowmere/hopgate/internal/e2e/countertest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -160,4 +161,16 @@ func TestCorrectionNeedsAnEarlierMigration(t *testing.T) {
 			t.Errorf("the corrections %v give the error %v", corrections, err)
 		}
 	}
+}
+
+func TestKnownIssueFailedMigrationExpiresMessagesOfUpgradedLedgers(t *testing.T) {
+	migrate := func(string, []byte, func(string, []byte)) error { return errors.New("invalid counter") }
+	network := newCounterNetwork(t, changedMigration{migrate: migrate})
+	network.StartUpgrade(countertest.Name)
+	if network.WaitForUpgrade(countertest.Name) == nil {
+		t.Fatal("the migration of hub did not fail")
+	}
+	id := network.GetLedger("alpha").MustCall(countertest.Name, countertest.Request{To: "hub", Key: "1"}).Sent[0]
+	network.Advance(25 * time.Hour)
+	knownissue.Expect(t, network.GetStatus(id).Verdict == ir.VerdictExpired, "a message expires over a working path")
 }

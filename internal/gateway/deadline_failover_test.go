@@ -97,3 +97,34 @@ func TestBlockDecidesMoreEarlyMessagesThanItStores(t *testing.T) {
 		t.Fatalf("the block executed %d messages, expected more than the %d that arrived", count, arrivalsPerBlock)
 	}
 }
+
+func TestSlowDetourEndsWhenAnyFastPathReturns(t *testing.T) {
+	forEachOrdering(t, func(f *fixture, send *ir.Send) {
+		f.addSlowLink()
+		f.hub.IsDown, f.GetLedger("bypass").IsDown = true, true
+		f.alpha.Send(1, send)
+		f.RunUntil(5*ir.Minute, "the slow path", func() bool { return f.alpha.ReadBatch(100, 1) != nil })
+		f.GetLedger("bypass").IsDown = false
+		f.runLoad(20*ir.Second, 1, send)
+		id := f.alpha.Send(1, send)[0]
+		f.Run(10 * ir.Second)
+		f.expectVerdict(ir.VerdictExecuted, id)
+
+		f.hub.IsDown = false
+		f.runLoad(30*ir.Second, 1, send)
+		bypassed := f.getBypassedCount()
+		f.runLoad(5*ir.Second, 1, send)
+		expectEqual(f.t, "the bypass's forwards after the hub's return", f.getBypassedCount(), bypassed)
+	})
+}
+
+func TestLongBlockIntervalCausesNoRetry(t *testing.T) {
+	const interval = 8 * ir.Second
+	f := newFixture(t)
+	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.BlockInterval = interval })
+	// The fixture closes a block at each tick, so the links into the hub stand in for the wait for its next block.
+	f.GetLink("alpha", "hub").Delay, f.GetLink("beta", "hub").Delay = interval, interval
+	f.alpha.Send(1, newSend(beta))
+	f.Finish(ir.Minute)
+	expectEqual(t, "the retry count", f.alpha.GetOverview(f.Now).Totals.Retried, 0)
+}

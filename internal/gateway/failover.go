@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -181,19 +182,66 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 		return
 	}
 	g.runAtTimerRate(group.Owner, func() {
-		attempt := g.startAttempt(stream, group.Preferred.Path)
-		g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+		for _, path := range g.listTestPaths(stream, group) {
+			attempt := g.startAttempt(stream, path)
+			g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+			failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
+		}
 		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
-		failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
 	})
+}
+
+// listTestPaths returns the preferred path and, if there are others that are much faster than the group's, one of
+// those. That one counts as failed until it answers, so that they take turns.
+func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path {
+	paths := []ir.Path{group.Preferred.Path}
+	if !g.hasRulesV3() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
+		return paths
+	}
+	isCandidate := func(route routing.Route) bool {
+		return route != group.Preferred && g.isMuchSlower(stream, group.Route, route)
+	}
+	getPenalty := g.newPenalty(group.Failover.Failures)
+	request := g.newRouteRequest(stream, group)
+	route, ok := routing.FindAlternate(g.registry, request, group.Route.Floor/2, func(route routing.Route) int {
+		if !isCandidate(route) {
+			return math.MaxInt
+		}
+		return getPenalty(route)
+	})
+	if ok && isCandidate(route) {
+		group.Failover.addFailure(route.Path)
+		paths = append(paths, route.Path)
+	}
+	return paths
+}
+
+// confirmFasterPath moves a group from a slow detour to another alternate path whose test is acknowledged.
+func (g *Gateway) confirmFasterPath(stream *outStream, group *routeGroup, path ir.Path) {
+	if !g.hasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
+		!routing.IsAllowed(g.registry, g.newRouteRequest(stream, group), path) {
+		return
+	}
+	route := routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
+	if !g.isMuchSlower(stream, group.Route, route) {
+		return
+	}
+	g.selectRoute(stream, group, route)
+	group.Failover.Count++
+	if !group.Unsettled.IsEmpty() {
+		g.startResend(stream, group, path, group.Unsettled.Maximum())
+	}
 }
 
 // confirmPreferredPath ends a failover once a test is acknowledged. The test was behind the path's
 // backlog, so that has drained too. What is on a much slower path is resent: it would otherwise
 // delay its successors on ordered channels, and the detection of the group's next failure.
 func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
-	if group.Route == group.Preferred || path != group.Preferred.Path ||
-		group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
+	if group.Route == group.Preferred || group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
+		return
+	}
+	if path != group.Preferred.Path {
+		g.confirmFasterPath(stream, group, path)
 		return
 	}
 	if g.isMuchSlower(stream, group.Route, group.Preferred) && !group.Unsettled.IsEmpty() {

@@ -50,7 +50,20 @@ type retryPass struct {
 func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 	floor := routing.GetFloor(g.registry, path)
 	ends := g.ledger.FinalityDelay + g.registry.GetLedger(stream.Stream.Destination).FinalityDelay
-	return 2*floor - ends + acknowledgementInterval + overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
+	slack := overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
+	return 2*(floor+g.sumBlockIntervals(path)) - ends + acknowledgementInterval + slack
+}
+
+// sumBlockIntervals adds up the configured block intervals of the ledgers on path. The slack covers the default ones.
+func (g *Gateway) sumBlockIntervals(path ir.Path) ir.Duration {
+	if !g.hasRulesV3() {
+		return 0
+	}
+	sum := g.ledger.BlockInterval
+	for _, link := range path.Links() {
+		sum += g.registry.GetProfile(link).To.BlockInterval
+	}
+	return sum
 }
 
 // getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures,
