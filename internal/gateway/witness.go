@@ -126,7 +126,18 @@ func (g *Gateway) getNewestRegistry() *registry.Registry {
 // ListWitnesses implements statemachine.Witnessed.
 func (g *Gateway) ListWitnesses() (witnesses []statemachine.Witness) {
 	newest := g.getNewestRegistry()
-	for _, id := range newest.ListNeighbours(g.config.Ledger) {
+	ids := newest.ListNeighbours(g.config.Ledger)
+	// A pending link has carried nothing, and its other end may not exist yet. If it was activated in a lost block,
+	// any other witness passes that revision.
+	connected := slices.DeleteFunc(slices.Clone(ids), func(id ir.LedgerID) bool {
+		return !slices.ContainsFunc(newest.GetOutbound(g.config.Ledger), func(profile *registry.Profile) bool {
+			return profile.To.ID == id && !profile.Link.Pending
+		})
+	})
+	if len(connected) > 0 {
+		ids = connected
+	}
+	for _, id := range ids {
 		witnesses = append(witnesses, statemachine.Witness{Ledger: id, Replicas: newest.GetValidators(id).Members})
 	}
 	return witnesses

@@ -52,7 +52,8 @@ func (r *Replica) enterIncarnation() {
 		return
 	}
 	if applied, _ := r.getIncarnations(); r.hardState.Term < applied.GetOffset() {
-		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.self.getRaftID()), Term: new(applied.GetOffset())})
+		term := applied.GetOffset()
+		r.startCampaign(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.self.getRaftID()), Term: &term})
 		r.processReady()
 	}
 }

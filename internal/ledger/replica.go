@@ -67,6 +67,8 @@ type session struct {
 	comparison logComparison
 	// storedCommit is the commit index that the disk had when the session began.
 	storedCommit uint64
+	// nextServiceCheckAt is the monotonic time before which confirmRunningMembers starts no further read.
+	nextServiceCheckAt time.Duration
 }
 
 var _ actor.Actor = (*Replica)(nil)
@@ -228,6 +230,7 @@ func (r *Replica) runEvent(handle func()) {
 		r.enterIncarnation()
 		r.updateRecovery()
 		r.advanceReads()
+		r.confirmRunningMembers()
 		r.advanceProposer()
 		if !r.hasNestedEvent && !r.node.HasReady() {
 			break

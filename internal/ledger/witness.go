@@ -69,6 +69,35 @@ func (r *Replica) recordRunningMembers() {
 	}
 }
 
+// confirmRunningMembers lets a follower record a started member without waiting for a block to be final. Only a
+// leader that serves confirms a read, unless its machine is stopped.
+func (r *Replica) confirmRunningMembers() {
+	isUnrecorded := func(m *member) bool { return m.incarnation != m.servingIncarnation }
+	if !slices.ContainsFunc(r.members, isUnrecorded) || !r.isServing() || r.leader == nil || r.leader == r.self {
+		return
+	}
+	machine, ok := r.machine.(statemachine.Witnessed)
+	if !ok || machine.IsStopped() || r.env.Elapsed() < r.nextServiceCheckAt {
+		return
+	}
+	incarnations := make([]uint64, len(r.members))
+	for index, m := range r.members {
+		incarnations[index] = m.incarnation
+	}
+	r.nextServiceCheckAt = r.env.Elapsed() + longWitnessInterval
+	r.Read(func(_ statemachine.Machine, err *ir.Error) {
+		if err != nil || machine.IsStopped() || r.proposer.witnesses.isBlocking() {
+			return
+		}
+		r.nextServiceCheckAt = 0
+		for index, m := range r.members {
+			if m.incarnation == incarnations[index] {
+				m.servingIncarnation = m.incarnation
+			}
+		}
+	})
+}
+
 // hasRunningMajority reports whether a majority has run since a leader served. A leader counts only the peers
 // that have responded in its term, because another may have restarted unnoticed.
 func (r *Replica) hasRunningMajority() bool {

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
@@ -87,7 +88,7 @@ func TestMissingFilesAreCorruption(t *testing.T) {
 	_, err := runSteps(disk, makeRounds(2))
 	requireNoError(t, errors.Join(err, disk.Close()))
 	for _, part := range []string{"", "log", "keys", "queues"} {
-		name := filepath.Join("00000001.generation", part)
+		name := filepath.Join(fmt.Sprintf("%08d.generation", disk.(*fileDisk).manifest.generation), part)
 		fs := original.CrashClone(vfs.CrashCloneCfg{})
 		requireNoError(t, fs.RemoveAll(filepath.Join(testDirectory, name)))
 		if _, err := Open(testDirectory, makeSmallOptions(fs)); !errors.Is(err, ErrCorrupt) {

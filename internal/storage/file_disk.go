@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // fileDisk is a Disk in a directory. Each generation is a subdirectory with a log and a state.
@@ -146,6 +147,10 @@ func (d *fileDisk) openGeneration() error {
 		}
 		if err := d.removeUnusedGenerations(); err != nil {
 			return err
+		}
+		if !d.manifest.isGenesis {
+			// A backup may be copied into this directory later. Its files must not merge with this generation's.
+			d.lastGeneration = max(d.lastGeneration, uint64(time.Now().UnixMilli()))
 		}
 		return d.switchToEmpty(d.manifest.isGenesis, HardState{})
 	}

@@ -42,8 +42,10 @@ func describeFiles(t *testing.T, directory string) string {
 func writeUnnamedDirectory(t *testing.T, steps []historyStep) (directory, description string) {
 	t.Helper()
 	directory = t.TempDir()
+	requireNoError(t, Format(directory, Identity{}))
 	disk, err := Open(directory, Options{})
 	requireNoError(t, err)
+	requireNoError(t, disk.ClearGenesis())
 	_, err = runSteps(disk, steps)
 	description = describeDisk(disk)
 	requireNoError(t, errors.Join(err, disk.Close()))

@@ -179,3 +179,21 @@ func TestDamagedDatabaseManifestDeletesNoFile(t *testing.T) {
 	}
 	requireEqual(t, "damage detected", detectionCount > 0, true)
 }
+
+func TestBackupCopiedOverAStartedEmptyDirectoryIsIntact(t *testing.T) {
+	t.Parallel()
+	backup, fs := vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: backup}))
+	original := openSmallDisk(t, backup)
+	requireNoError(t, errors.Join(original.ClearGenesis(), makeAppendStep(3, true).run(original)))
+	lastIndex := original.Log().GetLastIndex()
+	requireNoError(t, errors.Join(original.Close(), openSmallDisk(t, fs).Close()))
+	_, err := vfs.Clone(backup, fs, testDirectory, testDirectory)
+	requireNoError(t, err)
+	restored := openSmallDisk(t, fs)
+	if restored.HasLostData() || restored.Log().GetLastIndex() != lastIndex {
+		t.Fatalf("HasLostData is %t at index %d, expected false at %d",
+			restored.HasLostData(), restored.Log().GetLastIndex(), lastIndex)
+	}
+	requireNoError(t, restored.Close())
+}
