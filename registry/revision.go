@@ -1,8 +1,10 @@
 package registry
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -14,6 +16,9 @@ import (
 
 // RevisionVersion is the format version of new revisions. Version 1 has no root.
 const RevisionVersion = 2
+
+// maxOperatorsSize exceeds the JSON of the largest set of operators.
+const maxOperatorsSize = 16 << 10
 
 // Revision is a change to the records. Its signed form is the version byte, the length-prefixed
 // JSON of the Revision, the root of the change tree, and the operators' ir.Quorum with epoch 0.
@@ -66,6 +71,34 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 
 // decodeSigned splits a signed revision. The header lacks its tree, and root is zero in version 1.
 func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeader, root ir.Hash, err error) {
+	decodeBody := func(body []byte, revision *Revision) error { return jsontree.Decode(body, revision) }
+	return splitSigned(network, signed, decodeBody)
+}
+
+// decodeSignedFields sets only the fields that checkSuccessor needs, and builds no value for the others.
+func decodeSignedFields(body []byte, revision *Revision) error {
+	var fields struct {
+		Number    uint64
+		Previous  ir.Hash
+		Operators json.RawMessage
+	}
+	if err := json.Unmarshal(body, &fields); err != nil {
+		return err
+	}
+	revision.Number, revision.Previous = fields.Number, fields.Previous
+	switch size := len(fields.Operators); {
+	case size == 0:
+		return nil
+	case size > maxOperatorsSize:
+		return fmt.Errorf("operators has %d bytes, the limit is %d", size, maxOperatorsSize)
+	}
+	return json.Unmarshal(fields.Operators, &revision.Operators)
+}
+
+// splitSigned is decodeSigned with decodeBody for the JSON.
+func splitSigned(
+	network ir.Hash, signed []byte, decodeBody func([]byte, *Revision) error,
+) (_ *Revision, _ *revisionHeader, root ir.Hash, err error) {
 	reader := wire.NewReader(signed)
 	hasRoot := reader.VersionUpTo(RevisionVersion) == RevisionVersion
 	body := reader.Bytes(ir.MaxRevisionSize - 4096)
@@ -74,7 +107,7 @@ func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeade
 	}
 	revision, quorum := &Revision{}, ir.ReadQuorum(reader)
 	if err = reader.Finish(); err == nil {
-		err = jsontree.Decode(body, revision)
+		err = decodeBody(body, revision)
 	}
 	if err != nil {
 		return nil, nil, root, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
@@ -93,17 +126,35 @@ func DecodeRevision(signed []byte) (*Revision, error) {
 	return revision, err
 }
 
+// checkSuccessor fails unless revision is the next one, and the operators have signed it.
+func (r *Registry) checkSuccessor(revision *Revision, header *revisionHeader) error {
+	if revision.Number != r.Revision()+1 || revision.Previous != r.hashLastRevision() {
+		return ir.Errorf(ir.CodeInvalidRevision, "revision %d does not follow this registry's revision %d",
+			revision.Number, r.Revision())
+	}
+	return header.checkSignatures(r.records.Operators)
+}
+
+// AuthenticateRevision fails unless signed is installed, or the operators have signed it as the next revision. It
+// precedes Apply for an untrusted submitter, because it does not parse the records.
+func (r *Registry) AuthenticateRevision(signed []byte) error {
+	if slices.ContainsFunc(r.revisions, func(installed []byte) bool { return bytes.Equal(installed, signed) }) {
+		return nil
+	}
+	revision, header, _, err := splitSigned(r.network, signed, decodeSignedFields)
+	if err != nil {
+		return err
+	}
+	return r.checkSuccessor(revision, header)
+}
+
 // Apply checks a signed revision and returns the registry after it. It keeps signed.
 func (r *Registry) Apply(signed []byte) (*Registry, error) {
 	revision, header, root, err := decodeSigned(r.network, signed)
 	if err != nil {
 		return nil, err
 	}
-	if revision.Number != r.Revision()+1 || revision.Previous != r.hashLastRevision() {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d does not follow this registry's revision %d",
-			revision.Number, r.Revision())
-	}
-	if err := header.checkSignatures(r.records.Operators); err != nil {
+	if err := r.checkSuccessor(revision, header); err != nil {
 		return nil, err
 	}
 	next, err := r.buildNext(revision)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -20,4 +22,59 @@ func TestLargeBacklogIsPaced(t *testing.T) {
 		t.Fatalf("%d of %d messages executed in 4 s, expected about half", executed, f.savedCount)
 	}
 	f.waitForExecution(6 * time.Second)
+}
+
+// createBacklog leaves the batches of duration in the link's outbox, and resumes the link.
+func (f *fixture) createBacklog(duration time.Duration) {
+	f.payload = make([]byte, 4<<10)
+	f.reviseLink(func(link *registry.Link) { link.Paused = true })
+	f.send(duration)
+	f.reviseLink(func(link *registry.Link) { link.Paused = false })
+}
+
+func TestLongBacklogDrainsAsFastAsTheReceiverApplies(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.createBacklog(2 * time.Minute)
+	f.waitForExecution(12 * time.Second)
+}
+
+func TestStandbyLeavesAPacedBacklogToThePrimary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.createBacklog(time.Minute)
+	f.World.RunFor(2 * time.Second) // The standby has taken over the paused link, and yields.
+	var standbyCount int
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		if from == f.profile.From.Relayers[1] && isDelivery(frame) {
+			standbyCount++
+		}
+		return true
+	}
+	if f.waitForExecution(time.Minute); standbyCount > 0 {
+		t.Errorf("the standby submitted %d batches, expected 0", standbyCount)
+	}
+}
+
+// isDelivery reports whether frame submits a batch of the fixture's link.
+func isDelivery(frame []byte) bool {
+	request, err := clientwire.DecodeRequest(frame)
+	if err != nil || clientwire.Kind(frame[0]) != clientwire.KindSubmit {
+		return false
+	}
+	transaction, _ := ir.DecodeTransaction(request.Payload)
+	delivery, ok := transaction.(*ir.Delivery)
+	return ok && delivery.Link == linkID
+}
+
+func TestBatchesBehindADelayedOneAreNotLogged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	f.send(2 * time.Second)
+	f.reviseLink(func(link *registry.Link) { link.RateLimit = 10 })
+	f.createBacklog(4 * time.Second)
+	f.waitForExecution(time.Minute)
+	if count := f.getOverview(destination).Refusals[ir.CodeSequenceGap]; count > 0 {
+		t.Errorf("the destination counts %d refusals with sequence_gap, expected 0", count)
+	}
 }

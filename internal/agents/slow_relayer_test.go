@@ -26,3 +26,27 @@ func TestStandbyTakesOverFromASlowPrimary(t *testing.T) {
 		f.waitForExecution(10 * time.Second)
 	})
 }
+
+func TestStandbyKeepsALinkAlthoughTheSlowPrimaryWinsRaces(t *testing.T) {
+	t.Parallel()
+	const submissionInterval = 300 * time.Millisecond
+	f := newFixture(t, "light_client", 0)
+	var nextSubmissionAt time.Duration
+	f.World.Filter = func(from, _ string, frame []byte) bool {
+		if from != f.profile.From.Relayers[0] || !isDelivery(frame) {
+			return true
+		}
+		isDue := f.World.Elapsed() >= nextSubmissionAt
+		if isDue {
+			nextSubmissionAt = f.World.Elapsed() + submissionInterval
+		}
+		return isDue
+	}
+	f.send(25 * time.Second) // The standby takes over twice.
+	for range 20 {
+		f.send(time.Second)
+		if count := f.savedCount - f.getOverview(destination).Totals.Executed; count > uint64(time.Second/sendInterval) {
+			t.Fatalf("%d messages wait, expected at most those of 1 s", count)
+		}
+	}
+}

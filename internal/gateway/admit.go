@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -10,7 +12,7 @@ import (
 )
 
 // Limits on the refusal reports that a leader puts into blocks. What exceeds them is counted into
-// the next report of the same code and link.
+// the next report of the same code and link, which FlushReports makes if no refusal does.
 const (
 	reportsPerSecond, reportBurst           = 1, 32
 	totalReportsPerSecond, totalReportBurst = 100, 512
@@ -43,6 +45,9 @@ type linkAdmission struct {
 	pendingBatches []uint64
 	packetBudget   tokenBucket
 	forgeryBudget  tokenBucket
+	// delayErr is why the batch with delayedSequence had to wait at its last submission, or nil.
+	delayErr        *ir.Error
+	delayedSequence uint64
 	speculation
 }
 
@@ -54,6 +59,8 @@ type reportKey struct {
 type reportLimit struct {
 	budget tokenBucket
 	count  uint64
+	// first describes the first of the count refusals that are not reported yet.
+	first ir.Refusal
 }
 
 func (g *Gateway) getLinkAdmission(id ir.LinkID) *linkAdmission {
@@ -145,7 +152,9 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	if err == nil {
 		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
 	}
-	return statemachine.Admission{Include: g.reportRefusal(prepared.decoded, err, now), Err: err}
+	report := g.reportRefusal(prepared.decoded, err, now)
+	isReportPending := report == nil && isLogged(prepared.decoded, err)
+	return statemachine.Admission{Include: report, Err: err, IsReportPending: isReportPending}
 }
 
 func (g *Gateway) checkPause(link ir.LinkID) *ir.Error {
@@ -155,19 +164,35 @@ func (g *Gateway) checkPause(link ir.LinkID) *ir.Error {
 	return nil
 }
 
+// checkDelay says whether the next batch of the link with id must wait.
+func (g *Gateway) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir.Error {
+	if err := g.checkPause(id); err != nil {
+		return err
+	}
+	limit := int64(g.registry.GetProfile(id).Link.RateLimit)
+	if limit > 0 && link.packetBudget.refill(now, limit, limit) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.registry.FormatLink(id), limit)
+	}
+	if link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
+			g.registry.FormatLink(id), forgedSignaturesPerSecond)
+	}
+	return nil
+}
+
 // checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
 func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, now ir.Time) *ir.Error {
 	link := g.getLinkAdmission(delivery.Link)
 	record := g.registry.GetProfile(delivery.Link).Link
-	if err := cmp.Or(checkSequence(delivery, link.cursor), g.checkPause(delivery.Link)); err != nil {
+	if link.delayErr != nil && link.delayedSequence == link.cursor+1 && delivery.Sequence > link.delayedSequence {
+		return link.delayErr // The relayer has pipelined this batch behind the delayed one, so it is no gap to log.
+	}
+	if err := checkSequence(delivery, link.cursor); err != nil {
 		return err
 	}
-	if limit := int64(record.RateLimit); limit > 0 && link.packetBudget.refill(now, limit, limit) <= 0 {
-		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.registry.FormatLink(delivery.Link), limit)
-	}
-	if link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
-		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
-			g.registry.FormatLink(delivery.Link), forgedSignaturesPerSecond)
+	if link.delayErr = g.checkDelay(delivery.Link, link, now); link.delayErr != nil {
+		link.delayedSequence = delivery.Sequence
+		return link.delayErr
 	}
 	checkpoint, err := delivery.ComputeCheckpoint()
 	if err != nil {
@@ -255,6 +280,9 @@ func (g *Gateway) admitRevision(signed []byte) *ir.Error {
 	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > current.Revision() {
 		current = admitted
 	}
+	if err := current.AuthenticateRevision(signed); err != nil {
+		return ir.AsError(err, ir.CodeInvalidRevision)
+	}
 	next, err := extendRegistry(current, signed)
 	if err == nil {
 		err = g.checkSupport(next)
@@ -279,14 +307,37 @@ func (g *Gateway) reportRefusal(transaction ir.Transaction, err *ir.Error, now i
 		limit = &reportLimit{}
 		g.admission.reports[key] = limit
 	}
-	limit.count++
+	if limit.count++; limit.count == 1 {
+		limit.first = describeRefusal(transaction, err)
+	}
+	return g.takeReport(limit, now)
+}
+
+// FlushReports implements statemachine.Machine.
+func (g *Gateway) FlushReports(now ir.Time) (reports [][]byte, hasMore bool) {
+	for _, key := range slices.SortedFunc(maps.Keys(g.admission.reports), func(a, b reportKey) int {
+		return cmp.Or(cmp.Compare(a.link, b.link), cmp.Compare(a.code, b.code))
+	}) {
+		if limit := g.admission.reports[key]; limit.count > 0 {
+			if report := g.takeReport(limit, now); report != nil {
+				reports = append(reports, report)
+			} else {
+				hasMore = true
+			}
+		}
+	}
+	return reports, hasMore
+}
+
+// takeReport returns the report of the refusals that limit has counted, or nil if that exceeds a rate.
+func (g *Gateway) takeReport(limit *reportLimit, now ir.Time) []byte {
 	if limit.budget.refill(now, reportsPerSecond, reportBurst) <= 0 ||
 		g.admission.reportBudget.refill(now, totalReportsPerSecond, totalReportBurst) <= 0 {
 		return nil
 	}
 	limit.budget.add(-1)
 	g.admission.reportBudget.add(-1)
-	report := ir.RefusalReport{Refusal: describeRefusal(transaction, err)}
+	report := ir.RefusalReport{Refusal: limit.first}
 	report.Refusal.Count, limit.count = limit.count, 0
 	return report.Encode()
 }

@@ -70,6 +70,8 @@ func (m *testMachine) GetSubmitter(transaction []byte) string {
 	return string(transaction[:max(bytes.IndexByte(transaction, '/'), 0)])
 }
 
+func (*testMachine) FlushReports(ir.Time) ([][]byte, bool) { return nil, false }
+
 func (m *testMachine) ResetAdmission(pending []statemachine.Block) {
 	m.admittedHeight = m.height
 	m.ExtendAdmission(pending)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,9 @@ const (
 
 // maxDeferral bounds the wait of a deferrable transaction for a block.
 const maxDeferral = 250 * time.Millisecond
+
+// reportFlushDelay is the time from a refusal whose record is postponed to Machine.FlushReports.
+const reportFlushDelay = time.Second
 
 // waiter is a client that waits for the response to the transaction at position in its block.
 type waiter struct {
@@ -75,6 +79,8 @@ type proposer struct {
 	// wake is the machine's GetNextWake after the last applied block.
 	wake  ir.Time
 	timer deadline
+	// reportsDueAt is the monotonic time of the next Machine.FlushReports, or 0.
+	reportsDueAt time.Duration
 
 	witnesses *witnessPoll
 	scan      admissionScan
@@ -138,7 +144,32 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
 			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
 	}
-	admission := r.machine.Admit(transaction, r.getNextBlockTime())
+	return r.includeAdmission(r.machine.Admit(transaction, r.getNextBlockTime()), submitter, done)
+}
+
+// flushReports adds the machine's postponed records of refusals to the open block when they are due.
+func (r *Replica) flushReports() {
+	p := &r.proposer
+	if p.reportsDueAt == 0 || p.reportsDueAt > r.env.Elapsed() {
+		return
+	}
+	reports, hasMore := r.machine.FlushReports(r.getNextBlockTime())
+	if p.reportsDueAt = 0; hasMore {
+		p.reportsDueAt = r.env.Elapsed() + reportFlushDelay
+	}
+	for _, report := range reports {
+		_ = r.includeAdmission(statemachine.Admission{Include: report}, "", nil) // It returns only Admission.Err.
+	}
+}
+
+// includeAdmission is the part of admitTransaction that follows the machine's decision.
+func (r *Replica) includeAdmission(
+	admission statemachine.Admission, submitter string, done func([]byte, *ir.Error),
+) *ir.Error {
+	p := &r.proposer
+	if admission.IsReportPending && p.reportsDueAt == 0 {
+		p.reportsDueAt = r.env.Elapsed() + reportFlushDelay
+	}
 	if admission.Include == nil {
 		if admission.Err == nil && done != nil {
 			return ir.Errorf(ir.CodeInternal, "the machine of ledger %d neither admitted nor refused the transaction", r.config.Ledger)
@@ -211,13 +242,15 @@ func (r *Replica) advanceProposer() {
 			p.releaseUncommitted(proposed)
 		}
 	}
+	r.flushReports()
 	if r.getProposalDeadline() <= r.env.Elapsed() {
 		r.closeBlock()
 	}
 	if r.getReplicationDeadline() <= r.env.Elapsed() {
 		r.replicateBlocks()
 	}
-	r.setDeadline(&p.timer, min(r.getProposalDeadline(), r.getReplicationDeadline()), nil)
+	dueAt := min(r.getProposalDeadline(), r.getReplicationDeadline(), cmp.Or(p.reportsDueAt, never))
+	r.setDeadline(&p.timer, dueAt, nil)
 }
 
 // getReplicationDeadline leaves time for the block that is due then to close and replicate first.

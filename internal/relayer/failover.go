@@ -5,6 +5,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	// lagTimeout is how long after a batch should be deliverable, per preceding relayer, a standby
 	// takes over a link that advances but has not reached that batch.
 	lagTimeout = 5 * time.Second
+	// In the last speedCheckPeriod of that timeout, a standby compares positions that are speedSampleInterval apart.
+	// It restarts the timeout if the link delivers at least minCatchUpSpeed times as fast as the batches were made.
+	speedCheckPeriod, speedSampleInterval = 3 * time.Second, time.Second
+	minCatchUpSpeed                       = 1.5
 	// noticeInterval is the least time between a primary's yield notices for one link.
 	noticeInterval = 500 * time.Millisecond
 	// A standby that must take over again within falseNoticePeriod of yielding ignores contention and the primary's
@@ -32,6 +37,9 @@ type failover struct {
 	// The receiver should have admitted the batches below lagSequence at lagDeadline.
 	lagSequence uint64
 	lagDeadline time.Duration
+	// sampledTime is the checkpoint time of the batch that the receiver lacked at sampledAt.
+	sampledTime ir.Time
+	sampledAt   time.Duration
 
 	nextNoticeAt, falseNoticeUntil, distrustUntil time.Duration
 }
@@ -46,11 +54,30 @@ func (l *link) checkLag(hasAdvanced bool, now time.Duration) bool {
 			l.lagDeadline += (window + l.profile.To.FinalityDelay).Std()
 		}
 	}
-	if !hasAdvanced || now < l.lagDeadline {
+	if !hasAdvanced || now < l.lagDeadline-speedCheckPeriod {
+		return false
+	}
+	if now < l.lagDeadline {
+		l.checkCatchUpSpeed(now, timeout)
 		return false
 	}
 	l.lagDeadline = now + timeout
 	return true
+}
+
+// checkCatchUpSpeed postpones lagDeadline to timeout after now if the primary is delivering a paced backlog.
+func (l *link) checkCatchUpSpeed(now, timeout time.Duration) {
+	l.sender.ledger.ReadPositions(l.id, l.base, 1, func(positions []ir.Checkpoint, _ *ir.Error) {
+		elapsed := now - l.sampledAt
+		if len(positions) == 0 || elapsed < speedSampleInterval {
+			return
+		}
+		speed := float64(positions[0].Time.Sub(l.sampledTime).Std()) / float64(elapsed)
+		if l.sampledTime != 0 && elapsed < speedCheckPeriod && speed >= minCatchUpSpeed {
+			l.lagDeadline = max(l.lagDeadline, now+timeout)
+		}
+		l.sampledTime, l.sampledAt = positions[0].Time, now
+	})
 }
 
 // watchProgress makes a standby take over once the link stalls behind a deliverable batch, or lags.
@@ -90,7 +117,7 @@ func (l *link) handleContention() {
 
 func (l *link) handleYieldNotice() {
 	if now := l.host.Env.Elapsed(); l.isActive && now >= l.distrustUntil {
-		l.falseNoticeUntil = now + falseNoticePeriod
+		l.falseNoticeUntil, l.lagDeadline = now+falseNoticePeriod, max(l.lagDeadline, now+speedCheckPeriod)
 		l.yield()
 	}
 }

@@ -150,6 +150,7 @@ func (l *link) takeBackSubmissions() {
 func (l *link) handleRefusal(err *ir.Error) {
 	l.lastFailure.RecordError(err, true, l.host.Env.Elapsed())
 	l.takeBackSubmissions()
+	l.pacer.resetSpeed(l.host.Env.Elapsed())
 	l.isSynced, l.isBackingOff, l.window = false, true, 1
 	backoff := min(max(2*l.backoff, minBackoff), maxBackoff)
 	if backoff == maxBackoff && l.backoff < maxBackoff {
@@ -209,6 +210,7 @@ func (l *link) handleProgress(progress linkquery.Inbound, polled poll) {
 		l.handleLoss()
 	}
 	l.finishRelease()
+	l.adjustPacing()
 	if !l.isActive {
 		l.watchProgress(hasAdvanced)
 	}

@@ -56,6 +56,8 @@ type Admission struct {
 	Include []byte
 	// Err is the refusal for the submitter, or nil.
 	Err *ir.Error
+	// IsReportPending is set if Machine.FlushReports will return the record of the refusal.
+	IsReportPending bool
 	// DueAt, unless 0, is the block time after which Include is late. The leader may close the block
 	// early for it.
 	DueAt ir.Time
@@ -84,6 +86,8 @@ type Machine interface {
 	// Admit screens a transaction on the leader, in the order in which it would enter the log. It
 	// changes only the leader's local view of the transactions that are not final yet.
 	Admit(transaction []byte, now ir.Time) Admission
+	// FlushReports returns, as transactions for the next block, the records of refusals that Admit has postponed.
+	FlushReports(now ir.Time) (reports [][]byte, hasMore bool)
 	// GetSubmitter returns the client that a transaction names, without checking it. Admit accepts
 	// the transaction only if that client has signed it.
 	GetSubmitter(transaction []byte) string
