@@ -10,6 +10,8 @@
 machines. A move or a higher threshold that lets one host stop the group is refused. `--allow-shared-host` overrides that for a move, because a replica on a shared host
 is better than none.
 
+`health` reports `shared_host` for a ledger that one host can stop. It has no such finding for agents, which cannot be moved.
+
 **Rejected.** A check of every revision in `saveRevision` could refuse an activation halfway through a change, or a revocation.
 
 **Tests.** `TestAddedLedgersKeepThePlacementRules`, `TestChangesLetNoHostStopAGroup`.

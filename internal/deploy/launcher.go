@@ -156,6 +156,9 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 		}
 		output, _ := os.ReadFile(path)
 		cause := ir.TruncateText(string(output[min(offset, int64(len(output))):]), maxCauseSize)
+		if l.directory.IsDiskFull(name) {
+			cause = "its disk is full. " + cause // The process may have been unable to write its error.
+		}
 		return fmt.Errorf("%s stopped (%v; see %s): %s", name, child.ProcessState, l.directory.GetLogPath(name), strings.TrimSpace(cause))
 	}
 	return checkRunning, l.waitUntilListening(ctx, name, checkRunning)

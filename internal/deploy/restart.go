@@ -93,10 +93,13 @@ func (l *launcher) checkQuorumWithout(ctx context.Context, name string, group to
 				continue
 			}
 			err := l.probe.checkHealth(ctx, l.current.GetProcess(member))
+			if err == nil && l.lacksActiveKey(ctx, l.current.GetProcess(member)) {
+				err = errKeyMissing
+			}
 			if err != nil {
 				unhealthy = append(unhealthy, fmt.Sprintf("%s (%v)", member, err))
 			}
-			if errors.Is(err, syscall.ECONNREFUSED) {
+			if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errKeyMissing) {
 				stoppedCount++
 			}
 		}

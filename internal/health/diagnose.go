@@ -49,7 +49,7 @@ func Diagnose(observed Observation) []Finding {
 			d.diagnoseChannels(&ledger),
 		)
 	}
-	return slices.Concat(processes, ledgers, links, evidence, traffic)
+	return slices.Concat(processes, ledgers, links, evidence, traffic, d.diagnoseVersions(), d.diagnosePlacement())
 }
 
 func (d *diagnosis) listMembers(ledger *registry.Ledger) []string {

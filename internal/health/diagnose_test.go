@@ -14,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -21,7 +22,7 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-type observation struct{ health.Observation }
+type observation struct{ *health.Observation }
 
 func newHealthyObservation(current *registry.Registry) observation {
 	now := time.Unix(1_800_000_000, 0)
@@ -42,7 +43,7 @@ func newHealthyObservation(current *registry.Registry) observation {
 			StartedAt: now, EndedAt: now, IsConnected: true,
 		}}
 	}
-	return observation{o}
+	return observation{&o}
 }
 
 func (o observation) editProcess(name string, edit func(*health.ProcessObservation)) {
@@ -71,8 +72,46 @@ func (o observation) addRefusal(code ir.Code, age time.Duration) {
 	o.Ledgers["B"] = ledger
 }
 
+func (o observation) stallDisks(names ...string) {
+	for _, name := range names {
+		o.editProcess(name, func(p *health.ProcessObservation) { p.Replica.OldestDiskJobAge = time.Minute })
+	}
+}
+
+func (o observation) upgradeBinaries() {
+	for name := range o.Processes {
+		o.editProcess(name, func(p *health.ProcessObservation) {
+			p.Replica.RulesVersion = registry.RulesVersion + 1
+			p.Replica.ApplicationVersions = map[string]uint32{"inbox": 1, "lending": 99}
+		})
+	}
+}
+
+// reviseProcesses returns the registry of network after a revision that edits the processes called names.
+func reviseProcesses(network *testnet.Network, edit func(*registry.Process), names ...string) *registry.Registry {
+	current := network.LoadRegistry()
+	var changes registry.Records
+	for _, name := range names {
+		process := *current.GetProcess(name)
+		edit(&process)
+		changes.Processes = append(changes.Processes, process)
+	}
+	signed, err := current.SignRevision("edit processes", changes, network.Directory.GetOperatorKeyring())
+	network.RequireNoError(err)
+	revised, err := current.Apply(signed)
+	network.RequireNoError(err)
+	return revised
+}
+
 func TestDiagnose(t *testing.T) {
-	current := testnet.Init(t, testnet.Options{Topology: formatTopology("protocol: light_client")}).LoadRegistry()
+	network := testnet.Init(t, testnet.Options{Topology: formatTopology("protocol: light_client")})
+	current := network.LoadRegistry()
+	revise := func(o observation, edit func(*registry.Process), names ...string) {
+		o.Registry = reviseProcesses(network, edit, names...)
+		for _, ledger := range o.Ledgers {
+			ledger.Overview.Revision = 1
+		}
+	}
 	for _, test := range []struct {
 		name     string
 		edit     func(observation)
@@ -155,13 +194,37 @@ func TestDiagnose(t *testing.T) {
 				}
 			}
 		}, []string{"degraded archive B: archive_lagging"}},
+		{"one stalled disk degrades its ledger", func(o observation) { o.stallDisks("A-r4") },
+			[]string{"degraded process A-r4: disk_stalled", "degraded ledger A: disk_stalled"}},
+		{"two stalled disks stop it", func(o observation) { o.stallDisks("A-r3", "A-r4") }, []string{
+			"degraded process A replicas: disk_stalled", "stuck ledger A: disk_stalled",
+			"degraded link " + current.FormatLink(2) + ": disk_stalled",
+			"degraded link " + current.FormatLink(3) + ": disk_stalled",
+		}},
+		{"a revoked certificate is no partition", func(o observation) {
+			revise(o, func(p *registry.Process) { p.Generation++ }, "relayer-1")
+			o.editProcess("relayer-1", func(p *health.ProcessObservation) {
+				p.Identity = keys.Identity{Name: "relayer-1", Kind: keys.KindProcess}
+			})
+			o.silencePeer("A-r1", "relayer-1")
+		}, []string{"degraded process relayer-1: certificate_revoked"}},
+		{"a host has half of a ledger", func(o observation) {
+			revise(o, func(p *registry.Process) { p.Host = "shared" }, "A-r1", "A-r2", "B-r1")
+		}, []string{"degraded registry A-validators: shared_host"}},
+		{"newer versions wait for their activation", observation.upgradeBinaries, []string{
+			"ok registry rules: version_inactive", "ok registry application lending: version_inactive",
+		}},
+		{"one old binary prevents an activation", func(o observation) {
+			o.upgradeBinaries()
+			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.Replica = probe.Replica{} })
+		}, nil},
 		{"an overdue stream gets no invented cause", observation.addOverdueStream,
 			[]string{"stuck stream A/B/inbox: overdue"}},
 	} {
 		observed := newHealthyObservation(current)
 		test.edit(observed)
 		var actual []string
-		for _, finding := range health.Diagnose(observed.Observation) {
+		for _, finding := range health.Diagnose(*observed.Observation) {
 			text := fmt.Sprintf("%s %s %s: %s", finding.Condition, finding.Kind, finding.Name, finding.Cause)
 			if finding.MessageID != "" {
 				text += " at " + finding.MessageID

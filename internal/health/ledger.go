@@ -37,7 +37,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		}
 		return finding
 	}
-	if problem := diagnoseRollback(observed.Overview); problem != nil {
+	if problem := cmp.Or(diagnoseRollback(observed.Overview), d.diagnoseWrites(record, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding
@@ -76,6 +76,24 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	finding.Reason = strings.Join(append(reasons, fmt.Sprintf("%d of %d replicas answer, leader %s, height %d",
 		answerCount, len(observed.Replicas), leader, observed.Overview.GetHeight())), "; ")
 	return finding
+}
+
+// diagnoseWrites returns the problem of a ledger that serves reads and saves nothing, or nil.
+func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (problem *Problem) {
+	members, workingCount := d.listMembers(record), 0
+	for _, name := range members {
+		if outage := d.outages[name]; outage == nil {
+			workingCount++
+		} else if outage.Cause == CauseDiskStalled {
+			problem = outage
+		}
+	}
+	if replica := d.findReplica(leader); replica != nil && replica.ApplyLag > maxApplyLag {
+		problem = cmp.Or(problem, newLagSymptom(replica).describe([]string{leader}))
+	} else if problem == nil || workingCount > len(members)/2 {
+		return nil
+	}
+	return problem.addPrefix("ledger %s saves nothing: ", record.Name)
 }
 
 // explainUnavailability returns the cause for which a ledger serves no read. A recovery is the cause only if

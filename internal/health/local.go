@@ -25,6 +25,8 @@ type LocalState struct {
 	PID int
 	// IsDataMissing is set if the process is a replica whose data directory is absent or empty.
 	IsDataMissing bool
+	// IsDiskFull is netdir.Directory.IsDiskFull. Such a process may have been unable to log its end.
+	IsDiskFull bool
 	// WasKilled is set if the process has ended without logging its end. ExitError is the error that it logged.
 	WasKilled bool
 	ExitError string
@@ -39,7 +41,7 @@ func readLocalState(directory netdir.Directory, process *registry.Process) (loca
 		return local
 	}
 	state, _ := directory.GetProcessState(process.Name)
-	local.PID = state.PID
+	local.PID, local.IsDiskFull = state.PID, directory.IsDiskFull(process.Name)
 	var entry struct{ Msg, Error string }
 	_ = json.Unmarshal(lastLine, &entry) // A killed process can leave half a line.
 	switch {

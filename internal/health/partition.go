@@ -15,7 +15,8 @@ const minPingUptime = 2 * probe.PingTimeout
 // stopped, paused or overloaded peer is no partition. The cuts go to the process that has the most.
 func (d *diagnosis) diagnosePartitions() (findings []Finding) {
 	canAnswer := func(observed ProcessObservation) bool {
-		return observed.Uptime >= minPingUptime && observed.GetLatency() < probe.PingTimeout/2
+		return observed.Uptime >= minPingUptime && observed.GetLatency() < probe.PingTimeout/2 &&
+			observed.Identity.CheckGeneration(d.Registry.GetGeneration(observed.Identity.Name)) == nil
 	}
 	for name, observed := range d.Processes {
 		for _, peer := range observed.SilentPeers {

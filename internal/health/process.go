@@ -18,6 +18,7 @@ import (
 
 const (
 	maxApplyLag    = 3 * time.Second
+	maxDiskJobAge  = 10 * time.Second
 	maxClockOffset = time.Second
 	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
 	expiryWarningPeriod = 14 * 24 * time.Hour
@@ -50,7 +51,14 @@ func (s processSymptom) describe(names []string) *Problem {
 		problem.setRemedy("run %s, or select another client with --client", "registry resume")
 	case CauseCertificateExpired:
 		problem.setRemedy("run %s and %s", "certificate renew "+arguments, "up "+arguments)
-	case CauseCertificateExpiring:
+	case CauseCertificateRevoked, CauseKeyMissing:
+		problem.setRemedy("run `hopgate bundle --host HOST --replacement --output DIRECTORY`, " +
+			"and copy processes/ and revisions/ to that host; no restart is needed")
+	case CauseDiskFull:
+		problem.setRemedy("free space on that disk, then run %s", "up "+arguments)
+	case CauseDiskStalled:
+		problem.setRemedy("repair its disk or storage service; it continues once the write ends")
+	case CauseCertificateExpiring, CauseCertificateInvalid:
 		problem.setRemedy("run %s", "certificate renew "+arguments)
 	case CauseClockOffset:
 		problem.setRemedy("synchronize the wrong one of the two clocks; no restart is needed")
@@ -153,6 +161,10 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	observed, isObserved := d.Processes[name]
 	replica := d.findReplica(name)
 	isServing := replica != nil && replica.Err == nil
+	if observed.Identity.CheckGeneration(d.Registry.GetGeneration(name)) != nil {
+		detail := "cannot open or accept connections: its TLS certificate is revoked"
+		return []processSymptom{{cause: CauseCertificateRevoked, detail: detail, isOutage: true}}
+	}
 	switch expiry := cmp.Or(observed.CertificateExpiry, observed.Local.CertificateExpiry); {
 	case expiry.IsZero():
 	case expiry.Before(observed.EndedAt):
@@ -169,15 +181,44 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	case replica.Err != nil:
 		detail := "does not answer on its API port: " + replica.Err.Error()
 		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true})
+	case observed.Replica.OldestDiskJobAge > maxDiskJobAge:
+		detail := "has waited over " + maxDiskJobAge.String() + " for its disk"
+		symptoms = append(symptoms, processSymptom{cause: CauseDiskStalled, detail: detail, isOutage: true})
 	case replica.ApplyLag > maxApplyLag && !replica.Recovering:
-		detail := "applies blocks " + replica.ApplyLag.Round(time.Second).String() + " late"
-		symptoms = append(symptoms, processSymptom{cause: CauseApplyLag, detail: detail})
+		symptoms = append(symptoms, newLagSymptom(replica))
 	default:
 		symptoms = append(symptoms, d.listDiskSymptoms(replica, &observed)...)
 	}
 	if offset := observed.GetClockOffset(); isObserved && observed.Err == nil && offset.Abs() > maxClockOffset {
 		detail := "has a wall clock " + formatOffset(offset) + " this machine's"
 		symptoms = append(symptoms, processSymptom{cause: CauseClockOffset, detail: detail})
+	}
+	return append(symptoms, d.listFileSymptoms(name, &observed)...)
+}
+
+func newLagSymptom(replica *client.ReplicaStatus) processSymptom {
+	detail := "applies blocks " + replica.ApplyLag.Round(time.Second).String() + " late"
+	return processSymptom{cause: CauseApplyLag, detail: detail}
+}
+
+// listFileSymptoms reports what a running process says about its directory.
+func (d *diagnosis) listFileSymptoms(name string, observed *ProcessObservation) (symptoms []processSymptom) {
+	if observed.IsDiskFull {
+		detail := "runs on a full disk, on which replicas stop"
+		symptoms = append(symptoms, processSymptom{cause: CauseDiskFull, detail: detail})
+	}
+	if observed.CertificateError != "" {
+		detail := "could not start again with its certificate file: " + observed.CertificateError
+		symptoms = append(symptoms, processSymptom{cause: CauseCertificateInvalid, detail: detail})
+	}
+	if observed.SigningKeys == nil {
+		return symptoms
+	}
+	for _, missing := range netdir.ListMissingKeys(d.Registry.Records().KeySets, name, observed.SigningKeys) {
+		symptoms = append(symptoms, processSymptom{
+			cause: CauseKeyMissing, detail: "lacks " + missing.String(),
+			isOutage: !missing.IsStaged && d.ledgersByReplica[name] == nil, // A replica still votes.
+		})
 	}
 	return symptoms
 }
@@ -197,6 +238,8 @@ func classifyProbeFailure(observed *ProcessObservation) processSymptom {
 		return newOutage(CauseUnreachable, observed.Err.Error())
 	case local.PID != 0:
 		return newOutage(CauseRecovering, "it is starting, and has not opened its ports yet")
+	case local.IsDiskFull:
+		return newOutage(CauseDiskFull, "it is not running, and its disk has no space left")
 	case local.IsDataMissing:
 		return newOutage(CauseDiskEmpty, "it is not running, and its data directory is empty")
 	case local.ExitError != "":

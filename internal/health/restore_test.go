@@ -18,7 +18,7 @@ func TestChannelThatARestoreClosedBlamesNoMessage(t *testing.T) {
 			Destination: "B", Application: "inbox", Sender: "admin", FailedSequence: uint64(failedSequence),
 		}}
 		reason := ""
-		for _, finding := range health.Diagnose(observed.Observation) {
+		for _, finding := range health.Diagnose(*observed.Observation) {
 			if finding.Cause == health.CauseChannelClosed {
 				reason = finding.Reason
 			}

@@ -18,7 +18,7 @@ func TestLinkIsDegradedOnceTooManyWatchersFail(t *testing.T) {
 	failure := probe.LinkFailure{Link: profile.ID, Error: ir.Errorf(ir.CodeMalformed, "bad page"), Age: time.Minute}
 	for index, name := range profile.KeySets[optimistic.RoleWatcher].Members {
 		observed.editProcess(name, func(p *health.ProcessObservation) { p.LinkFailures = []probe.LinkFailure{failure} })
-		isReported := slices.ContainsFunc(health.Diagnose(observed.Observation), func(finding health.Finding) bool {
+		isReported := slices.ContainsFunc(health.Diagnose(*observed.Observation), func(finding health.Finding) bool {
 			return finding.Cause == health.CauseWatchersFailing && finding.Condition == health.Degraded
 		})
 		if expected := index > 0; isReported != expected {

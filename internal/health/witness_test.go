@@ -32,7 +32,7 @@ links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: l
 				process.Replica.Blockers = []ledger.Blocker{blocker}
 			})
 		}
-		findings := slices.DeleteFunc(health.Diagnose(observed.Observation), func(finding health.Finding) bool {
+		findings := slices.DeleteFunc(health.Diagnose(*observed.Observation), func(finding health.Finding) bool {
 			return finding.Kind != health.KindLedger || finding.Condition != health.Stuck
 		})
 		if len(findings) != len(blockers) {

@@ -28,3 +28,10 @@ func (a *Authority) IsListedIn(authorityPEM []byte) bool {
 	}
 	return false
 }
+
+// CheckFile fails if the credentials' file no longer holds the certificate in use, or a valid successor of it.
+func (c *Credentials) CheckFile() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.reloadCertificate()
+}

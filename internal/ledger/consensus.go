@@ -27,6 +27,8 @@ type consensus struct {
 	// queued collects the next log write while isWriting.
 	queued    logWrite
 	isWriting bool
+	// writeStartedAt is the monotonic time at which isWriting was last set.
+	writeStartedAt time.Duration
 	// writtenIndex is the last entry that was durable when the last write ended.
 	writtenIndex uint64
 	// acceptedState is the hard state of the last queued or finished write.
@@ -276,7 +278,7 @@ func (r *Replica) startLogWrite() {
 		r.deliverResponses(write.responses)
 		return
 	}
-	c.isWriting = true
+	c.isWriting, c.writeStartedAt = true, r.env.Elapsed()
 	r.counters.LogSyncs++
 	r.offloadDiskJob(0, func() error { return log.write(state, write.entries) }, func(err error) {
 		checkError(err)

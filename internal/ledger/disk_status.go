@@ -1,5 +1,7 @@
 package ledger
 
+import "time"
+
 // DiskStatus tells an operator whether a replica started on an empty or an old disk. Recovery does not use it.
 type DiskStatus struct {
 	// WasEmpty is set if this incarnation found neither a term nor the genesis mark.
@@ -9,6 +11,8 @@ type DiskStatus struct {
 	// AcknowledgedIndices has, for each peer that last restarted under this replica's leadership, the last index
 	// that it had acknowledged as durable. A lower StartIndex of that peer proves that its disk was old.
 	AcknowledgedIndices map[string]uint64
+	// OldestJobAge is how long the oldest disk job in progress has run.
+	OldestJobAge time.Duration
 }
 
 // GetDiskStatus returns the replica's DiskStatus.
@@ -19,6 +23,9 @@ func (r *Replica) GetDiskStatus() DiskStatus {
 		if peer.indexBeforeRestart > 0 {
 			status.AcknowledgedIndices[peer.name] = peer.indexBeforeRestart
 		}
+	}
+	if len(r.diskJobStarts) > 0 {
+		status.OldestJobAge = r.env.Elapsed() - r.diskJobStarts[0]
 	}
 	return status
 }

@@ -35,6 +35,8 @@ type Replica struct {
 	recovery       recovery
 	// diskJobCount is the number of offloaded jobs that use the disk.
 	diskJobCount int
+	// diskJobStarts has their monotonic start times, oldest first.
+	diskJobStarts []time.Duration
 	// replaceDisk is set while the replica is suspended. It runs when diskJobCount is 0.
 	replaceDisk func()
 	// generation changes whenever session is discarded, which cancels its timers and callbacks.
@@ -295,8 +297,12 @@ func (r *Replica) offload(slack time.Duration, work, done func()) {
 func (r *Replica) offloadDiskJob(slack time.Duration, work func() error, done func(err error)) {
 	var err error
 	r.diskJobCount++
+	startedAt := r.env.Elapsed()
+	r.diskJobStarts = append(r.diskJobStarts, startedAt)
 	r.env.Offload(slack, func() { err = work() }, func() {
 		r.diskJobCount--
+		index := slices.Index(r.diskJobStarts, startedAt)
+		r.diskJobStarts = slices.Delete(r.diskJobStarts, index, index+1)
 		r.runEvent(func() { done(err) })
 	})
 }

@@ -67,7 +67,7 @@ type Status struct {
 	CommittedHeight uint64
 	// QuorumTime is 0 until the replica has heard from a quorum or a leader.
 	QuorumTime ir.Time
-	// ApplyLag is how long the oldest block that is not applied has been final.
+	// ApplyLag is how long the oldest block that is not applied has been final, or has waited for a disk.
 	ApplyLag         ir.Duration
 	UncommittedBytes int
 	PendingBytes     int
@@ -91,7 +91,7 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		Role: RoleFollower, Leader: r.isLeading(), Recovering: !r.isServing(), Term: r.hardState.Term,
 		AppliedHeight: r.applied.height, AppliedTime: r.applied.time, CommittedHeight: r.pipeline.deliveredHeight,
-		ApplyLag: ir.Duration(r.getApplyLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
+		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
 	}
 	switch {
@@ -113,6 +113,19 @@ func (r *Replica) GetStatus() Status {
 		status.OwnClockOffset = ir.Duration((r.readWallClock() - r.getLedgerTime()).Milliseconds())
 	}
 	return status
+}
+
+// getReportedLag is getApplyLag with the blocks that Raft has not delivered, because they are not on this
+// replica's disk or, on a leader, not committed.
+func (r *Replica) getReportedLag() time.Duration {
+	lag := r.getApplyLag()
+	if r.consensus.isWriting {
+		lag = max(lag, r.env.Elapsed()-r.consensus.writeStartedAt)
+	}
+	if proposals := r.proposer.proposals; len(proposals) > 0 {
+		lag = max(lag, r.getQuorumTime()-proposals[0].finalAt)
+	}
+	return lag
 }
 
 func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {

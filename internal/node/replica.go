@@ -121,6 +121,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
+			LacksKey: netdir.LacksActiveKey(n.newest.Load(), n.Name, n.Directory.ListSigningKeys(n.Name)),
 		})
 	})
 	return api.NewServer(api.Config{

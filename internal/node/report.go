@@ -89,6 +89,9 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 		runEvent(func() { report.SilentPeers = r.monitor.PingPeers(startedAt, wasPinged) })
 	}
 	runEvent(func() { r.completeReport(&report) })
+	if ctx.Err() == nil {
+		r.node.describeInstallation(&report)
+	}
 	if ctx.Err() == nil && stream.SetDeadline(time.Now().Add(reportTimeout)) == nil {
 		_ = json.NewEncoder(stream).Encode(report) // It fails only if the client has left.
 		_, _ = stream.Read(make([]byte, 1))        // Writes are asynchronous, so the client closes first.
@@ -111,6 +114,7 @@ func (r *reporter) completeReport(report *probe.Report) {
 			WasDiskEmpty:        disk.WasEmpty,
 			StartIndex:          disk.StartIndex,
 			AcknowledgedIndices: disk.AcknowledgedIndices,
+			OldestDiskJobAge:    disk.OldestJobAge,
 		}
 	}
 	report.Refusals, report.Uptime, report.SentAt = r.monitor.ListRefusals(), r.monitor.Elapsed(), r.monitor.Now()

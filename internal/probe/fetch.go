@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/keys"
 )
 
 const maxReportSize = 4 << 20
@@ -20,6 +22,8 @@ type Result struct {
 	IsConnected bool
 	// CertificateExpiry is that of the presented certificate, valid or not, or zero.
 	CertificateExpiry time.Time
+	// Identity is the subject of that certificate if it is valid, or zero.
+	Identity keys.Identity
 	// StartedAt and EndedAt are the caller's clock.
 	StartedAt, EndedAt time.Time
 }
@@ -56,7 +60,11 @@ func (r *Result) readReport(ctx context.Context, address string, config *tls.Con
 	recording := config.Clone()
 	recording.VerifyConnection = func(state tls.ConnectionState) error {
 		r.CertificateExpiry = state.PeerCertificates[0].NotAfter
-		return config.VerifyConnection(state)
+		err := config.VerifyConnection(state)
+		if err == nil {
+			r.Identity, err = keys.GetPeerIdentity(state)
+		}
+		return err
 	}
 	decoder := json.NewDecoder(io.LimitReader(tls.Client(socket, recording), maxReportSize))
 	if err := decoder.Decode(&r.Report); err != nil {

@@ -25,6 +25,12 @@ type Report struct {
 	// Refusals has the latest burst of each submitter and code.
 	Refusals     []RefusalBurst `json:"refusals,omitempty"`
 	LinkFailures []LinkFailure  `json:"link_failures,omitempty"`
+	// SigningKeys lists the usable keys in the process's directory. It is nil in the report of an earlier release.
+	SigningKeys []ir.PublicKey `json:"signing_keys,omitzero"`
+	// CertificateError is why the process could not start with the certificate file that it has now.
+	CertificateError string `json:"certificate_error,omitempty"`
+	// IsDiskFull is netdir.Directory.IsDiskFull.
+	IsDiskFull bool `json:"disk_full,omitempty"`
 	// Replica is zero for an agent.
 	Replica Replica `json:"replica,omitzero"`
 }
@@ -64,4 +70,8 @@ type Replica struct {
 	WasDiskEmpty        bool              `json:"disk_empty,omitempty"`
 	StartIndex          uint64            `json:"start_index,omitempty"`
 	AcknowledgedIndices map[string]uint64 `json:"acknowledged_indices,omitempty"`
+	OldestDiskJobAge    time.Duration     `json:"oldest_disk_job_age_ns,omitempty"`
+	// RulesVersion and ApplicationVersions are the newest that the replica's binary has.
+	RulesVersion        uint32            `json:"rules_version,omitempty"`
+	ApplicationVersions map[string]uint32 `json:"application_versions,omitempty"`
 }

@@ -2,12 +2,15 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -115,7 +118,33 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 	if len(listRemoteHosts(o.current.Records().Processes)) > 0 && !areKeysInstalled {
 		return nil
 	}
+	if err := o.checkStagedKeys(ctx); err != nil {
+		return err
+	}
 	return o.activate(ctx, listPendingLinks(o.current), listStagedKeySets(o.current), activation)
+}
+
+// checkStagedKeys fails if a running member of a key set reports that it lacks its key of the staged epoch.
+func (o *Operator) checkStagedKeys(ctx context.Context) error {
+	keySets, processes := listStagedKeySets(o.current), o.current.Records().Processes
+	errs := make([]error, len(processes))
+	var group sync.WaitGroup
+	for index, process := range processes {
+		if len(netdir.ListMissingKeys(keySets, process.Name, nil)) == 0 {
+			continue // It is a member of none.
+		}
+		group.Go(func() {
+			held := o.Ledgers.FetchSigningKeys(ctx, o.Directory, &process)
+			for _, missing := range netdir.ListMissingKeys(keySets, process.Name, held) {
+				if held != nil && missing.IsStaged {
+					errs[index] = ir.Errorf(ir.CodeInvalidArgument, "%s lacks %v; install the bundle of host %s first",
+						process.Name, missing, process.Host)
+				}
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(errs...)
 }
 
 // startAddedProcesses starts the local processes that a revision added and that have never run, and

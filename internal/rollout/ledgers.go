@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -27,6 +28,8 @@ type Ledgers interface {
 	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
 	// CheckListening is deploy.CheckListening.
 	CheckListening(ctx context.Context, process *registry.Process) error
+	// FetchSigningKeys is deploy.FetchSigningKeys.
+	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
 }
 
 type apiLedgers struct {
@@ -85,6 +88,12 @@ func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registr
 
 func (apiLedgers) CheckListening(ctx context.Context, process *registry.Process) error {
 	return deploy.CheckListening(ctx, process)
+}
+
+func (apiLedgers) FetchSigningKeys(
+	ctx context.Context, directory netdir.Directory, process *registry.Process,
+) []ir.PublicKey {
+	return deploy.FetchSigningKeys(ctx, directory, process)
 }
 
 // LedgerState is a ledger's part in a rollout.

@@ -114,12 +114,12 @@ func checkMove(current *registry.Registry, validators *registry.KeySet, moved *r
 
 // checkThreshold fails if the newest epoch of keySet raises its threshold so far that one host can stop it.
 func checkThreshold(current *registry.Registry, keySet *registry.KeySet) error {
-	group := topology.NewQuorumGroup(keySet, uint32(len(keySet.Epochs)))
-	host, members := group.FindSharedHost(current.GetProcess)
-	if host == "" || group.Tolerance >= topology.NewQuorumGroup(keySet, keySet.Active).Tolerance {
+	threshold := keySet.Epochs[len(keySet.Epochs)-1].Threshold
+	host, members := netdir.FindSharedHost(current, keySet, threshold)
+	if host == "" || threshold <= keySet.GetEpoch(keySet.Active).Threshold {
 		return nil
 	}
 	return ir.Errorf(ir.CodeInvalidArgument, "host %s holds %d of the %d members of %s, so its failure would stop "+
-		"the group with a threshold above %d", host, len(members), len(group.Members), group.Name,
-		len(group.Members)-len(members))
+		"the group with a threshold above %d", host, len(members), len(keySet.Members), keySet.Name,
+		len(keySet.Members)-len(members))
 }

@@ -123,6 +123,10 @@ func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Proces
 	return nil
 }
 
+func (n *fakeNetwork) FetchSigningKeys(context.Context, netdir.Directory, *registry.Process) []ir.PublicKey {
+	return nil
+}
+
 // runChange runs change like one command, and returns the status after it.
 func (n *fakeNetwork) runChange(change func(*Operator) error) (*Status, error) {
 	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Sequencer: n.sequencer, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})

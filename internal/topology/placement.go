@@ -34,20 +34,6 @@ type QuorumGroup struct {
 	Tolerance int
 }
 
-// FindSharedHost returns the host with the most members, and those members, if they are more than chooseHost
-// allows. getProcess returns a member's record.
-func (g QuorumGroup) FindSharedHost(getProcess func(name string) *registry.Process) (host string, members []string) {
-	membersByHost := map[string][]string{}
-	for _, member := range g.Members {
-		name := getProcess(member).Host
-		membersByHost[name] = append(membersByHost[name], member)
-		if name != LocalHost && len(membersByHost[name]) > max(1, g.Tolerance, len(members)) {
-			host, members = name, membersByHost[name]
-		}
-	}
-	return host, members
-}
-
 // NewQuorumGroup returns the group of keySet in the epoch with the given number.
 func NewQuorumGroup(keySet *registry.KeySet, epoch uint32) QuorumGroup {
 	tolerance := len(keySet.Members) - keySet.GetEpoch(epoch).Threshold

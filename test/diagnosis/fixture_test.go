@@ -9,10 +9,17 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m) }
 
-// startPair starts the ledgers a and b, with one link.
 func startPair(t *testing.T, linkFields string) *testnet.Network {
 	t.Helper()
-	return testnet.Start(t, testnet.Options{Topology: `
+	network := initPair(t, linkFields)
+	network.MustRun("up")
+	return network
+}
+
+// initPair creates the ledgers a and b, with one link.
+func initPair(t *testing.T, linkFields string) *testnet.Network {
+	t.Helper()
+	return testnet.Init(t, testnet.Options{Topology: `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, finality_delay_ms: 50}]
 links: [{between: [a, b], ` + linkFields + `}]`})
 }

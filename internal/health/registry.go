@@ -1,0 +1,54 @@
+package health
+
+import (
+	"math"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// diagnoseVersions returns a finding for the rules, and for each application, of which the replicas' binaries
+// have a newer version than the registry. Its condition is OK, so that `health --strict` can precede an activation.
+func (d *diagnosis) diagnoseVersions() (findings []Finding) {
+	checkVersion := func(name string, active uint32, command string, getLinked func(probe.Replica) uint32) {
+		linked := uint32(math.MaxUint32)
+		for process, observed := range d.Processes {
+			if d.ledgersByReplica[process] != nil && observed.Err == nil {
+				linked = min(linked, getLinked(observed.Replica))
+			}
+		}
+		if linked > active && linked != math.MaxUint32 {
+			problem := newProblem(CauseVersionInactive, "version %d is active, and the replicas' binary has version %d",
+				active, linked).setRemedy("once no host will return to an older binary, run %s", command)
+			findings = append(findings, Finding{Kind: KindRegistry, Name: name, Condition: OK, Problem: *problem})
+		}
+	}
+	rulesVersion := uint32(math.MaxUint32)
+	for _, ledger := range d.Registry.Records().Ledgers {
+		rulesVersion = min(rulesVersion, max(ledger.RulesVersion, registry.MinRulesVersion))
+	}
+	checkVersion("rules", rulesVersion, "registry activate-rules",
+		func(replica probe.Replica) uint32 { return replica.RulesVersion })
+	for _, application := range d.Registry.Records().Applications {
+		checkVersion("application "+application.Name, application.GetVersion(), "application upgrade "+application.Name,
+			func(replica probe.Replica) uint32 { return replica.ApplicationVersions[application.Name] })
+	}
+	return findings
+}
+
+// diagnosePlacement returns a finding for each ledger that the failure of one host would stop.
+func (d *diagnosis) diagnosePlacement() (findings []Finding) {
+	for _, ledger := range d.Registry.Records().Ledgers {
+		validators := d.Registry.GetValidators(ledger.ID)
+		host, members := netdir.FindSharedHost(d.Registry, validators, validators.GetEpoch(validators.Active).Threshold)
+		if host != "" {
+			problem := newProblem(CauseSharedHost, "host %s holds %s, so its failure would stop ledger %s",
+				host, formatNames(members), ledger.Name)
+			problem.Remedy = "stop one, and move it with `hopgate replica replace " + members[0] + " --host HOST`"
+			findings = append(findings,
+				Finding{Kind: KindRegistry, Name: validators.Name, Condition: Degraded, Problem: *problem})
+		}
+	}
+	return findings
+}

@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStalledLogWritesShowInTheStatus(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	leader := g.waitForLeader()
+	g.commitNext()
+	for _, replica := range g.replicas {
+		if replica != leader {
+			replica.env = &stalledEnvironment{Environment: replica.env, isStalled: true}
+		}
+	}
+	g.submitNext(leader)
+	g.world.RunFor(20 * time.Second)
+	for _, replica := range g.replicas {
+		if lag := replica.GetStatus().ApplyLag.Std(); lag < 15*time.Second {
+			t.Errorf("%s has an apply lag of %v, expected at least 15s", replica.name, lag)
+		}
+	}
+}
