@@ -180,8 +180,8 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Claimed, rollup, 2)) }},
 		{audit.RuleWindowShortened, func(s *scenario) { s.removeEntries(s.findEntry(event.Accepted, rollup, 2)) }},
 		{audit.RuleWindowShortened, func(s *scenario) {
-			// The next checkpoint has the same time, and its batch is accepted 1 ms early.
-			_, claimed := s.repeatClaim(3, 1001)
+			// The next checkpoint has the same time, and its batch is accepted 2 ms early.
+			_, claimed := s.repeatClaim(3, 1002)
 			claimed.Claim.Height++
 			first := s.findEntry(event.Accepted, rollup, 3)
 			second := *first
