@@ -23,6 +23,8 @@ type Config struct {
 	ReloadRegistry func() *registry.Registry
 	// IncludesStream, if set, selects the streams to audit.
 	IncludesStream func(ir.Stream) bool
+	// OnViolation, if set, gets every violation. A report lists only some.
+	OnViolation func(ir.MessageID, Violation)
 	// ClockTolerance is how far a client's clock may be behind a ledger's block time.
 	ClockTolerance ir.Duration
 	// ExpectsUnreported applies Finish's Expectation to the messages without a client record too.

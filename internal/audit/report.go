@@ -96,12 +96,12 @@ func (a *Auditor) addViolation(rule Rule, id ir.MessageID, format string, argume
 	if rule == RuleDuplicateForward {
 		r.DuplicateForwards++
 	}
+	violation := Violation{Rule: rule, ID: a.registry.FormatMessageID(id), Detail: fmt.Sprintf(format, arguments...)}
 	if len(r.Examples) < maxExamples || r.ViolationsByRule[rule.Name] == 1 {
-		r.Examples = append(r.Examples, Violation{
-			Rule:   rule,
-			ID:     a.registry.FormatMessageID(id),
-			Detail: fmt.Sprintf(format, arguments...),
-		})
+		r.Examples = append(r.Examples, violation)
+	}
+	if a.config.OnViolation != nil {
+		a.config.OnViolation(id, violation)
 	}
 }
 

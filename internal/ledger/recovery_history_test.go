@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -156,20 +157,8 @@ func TestLaggingDiskOfRestoredHistoryIsKept(t *testing.T) {
 func TestRestoreAppliesNoUncommittedBlock(t *testing.T) {
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%2), nil)
-		backup := g.backUp()
-		g.checkConvergence()
-		survivor := g.waitForLeader()
-		others := g.getOthers(survivor)
-		backup.blockCount, backup.confirmedCount = len(g.blocks), len(g.confirmed)
-		g.world.Partition(getNames(survivor), getNames(others...))
-		g.submit(survivor, "uncommitted")
-		g.world.RunFor(time.Second)
-		g.world.PowerOff(survivor.name)
-		g.world.Heal()
-		g.checkConvergence()
-
-		g.rollBack(backup, others...)
-		started := g.replicas
+		survivor := g.rollBackWithUncommittedBlock()
+		started, others := g.replicas, g.getOthers(survivor)
 		for _, replica := range g.replicas {
 			replica.knownIncarnation = 1
 		}
@@ -188,6 +177,32 @@ func TestRestoreAppliesNoUncommittedBlock(t *testing.T) {
 			t.Fatal("the restored ledger has applied a block that was never committed")
 		}
 	})
+}
+
+// rollBackWithUncommittedBlock returns the only replica that keeps its disk. It has the transaction "uncommitted".
+func (g *testGroup) rollBackWithUncommittedBlock() *testReplica {
+	backup := g.backUp()
+	g.checkConvergence()
+	survivor := g.waitForLeader()
+	others := g.getOthers(survivor)
+	backup.blockCount, backup.confirmedCount = len(g.blocks), len(g.confirmed)
+	g.world.Partition(getNames(survivor), getNames(others...))
+	g.submit(survivor, "uncommitted")
+	g.world.RunFor(time.Second)
+	g.world.PowerOff(survivor.name)
+	g.world.Heal()
+	g.checkConvergence()
+	g.rollBack(backup, others...)
+	return survivor
+}
+
+func TestKnownIssueStartBeforeTheRestoreAppliesAnUncommittedBlock(t *testing.T) {
+	g := newTestGroup(t, 1, 4, nil)
+	survivor := g.rollBackWithUncommittedBlock()
+	g.start(g.replicas...)
+	g.checkConvergence()
+	_, err := survivor.Peek().Query([]byte("uncommitted"))
+	knownissue.Expect(t, err == nil, "a ledger that starts before its restore applies a block that was never committed")
 }
 
 func TestRestoreKeepsBlocksThatMajorityAcknowledged(t *testing.T) {

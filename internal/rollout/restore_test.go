@@ -3,6 +3,7 @@ package rollout
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
@@ -57,4 +58,29 @@ func TestRestoreOfARunningSequencerNeedsEveryOtherLedger(t *testing.T) {
 	n.isDown["b"] = false
 	requireNoError(t, n.restoreLedgers("a"))
 	n.requireSavedIncarnation("a", 1)
+}
+
+// Only the sequencer and another copy of the directory had the lost revision 1.
+func TestRevisionThatTheRestoredSequencerLostReachesNoLedger(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	backup := n.registries["a"]
+	n.isDown = map[string]bool{"b": true}
+	other := n.openCopy()
+	requireNoError(t, other.AddClient(t.Context(), "lost", registry.ClientWriter))
+	requireNoError(t, other.Close())
+	n.registries["a"], n.isDown, n.sequencer = backup, map[string]bool{"a": true}, "b"
+	requireNoError(t, n.restoreLedgers("a"))
+	n.isDown, n.sequencer = nil, ""
+	_, err := Open(t.Context(), other.Config)
+	requireCode(t, err, ir.CodeInvalidRevision)
+	n.resume(false)
+	n.requireAgreement(1)
+}
+
+func TestKnownIssueTwoSequencersForkTheRegistry(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.isDown = map[string]bool{"b": true}
+	requireNoError(t, n.openCopy().AddClient(t.Context(), "first", registry.ClientWriter))
+	n.isDown, n.sequencer = map[string]bool{"a": true}, "b"
+	knownissue.Expect(t, n.addClient("second") == nil, "with --sequencer, two directories commit different revisions 1")
 }

@@ -18,8 +18,11 @@ type auditInput struct {
 // auditLog keeps the audit's inputs until it is known which streams an incident has affected.
 type auditLog struct {
 	inputs []auditInput
-	// affectedStreams lists the streams with a forged packet, a lost block or a restored end. The audit takes an ID for
-	// one message and a log for permanent, so only the ground truth judges them.
+	// The audit takes an ID for one message and a log for permanent. So only the ground truth judges forgedStreams,
+	// which have a forged packet, and affectedIDs, which have an event in a lost block or an unknown outcome.
+	forgedStreams []ir.Stream
+	affectedIDs   map[ir.MessageID]bool
+	// affectedStreams lists the streams of both, for the operator's remedies.
 	affectedStreams []ir.Stream
 }
 
@@ -44,22 +47,63 @@ func (a *auditLog) markAffected(stream ir.Stream) {
 	}
 }
 
+func (a *auditLog) isForged(stream ir.Stream) bool { return slices.Contains(a.forgedStreams, stream) }
+
+func (a *auditLog) markForged(stream ir.Stream) {
+	if a.markAffected(stream); !a.isForged(stream) {
+		a.forgedStreams = append(a.forgedStreams, stream)
+	}
+}
+
+func (a *auditLog) markAffectedID(id ir.MessageID) {
+	if a.markAffected(id.Stream); a.affectedIDs == nil {
+		a.affectedIDs = map[ir.MessageID]bool{}
+	}
+	a.affectedIDs[id] = true
+}
+
+func (a *auditLog) isExempt(id ir.MessageID) bool { return a.affectedIDs[id] || a.isForged(id.Stream) }
+
+// hasExemptPredecessor reports whether an exempt message may have closed the ordered channel of m.
+func (a *auditLog) hasExemptPredecessor(m *messageRecord) bool {
+	return m != nil && m.hasPredecessor && m.previous != nil &&
+		(a.isExempt(m.previous.id) || a.hasExemptPredecessor(m.previous))
+}
+
+// followsExemptMessage reports whether the rolled-back ledger saved m before its restore, and after an exempt message
+// of the same channel.
+func (s *simulation) followsExemptMessage(m *messageRecord) bool {
+	return s.rollback.hasHappened(s.getLedger(m.id.Source)) && m.id.Sequence < ir.IncarnationSpan &&
+		slices.ContainsFunc(s.truth.saved[:slices.Index(s.truth.saved, m)], func(earlier *messageRecord) bool {
+			return earlier.id.Stream == m.id.Stream && earlier.channel == m.channel && s.audit.isExempt(earlier.id)
+		})
+}
+
+func (s *simulation) checkViolation(id ir.MessageID, violation audit.Violation) {
+	if m := s.truth.lastSaved[id]; s.audit.isExempt(id) ||
+		violation.Rule == audit.RuleSavedOutOfOrder && s.followsExemptMessage(m) ||
+		violation.Rule == audit.RuleClosedWithoutFailure && s.audit.hasExemptPredecessor(m) {
+		s.count("exempt/audit_" + violation.Name)
+		return
+	}
+	s.fail(Check(violation.Name), "%s %s: %s", violation.Promise, violation.ID, violation.Detail)
+}
+
 // runAudit audits the whole run so far.
 func (s *simulation) runAudit() {
 	auditor := audit.New(audit.Config{
 		Registry: s.Registry, ReloadRegistry: func() *registry.Registry { return s.operator.registry },
 		ClockTolerance: clockTolerance + s.plan.maxClockSkew,
-		IncludesStream: func(stream ir.Stream) bool { return !s.audit.isAffected(stream) },
+		IncludesStream: func(stream ir.Stream) bool { return !s.audit.isForged(stream) },
+		OnViolation:    s.checkViolation,
 	})
 	for _, input := range s.audit.inputs {
-		if !s.audit.isAffected(input.stream) {
+		if !s.audit.isForged(input.stream) {
 			input.record(auditor)
 		}
 	}
 	report := auditor.Finish(audit.ExpectSettled)
-	for _, violation := range report.Examples {
-		s.fail(Check(violation.Name), "%s %s: %s", violation.Promise, violation.ID, violation.Detail)
-	}
+	report.Violations = 0 // An exempt one would hide that the audit is incomplete.
 	if report.GetVerdict() == audit.VerdictIncomplete {
 		s.fail(CheckAuditIncomplete, "%s", report.FormatText())
 	}

@@ -18,8 +18,8 @@ func (s *simulation) recordEvent(machine *monitoredMachine, block *blockRecord, 
 			"path", e.Attempt.Path.Links(), "channel", e.Message.Channel, "channel_sequence", e.Message.ChannelSequence,
 			"verdict", e.Verdict, "refusal", e.Refusal)
 	}
-	if s.rollback.isAffectedBy(l, e) {
-		s.audit.markAffected(e.ID.Stream)
+	if s.isExplainedByRollback(l, e) {
+		s.audit.markAffectedID(e.ID)
 	}
 	switch e.Kind {
 	case event.Saved:
@@ -65,7 +65,7 @@ func (s *simulation) recordDecision(l *ledgerState, block *blockRecord, e *event
 	}
 	s.count("verdict/" + e.Verdict.String())
 	// The source cancels the successors of a failed message. That shows only if the destination lacks the failure.
-	followsFailure := m.hasPredecessor && m.previous.failureReporter != "" && s.audit.isAffected(e.ID.Stream)
+	followsFailure := s.audit.hasExemptPredecessor(m) && m.previous.failureReporter != ""
 	if e.Verdict == ir.VerdictCancelled && !s.workload.isCancelRequested[e.ID] && !followsFailure {
 		s.fail(CheckCancellation, "%s is cancelled, and no client asked for that", s.formatMessage(m))
 	}

@@ -55,7 +55,7 @@ func (s *simulation) repairNetwork() {
 	}
 }
 
-// resolveMessages gives each unknown outcome of an affected stream its true value. Any other stays unsettled.
+// resolveMessages gives each unknown outcome that the incident explains its true value. Any other stays unsettled.
 func (s *simulation) resolveMessages(l *ledgerState, state inspect.Gateway) {
 	var operations []operation
 	filter := inspect.UnsettledFilter{NeedsResolutionOnly: true}
@@ -64,7 +64,7 @@ func (s *simulation) resolveMessages(l *ledgerState, state inspect.Gateway) {
 		if executions := s.truth.lastSaved[resolve.ID].executions; len(executions) > 0 {
 			resolve.Outcome = executions[0]
 		}
-		if s.audit.isAffected(resolve.ID.Stream) {
+		if s.audit.isExempt(resolve.ID) {
 			operations = append(operations, operation{Operation: resolve})
 		}
 	}

@@ -73,13 +73,13 @@ func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.
 	return status.BuildProof(ir.Hash{})
 }
 
-// checkProof judges the result of verifyProof. On an affected stream, a forged watermark may have released the
+// checkProof judges the result of verifyProof. After an incident, a forged watermark may have released the
 // digest, or the operator may have resolved the message.
 func (s *simulation) checkProof(m *messageRecord, report *verifier.Report, err error) {
 	switch code := ir.GetCode(err); {
 	case err == nil:
 		s.checkOutcome("a proof", m, report.Outcome.Verdict)
-	case s.audit.isAffected(m.id.Stream) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown):
+	case s.audit.isExempt(m.id) && (code == ir.CodePruned || code == ir.CodeOutcomeUnknown):
 		s.count("exempt/proof_" + string(code))
 	default:
 		s.fail(CheckProof, "%s: %v", s.formatMessage(m), err)

@@ -20,7 +20,7 @@ func (s *simulation) readStatus() {
 	m, source, destination := s.truth.lastSaved[id], s.getLedger(id.Source), s.getLedger(id.Destination)
 	s.readLedger(source, func(replica string, state inspect.Gateway) {
 		verdict, err := s.checkSourceStatus(state, id)
-		if err != nil && !s.rollback.mayLack(source, m.savedIn) {
+		if err != nil && !s.rollback.mayServeWithout(source, m.savedIn) {
 			s.fail(CheckStaleRead, "%s does not know %s, which was reported saved: %v",
 				replica, s.formatMessage(m), err)
 		}
@@ -32,7 +32,7 @@ func (s *simulation) readStatus() {
 	expected, isDecided := destination.decisions[id]
 	s.readLedger(destination, func(replica string, state inspect.Gateway) {
 		verdict := s.checkDestinationStatus(state, m)
-		if isDecided && verdict != expected.verdict && !s.rollback.mayLack(destination, expected.block) {
+		if isDecided && verdict != expected.verdict && !s.rollback.mayServeWithout(destination, expected.block) {
 			s.fail(CheckStaleRead, "%s has the verdict %d of %s, which was %s before the read began",
 				replica, verdict, s.formatMessage(m), expected.verdict)
 		}

@@ -33,13 +33,14 @@ func (r *rollback) hasAffectedKey(l *ledgerState, suffix string) bool {
 	return r.hasHappened(l) && slices.ContainsFunc(r.affectedKeys, hasSuffix)
 }
 
-// isAffectedBy reports whether the rollback explains an event of l that the audit would reject: an unknown outcome
-// at the restored ledger, or an attempt that a lost block has forwarded too.
-func (r *rollback) isAffectedBy(l *ledgerState, e *event.Event) bool {
-	if e.Kind != event.Forwarded {
-		return e.Kind == event.OutcomeUnknown && r.isRestored(e.ID.Destination)
+// isExplainedByRollback accepts two events of l that the audit would reject: an unknown outcome at the restored ledger
+// of a message that was saved before its source had the restore, and an attempt that a lost block has forwarded too.
+func (s *simulation) isExplainedByRollback(l *ledgerState, e *event.Event) bool {
+	r := s.rollback
+	if e.Kind == event.OutcomeUnknown && r.isRestored(e.ID.Destination) {
+		return l.blocks[s.truth.lastSaved[e.ID].savedIn.height-1].revision < r.restoreRevision
 	}
-	return r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
+	return e.Kind == event.Forwarded && r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
 }
 
 func (r *rollback) recordWitnessed(transactions [][]byte) {
@@ -68,7 +69,7 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 		for _, e := range block.events.Events {
 			switch e.Kind {
 			case event.Saved, event.Attempted, event.Decided, event.Settled:
-				s.audit.markAffected(e.ID.Stream)
+				s.audit.markAffectedID(e.ID)
 			case event.Forwarded:
 				r.lostForwards[attemptKey{e.ID, e.Attempt.Number}] = true
 			}
@@ -89,12 +90,27 @@ func (s *simulation) isProvable() bool {
 	})
 }
 
+// isWitnessed reports whether a witness had a checkpoint at or above height at the rollback, with keys of any epoch.
+func (r *rollback) isWitnessed(height uint64) bool {
+	return slices.ContainsFunc(r.witnessed, func(certified *ir.CheckpointTransaction) bool {
+		return certified.Checkpoint.Height >= height
+	})
+}
+
+// mayServeWithout reports whether l may answer a read from a state without block.
+func (r *rollback) mayServeWithout(l *ledgerState, block *blockRecord) bool {
+	return r.mayLack(l, block) && (l.hasRevision(r.restoreRevision) || r.isSkipped || !r.isWitnessed(block.height))
+}
+
 // checkMissedDetection judges a ledger that has not stopped although every fault has ended.
 func (s *simulation) checkMissedDetection() {
 	switch r := s.rollback; {
 	case r.isOnlyFault || s.isProvable():
 		s.fail(CheckRollback, "%s lost %d blocks and has not stopped", r.ledger.name, len(r.lostBlocks))
-	case len(r.lostBlocks) > 0:
+	case len(r.lostBlocks) == 0 || s.GetLeader(r.ledger.id) == "":
+	case r.isWitnessed(r.lostBlocks[0].height) && !r.isSkipped:
+		s.fail(CheckRollback, "%s serves although a witness has the checkpoint of a lost block", r.ledger.name)
+	default:
 		s.count("exempt/rollback_without_evidence")
 	}
 }
@@ -106,11 +122,11 @@ func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID,
 	switch {
 	case !earlier.isLost || l.hasRevision(r.restoreRevision):
 	case r.isRestoredFirst:
-	case block.time <= r.maxBlockTime:
+	case block.time <= r.maxBlockTime && block.admittedAt.UnixMilli() <= int64(r.time):
 		reason = "in_block_from_before_rollback" // a lagging replica proposed it, and the next election committed it
 	case r.isSkipped:
 		reason = "after_skipped_witness"
-	case !r.isOnlyFault && !s.isProvable():
+	case !r.isOnlyFault && !r.isWitnessed(r.lostBlocks[0].height):
 		reason = "without_evidence"
 	}
 	if reason == "" {

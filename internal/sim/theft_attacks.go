@@ -85,7 +85,7 @@ func (s *simulation) newForgedPackets(path ir.Path, destination ir.LedgerID) (pa
 // markForgedStream marks stream as affected, unless every ledger has the revocation already.
 func (s *simulation) markForgedStream(stream ir.Stream) {
 	if slices.ContainsFunc(s.ledgers, func(l *ledgerState) bool { return !l.hasRevision(s.theft.revocationRevision) }) {
-		s.audit.markAffected(stream)
+		s.audit.markForged(stream)
 	}
 }
 

@@ -31,3 +31,24 @@ func TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly(t *test
 	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta), n.listRelayers()))
 	knownissue.Expect(t, n.waitForVerdict(id) == ir.VerdictExpired, "a message expires before its deadline")
 }
+
+// No block is lost, and the callback runs for the first time.
+func TestKnownIssueCallbackOfTheBackupsMessageCannotSend(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.powerOff(n.listRelayers())
+	first := n.saveMessage(alpha, "first")
+	n.signRestore(alpha)
+	n.startAll(n.listRelayers())
+	n.waitForExecution(first)
+	knownissue.Expect(t, n.getOverview(alpha).Totals.CallbackErrors == 1, "the callback's send fails with rolled_back")
+}
+
+func TestKnownIssueMessageSentDuringTheOutageBeforeARestoreNeedsResolution(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.powerOff(n.listReplicas(alpha))
+	id := n.saveMessage(beta, "sent during the outage")
+	n.signRestore(beta)
+	n.startAll(n.listReplicas(alpha))
+	knownissue.Expect(t, n.waitForVerdict(id) == ir.VerdictUnknown, "a message that never arrived has no known outcome")
+}

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -154,4 +155,31 @@ func TestReplicaDoesNotIgnoreTheRevisionsAfterAMissingFile(t *testing.T) {
 	network.MustRun("down")
 	network.MustRun("up")
 	sendMessage(network)
+}
+
+func TestReplicaWithoutTheEndOfItsLogLosesNoConfirmedSend(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.KillProcesses(network.LoadRegistry().GetLedgerByName("a").Relayers...)
+	leader := network.WaitForLeader("a")
+	const payload = "the last confirmed send"
+	id := strings.TrimSpace(network.MustRun("send", "--from", "a", "--to", "b", "--payload", payload))
+	network.KillProcesses(listReplicas("a")...)
+	paths, err := filepath.Glob(filepath.Join(network.Directory.GetDataDirectory(leader), "*.generation/log/*.log"))
+	network.RequireNoError(err)
+	damagedCount := 0
+	for _, path := range paths {
+		segment, err := os.ReadFile(path)
+		network.RequireNoError(err)
+		if offset := bytes.Index(segment, []byte(payload)); offset >= 0 {
+			clear(segment[offset:])
+			network.RequireNoError(os.WriteFile(path, segment, 0o600))
+			damagedCount++
+		}
+	}
+	if damagedCount == 0 {
+		t.Fatalf("none of the segments %q has the payload", paths)
+	}
+	network.MustRun("up")
+	network.MustRun("status", id, "--wait")
 }
