@@ -250,3 +250,16 @@ func TestRestoredLedgerWithoutTheRevisionWaitsForItsNeighbour(t *testing.T) {
 		t.Errorf("alpha serves incarnation %d, expected 1", incarnation)
 	}
 }
+
+// The rollout has left beta behind, and the relayers would resume it only after the batch.
+func TestRelayerSubmitsItsRevisionsBeforeABatch(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	policy := *n.current.GetApplication("inbox")
+	policy.AllowedSenders = []string{"other"}
+	n.installRevision(alpha, registry.Records{Applications: []registry.Application{policy}})
+	n.World.RunFor(1500 * time.Millisecond)
+	if verdict := n.waitForVerdict(n.saveMessage(alpha, "excluded")); verdict != ir.VerdictPolicyRefused {
+		t.Errorf("the verdict is %s, expected policy_refused", verdict)
+	}
+}
