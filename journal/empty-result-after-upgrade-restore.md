@@ -9,6 +9,7 @@
 **Rejected.** Recording that at the migration: ea271bc has migrated without it, and results were released before it too.
 
 **Fix.** Under rules version 3, such an execution without a stored result is unknown to a source that has been restored.
+A network that had not activated that version kept the fault, so `ledger restore` now activates it first. It only warns if a replica of another ledger does not confirm that it has those rules, or if none runs.
 
 **Test.** `TestReleasedResultOfRulesVersion1IsUnknownToARestoredSource`.
 
