@@ -8,6 +8,8 @@ import (
 
 func TestClientAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "restore.js") }
 
+func TestStatusAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "status.js") }
+
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
 
 func runOnTwoLedgers(t *testing.T, scriptName string) {

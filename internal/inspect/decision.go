@@ -70,6 +70,9 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 
 // BuildProof is Gateway.BuildProof, on any goroutine. digest is as in DestinationStatus.Match.
 func (d *Decision) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
+	if d.Status.RestoreErr != nil {
+		return nil, d.Status.RestoreErr
+	}
 	if d.Status.Outcome.Verdict == 0 || d.Status.IsSkipped {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has no outcome on %s yet; `hopgate status --wait` waits for it",
 			d.Registry.FormatMessageID(d.ID), d.Registry.GetLedgerName(d.ID.Destination))

@@ -47,6 +47,7 @@ links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 2000}]`)
 	}
 	f.runCommand("link remove 2")
 	f.runCommand("link add a b --protocol optimistic --challenge-window 60s")
+	f.sdk.RefreshRegistry(t.Context())
 	if hop := f.readMessage("a/b/inbox/1").Hops[0]; hop.WindowMs != 2000 {
 		t.Errorf("the hop is %+v, expected the window of the removed link, 2000 ms", hop)
 	}

@@ -39,6 +39,7 @@ func TestExecutionThatARestoreLostHasAnUnknownOutcome(t *testing.T) {
 	f.restoreLedger("b", "a")
 	f.waitForOutput("--json health", "restore_pending")
 	expectUnknownOutcome()
+	f.expectOutput("proof "+lost, 1, "rolled_back")
 	f.runCommand("up")
 	testnet.WaitUntil(t, "b has the stream ends", func() bool {
 		return !strings.Contains(f.Run("--json", "health").Stdout, "restore_pending")

@@ -11,7 +11,7 @@ import { type Credentials, loadCredentials, loadRegistry } from "./directory.js"
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
 import { checkKeys, convertCursor, convertToBytes } from "./input.js";
-import { explainPending } from "./pending.js";
+import { explainPending, explainUnknownOutcome } from "./pending.js";
 import {
   type CallResult,
   convertInboxEntry,
@@ -334,6 +334,11 @@ export class Client {
     return this.#readStatus(this.#sentDigests.createQuery(id, options));
   }
 
+  /** Resolves to undefined if `read`, which a status can do without, takes too long. */
+  #limitStatusRead<T>(read: Promise<T>): Promise<T | undefined> {
+    return Promise.race([read, sleep(TRACE_TIMEOUT_FACTOR * this.timeouts.failoverTimeoutMs, undefined, { ref: false })]);
+  }
+
   /** Also sets a missing `query.digest` from the source, so that later reads stay with this message. */
   async #readStatus(query: MessageQuery): Promise<Outcome | Pending> {
     const { id } = query;
@@ -346,7 +351,10 @@ export class Client {
     // A source that has pruned the digest matched it when it settled.
     const isMatched = query.digest !== undefined || (arrival?.verdict === status?.verdict && !status?.resolved);
     if (isMatched && arrival?.verdict && arrival.verdict !== "outcome_unknown") {
-      return convertOutcome(arrival.verdict, arrival.result);
+      if (arrival.released) status ??= await this.#limitStatusRead(this.#readSource(query).catch(() => undefined));
+      const outcome = convertOutcome(arrival.verdict, arrival.result);
+      if (status?.needsResolution) return { ...outcome, needsResolution: true };
+      return status?.resolved ? { ...outcome, resolved: true, resolvedVerdict: status.verdict } : outcome;
     }
     status ??= await this.#tryReadSource(query);
     if ("error" in status) return describeWithoutSource(status, arrival);
@@ -362,19 +370,16 @@ export class Client {
       explainArrival(arrival),
       async (link, senderHeight) => {
         if (link.to === destination && !arrival) return undefined;
-        return Promise.race([
-          this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreOutage),
-          sleep(TRACE_TIMEOUT_FACTOR * this.timeouts.failoverTimeoutMs, undefined, { ref: false }),
-        ]);
+        return this.#limitStatusRead(this.#read(link.to, "FindArrival", { link: link.id, senderHeight }).catch(ignoreOutage));
       },
     );
-    const unknown = `the outcome is unknown because the destination ${destination} does not answer, and may already be decided`;
+    const unknown = explainUnknownOutcome(destination, arrival);
     return {
       state: "pending",
-      outcomeUnknown: arrival === undefined,
-      late,
+      outcomeUnknown: unknown !== undefined,
+      late: late || arrival?.verdict === "outcome_unknown",
       blockedBy,
-      reason: arrival ? reason : [unknown, reason].filter(Boolean).join("; "),
+      reason: unknown === undefined ? reason : [unknown, reason].filter(Boolean).join("; "),
       expectedBy: expectedBy ? new Date(expectedBy) : undefined,
       waitsFor: arrival?.waitsFor ? BigInt(arrival.waitsFor) : undefined,
       blockerId: arrival?.blockerSequence && id.replace(/\d+$/, arrival.blockerSequence),

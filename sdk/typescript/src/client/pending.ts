@@ -4,6 +4,8 @@ import type { Blocker, Pending, RawAttempt, RawLink, Responses } from "./respons
 
 /** The time beyond a hop's delays after which its relay counts as late. */
 const RELAY_TOLERANCE_MS = 2000;
+/** A sender's height that no link has accepted, for which `FindArrival` says whether the link is blocked. */
+const MAX_HEIGHT = String(2n ** 64n - 1n);
 const PATH_FAULTS: readonly (Blocker | undefined)[] = ["relay", "link", "ledger_unreachable"];
 
 type SourceStatus = Responses["GetSourceStatus"]["status"];
@@ -30,14 +32,23 @@ function explainHop(registry: Registry, link: RawLink, sentAt: string): Explanat
   return { blockedBy: "relay", reason: `the relay over ${name} is late; \`hopgate health\` shows why` };
 }
 
+/** Describes a message whose trace ends at the receiver of `link`. */
+async function explainUntraced(link: RawLink, laterLinks: RawLink[], find: FindArrival): Promise<Explanation> {
+  const doubt = laterLinks.length > 0 ? ", so it is unknown whether the message has passed it" : "";
+  const describeLink = async (later: RawLink) => {
+    const blocked = (await find(later, MAX_HEIGHT))?.blocked;
+    return blocked ? `; the later link ${later.from}->${later.to} accepts nothing: ${blocked}` : "";
+  };
+  const blockedLinks = (await Promise.all(laterLinks.map(describeLink))).join("");
+  return { blockedBy: "ledger_unreachable", reason: `ledger ${link.to}, the next on the path, does not answer${doubt}${blockedLinks}` };
+}
+
 /** Follows `attempt` to the first hop that it has not passed. */
 async function walkPath(getRegistry: () => Registry, attempt: RawAttempt, find: FindArrival): Promise<Explanation> {
   let { height, time } = attempt;
-  for (const link of attempt.path) {
+  for (const [index, link] of attempt.path.entries()) {
     const arrival = await find(link, height);
-    if (!arrival) {
-      return { blockedBy: "ledger_unreachable", reason: `ledger ${link.to}, the next on the path, does not answer` };
-    }
+    if (!arrival) return explainUntraced(link, attempt.path.slice(index + 1), find);
     if (arrival.blocked) {
       return { blockedBy: "link", reason: `link ${link.from}->${link.to} accepts nothing: ${arrival.blocked}` };
     }
@@ -73,7 +84,19 @@ export async function explainPending(
   });
   if (hasPassed(source.header?.deadline)) return addCause("deadline", "the deadline has passed");
   if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
+  if (source.deferred && !isPathFault) {
+    const reason = "the destination's application has deferred it, and the source retries; `hopgate health` shows why";
+    return { late: true, blockedBy: "application", reason };
+  }
   if (!isOverdue) return { ...onPath, late: isPathFault };
   const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";
   return addCause(keepsBlocker ? onPath.blockedBy : "retry", "the outcome is overdue and the source retries");
+}
+
+/** Says why `arrival`, the answer of `destination`, does not confirm that a message is undecided. */
+export function explainUnknownOutcome(destination: string, arrival?: Responses["GetDestinationStatus"]): string | undefined {
+  const prefix = `the outcome is unknown because the destination ${destination}`;
+  if (!arrival) return `${prefix} does not answer, and may already be decided`;
+  if (arrival.verdict !== "outcome_unknown") return undefined;
+  return `${prefix} cannot tell whether this message executed, and will not execute it now`;
 }

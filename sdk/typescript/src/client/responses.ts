@@ -37,6 +37,7 @@ interface RawSourceStatus {
   expectedBy?: string;
   settleBy?: string;
   overdueAt?: string;
+  deferred?: boolean;
   noPath?: string;
 }
 
@@ -52,6 +53,7 @@ export interface Responses {
     waitsFor?: string;
     blockerSequence?: string;
     deferralReason?: string;
+    released?: boolean;
   };
   GetProof: { proof?: string };
   Query: { response?: string };
@@ -80,8 +82,12 @@ export interface Outcome {
   state: "executed" | "failed";
   verdict: Verdict;
   result: Uint8Array;
-  /** Set if an administrator chose the verdict, because the outcome was unknown. */
+  /** Set while the source cannot learn this outcome, and its callback waits for `hopgate resolve`. */
+  needsResolution?: boolean;
+  /** Set once an administrator has settled the message. `verdict` is then the administrator's, unless `resolvedVerdict` is set. */
   resolved?: boolean;
+  /** The administrator's verdict, which the callback got, if `verdict` is the destination's. */
+  resolvedVerdict?: Verdict;
 }
 
 /** What a pending message waits for. docs/api.md describes the values. */

@@ -1,0 +1,48 @@
+// Tests the status of messages whose ends disagree after a restore, on the network of the ledgers a and b that
+// internal/crosscheck starts. Arguments: the network directory and the hopgate binary.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "../src/index.js";
+import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+
+const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+after(() => {
+  client.close();
+});
+
+async function waitForOutput(line: string, expectedText: string, signal: AbortSignal): Promise<void> {
+  while (!(await runCommand(line)).stdout.includes(expectedText)) await sleep(100, undefined, { signal });
+}
+
+test("the destination's decision comes with the source's resolution", { timeout: 120_000 }, async ({ signal }) => {
+  const borrow = '{"method":"borrow","ledger":"b","collateral":300,"amount":200}';
+  const id = "a/b/lending/1";
+  await client.call("a", "lending", '{"method":"mint","account":"admin","amount":1000}');
+  await runCommand("down b");
+  await client.call("a", "lending", borrow); // b has no price, so its handler returns an error.
+  await copyData("a", "data", "backup");
+  await runCommand("up");
+  await waitForOutput('query --ledger a --app lending --input {"method":"position","loan":"a/1"}', "refunded", signal);
+  await client.call("a", "lending", borrow); // Its attempt lets b release the first result.
+  await client.waitForOutcome("a/b/lending/2");
+  await runCommand("ledger restore b --sequencer a"); // This drops the acknowledgement from b's outbox.
+  await restoreLedger("a", "b");
+  await waitForOutput("messages --ledger a --unknown", id, signal);
+  assert.equal((await client.waitForOutcome(id)).needsResolution, true);
+  await runCommand(`resolve ${id} --as application_error`);
+  const { resolved, resolvedVerdict } = await client.waitForOutcome(id);
+  assert.deepEqual([resolved, resolvedVerdict], [true, "application_error"]);
+});
+
+test("an execution that a restore has lost has an unknown outcome", { timeout: 120_000 }, async ({ signal }) => {
+  await copyData("b", "data", "backup");
+  await runCommand("up");
+  await runCommand("chaos halt b a --one-way");
+  const id = (await runCommand("send --from a --to b --payload lost")).stdout.trim();
+  await client.waitForOutcome(id);
+  await restoreLedger("b", "a");
+  await waitForOutput(`status ${id}`, "cannot tell", signal);
+  const status = await client.getStatus(id);
+  assert.ok(status.state === "pending" && status.outcomeUnknown && status.late, JSON.stringify(status));
+});
