@@ -53,6 +53,10 @@ type BundleOptions struct {
 	// IsReplacement omits the replicas' initial marks, so that they recover from their ledgers. The
 	// marks of a ledger that is known to have started are always omitted.
 	IsReplacement bool
+	// RepeatsMarks also writes the marks that an earlier bundle may have had.
+	RepeatsMarks bool
+	// OnOmittedMark, unless nil, is called from any goroutine for each replica that only RepeatsMarks gives a mark.
+	OnOmittedMark func()
 }
 
 // Bundler writes network directories that hold only what one host or client needs.
@@ -133,11 +137,26 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 				ledger := ledgers[process.Name]
 				if err == nil && ledger != nil && !options.IsReplacement && !b.source.HasLedgerStarted(ledger.Name) &&
 					!b.source.HasProcessRun(process.Name) {
-					err = staging.SaveInitialMark(process.Name)
+					err = b.writeInitialMark(staging, process.Name, options)
 				}
 				return err
 			}))
 	})
+}
+
+// writeInitialMark writes the mark of the replica called name only once, because a ledger that has never answered
+// the operator may still have run from an earlier bundle.
+func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, options BundleOptions) error {
+	isPermitted, err := b.source.ConsumeMarkPermit(name)
+	switch {
+	case err != nil:
+		return err
+	case isPermitted || options.RepeatsMarks:
+		return staging.SaveInitialMark(name)
+	case options.OnOmittedMark != nil:
+		options.OnOmittedMark()
+	}
+	return nil
 }
 
 // listProcesses returns the processes of host whose keys the source has. It fails for a revoked certificate,

@@ -152,6 +152,9 @@ func saveProcesses(
 	}
 	return forEach(processes, func(process registry.Process) error {
 		err := directory.SaveProcess(authority, &process, processKeys[process.Name])
+		if err == nil && process.Role == registry.RoleReplica {
+			err = directory.SaveMarkPermit(process.Name)
+		}
 		if err == nil && process.Role == registry.RoleReplica && residency.IsHostResident(&process) {
 			err = directory.SaveInitialMark(process.Name)
 		}

@@ -185,7 +185,7 @@ func (l *launcher) waitUntilHealthy(ctx context.Context, name string, checkRunni
 	for delay := pollInterval; ; delay = min(2*delay, 8*pollInterval) {
 		err := l.probe.checkHealth(ctx, l.refreshRegistry().GetProcess(name))
 		if err == nil {
-			return nil
+			return l.checkNotMoved(name)
 		}
 		if err := checkRunning(); err != nil {
 			return err
@@ -197,6 +197,20 @@ func (l *launcher) waitUntilHealthy(ctx context.Context, name string, checkRunni
 			return ir.Errorf(ir.CodeUnavailable, "%s is not ready: %v", name, lastErr)
 		}
 	}
+}
+
+// checkNotMoved fails if a revision that arrived after the launcher's start has moved the replica called name to
+// another directory. The replica that answers is then not the one that was started.
+func (l *launcher) checkNotMoved(name string) error {
+	current := l.refreshRegistry()
+	if current.GetGeneration(name) == l.current.GetGeneration(name) {
+		return nil
+	}
+	residency, err := l.directory.LoadResidency(current)
+	if err != nil {
+		return err
+	}
+	return residency.CheckProcess(current.GetProcess(name))
 }
 
 // refreshRegistry returns the registry after the revisions that the directory has now.

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +30,11 @@ const (
 type UpResult struct {
 	Started        int `json:"started"`
 	AlreadyRunning int `json:"already_running"`
-	// Waiting counts the selected replicas that listen, but whose ledger has no quorum yet.
+	// Waiting counts the selected replicas that listen, but whose ledger has no quorum yet or waits for a witness.
 	Waiting int `json:"waiting"`
+	// WaitingForWitness counts the second kind, and Witnesses lists one witness of each of their ledgers as text.
+	WaitingForWitness int    `json:"waiting_for_witness,omitempty"`
+	Witnesses         string `json:"-"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
@@ -59,10 +64,16 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 		return UpResult{}, err
 	}
 	waitingCount, err := l.startAll(ctx, stopped)
+	var witnesses map[string]string
+	if waitingCount > 0 {
+		witnesses = l.mapAwaitedWitnesses(ctx)
+	}
 	return UpResult{
-		Started:        len(stopped),
-		AlreadyRunning: len(l.processes) - len(stopped),
-		Waiting:        waitingCount,
+		Started:           len(stopped),
+		AlreadyRunning:    len(l.processes) - len(stopped),
+		Waiting:           waitingCount,
+		WaitingForWitness: len(witnesses),
+		Witnesses:         strings.Join(slices.Compact(slices.Sorted(maps.Values(witnesses))), ", "),
 	}, errors.Join(ctx.Err(), err)
 }
 
@@ -134,6 +145,35 @@ func (l *launcher) isWaitingForPeers(ctx context.Context, name string, ledger *r
 	}
 	return json.Unmarshal(body, &health) == nil && health.LeaderName == "" ||
 		len(ListHealthyReplicas(ctx, l.probe.credentials, current, ledger.ID)) == 0
+}
+
+// mapAwaitedWitnesses maps each selected replica whose ledger waits for a witness to the name of that witness.
+func (l *launcher) mapAwaitedWitnesses(ctx context.Context) map[string]string {
+	current, witnesses := l.refreshRegistry(), map[string]string{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, ledger := range current.Records().Ledgers {
+		selected := slices.DeleteFunc(slices.Clone(l.processes), func(process registry.Process) bool {
+			return !slices.Contains(current.GetValidators(ledger.ID).Members, process.Name)
+		})
+		if len(selected) == 0 {
+			continue
+		}
+		group.Go(func() {
+			statuses := ListReplicaStatuses(ctx, l.probe.credentials, current, ledger.ID)
+			index := slices.IndexFunc(statuses, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
+			if index < 0 {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, process := range selected {
+				witnesses[process.Name] = statuses[index].AwaitedWitness
+			}
+		})
+	}
+	group.Wait()
+	return witnesses
 }
 
 // checkLockHeld fails unless the process called name runs.

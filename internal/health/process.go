@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -107,8 +108,8 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 		}
 		if key.isPast {
 			finding.Condition = OK
-		} else if hosts := d.listRemoteHosts(names); len(hosts) > 0 {
-			finding.Remedy += " (host " + formatNames(hosts) + ")"
+		} else {
+			d.addHostsToRemedy(&finding.Problem, key.processSymptom, names)
 		}
 		for _, name := range names {
 			if key.isOutage {
@@ -118,6 +119,31 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 		findings = append(findings, finding)
 	}
 	return findings
+}
+
+// addHostsToRemedy names the hosts of the processes called names in problem, which describes their symptom. A host
+// starts only its own processes, so a remedy with up is repeated for each.
+func (d *diagnosis) addHostsToRemedy(problem *Problem, symptom processSymptom, names []string) {
+	namesByHost := map[string][]string{}
+	for _, name := range names {
+		host := d.Registry.GetProcess(name).Host
+		namesByHost[host] = append(namesByHost[host], name)
+	}
+	isStart := func(arguments []string) bool { return arguments[0] == "up" }
+	if len(namesByHost) == 1 || !slices.ContainsFunc(problem.Commands, isStart) {
+		if hosts := d.listRemoteHosts(names); len(hosts) > 0 {
+			problem.Remedy += " (host " + formatNames(hosts) + ")"
+		}
+		return
+	}
+	var remedies []string
+	problem.Commands = nil
+	for _, host := range slices.Sorted(maps.Keys(namesByHost)) {
+		part := symptom.describe(namesByHost[host])
+		remedies = append(remedies, part.Remedy+" (host "+host+")")
+		problem.Commands = append(problem.Commands, part.Commands...)
+	}
+	problem.Remedy = strings.Join(remedies, "; ")
 }
 
 func (d *diagnosis) listRemoteHosts(names []string) (hosts []string) {

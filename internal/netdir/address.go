@@ -34,6 +34,8 @@ type ReplicaStatus struct {
 	MinRulesVersion uint32 `json:"min_rules_version"`
 	// LacksKey is set if the replica lacks its signing key of the active epoch.
 	LacksKey bool `json:"lacks_key,omitempty"`
+	// AwaitedWitness names a ledger for whose rollback check this restarted leader waits.
+	AwaitedWitness string `json:"awaited_witness,omitempty"`
 }
 
 // IsLoopback reports whether address is a loopback IP address with a port.

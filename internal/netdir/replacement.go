@@ -26,13 +26,21 @@ func MapReplacementGenerations(current *registry.Registry) (map[string]uint32, e
 		if err != nil {
 			return nil, err
 		}
-		for _, process := range revision.Processes {
-			if hasGeneration(process) && process.Role == registry.RoleReplica && len(revision.KeySets) > 0 {
-				generations[process.Name] = process.Generation
-			}
+		for _, process := range ListReplacedReplicas(&revision.Records) {
+			generations[process.Name] = process.Generation
 		}
 	}
 	return generations, nil
+}
+
+// ListReplacedReplicas returns the new records of the replicas that a revision with changes replaces.
+func ListReplacedReplicas(changes *registry.Records) (replicas []registry.Process) {
+	for _, process := range changes.Processes {
+		if process.Generation > 0 && process.Role == registry.RoleReplica && len(changes.KeySets) > 0 {
+			replicas = append(replicas, process)
+		}
+	}
+	return replicas
 }
 
 // The file is outside the data directory, so that a backup from before a replacement can be restored.

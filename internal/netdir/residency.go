@@ -102,6 +102,12 @@ func (r *Residency) IsHostResident(process *registry.Process) bool {
 		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil)
 }
 
+// NeedsBundle reports whether new keys reach process only through a bundle.
+func (r *Residency) NeedsBundle(process *registry.Process) bool {
+	return process.Host != registry.LocalHost || !r.unbundledHosts[process.Host] &&
+		r.genesis.GetProcess(process.Name) != nil && !r.directory.HasProcessRun(process.Name)
+}
+
 // IsAnyHostDeployed reports whether a process may have started, from the operator's directory or from a bundle.
 func (r *Residency) IsAnyHostDeployed() bool {
 	return len(r.usedHosts) > 0 || slices.Contains(slices.Collect(maps.Values(r.unbundledHosts)), false)

@@ -54,6 +54,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return err
 	}
 	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })
+	n.background.Go(func() { n.watchReplacement(ctx) })
 	server := n.newAPIServer(record.ID, replica)
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
@@ -113,7 +114,13 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	})
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
-		if err := n.runEvent(request.Context(), func() { status = replica.GetStatus() }); err != nil {
+		var witness string
+		if err := n.runEvent(request.Context(), func() {
+			status = replica.GetStatus()
+			if blockers := replica.ListBlockers(); len(blockers) > 0 {
+				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
+			}
+		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -121,7 +128,8 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
-			LacksKey: netdir.LacksActiveKey(n.newest.Load(), n.Name, n.Directory.ListSigningKeys(n.Name)),
+			AwaitedWitness: witness,
+			LacksKey:       netdir.LacksActiveKey(n.newest.Load(), n.Name, n.Directory.ListSigningKeys(n.Name)),
 		})
 	})
 	return api.NewServer(api.Config{

@@ -85,11 +85,23 @@ func activateNewestEpoch(keySet *registry.KeySet, gracePeriod time.Duration) {
 // reportNewKeys tells the operator to bring the new keys of processes to their hosts, and reports
 // whether any host needs that.
 func (o *Operator) reportNewKeys(processes []registry.Process) bool {
-	hosts := listRemoteHosts(processes)
+	hosts := o.listBundledHosts(processes)
 	if len(hosts) > 0 {
 		o.Logf("New private keys must reach these hosts: %s. Write each host's bundle with `hopgate bundle --host NAME --output DIRECTORY`, and install it as docs/operations.md describes.", strings.Join(hosts, ", "))
 	}
 	return len(hosts) > 0
+}
+
+// listBundledHosts returns the hosts of those of processes that do not read their keys from the operator's
+// directory. If that is unknown, it returns all their hosts.
+func (o *Operator) listBundledHosts(processes []registry.Process) (hosts []string) {
+	residency, err := o.Directory.LoadResidency(o.current)
+	for _, process := range processes {
+		if err != nil || residency.NeedsBundle(&process) {
+			hosts = append(hosts, process.Host)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(hosts)))
 }
 
 // Resume finishes every interrupted change: it installs the saved revisions, starts added and replaced
@@ -115,7 +127,10 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 			return err
 		}
 	}
-	if len(listRemoteHosts(o.current.Records().Processes)) > 0 && !areKeysInstalled {
+	processes := o.current.Records().Processes
+	needsInstallation := len(listRemoteHosts(processes)) > 0 ||
+		len(listStagedKeySets(o.current)) > 0 && len(o.listBundledHosts(processes)) > 0
+	if needsInstallation && !areKeysInstalled {
 		return nil
 	}
 	if err := o.checkStagedKeys(ctx); err != nil {
@@ -137,7 +152,8 @@ func (o *Operator) checkStagedKeys(ctx context.Context) error {
 			held := o.Ledgers.FetchSigningKeys(ctx, o.Directory, &process)
 			for _, missing := range netdir.ListMissingKeys(keySets, process.Name, held) {
 				if held != nil && missing.IsStaged {
-					errs[index] = ir.Errorf(ir.CodeInvalidArgument, "%s lacks %v; install the bundle of host %s first",
+					errs[index] = ir.Errorf(ir.CodeInvalidArgument,
+						"%s lacks %v; install the bundle of host %s, and run `hopgate registry resume --keys-installed`",
 						process.Name, missing, process.Host)
 				}
 			}

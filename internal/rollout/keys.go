@@ -88,6 +88,9 @@ func (o *Operator) Rotate(ctx context.Context, keySets []*registry.KeySet, thres
 	if o.reportNewKeys(change.owners) || activation.Deferred {
 		return nil
 	}
+	if err := o.checkStagedKeys(ctx); err != nil {
+		return err
+	}
 	return o.activate(ctx, nil, change.keySets, activation)
 }
 

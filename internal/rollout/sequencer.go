@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -164,6 +165,15 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 	next, err := o.current.Apply(signed)
 	if err != nil {
 		return o.discardProposal(revision.Description, err)
+	}
+	// A sequencer that does not answer may have committed the proposal.
+	if _, err := o.getSequencer(); err == nil {
+		for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
+			err := o.checkReplaceable(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
+			if err != nil && ctx.Err() == nil {
+				return o.discardProposal(revision.Description, err)
+			}
+		}
 	}
 	return o.commitProposal(ctx, next, revision.Description)
 }

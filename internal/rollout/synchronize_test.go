@@ -22,7 +22,7 @@ func (n *fakeNetwork) writeBundle(name string) netdir.Directory {
 	bundler, err := deploy.NewBundler(n.directory)
 	requireNoError(n.t, err)
 	output := netdir.Directory(filepath.Join(n.t.TempDir(), "bundle"))
-	options := deploy.BundleOptions{InstallDirectory: "/hopgate", InstallExecutable: "/bin/hopgate"}
+	options := deploy.BundleOptions{InstallDirectory: "/hopgate", InstallExecutable: "/bin/hopgate", RepeatsMarks: true}
 	requireNoError(n.t, bundler.WriteHost(n.registries["a"].GetProcess(name).Host, output, options))
 	return output
 }

@@ -145,3 +145,31 @@ func TestRollingRestartDoesNotCountAPausedAgent(t *testing.T) {
 	defer network.ResumeProcesses("relayer-2")
 	requireFailure(t, network.Run("restart", "--rolling", "relayer-1", "--timeout", "3s"), "not ready: relayer-2")
 }
+
+func TestInterruptedReplacementIsDiscardedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	proposeReplacement(t, network, "b-r1")
+	network.MustRun("down", "b-r2")
+	requireFailure(t, network.Run("client", "add", "shop"), "a replacement needs 3")
+	network.MustRun("client", "add", "shop")
+	if generation := network.LoadRegistry().GetGeneration("b-r1"); generation != 0 {
+		t.Errorf("b-r1 has generation %d, expected 0", generation)
+	}
+	sendMessage(network)
+}
+
+func TestUpNamesTheWitnessThatALedgerWaitsFor(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	sendMessage(network)
+	network.MustRun("down")
+	network.MustRun("up", "b")
+	testnet.WaitUntil(t, "b waits for its witness", func() bool {
+		return strings.Contains(network.Run("health").Stdout, "waits for the rollback check")
+	})
+	output := network.Run("up", "b").Stderr
+	if !strings.Contains(output, "rollback check of a") || strings.Contains(output, "other replicas") {
+		t.Errorf("up printed %q, expected only the wait for the witness a", output)
+	}
+}

@@ -3,6 +3,7 @@ package networkcmd
 import (
 	"cmp"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -25,10 +26,13 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 	client := flags.String("client", "", "write this client's keys")
 	output := flags.StringP("output", "o", "", "new `directory` (default DIR/bundles/NAME)")
 	flags.BoolVar(&options.IsReplacement, "replacement", false, "the host has run before: its replicas recover from their ledgers")
+	flags.BoolVar(&options.RepeatsMarks, "initial", false,
+		"repeat a first bundle that was never used; a ledger that has run would start anew and lose its data")
 	flags.StringVar(&options.InstallDirectory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
 	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
 	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
 	bundle.MarkFlagsMutuallyExclusive("host", "all-hosts", "client")
+	bundle.MarkFlagsMutuallyExclusive("initial", "replacement")
 	bundle.RunE = func(running *cobra.Command, _ []string) error {
 		if c.Directory.HasOperatorKey() {
 			lock, err := rollout.Synchronize(running.Context(), rollout.Config{Directory: c.Directory, Logf: c.Logf})
@@ -48,6 +52,8 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 		} else if names[0] == "" {
 			return command.UsageErrorf("the name is empty")
 		}
+		var omittedCount atomic.Int32
+		options.OnOmittedMark = func() { omittedCount.Add(1) }
 		for _, name := range names {
 			directory := netdir.Directory(cmp.Or(*output, filepath.Join(parent, name)))
 			if *client != "" {
@@ -61,6 +67,10 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 			if err != nil {
 				return err
 			}
+		}
+		if count := omittedCount.Load(); count > 0 {
+			c.Logf("%d replicas may have run from an earlier bundle, so they will recover from their ledgers. "+
+				"Only if those ledgers have never started, add --initial.", count)
 		}
 		return nil
 	}

@@ -73,8 +73,12 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		if result.Waiting > 0 {
-			c.Logf("%d replicas are waiting for other replicas of their ledgers.", result.Waiting)
+		if count := result.Waiting - result.WaitingForWitness; count > 0 {
+			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
+		}
+		if result.WaitingForWitness > 0 {
+			c.Logf("%d replicas are waiting for the rollback check of %s; `hopgate health` shows the remedy.",
+				result.WaitingForWitness, result.Witnesses)
 		}
 		return c.Print(result, "Started %d processes; %d were already running.", result.Started, result.AlreadyRunning)
 	}
