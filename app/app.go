@@ -36,6 +36,10 @@ type ClientSendable interface{ AllowClientSends() }
 // application must not store its indices.
 type CursorProvider interface{ ProvideCursors() }
 
+// QueueLimiter marks an application that keeps messages in its queue, and defers them above a quota of bytes.
+// The gateway divides that quota among the senders: it defers the messages of one that has used its share.
+type QueueLimiter interface{ GetQueueQuota() uint64 }
+
 // View is what a query sees.
 type View interface {
 	// Ledger returns the name of the ledger that runs the handler.
@@ -79,6 +83,8 @@ type Context interface {
 	Append(record []byte) uint64
 	// Release drops the queue's records with an index below before.
 	Release(before uint64)
+	// RequestBlock makes even an idle ledger close a block after deadline, so that queries see that it has passed.
+	RequestBlock(deadline time.Time)
 	// Send saves a message to this application on another ledger, atomically with the handler's
 	// writes. It returns an *ir.Error, and saves nothing, if the source refuses the message.
 	Send(send Send) (MessageID, error)

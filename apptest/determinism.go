@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/app"
 )
@@ -189,6 +190,11 @@ func (c *tracedContext) Delete(key string) {
 func (c *tracedContext) Append(record []byte) uint64 {
 	c.ordered = append(c.ordered, fmt.Sprintf("appends %q", record))
 	return c.Context.Append(record)
+}
+
+func (c *tracedContext) RequestBlock(deadline time.Time) {
+	c.ordered = append(c.ordered, fmt.Sprintf("requests a block after %d", deadline.UnixMilli()))
+	c.Context.RequestBlock(deadline)
 }
 
 func (c *tracedContext) Send(send app.Send) (app.MessageID, error) {

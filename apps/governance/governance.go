@@ -147,7 +147,7 @@ func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	case time.Duration(request.TimeoutMS)*time.Millisecond > ir.MaxTimeout.Std():
 		return nil, fmt.Errorf("timeout_ms is %d, the limit is %d", request.TimeoutMS, ir.MaxTimeout)
 	case request.Method == "propose":
-		return propose(ctx, request)
+		return a.propose(ctx, request)
 	case request.Method == "resume":
 		return a.resumeFanOut(ctx, request)
 	case request.Account == "" || request.Weight > MaxWeight:
@@ -161,7 +161,7 @@ func newHomeError(request Request) error {
 	return fmt.Errorf("method %s runs only on the home ledger; send it to %q", request.Method, request.Home)
 }
 
-func propose(ctx app.Context, request Request) ([]byte, error) {
+func (a Application) propose(ctx app.Context, request Request) ([]byte, error) {
 	if request.Threshold == 0 || len(request.Actions) == 0 || len(request.Actions) > MaxActions {
 		return nil, fmt.Errorf("propose needs a threshold above 0 and 1 to %d actions", MaxActions)
 	}
@@ -177,6 +177,9 @@ func propose(ctx app.Context, request Request) ([]byte, error) {
 		TimeoutMS: request.TimeoutMS, State: StateVoting,
 	}
 	app.Store(ctx, getProposalKey(proposal.Number), proposal)
+	if a.getNumber() >= 3 {
+		ctx.RequestBlock(proposal.ClosesAt)
+	}
 	return app.EncodeJSON(map[string]uint64{"proposal": proposal.Number}), nil
 }
 

@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,4 +58,26 @@ links: [{between: [alpha, hub], protocol: optimistic, challenge_window_ms: 90000
 	if report := f.getReport(1); report.Yes != 1 {
 		t.Fatalf("the report is %+v, expected one vote", report)
 	}
+}
+
+func TestExpiredProposalIsRejectedOnAnIdleLedger(t *testing.T) {
+	f := newFixture(t, apptest.Options{}, "hub")
+	for _, period := range []time.Duration{3 * time.Hour, time.Hour} {
+		request := newProposal(1, 1, "5")
+		request.VotingPeriodMS = uint32(period.Milliseconds())
+		f.home.MustCall(governance.Name, request)
+	}
+	for _, expected := range []string{governance.StateVoting, governance.StateRejected} {
+		f.Advance(2 * time.Hour)
+		first, second := f.getReport(1).State, f.getReport(2).State
+		if first != expected || second != governance.StateRejected {
+			t.Errorf("the proposals are %s and %s, expected %s and rejected", first, second, expected)
+		}
+	}
+}
+
+func TestInputWithManyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	f := newFixture(t, apptest.Options{}, "hub")
+	f.expectError(f.home, `{"method":"propose","actions":[`+strings.Repeat("{},", 80_000)+`{}]}`, "JSON tokens")
+	f.home.MustCall(governance.Name, newProposal(1, governance.MaxActions, "5"))
 }

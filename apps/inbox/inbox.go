@@ -35,6 +35,9 @@ func (Application) AllowClientSends() {}
 // ProvideCursors implements app.CursorProvider.
 func (Application) ProvideCursors() {}
 
+// GetQueueQuota implements app.QueueLimiter.
+func (Application) GetQueueQuota() uint64 { return QuotaBytes }
+
 // OnMessage appends message to the inbox.
 func (Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
 	record := wire.AppendUint(wire.AppendBytes(append(make([]byte, 0, 64+len(message.Payload)), version), message.ID.Source), message.ID.Sequence)

@@ -74,6 +74,7 @@ func (Application) Name() string { return Name }
 
 // OnCall implements app.Application.
 func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
+	ctx = a.wrapContext(ctx)
 	request, err := a.decodeRequest(call.Input)
 	if err != nil {
 		return nil, err
@@ -191,6 +192,7 @@ func (a Application) sendRelease(ctx app.Context, loan Loan, timeout ir.Duration
 
 // OnMessage grants a loan or releases collateral.
 func (a Application) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+	ctx = a.wrapContext(ctx)
 	request, err := app.DecodeJSON[payload](message.Payload)
 	switch {
 	case err != nil:
@@ -240,6 +242,7 @@ func (a Application) releaseCollateral(ctx app.Context, source string, request p
 
 // OnOutcome refunds the collateral of a loan that was not granted, and repeats an expired release.
 func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app.Outcome) error {
+	ctx = a.wrapContext(ctx)
 	request, err := app.DecodeJSON[payload](message.Payload)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package lending
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/fallowmere/hopgate/app"
 )
@@ -25,28 +26,17 @@ func (a Application) Query(view app.View, encoded []byte) ([]byte, error) {
 	case "loan":
 		response, err = loadRecord[Loan](view, prefixLoan, request.Loan)
 	case "totals":
-		response, err = sumTotals(view)
+		response = sumTotals(view)
 	default:
 		err = fmt.Errorf("method %q is not balance, position, loan or totals", request.Method)
 	}
 	return app.EncodeJSON(response), err
 }
 
-// sumTotals adds up the records, so that it can show a broken invariant.
-func sumTotals(view app.View) (Totals, error) {
-	totals := Totals{Supply: getAmount(view, keySupply), Pool: getAmount(view, keyPool)}
-	err := errors.Join(
-		scanRecords(view, prefixBalance, func(balance uint64) { totals.Balances += balance }),
-		scanRecords(view, prefixPosition, func(position Position) {
-			if position.State == PositionOpening || position.State == PositionLocked {
-				totals.Locked += position.Collateral
-			}
-		}),
-		scanRecords(view, prefixLoan, func(loan Loan) {
-			if loan.State == LoanActive {
-				totals.Lent += loan.Amount
-			}
-		}),
-	)
-	return totals, err
+func sumTotals(view app.View) Totals {
+	sums := loadSums(view, math.MaxInt)
+	return Totals{
+		Supply: getAmount(view, keySupply), Pool: getAmount(view, keyPool),
+		Balances: sums.Balances, Locked: sums.Locked, Lent: sums.Lent,
+	}
 }

@@ -103,15 +103,3 @@ func loadRecord[T any](view app.View, prefix, loan string) (T, error) {
 	}
 	return record, nil
 }
-
-// scanRecords visits every record under prefix.
-func scanRecords[T any](view app.View, prefix string, visit func(T)) (err error) {
-	view.Scan(prefix, "", func(_ string, value []byte) bool {
-		var record T
-		if record, err = app.DecodeJSON[T](value); err == nil {
-			visit(record)
-		}
-		return err == nil
-	})
-	return err
-}

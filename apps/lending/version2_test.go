@@ -66,14 +66,14 @@ func (a rewindingLender) OnCall(ctx app.Context, call app.Call) ([]byte, error) 
 	switch string(call.Input) {
 	case "save":
 		state := map[string][]byte{}
-		ctx.Scan("1/", "", func(key string, value []byte) bool {
+		ctx.Scan("", "", func(key string, value []byte) bool {
 			state[key] = []byte(string(value))
 			return true
 		})
 		app.Store(ctx, "backup", state)
 	case "rewind":
 		state, _ := app.Load[map[string][]byte](ctx, "backup")
-		for _, key := range []string{"1/pool", "1/balance/alice", "1/balance/bob", "1/loan/alpha/1"} {
+		for _, key := range []string{"1/pool", "1/balance/alice", "1/balance/bob", "1/loan/alpha/1", "2/sums"} {
 			ctx.Set(key, state[key])
 		}
 	default:

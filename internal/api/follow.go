@@ -215,7 +215,7 @@ func (s *server) FollowQuery(ctx context.Context, request *connect.Request[hopga
 	seed, lastHash, hasAnswered := maphash.MakeSeed(), uint64(0), false
 	return serveFeed(ctx, s, feed[[]byte]{
 		poll: func(gateway inspect.Gateway) ([]byte, bool, *ir.Error) {
-			answer, err := queryApplication(gateway, request.Msg.Application, request.Msg.Request)
+			answer, err := s.runQuery(getCaller(ctx), gateway, request.Msg.Application, request.Msg.Request)
 			if err != nil || hasAnswered && maphash.Bytes(seed, answer) == lastHash {
 				return nil, false, err
 			}

@@ -158,7 +158,7 @@ func (s *server) ListRefusals(ctx context.Context, request *connect.Request[hopg
 
 func (s *server) Query(ctx context.Context, request *connect.Request[hopgatev1.QueryRequest]) (*connect.Response[hopgatev1.QueryResponse], error) {
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]byte, *ir.Error) {
-		return queryApplication(gateway, request.Msg.Application, request.Msg.Request)
+		return s.runQuery(getCaller(ctx), gateway, request.Msg.Application, request.Msg.Request)
 	}, func(answer []byte, _ *registry.Registry) *hopgatev1.QueryResponse {
 		return &hopgatev1.QueryResponse{Response: answer}
 	})

@@ -15,6 +15,8 @@ const (
 	// maxTaskCharge bounds the time that one task counts. A task's duration includes preemption, and
 	// the blocks that the replica applies at the end of any call.
 	maxTaskCharge = 20 * time.Millisecond
+	// maxQueryCharge replaces it for an application's query. It excludes only a suspension of the process.
+	maxQueryCharge = 2 * time.Second
 )
 
 // taskQueue is one client's callbacks for the actor, in order. The scheduler's mutex guards it.
@@ -73,10 +75,21 @@ func (s *scheduler) runOrEnqueue(queue *taskQueue, task func()) {
 func (s *scheduler) runTask(queue *taskQueue, task func()) {
 	startedAt := time.Now()
 	task()
-	cost := timeCostFactor * min(time.Since(startedAt), maxTaskCharge)
+	s.addCost(queue, startedAt, min(time.Since(startedAt), maxTaskCharge))
+}
+
+func (s *scheduler) addCost(queue *taskQueue, startedAt time.Time, duration time.Duration) {
+	cost := timeCostFactor * duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue.withinRateAt = startedAt.Add(max(queue.withinRateAt.Sub(startedAt), 0) + cost)
+}
+
+// chargeExcess adds to queue what runTask leaves out of duration, a part of the current task that applies no block.
+func (s *scheduler) chargeExcess(queue *taskQueue, duration time.Duration) {
+	if duration > maxTaskCharge {
+		s.addCost(queue, time.Now().Add(-duration), min(duration, maxQueryCharge)-maxTaskCharge)
+	}
 }
 
 // dispatchSlices posts one event at a time until no task is left.

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -40,6 +39,7 @@ type handlerContext struct {
 	appendedBytes []byte
 	releaseBefore uint64
 	sends         sendPlan
+	blockRequests []ir.Time
 	// workLimit is the work of the block's current class at which the handler fails.
 	workLimit int
 }
@@ -129,6 +129,7 @@ func (g *Gateway) runHandler(
 	if ctx.releaseBefore > 0 {
 		application.queue.Release(ctx.releaseBefore)
 	}
+	g.storeBlockRequests(ctx.blockRequests)
 	return output, g.commitSends(&ctx.sends), nil
 }
 
@@ -138,11 +139,16 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 	if err != nil {
 		return nil, err
 	}
+	// A query is no part of a block, but it holds up the replica like a handler.
+	defer func(blockWork workMeter) { g.work = blockWork }(g.work)
+	g.work = workMeter{class: workExecution}
 	ctx := g.resetHandlerContext(application)
-	ctx.workLimit = math.MaxInt // a query is no part of a block
 	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})
+	if errors.Is(queryErr, errHandlerWork) {
+		return nil, ir.Errorf(ir.CodeTooLarge, "the query read more than %d bytes", maxHandlerWork)
+	}
 	return response, ir.AsError(queryErr, ir.CodeApplicationError)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -39,6 +40,8 @@ type applicationState struct {
 	MigrationError string             `json:",omitempty"`
 	Obsolete       []obsoleteKeyspace `json:",omitempty"`
 	Deferrals      deferrals
+	// QueueReserve has the shares of the nearly full queue of an app.QueueLimiter.
+	QueueReserve share.Reserve `json:",omitzero"`
 }
 
 func newApplication(newest app.Application, store statemachine.Store) (*application, error) {
@@ -124,9 +127,9 @@ func (g *Gateway) upgradeApplications() {
 	}
 }
 
-// getApplicationWake is GetNextWake for migrations and deferrals.
+// getApplicationWake is GetNextWake for migrations, deferrals and requested blocks.
 func (g *Gateway) getApplicationWake() ir.Time {
-	wake := ir.Never
+	wake := cmp.Or(g.state.RequestedBlockAt, ir.Never)
 	for application := range g.rotateApplications() {
 		state := application.state
 		if g.isUpgrading(application) || len(state.Obsolete) > 0 {

@@ -68,6 +68,7 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 		g.serviceGroups()
 		g.flushAcknowledgements()
 		g.upgradeApplications()
+		g.finishBlockRequests()
 	}
 	result := g.sealBlock()
 	result.Responses, result.HeightOffset = responses, heightOffset

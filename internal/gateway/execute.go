@@ -37,13 +37,18 @@ func (g *Gateway) tryExecution(stream *inStream, packet *ir.Packet, header *ir.H
 		return waitBudget, nil
 	}
 	application := g.applications[header.ID.Application]
+	queueSize := application.queue.Size()
 	result, _, err := g.runHandler(application, "", ir.MaxResultSize, func(ctx app.Context) ([]byte, error) {
 		if version := header.GetApplicationVersion(); version > application.state.Version {
 			return nil, app.Deferf("the message is from version %d of the application, and %s still runs version %d",
 				version, g.ledger.Name, application.state.Version)
 		}
+		if err := g.checkQueueShare(application, packet, header); err != nil {
+			return nil, err
+		}
 		return application.handlers.OnMessage(ctx, g.newMessage(header, packet.Payload))
 	})
+	g.chargeQueueShare(application, header, queueSize)
 	outcome := ir.Outcome{Verdict: ir.VerdictExecuted, Result: result}
 	if err != nil {
 		if g.acceptDeferral(application, err) {

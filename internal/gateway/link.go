@@ -203,10 +203,9 @@ func (g *Gateway) forwardPacket(packet *ir.Packet, id ir.MessageID, owner string
 		}
 		return nil
 	}
-	if err := g.checkOutboundShare(next, owner, getPacketSize(packet.Header, packet.Payload)); err != nil {
+	if err := g.forwardAttempt(packet, owner); err != nil {
 		return err.AtHop(hopIndex + 1)
 	}
-	g.enqueueOwnedPacket(packet, owner)
 	g.state.Totals.Forwarded++
 	g.emit(&event.Event{
 		Kind:     event.Forwarded,

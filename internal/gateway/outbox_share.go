@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -48,6 +49,31 @@ func (g *Gateway) forwardAcknowledgement(packet *ir.Packet, owner string) *ir.Er
 // checkOutboundShare says whether owner can put attempts of size bytes on link now. The owner of a
 // transit packet is the ledger that handed it over, since nothing else about it is verified.
 func (g *Gateway) checkOutboundShare(id ir.LinkID, owner string, size uint64) *ir.Error {
+	return g.checkMemberShare(id, owner, "", size)
+}
+
+// forwardAttempt puts a transit attempt that owner has handed over on its next link. The clients that the headers
+// name divide the owner's share, so a false name takes nothing from another neighbour.
+func (g *Gateway) forwardAttempt(packet *ir.Packet, owner string) *ir.Error {
+	id, size := packet.GetNextLink(), getPacketSize(packet.Header, packet.Payload)
+	reader := wire.NewReader(packet.Header)
+	ir.ReadMessageID(reader)
+	sender := ir.ReadName(reader)
+	if g.registry.GetClient(sender) == nil {
+		sender = ""
+	}
+	if err := g.checkMemberShare(id, owner, sender, size); err != nil {
+		return err
+	}
+	if link := g.openOutbound(id); g.hasRulesV3() {
+		link.Reserve.AddMember(owner, sender, size, link.getSize(), g.limits.OutboxBytes)
+	}
+	g.enqueueOwnedPacket(packet, owner)
+	return nil
+}
+
+// checkMemberShare is checkOutboundShare for a member of owner, as in share.Reserve.
+func (g *Gateway) checkMemberShare(id ir.LinkID, owner, member string, size uint64) *ir.Error {
 	if err := g.checkOutbound(id, ir.KindDeliver); err != nil || g.hasRulesV1() {
 		return err
 	}
@@ -60,7 +86,7 @@ func (g *Gateway) checkOutboundShare(id ir.LinkID, owner string, size uint64) *i
 		// One client can send through every neighbour, so transit packets together leave room for local sends.
 		used += limit / 64
 	}
-	if link.Reserve.Allows(owner, size, used, limit) {
+	if link.Reserve.AllowsMember(owner, member, size, used, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,

@@ -49,6 +49,8 @@ type state struct {
 	ArchiveOwner string `json:",omitzero"`
 	PrunedAt     ir.Time
 
+	// RequestedBlockAt is the earliest time under prefixBlockRequest, or 0.
+	RequestedBlockAt ir.Time `json:",omitzero"`
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
 	Witness     witnessState
@@ -87,6 +89,7 @@ const (
 	prefixStall          = 'G' // channel: the number of its early messages, and since when it has had any
 	prefixSuccessor      = 'E' // channel, predecessor: the early message's sequence, the awaited channel sequence
 
+	prefixBlockRequest        = 'T' // time: an application has requested a block at or after it
 	prefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
 )
 

@@ -7,6 +7,8 @@ package share
 // In every method, size is the amount of limit that is in use, which the caller counts.
 type Reserve struct {
 	Charges Quota `json:",omitzero"`
+	// Members divides the charges of an owner that acts for others.
+	Members map[string]Quota `json:",omitempty"`
 }
 
 // getExcess returns the part of size that lies in the last quarter of limit, or beyond it.
@@ -23,7 +25,36 @@ func (r *Reserve) Add(owner string, amount, size, limit uint64) {
 	r.Charges.Add(owner, getExcess(size+amount, limit)-getExcess(size, limit))
 }
 
+// AllowsMember is Allows for a member of owner. The members divide the owner's share as the owners divide limit.
+func (r *Reserve) AllowsMember(owner, member string, amount, size, limit uint64) bool {
+	before, after := getExcess(size, limit), getExcess(size+amount, limit)
+	usedByOwner := min(r.Charges.Used[owner], before)
+	used := min(r.Members[owner].Used[member], usedByOwner)
+	return r.Allows(owner, amount, size, limit) &&
+		(used == 0 || Allows(Get(limit/4, before-usedByOwner), usedByOwner, used, after-before))
+}
+
+// AddMember attributes to member what Add charges to owner for the same arguments.
+func (r *Reserve) AddMember(owner, member string, amount, size, limit uint64) {
+	added := getExcess(size+amount, limit) - getExcess(size, limit)
+	if added == 0 {
+		return
+	}
+	if r.Members == nil {
+		r.Members = map[string]Quota{}
+	}
+	members := r.Members[owner]
+	members.Add(member, added)
+	r.Members[owner] = members
+}
+
 // Resize scales the charges after size has changed other than by the amounts of Add.
 func (r *Reserve) Resize(size, limit uint64) {
 	r.Charges.Scale(getExcess(size, limit), r.Charges.Total)
+	for owner, members := range r.Members {
+		members.Scale(r.Charges.Used[owner], members.Total)
+		if r.Members[owner] = members; members.Total == 0 {
+			delete(r.Members, owner)
+		}
+	}
 }

@@ -4,6 +4,7 @@
 package methodinput
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -14,6 +15,21 @@ import (
 
 // maxSize exceeds the largest valid input, a proposal whose every byte is escaped.
 const maxSize = 256 << 10
+
+// maxTokenCount exceeds the JSON tokens of the largest valid input. Each costs far more than a byte of a string.
+const maxTokenCount = 512
+
+// hasTooManyTokens reports whether encoded starts with more than maxTokenCount valid tokens.
+func hasTooManyTokens(encoded []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	for range maxTokenCount + 1 {
+		if _, err := decoder.Token(); err != nil {
+			return false
+		}
+	}
+	return true
+}
 
 // Keys are the keys of one method besides "method".
 type Keys struct {
@@ -29,6 +45,9 @@ func Decode[T any](encoded []byte, methods map[string]Keys) (request T, err erro
 		return request, fmt.Errorf("the input has %d bytes, the limit is %d", len(encoded), maxSize)
 	}
 	encoded = jsontree.TrimByteOrderMark(encoded)
+	if hasTooManyTokens(encoded) {
+		return request, fmt.Errorf("the input has more than %d JSON tokens", maxTokenCount)
+	}
 	var values map[string]any
 	if err = jsontree.Decode(encoded, &request); err == nil {
 		err = json.Unmarshal(encoded, &values)

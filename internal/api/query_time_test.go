@@ -1,0 +1,41 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const queryDuration = 500 * time.Millisecond
+
+type slowGateway struct{ inspect.Gateway }
+
+func (slowGateway) QueryApplication(string, []byte) ([]byte, *ir.Error) {
+	time.Sleep(queryDuration)
+	return nil, nil
+}
+
+func TestSlowQueriesGetHalfOfTheActor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queryCount = 20
+		s := &server{scheduler: newScheduler(func(event func()) bool {
+			event()
+			return true
+		})}
+		c, startedAt := &caller{quota: &quota{}}, time.Now()
+		for range queryCount {
+			if _, err := awaitTask(t.Context(), s, &c.reads, func(finish func([]byte, *ir.Error)) {
+				finish(s.runQuery(c, slowGateway{}, "slow", nil))
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		fraction := float64(queryCount*queryDuration) / float64(time.Since(startedAt))
+		if fraction < 0.45 || fraction > 0.55 {
+			t.Errorf("the queries used %.2f of the actor's time, expected half", fraction)
+		}
+	})
+}

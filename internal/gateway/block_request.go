@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// blockRequestStepWork bounds the requests that one block removes.
+const blockRequestStepWork = 256 * keyWork
+
+func (c *handlerContext) RequestBlock(deadline time.Time) {
+	c.addWork(keyWork)
+	if !deadline.Before(c.Time()) {
+		c.blockRequests = append(c.blockRequests, ir.Time(deadline.UnixMilli()+1))
+	}
+}
+
+func (g *Gateway) openBlockRequests() prefixedStore {
+	return prefixedStore{store: g.store, prefix: []byte{prefixBlockRequest}}
+}
+
+// storeBlockRequests schedules a block at or after each of times.
+func (g *Gateway) storeBlockRequests(times []ir.Time) {
+	for _, requested := range times {
+		key, requests := appendOrdered(nil, uint64(requested)), g.openBlockRequests()
+		requests.Set(key, []byte{1})
+		g.block.effects.Write(key)
+		g.state.RequestedBlockAt = min(cmp.Or(g.state.RequestedBlockAt, ir.Never), requested)
+	}
+}
+
+// finishBlockRequests removes the requests that the current block fulfils.
+func (g *Gateway) finishBlockRequests() {
+	if cmp.Or(g.state.RequestedBlockAt, ir.Never) > g.state.Time {
+		return
+	}
+	requests := g.openBlockRequests()
+	for _, pair := range readPairs(requests, nil, blockRequestStepWork) {
+		if ir.Time(binary.BigEndian.Uint64(pair.key)) <= g.state.Time {
+			requests.Delete(pair.key)
+		}
+	}
+	g.state.RequestedBlockAt = 0
+	if next := readPairs(requests, nil, 1); len(next) > 0 {
+		g.state.RequestedBlockAt = ir.Time(binary.BigEndian.Uint64(next[0].key))
+	}
+}

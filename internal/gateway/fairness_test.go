@@ -1,0 +1,68 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// sendWithTimeout returns the verdict of the administrator's send.
+func (f *fixture) sendWithTimeout(send ir.Send, timeout ir.Duration) ir.Verdict {
+	send.Timeout = timeout
+	id := f.alpha.Send(1, &send)[0]
+	f.RunUntil(timeout+ir.Minute, "the message is decided", func() bool { return f.getVerdict(id) != 0 })
+	return f.getVerdict(id)
+}
+
+func TestBacklogOnAHubLeavesRoomForAnotherClientOfItsSource(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSizedSend(beta, 500)
+	send.Via = []ir.LedgerID{alpha, hub, beta}
+	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = 256 << 10 })
+	f.beta.IsDown = true
+	for range 4 {
+		f.sendHeavy(300, send)
+		f.Run(500)
+	}
+	before := f.hub.GetOverview(f.Now).Totals.Forwarded
+	f.alpha.Send(5, send)
+	f.Run(500)
+	expectEqual(t, "the other client's forwarded count", f.hub.GetOverview(f.Now).Totals.Forwarded-before, 5)
+}
+
+// smallInbox is the inbox with a lower quota.
+type smallInbox struct{ inbox.Application }
+
+func (smallInbox) GetQueueQuota() uint64 { return 100_000 }
+
+func (a smallInbox) OnMessage(ctx app.Context, message app.Message) ([]byte, error) {
+	if ctx.Queue().Size() >= a.GetQueueQuota() {
+		return nil, app.Deferf("the inbox is full")
+	}
+	return a.Application.OnMessage(ctx, message)
+}
+
+func TestSenderAtItsShareOfTheInboxLeavesRoom(t *testing.T) {
+	t.Parallel()
+	network := gatewaytest.New(t, 1, description, smallInbox{})
+	f := &fixture{Network: network, t: t, alpha: network.GetLedger("alpha"), hub: network.GetLedger("hub")}
+	send := ir.Send{Destination: hub, Application: inbox.Name, Payload: make([]byte, 1000)}
+	f.sendHeavy(150, &send)
+	f.Run(ir.Second)
+	expectEqual(t, "the other client's verdict", f.sendWithTimeout(send, 5*ir.Second), ir.VerdictExecuted)
+	expectCode(t, f.hub.Execute(&ir.Call{Application: inbox.Name, Input: inbox.EncodeCommit(85)})[0].Err, "")
+	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 151)
+}
+
+func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLink("hub", "beta", func(link *registry.Link) { link.RateLimit = 5 })
+	f.alpha.Send(1024, newPinnedSend(0))
+	f.Run(2 * ir.Second)
+	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
+}
