@@ -9,8 +9,8 @@
 **Rejected.** Counting the move to the settlement group as the failure: on a healthy path such a message has executed, and only its acknowledgement is
 still on the way.
 
-**Fix.** Under rules version 3 the verdict `expired` counts as a failure of the message's first path, once per timeout. The group takes the best other
-path whose floor fits the timeout, and resends over it.
+**Fix.** Under rules version 3 the verdict `expired` counts as a failure of the message's first path, once per timeout. The group tests the best other
+path whose floor fits the timeout, and takes it once it works. The first version [took it at once](expiry-leaves-working-path.md).
 
 **Test.** `TestTimeoutBelowTheRoundTripLeavesADeadHubAndReturns`.
 

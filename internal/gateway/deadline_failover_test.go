@@ -128,3 +128,73 @@ func TestLongBlockIntervalCausesNoRetry(t *testing.T) {
 	f.Finish(ir.Minute)
 	expectEqual(t, "the retry count", f.alpha.GetOverview(f.Now).Totals.Retried, 0)
 }
+
+func TestShortTimeoutsDoNotFailOverToAPathThatIsTooSlowForThem(t *testing.T) {
+	f, long, short := newFixture(t), newSend(beta), newSend(beta)
+	shortcut := *f.Registry.GetProfile(f.GetLink("hub", "beta").ID).Link
+	shortcut.ID, shortcut.Between = 102, [2]ir.LedgerID{hub, gamma}
+	f.Revise(registry.Records{Links: []registry.Link{shortcut}})
+	f.reviseLink("alpha", "bypass", func(link *registry.Link) { link.Paused = true })
+	f.GetLink("hub", "beta").IsCut, long.Timeout, short.Timeout = true, 131*ir.Second, 70*ir.Second
+	slow := *f.Registry.GetProfile(f.GetLink("gamma", "rollup").ID).Link
+	slow.ID, slow.Between, slow.ChallengeWindow = 104, [2]ir.LedgerID{alpha, beta}, 100*ir.Second
+	f.Revise(registry.Records{Links: []registry.Link{slow}})
+	ids := append(f.alpha.Send(1, long), f.alpha.Send(50, short)...)
+	f.Settle(10 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestExpiryDoesNotMoveAGroupToADeadPath(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.GetLedger("bypass").IsDown, send.Timeout = true, 3*ir.Second
+	f.GetLink("hub", "beta").IsCut = true
+	f.runLoad(5*ir.Second, 1, send)
+	f.GetLink("hub", "beta").IsCut = false
+	var ids []ir.MessageID
+	for range 20 {
+		ids = append(ids, f.alpha.Send(1, send)...)
+	}
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestMessagesOfAReplacedLinkAreResentAtItsRemoval(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.addSlowLink()
+	f.pauseLinksOfAlpha(true)
+	send.Timeout = 200 * ir.Second
+	ids := f.alpha.Send(10, send)
+	removed := *f.Registry.GetProfile(100).Link
+	added := removed
+	removed.Removed, added.ID, added.ChallengeWindow = true, 102, ir.Minute
+	f.Revise(registry.Records{Links: []registry.Link{added}})
+	f.Revise(registry.Records{Links: []registry.Link{removed}})
+	f.Settle(10 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestLargeBacklogTakesTheSlowPathEarlyEnoughForItsResend(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.addSlowLink()
+	f.hub.IsDown, f.GetLedger("bypass").IsDown, send.Timeout = true, true, 5*ir.Minute
+	send.Payload = make([]byte, 64<<10)
+	var ids []ir.MessageID
+	for range 50 {
+		ids = append(ids, f.alpha.Send(15, send)...)
+	}
+	f.Settle(20 * ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}
+
+func TestResendOverADeadPathEndsInAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.addSlowLink()
+	f.pauseLinksOfAlpha(true)
+	for range 4 {
+		f.alpha.Send(4000, newSend(beta))
+	}
+	f.hub.IsDown = true
+	f.pauseLinksOfAlpha(false)
+	f.RunUntil(20*ir.Second, "an attempt over bypass", func() bool { return f.getBypassedCount() > 0 })
+	f.Finish(ir.Minute)
+}

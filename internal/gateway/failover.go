@@ -16,6 +16,7 @@ const (
 	// A group on an alternate path tests its preferred path after minTestInterval. The interval doubles with
 	// each return, so a hub that passes only tests causes ever fewer stalls.
 	minTestInterval, maxTestInterval = 4 * ir.Second, 10 * ir.Minute
+	candidateTestInterval            = ir.Second
 )
 
 // failoverState is a group's memory of failed paths and its way back to the preferred one.
@@ -30,6 +31,8 @@ type failoverState struct {
 	TestNumber uint64
 	// ExpiredAt is when an expiry last counted as a failure. Messages that were saved before it say nothing new.
 	ExpiredAt ir.Time `json:",omitempty"`
+	// Candidate is the path that the group tests after that expiry, and takes once it has carried an acknowledgement.
+	Candidate *routing.Route `json:",omitempty"`
 }
 
 type pathFailure struct {
@@ -104,11 +107,19 @@ func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
 	route, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
 	slow, found := routing.FindAlternate(g.registry, request, remaining, getPenalty)
-	if g.hasRulesV3() {
-		remaining = group.getEarliestDeadline(oldest).Sub(now)
-	}
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
 		route, ok = slow, true
+	} else if g.hasRulesV3() && found && slow.Floor > maxFloor {
+		if remaining = group.getEarliestDeadline(oldest).Sub(now); remaining < slow.Floor {
+			slow, found = routing.FindAlternate(g.registry, request, remaining, getPenalty)
+		}
+		lead := 2 * untilNextTry
+		if !ok || failover.getFailureCount(route.Path) > 0 {
+			lead += group.estimateResendTime(oldest)
+		}
+		if found && slow.Floor > maxFloor && remaining < slow.Floor+lead {
+			route, ok = slow, true
+		}
 	}
 	if !ok {
 		route = group.Preferred
@@ -126,6 +137,11 @@ func (d *failoverState) recordFailure(failed ir.Path, now ir.Time) {
 // getEarliestDeadline returns a time before which none of the group's messages expires.
 func (group *routeGroup) getEarliestDeadline(oldest *savedMessage) ir.Time {
 	return oldest.first.Time.Add(group.Expiry.MinTimeout)
+}
+
+// estimateResendTime returns how long a resend of the whole group takes if no acknowledgement earns tokens meanwhile.
+func (group *routeGroup) estimateResendTime(oldest *savedMessage) ir.Duration {
+	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*oldest.getRetryCost()/retryRate.perSecond)
 }
 
 // avoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it
@@ -147,12 +163,27 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 		failover.recordFailure(failed, g.state.Time)
 		request := g.newRouteRequest(stream, group)
 		route, ok := routing.FindAlternate(g.registry, request, timeout, g.newPenalty(failover.Failures))
-		if !ok {
-			route = group.Route
+		g.selectRoute(stream, group, group.Route)
+		if failover.Candidate = nil; ok && route.Path != failed {
+			failover.Candidate, failover.TestAt = &route, 0
+			if !group.Unsettled.IsEmpty() {
+				g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+			}
 		}
-		if g.selectRoute(stream, group, route); route.Path != failed && !group.Unsettled.IsEmpty() {
-			g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+	}
+}
+
+// confirmCandidate handles an acknowledgement over path, which decides between a group's path and its candidate.
+func (g *Gateway) confirmCandidate(stream *outStream, group *routeGroup, path ir.Path) {
+	switch candidate := group.Failover.Candidate; {
+	case candidate == nil:
+	case path == candidate.Path:
+		g.selectRoute(stream, group, *candidate)
+		if !group.Unsettled.IsEmpty() {
+			g.startResend(stream, group, path, group.Unsettled.Maximum())
 		}
+	case path == group.Route.Path:
+		group.Failover.Candidate = nil
 	}
 }
 
@@ -165,7 +196,7 @@ func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routin
 		failover.TestNumber = 0
 	}
 	if route != group.Route {
-		group.Route, group.Retry.HighestAcknowledged = route, 0
+		group.Route, group.Retry.HighestAcknowledged, failover.Candidate = route, 0, nil
 	}
 	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
 }
@@ -174,7 +205,7 @@ func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routin
 // path. A newer ordered message would wait for its predecessors, and not be acknowledged.
 func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 	failover := &group.Failover
-	if group.Route == group.Preferred || failover.TestAt > g.state.Time {
+	if group.Route == group.Preferred && failover.Candidate == nil || failover.TestAt > g.state.Time {
 		return
 	}
 	defer g.work.setClass(g.work.setClass(workTimers))
@@ -182,6 +213,12 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 		return
 	}
 	g.runAtTimerRate(group.Owner, func() {
+		if failover.Candidate != nil { // Only the newest message may still arrive in time.
+			newest := g.loadMessage(stream, group.Unsettled.Maximum())
+			g.retryFromBudget(stream, group, newest, g.startAttempt(stream, failover.Candidate.Path))
+			failover.TestAt = g.state.Time.Add(candidateTestInterval)
+			return
+		}
 		for _, path := range g.listTestPaths(stream, group) {
 			attempt := g.startAttempt(stream, path)
 			g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)

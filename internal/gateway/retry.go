@@ -44,6 +44,8 @@ type retryPass struct {
 	Attempt inspect.AttemptStatus
 	// Next is the first sequence that has not made the attempt. Through is the last to be resent.
 	Next, Through uint64
+	// FailsAt, unless 0, is when a resend counts as a failed probe. Each acknowledgement over its path postpones that.
+	FailsAt ir.Time `json:",omitempty"`
 }
 
 // getRoundTrip returns the block time from an attempt over path until it is overdue.
@@ -102,9 +104,13 @@ func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspe
 // checkGroup continues a resend, or probes if the group's oldest message is overdue.
 func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	retry, now := &group.Retry, g.state.Time
-	if retry.Resend != nil {
-		g.continueResend(stream, group)
-		return
+	if resend := retry.Resend; resend != nil {
+		if resend.FailsAt == 0 || now < resend.FailsAt {
+			g.continueResend(stream, group)
+			return
+		}
+		resend.Attempt.Time = resend.FailsAt.Add(-g.getRoundTrip(stream, resend.Attempt.Path))
+		retry.Probe, retry.Resend = resend, nil
 	}
 	oldest := g.loadMessage(stream, group.Unsettled.Minimum())
 	attempt := group.getLastAttempt(oldest)
@@ -148,6 +154,9 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
 func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
 	needed := g.getRoundTrip(stream, group.Route.Path) + group.Route.Floor + overdueSlack
+	if g.isMuchSlower(stream, group.Route, group.Preferred) {
+		needed += group.estimateResendTime(oldest)
+	}
 	return group.getEarliestDeadline(oldest).Sub(g.state.Time) > needed
 }
 
@@ -170,6 +179,9 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
 // confirmPath handles an acknowledgement of attempts up to number that took path.
 func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
 	g.confirmPreferredPath(stream, group, path, number)
+	if resend := group.Retry.Resend; resend != nil && resend.Attempt.Path == path {
+		g.extendResend(stream, group)
+	}
 	if probe := group.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
 		if group.skipsResend() {
 			group.Retry.Probe, group.Retry.Resent = nil, probe
@@ -183,6 +195,13 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
 	group.Retry.Probe, group.CheckAt = nil, g.state.Time
 	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
+	g.extendResend(stream, group)
+}
+
+func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
+	if resend := group.Retry.Resend; g.hasRulesV3() && group.acceptsDeferral() {
+		resend.FailsAt = g.state.Time.Add(g.getRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
+	}
 }
 
 func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {

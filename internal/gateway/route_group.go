@@ -49,6 +49,8 @@ type routeGroup struct {
 	NoPath           *ir.Error
 	// IsRouteStale is set from a revision until refreshRoute.
 	IsRouteStale bool `json:",omitempty"`
+	// FormerPaths has the paths that a revision has replaced without a resend.
+	FormerPaths []formerPath `json:",omitempty"`
 
 	// CheckAt is when checkGroup next has work to do, or ir.Never.
 	CheckAt  ir.Time
@@ -56,6 +58,12 @@ type routeGroup struct {
 	Failover failoverState `json:"Detour"`
 	Expiry   expiryState
 	Requests []*attemptRequest `json:",omitempty"`
+}
+
+// formerPath may still carry a group's messages up to the sequence Through.
+type formerPath struct {
+	Path    ir.Path
+	Through uint64
 }
 
 func newRouteGroup(key groupKey) *routeGroup {
@@ -214,15 +222,25 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
 		group.Route = group.Preferred
 	}
-	if group.Route == before || group.Unsettled.IsEmpty() {
+	group.FormerPaths = slices.DeleteFunc(group.FormerPaths, func(former formerPath) bool {
+		return group.Unsettled.IsEmpty() || former.Through < group.Unsettled.Minimum()
+	})
+	isCut := group.NoPath == nil && slices.ContainsFunc(group.FormerPaths, func(former formerPath) bool {
+		return !routing.IsAllowed(g.registry, request, former.Path)
+	})
+	if group.Route == before && !isCut || group.Unsettled.IsEmpty() {
 		return
 	}
 	// The timer follows the oldest message's last attempt. On a slow path that would leave lost messages, and all
 	// later ones, without a retry for a whole round trip.
-	if g.hasRulesV3() && group.NoPath == nil && (group.Retry.Resend != nil ||
+	if g.hasRulesV3() && group.NoPath == nil && (isCut || group.Retry.Resend != nil ||
 		!routing.IsAllowed(g.registry, request, before.Path) || g.isMuchSlower(stream, before, group.Route)) {
 		g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
+		group.FormerPaths = nil
 		return
+	}
+	if g.hasRulesV3() && group.NoPath == nil {
+		group.FormerPaths = append(group.FormerPaths, formerPath{Path: before.Path, Through: group.Unsettled.Maximum()})
 	}
 	group.Retry.Probe = nil
 	group.Retry.Resend = nil
@@ -254,6 +272,7 @@ func (g *Gateway) refreshRoutes() {
 	defer g.work.setClass(g.work.setClass(workTimers))
 	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
+			group.Failover.Candidate = nil
 			if group.IsRouteStale = true; !g.work.isSpent() {
 				g.refreshRoute(stream, group)
 			}

@@ -17,7 +17,13 @@ func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (is
 			return false, nil
 		}
 		var ranges []ir.OutcomeRange
-		if ranges, refusal = g.matchAcknowledgement(stream, packet); ranges == nil {
+		if ranges, refusal = g.matchAcknowledgement(stream, packet); refusal == nil && stream != nil {
+			// An expiry may have settled the messages already.
+			for _, group := range stream.Groups {
+				g.confirmCandidate(stream, group, packet.Attempt.Path.Reverse())
+			}
+		}
+		if ranges == nil {
 			return true, refusal
 		}
 		stream.Matched = ranges
