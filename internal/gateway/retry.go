@@ -48,6 +48,10 @@ type retryPass struct {
 	FailsAt ir.Time `json:",omitempty"`
 }
 
+func (r *retryState) isResending(now ir.Time) bool {
+	return r.Resend != nil && (r.Resend.FailsAt == 0 || now < r.Resend.FailsAt)
+}
+
 // getRoundTrip returns the block time from an attempt over path until it is overdue.
 func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 	floor := routing.GetFloor(g.registry, path)
@@ -104,11 +108,11 @@ func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspe
 // checkGroup continues a resend, or probes if the group's oldest message is overdue.
 func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	retry, now := &group.Retry, g.state.Time
+	if retry.isResending(now) {
+		g.continueResend(stream, group)
+		return
+	}
 	if resend := retry.Resend; resend != nil {
-		if resend.FailsAt == 0 || now < resend.FailsAt {
-			g.continueResend(stream, group)
-			return
-		}
 		resend.Attempt.Time = resend.FailsAt.Add(-g.getRoundTrip(stream, resend.Attempt.Path))
 		retry.Probe, retry.Resend = resend, nil
 	}
