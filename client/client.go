@@ -65,6 +65,8 @@ type Client struct {
 	// revisionMutex serializes the changes of registry.
 	revisionMutex sync.Mutex
 	discovery     discovery
+	// confirmedUntil is the time.Duration after createdAt until which checkConfirmation passes.
+	confirmedUntil atomic.Int64
 
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]

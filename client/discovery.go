@@ -45,7 +45,7 @@ func (c *Client) startDiscovery() <-chan struct{} {
 	return d.done
 }
 
-// pollAnyLedger polls the ledgers in batches until one has answered. The order is random, so that a
+// pollAnyLedger polls the ledgers in batches until one confirms the registry. The order is random, so that a
 // ledger that lacks a revision cannot hide it from every discovery.
 func (c *Client) pollAnyLedger() {
 	ledgers := c.Registry().Records().Ledgers
@@ -54,7 +54,7 @@ func (c *Client) pollAnyLedger() {
 		var group sync.WaitGroup
 		for _, index := range batch {
 			group.Go(func() {
-				if isAnswered, _ := c.pollRevisions(ledgers[index].ID); isAnswered {
+				if _, isConfirmed := c.pollRevisions(ledgers[index].ID); isConfirmed {
 					hasAnswer.Store(true)
 				}
 			})

@@ -144,6 +144,21 @@ func startFakeLedgerWithTimeout(
 		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
 }
 
+// pollableService reports no revisions, unless its handler implements ListRevisions.
+type pollableService struct {
+	hopgatev1connect.LedgerServiceHandler
+}
+
+func (s pollableService) ListRevisions(
+	ctx context.Context, request *connect.Request[hopgatev1.ListRevisionsRequest],
+) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
+	response, err := s.LedgerServiceHandler.ListRevisions(ctx, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return connect.NewResponse(&hopgatev1.ListRevisionsResponse{}), nil
+	}
+	return response, err
+}
+
 // startFakeNetwork returns a client of a network in which newService implements each replica.
 func startFakeNetwork(t testing.TB, description *topology.Topology, options client.Options, newService func(replicaName string) hopgatev1connect.LedgerServiceHandler) *client.Client {
 	network, err := topology.Build(description, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
@@ -157,7 +172,7 @@ func startFakeNetwork(t testing.TB, description *topology.Topology, options clie
 	var tlsConfig *tls.Config // All httptest servers have the same certificate.
 	for _, ledger := range current.Records().Ledgers {
 		for _, name := range current.GetValidators(ledger.ID).Members {
-			_, handler := hopgatev1connect.NewLedgerServiceHandler(newService(name))
+			_, handler := hopgatev1connect.NewLedgerServiceHandler(pollableService{newService(name)})
 			server := httptest.NewUnstartedServer(handler)
 			server.EnableHTTP2 = true
 			server.StartTLS()

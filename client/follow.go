@@ -42,9 +42,12 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 		if err == nil {
 			for visitErr == nil && stream.Receive() {
 				c.startPoll(ledger)
+				if err = c.checkConfirmation(current.replica); err != nil {
+					break
+				}
 				visitErr = current.handle(func() error { return visit(stream.Msg()) })
 			}
-			err = cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+			err = cmp.Or(err, stream.Err(), io.ErrUnexpectedEOF)
 		}
 		failure := current.close(err)
 		if stream != nil {

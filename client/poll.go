@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
@@ -14,6 +16,8 @@ const (
 	revisionPollInterval = 30 * time.Second
 	// maxPollAge is the age of a ledger's last poll from which a request waits for the next one.
 	maxPollAge = revisionPollInterval + 5*time.Second
+	// maxPollTimeoutFactor times FailoverTimeout bounds the requests of a poll.
+	maxPollTimeoutFactor = 8
 )
 
 // revisionPoll is the state of one ledger's polls. Client.mutex guards it.
@@ -60,7 +64,7 @@ func (c *Client) startPoll(ledger ir.LedgerID) <-chan struct{} {
 	go func() {
 		defer close(done)
 		// The replicas of a minority may all be revoked.
-		if hasAnswer, hasMajority := c.pollRevisions(ledger); hasAnswer && !hasMajority {
+		if hasAnswer, isConfirmed := c.pollRevisions(ledger); hasAnswer && !isConfirmed {
 			select {
 			case <-c.startDiscovery():
 			case <-time.After(c.config.FailoverTimeout):
@@ -72,10 +76,10 @@ func (c *Client) startPoll(ledger ir.LedgerID) <-chan struct{} {
 
 // pollRevisions fetches revisions from every replica of ledger, so that a revoked one cannot hide
 // its revocation. It returns when a majority has answered, all have finished, or FailoverTimeout has passed.
-func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, hasMajority bool) {
-	ctx, cancel := context.WithTimeout(c.lifetime, c.config.FailoverTimeout)
-	defer cancel()
-	endpoints := c.getReplicas(ledger).endpoints
+// Later answers still confirm the registry, so that a slow network makes progress.
+func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool) {
+	ctx, cancel := context.WithTimeout(c.lifetime, maxPollTimeoutFactor*c.config.FailoverTimeout)
+	endpoints, startedAt := c.getReplicas(ledger).endpoints, time.Now()
 	errs := make(chan error, len(endpoints))
 	for _, replica := range endpoints {
 		go func() {
@@ -88,11 +92,19 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, hasMajority bool)
 			})
 		}()
 	}
-	answerCount := 0
-	for finishedCount := 0; finishedCount < len(endpoints) && answerCount <= len(endpoints)/2; finishedCount++ {
-		if <-errs == nil {
-			answerCount++
+	var answerCount atomic.Int64
+	threshold := int64(getConfirmationThreshold(len(endpoints)))
+	go func() {
+		defer cancel()
+		for range endpoints {
+			if <-errs == nil && answerCount.Add(1) == threshold {
+				c.recordConfirmation(startedAt)
+			}
+			if int(answerCount.Load()) > len(endpoints)/2 {
+				return
+			}
 		}
-	}
-	return answerCount > 0, answerCount > len(endpoints)/2
+	}()
+	timeutil.Sleep(ctx, c.config.FailoverTimeout)
+	return answerCount.Load() > 0, answerCount.Load() >= threshold
 }

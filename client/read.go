@@ -104,6 +104,13 @@ func readHedged[Request, Response any](ctx context.Context, c *Client, ledger ir
 			startNext()
 			timer.Reset(failoverDelay)
 		case result := <-results:
+			// A revoked client gets no answer to a poll, and must learn why.
+			if result.failure == nil ||
+				!result.failure.isRetryable() && result.failure.cause.Code != ir.CodeUnauthorized {
+				if err := c.checkConfirmation(replicas.endpoints[result.index]); err != nil {
+					result.failure = convertError(replicas.endpoints[result.index], err)
+				}
+			}
 			if result.failure == nil || !result.failure.isRetryable() {
 				latency := time.Since(startedAt)
 				// A hedge that wins is no failover: later reads start on the same replica.

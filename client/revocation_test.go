@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -71,6 +73,7 @@ func TestRevokedReplicaCertificateIsRefused(t *testing.T) {
 	}()
 	stream := <-mock.streams
 
+	network.MustRun("client", "add", "earlier")
 	network.MustRun("certificate", "revoke", replica.Name)
 	expectLedger("a new client", openClient(), "bypass")
 	expectLedger("a client with an old registry", unused, "bypass")
@@ -81,4 +84,7 @@ func TestRevokedReplicaCertificateIsRefused(t *testing.T) {
 	case <-time.After(10 * time.Second):
 		t.Error("the stream from the revoked replica is still open")
 	}
+
+	mustSucceed(t, os.Remove(filepath.Join(network.Directory.GetRevisionsDirectory(), "000001.revision")))
+	expectLedger("a client whose directory lacks the revision before the revocation", openClient(), "bypass")
 }

@@ -84,12 +84,17 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	_ = s.stream.Send(nil) // This sends the headers. Receive reports the cause of a failure.
 	response, err := s.stream.Receive()
 	if err == nil {
+		err = p.client.checkConfirmation(current.replica)
+	}
+	if err == nil {
 		onLeader()
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
 	isEndedByClient := false
 	for err == nil {
-		err = current.handle(func() error { return p.handleResponse(s, response) })
+		if err = p.client.checkConfirmation(current.replica); err == nil {
+			err = current.handle(func() error { return p.handleResponse(s, response) })
+		}
 		if isEndedByClient = err != nil; !isEndedByClient {
 			response, err = s.stream.Receive()
 		}

@@ -217,6 +217,9 @@ func submitOnce(current *connection, encoded []byte) (results []ir.OperationResu
 	_ = stream.Send(nil)         // This sends the headers. Receive reports the cause of a failure.
 	for {
 		response, err := stream.Receive()
+		if err == nil && !unrefused {
+			err = current.failover.client.checkConfirmation(current.replica)
+		}
 		if err != nil {
 			failure = current.close(err)
 			return nil, failure, unrefused && !failure.isOverloadRefusal()

@@ -6,6 +6,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Endpoint, ReplicaError } from "../src/client/endpoint.js";
 import { Client } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
@@ -13,8 +14,8 @@ const OPTIONS = { timeout: 180_000 };
 const MESSAGE = { destination: "b", payload: "" };
 const certificatePath = join(directory, "clients", "admin", "tls.pem");
 
-async function openClient(context: TestContext): Promise<Client> {
-  const client = await Client.open(directory);
+async function openClient(context: TestContext, requestTimeoutMs?: number): Promise<Client> {
+  const client = await Client.open(directory, { requestTimeoutMs });
   context.after(() => {
     client.close();
   });
@@ -37,6 +38,24 @@ test("the last valid certificate outlasts a truncated file and one of another id
     await writeFile(certificatePath, invalid);
     assert.match(await client.send("a", MESSAGE).finally(() => writeFile(certificatePath, valid)), /^a\/b\/inbox\//);
   }
+});
+
+test("a client that can poll only one replica believes no answer", OPTIONS, async (context) => {
+  const sender = await openClient(context);
+  const id = await sender.send("a", MESSAGE);
+  await sender.waitForOutcome(id);
+  const { call } = Endpoint.prototype; // eslint-disable-line @typescript-eslint/unbound-method -- The mock binds it.
+  const { mock } = context.mock.method(Endpoint.prototype, "call", function (this: Endpoint, ...parameters: Parameters<Endpoint["call"]>) {
+    const isLost = parameters[0] === "ListRevisions" && this.name !== "b-r1";
+    return isLost ? Promise.reject(new ReplicaError("unavailable", "the replica is unreachable", false)) : call.apply(this, parameters);
+  });
+  const client = await openClient(context, 2000);
+  const readEntry = (timeoutMs: number) => client.followInbox("b", { signal: AbortSignal.timeout(timeoutMs) }).next();
+  await assert.rejects(client.getStatus(id), { code: "unavailable", message: /revoked/ });
+  await assert.rejects(client.getStatus("a/b/inbox/999"), { code: "unavailable" });
+  await assert.rejects(readEntry(1000), { name: "TimeoutError" });
+  mock.restore();
+  assert.equal((await readEntry(60_000)).value?.cursor, 1n);
 });
 
 test("new sends after a restore are saved once each, although their producers precede it", OPTIONS, async (context) => {

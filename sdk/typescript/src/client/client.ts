@@ -6,6 +6,7 @@ import type { Registry } from "../verifier/registry.js";
 import { type Report, verifyProof } from "../verifier/verify.js";
 import { Writer } from "../verifier/wire.js";
 import { CertificateFile } from "./certificate.js";
+import { Confirmation } from "./confirmation.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
@@ -70,6 +71,7 @@ export class Client {
   readonly #endpoints = new Map<string, Endpoint>();
   readonly #replicaSets = new Map<number, ReplicaSet>();
   #nextDiscoveryAt = 0;
+  readonly #confirmation = new Confirmation(2 * REVISION_POLL_INTERVAL_MS, () => this.#pollAnyLedger());
   readonly #revisionPolls = new Map<number, { startedAt: number; firstDone: Promise<unknown> }>();
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
@@ -120,7 +122,7 @@ export class Client {
       const members = this.#registry.getValidators(ledger.id)?.members ?? [];
       const getEndpoints = () => members.map((name) => this.#getEndpoint(name));
       const startDiscovery = () => void this.#discoverAddresses();
-      replicas = new ReplicaSet(ledger.name, getEndpoints, startDiscovery, this.timeouts, this.#closer.signal);
+      replicas = new ReplicaSet(ledger.name, getEndpoints, startDiscovery, this.#confirmation, this.timeouts, this.#closer.signal);
       this.#replicaSets.set(ledger.id, replicas);
     }
     return replicas;
@@ -135,7 +137,7 @@ export class Client {
   }
 
   /**
-   * Polls the ledgers in batches until one answers, and reports whether one did. The start is random, so that a ledger
+   * Polls the ledgers in batches until one confirms the registry, and reports whether one did. The start is random, so that a ledger
    * that lacks a revision cannot hide it from every poll.
    */
   async #pollAnyLedger(): Promise<boolean> {
@@ -143,7 +145,7 @@ export class Client {
     ledgers.push(...ledgers.splice(0, randomInt(ledgers.length)));
     while (ledgers.length > 0) {
       const polls = ledgers.splice(0, DISCOVERY_BATCH_SIZE).map((ledger) => this.#pollReplicas(ledger));
-      if ((await Promise.all(polls)).some(({ hasAnswer }) => hasAnswer)) return true;
+      if ((await Promise.all(polls)).some(({ isConfirmed }) => isConfirmed)) return true;
     }
     return false;
   }
@@ -162,9 +164,9 @@ export class Client {
     let poll = this.#revisionPolls.get(ledger.id);
     const ageMs = performance.now() - (poll?.startedAt ?? 0);
     if (!poll || ageMs >= REVISION_POLL_INTERVAL_MS) {
-      const done = this.#pollReplicas(ledger).then(async ({ hasAnswer, hasMajority }) => {
+      const done = this.#pollReplicas(ledger).then(async ({ hasAnswer, isConfirmed }) => {
         // The replicas of a minority may all be revoked.
-        if (hasAnswer && !hasMajority)
+        if (hasAnswer && !isConfirmed)
           await Promise.race([this.#discoverAddresses(), sleep(this.timeouts.failoverTimeoutMs, undefined, { ref: false })]);
       });
       poll = { startedAt: performance.now(), firstDone: poll && ageMs < MAX_POLL_AGE_MS ? poll.firstDone : done };

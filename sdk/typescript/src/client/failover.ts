@@ -2,6 +2,7 @@
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError } from "../verifier/errors.js";
+import type { Confirmation } from "./confirmation.js";
 import { type Endpoint, ReplicaError } from "./endpoint.js";
 
 const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
@@ -33,7 +34,7 @@ export interface Timeouts {
 
 export interface PollResult {
   hasAnswer: boolean;
-  hasMajority: boolean;
+  isConfirmed: boolean;
 }
 
 /** The replicas of one ledger. */
@@ -47,6 +48,7 @@ export class ReplicaSet {
     private readonly getEndpoints: () => Endpoint[],
     /** Starts a search for newer addresses. */
     private readonly startDiscovery: () => void,
+    private readonly confirmation: Confirmation,
     private readonly timeouts: Timeouts,
     private readonly closed: AbortSignal,
   ) {}
@@ -77,7 +79,7 @@ export class ReplicaSet {
     for (let failureCount = 0; ; failureCount++) {
       const endpoint = this.#selectEndpoint();
       try {
-        return await endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs);
+        return await this.confirmation.checkAnswer(endpoint.name, endpoint.call(method, request, this.#getTimeout(failureCount) + delayMs));
       } catch (error) {
         if (error instanceof ReplicaError) onFailure?.(error);
         if (!isRetryable(error)) throw error;
@@ -103,6 +105,8 @@ export class ReplicaSet {
   async poll(visit: (read: ReplicaSet["read"]) => Promise<void>): Promise<PollResult> {
     let timer: NodeJS.Timeout | undefined;
     let answerCount = 0;
+    // One replica more than the ledger may lose. A lost machine then cannot hide its revocation.
+    const [threshold, startedAt] = [Math.ceil(this.getEndpoints().length / 2), performance.now()];
     await new Promise((resolve) => {
       timer = setTimeout(resolve, this.timeouts.failoverTimeoutMs);
       const visits = this.getEndpoints().map(async (endpoint) => {
@@ -111,12 +115,13 @@ export class ReplicaSet {
           // A timeout drops the connection, which other requests share.
           return endpoint.call(method, request, this.timeouts.failoverTimeoutMs * MAX_TIMEOUT_FACTOR);
         });
-        if (++answerCount > this.getEndpoints().length / 2) resolve(undefined);
+        if (++answerCount === threshold) this.confirmation.recordPoll(startedAt);
+        if (answerCount > this.getEndpoints().length / 2) resolve(undefined);
       });
       void Promise.allSettled(visits).then(resolve);
     });
     clearTimeout(timer);
-    return { hasAnswer: answerCount > 0, hasMajority: answerCount > this.getEndpoints().length / 2 };
+    return { hasAnswer: answerCount > 0, isConfirmed: answerCount >= threshold };
   }
 
   /** Submits the same bytes until the leader gives a final answer. Only an UnknownFateError leaves open whether they were applied. */
@@ -141,6 +146,7 @@ export class ReplicaSet {
       const endpoint = this.#selectEndpoint();
       try {
         for await (const message of endpoint.follow(method, buildRequest(), this.#getTimeout(failureCount))) {
+          await this.confirmation.checkReplica(endpoint.name);
           failureCount = 0;
           signal?.throwIfAborted();
           yield message;
