@@ -23,8 +23,8 @@ var errEndOfLog = errors.New("the end of the log is reached")
 // FailedMessage is a message that will never execute.
 type FailedMessage struct {
 	*Status
-	// Message sends it again, at most once while its IdempotencyKey is kept. Its Timeout is 0 if the source has
-	// pruned the event of the send. Its Path is empty: no ledger records whether a settled message was pinned.
+	// Message sends it again, at most once while its IdempotencyKey is kept. Its Timeout is 0 and its Path is
+	// empty if the source has pruned the event of the send. A send before rules version 3 has no Path either.
 	// It is nil unless payloads were requested, and for a failure that is not in the destination's history: no
 	// ledger keeps its payload.
 	Message *Message `json:"-"`
@@ -188,8 +188,8 @@ func (s *failureScan) confirmAtSource(ctx context.Context) error {
 }
 
 // addSettledFailures adds the failures that only the source records: ID conflicts, resolutions, and decisions that
-// the destination has lost or pruned. It also sets the timeouts of the rebuilt messages, because a header has only the
-// deadline.
+// the destination has lost or pruned. It also sets the timeouts and pinned paths of the rebuilt messages, which
+// their headers lack.
 func (s *failureScan) addSettledFailures(ctx context.Context) error {
 	listed, unlisted := map[ir.MessageID]*Message{}, map[ir.MessageID]*settledFailure{}
 	for _, failure := range s.failures {
@@ -197,12 +197,16 @@ func (s *failureScan) addSettledFailures(ctx context.Context) error {
 	}
 	wasPruned := s.isPruned
 	overview, err := s.client.GetOverview(ctx, s.filter.Source)
+	if err == nil && len(s.failures) > 0 {
+		err = s.client.readRevisions(ctx, s.failures[0].id.Source) // A pinned path can have a new link.
+	}
 	if err != nil {
 		return err
 	}
 	if err := s.readEvents(ctx, func(e *event.Event, at ir.Time) {
 		if _, isListed := listed[e.ID]; e.Kind == event.Saved && listed[e.ID] != nil {
 			listed[e.ID].Timeout = e.Message.Deadline.Sub(at).Std()
+			listed[e.ID].Path = s.getPinnedPath(e)
 		} else if e.Kind == event.Settled && !e.Verdict.IsExecuted() && !isListed &&
 			s.client.Registry().GetLedgerName(e.ID.Destination) == s.filter.Destination {
 			unlisted[e.ID] = &settledFailure{verdict: e.Verdict, settledAt: at}
@@ -237,6 +241,20 @@ func (s *failureScan) addSettledFailures(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// getPinnedPath returns the names of the ledgers that the sender of saved chose, or nil.
+func (s *failureScan) getPinnedPath(saved *event.Event) []string {
+	if !saved.IsPinned {
+		return nil
+	}
+	names := []string{s.filter.Source}
+	for _, link := range saved.Attempt.Path.Links() {
+		if profile := s.client.Registry().GetProfile(link); profile != nil {
+			names = append(names, profile.To.Name)
+		}
+	}
+	return names
 }
 
 // settledFailure is a failure in the source's event log. header is nil if the event of the send is pruned.

@@ -9,12 +9,15 @@ import (
 // Version is the first byte of an encoded Block.
 const Version = 1
 
+// pinnedFlag is the bit of an encoded attempt kind that holds Event.IsPinned. Older decoders refuse a new field.
+const pinnedFlag = 0x80
+
 // Kind is what happened.
 type Kind uint8
 
 // Event kinds. Acknowledgements cause no Attempted, Forwarded or Decided events.
 const (
-	// Saved: the source saved a message and made its first attempt. It has Attempt and Message.
+	// Saved: the source saved a message and made its first attempt. It has Attempt, Message and IsPinned.
 	Saved Kind = 1 + iota
 	// Attempted: the source made a later attempt. It has Attempt.
 	Attempted
@@ -86,6 +89,8 @@ type Event struct {
 	ID      ir.MessageID
 	Attempt Attempt
 	Message Message
+	// IsPinned is set if the sender chose Attempt.Path. Only rules version 3 records that.
+	IsPinned bool
 	// HopCount is the number of receipts that the packet has, this ledger's included.
 	HopCount uint8
 	// Previous is the fingerprint of the chain's last hash as the packet arrived. In a genuine
@@ -117,7 +122,12 @@ func (e *Event) Append(buffer []byte) []byte {
 	if e.Kind == Settled {
 		return append(buffer, byte(e.Verdict))
 	}
-	buffer = append(e.Attempt.Path.Append(append(wire.AppendUint(buffer, e.Attempt.Number), byte(e.Attempt.Kind))), e.Attempt.Chain[:]...)
+	kind := byte(e.Attempt.Kind)
+	if e.IsPinned {
+		kind |= pinnedFlag
+	}
+	buffer = e.Attempt.Path.Append(append(wire.AppendUint(buffer, e.Attempt.Number), kind))
+	buffer = append(buffer, e.Attempt.Chain[:]...)
 	if e.Kind == Forwarded || e.Kind == Decided {
 		buffer = append(append(buffer, e.HopCount), e.Previous[:]...)
 	}
@@ -167,6 +177,7 @@ func readEvent(reader *wire.Reader) Event {
 		Path:   ir.ReadPath(reader),
 		Chain:  readFingerprint(reader),
 	}
+	e.IsPinned, e.Attempt.Kind = e.Attempt.Kind&pinnedFlag != 0, e.Attempt.Kind&^pinnedFlag
 	if e.Kind == Forwarded || e.Kind == Decided {
 		e.HopCount, e.Previous = reader.Byte(), readFingerprint(reader)
 	}

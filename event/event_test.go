@@ -15,6 +15,7 @@ func newBlock() event.Block {
 	message := event.Message{Sender: "admin", Channel: "c", ChannelSequence: 4, Deadline: 5, PayloadSize: 6, Payload: event.Fingerprint{7}}
 	return event.Block{Index: 1, Height: 2, Time: 3, Events: []event.Event{
 		{Kind: event.Saved, ID: id, Attempt: attempt, Message: message},
+		{Kind: event.Saved, ID: id, Attempt: attempt, Message: message, IsPinned: true},
 		{Kind: event.Attempted, ID: id, Attempt: attempt},
 		{Kind: event.Forwarded, ID: id, Attempt: attempt, HopCount: 1, Previous: event.Fingerprint{8}},
 		{Kind: event.Decided, ID: id, Attempt: attempt, Message: message, HopCount: 2, Previous: event.Fingerprint{9}, Verdict: ir.VerdictExecuted, EvidenceBytes: 900},
@@ -41,7 +42,7 @@ func encodeBlock(block event.Block) []byte {
 func TestEveryKindRoundTripsIntoAReusedBlock(t *testing.T) {
 	expected := newBlock()
 	var decoded event.Block
-	for _, events := range [][]event.Event{expected.Events, expected.Events[4:]} {
+	for _, events := range [][]event.Event{expected.Events, expected.Events[5:]} {
 		expected.Events = events
 		if err := decoded.Decode(encodeBlock(expected)); err != nil || !reflect.DeepEqual(decoded, expected) {
 			t.Fatalf("decoded %+v, %v, expected %+v", decoded, err, expected)

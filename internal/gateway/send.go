@@ -145,7 +145,10 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	if header.ChannelSequence > 0 {
 		g.commitOrderedSend(send)
 	}
-	g.emit(&event.Event{Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet)})
+	g.emit(&event.Event{
+		Kind: event.Saved, ID: header.ID, Attempt: describeAttempt(packet), Message: describeMessage(header, packet),
+		IsPinned: len(group.Via) > 0 && g.hasRulesV3(),
+	})
 	g.addToGroup(stream, group, message, header.Deadline)
 	g.testPreferredPath(stream, group)
 }

@@ -123,7 +123,7 @@ func printFailed(
 			}
 			failure.Message.Channel = cmp.Or(newChannel, failure.Message.Channel)
 			if failure.Message.Timeout == 0 {
-				c.Logf("warning: %s has pruned the timeout of %s; set its timeout_ms, or the default applies",
+				c.Logf("warning: %s has pruned the send of %s; set its timeout_ms and path, or the defaults apply",
 					filter.Source, failure.ID)
 			}
 			line := newBatchLine(filter.Source, *failure.Message)
@@ -133,7 +133,7 @@ func printFailed(
 			}
 		}
 		if len(failures) > 0 {
-			c.Logf(`The source routes these messages anew within their policies; add "path" to a line to pin it.`)
+			c.Logf(`The source routes each line without "path" anew, within its policy.`)
 		}
 		return gapErr
 	}
