@@ -71,6 +71,9 @@ func requestResume(ctx app.Context, home string, proposal uint64, outcome app.Ou
 	_, err := ctx.Send(app.Send{
 		Destination: home, Timeout: ir.MaxTimeout.Std(), Payload: app.EncodeJSON(payload{Resume: proposal}),
 	})
+	if ir.GetCode(err) == ir.CodeNoPath {
+		return app.Deferf("%v", err)
+	}
 	return err
 }
 

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
@@ -17,6 +19,7 @@ func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
 		`{"method":"vote","proposal":1,"support":true,"weight":9}`:                   `no key "weight"`,
 		`{"method":"set_weight","account":"alice"}`:                                  `needs the key "weight"`,
 		`{"method":"propose","threshold":1,"actions":[{"key":"fee","key":"limit"}]}`: `duplicate key "key"`,
+		`{"method":"set_weight","account":"\ud800","weight":1}`:                      "surrogate",
 	} {
 		f.expectError(f.home, input, expected)
 	}
@@ -80,4 +83,19 @@ func TestInputWithManyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	f := newFixture(t, apptest.Options{}, "hub")
 	f.expectError(f.home, `{"method":"propose","actions":[`+strings.Repeat("{},", 80_000)+`{}]}`, "JSON tokens")
 	f.home.MustCall(governance.Name, newProposal(1, governance.MaxActions, "5"))
+}
+
+// disconnectedContext refuses every send with ir.CodeNoPath.
+type disconnectedContext struct{ app.Context }
+
+func (disconnectedContext) Send(app.Send) (app.MessageID, error) {
+	return app.MessageID{}, ir.Errorf(ir.CodeNoPath, "no link leads to hub")
+}
+
+func TestResumeRequestWaitsForAPath(t *testing.T) {
+	vote := app.Message{Payload: []byte(`{"vote":{"proposal":1}}`)}
+	outcome := app.Outcome{Verdict: ir.VerdictExecuted, Result: []byte(`{"resumes":true}`)}
+	if err := (governance.Application{}).OnOutcome(disconnectedContext{}, vote, outcome); !app.IsDeferral(err) {
+		t.Fatalf("the callback returned %v, expected a deferral", err)
+	}
 }

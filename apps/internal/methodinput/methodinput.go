@@ -6,6 +6,7 @@ package methodinput
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,7 +51,7 @@ func Decode[T any](encoded []byte, methods map[string]Keys) (request T, err erro
 	}
 	var values map[string]any
 	if err = jsontree.Decode(encoded, &request); err == nil {
-		err = json.Unmarshal(encoded, &values)
+		err = errors.Join(jsontree.CheckSurrogates(encoded), json.Unmarshal(encoded, &values))
 	}
 	if err != nil {
 		if described := jsontree.DescribeTypeError(err); described != nil {
