@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
@@ -77,4 +78,24 @@ func TestBatchesBehindADelayedOneAreNotLogged(t *testing.T) {
 	if count := f.getOverview(destination).Refusals[ir.CodeSequenceGap]; count > 0 {
 		t.Errorf("the destination counts %d refusals with sequence_gap, expected 0", count)
 	}
+}
+
+func TestKnownIssueSourceSavesMoreThanItsPathCarries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, committee.Name, 0)
+	var nextDeliveryAt time.Duration
+	f.World.Filter = func(_, _ string, frame []byte) bool {
+		if !isDelivery(frame) {
+			return true
+		}
+		isDue := f.World.Elapsed() >= nextDeliveryAt
+		if isDue {
+			nextDeliveryAt = f.World.Elapsed() + 4*sendInterval
+		}
+		return isDue
+	}
+	f.send(time.Minute)
+	isUnlimited := f.savedCount == uint64(time.Minute/sendInterval)
+	knownissue.Expect(t, isUnlimited && f.getOverview(destination).Totals.Executed < f.savedCount/2,
+		"a source refuses nothing while its path is overloaded")
 }

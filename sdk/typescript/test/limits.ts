@@ -43,6 +43,16 @@ test("concurrent sends beyond the client's share are saved once, each channel in
   await assert.rejects(client.getStatus(unsentId), { code: "unknown_message" });
 });
 
+test("sends far beyond a replica's limits are all decided within the default timeouts", OPTIONS, async (context) => {
+  const client = await Client.open(directory);
+  context.after(() => {
+    client.close();
+  });
+  const message = { destination: "beta", payload: new Uint8Array(250_000), policy: { excludedLedgers: ["hub", "bypass"] } };
+  // The ledger decides each send, and stores none.
+  await Promise.all(Array.from({ length: 1000 }, () => assert.rejects(client.send("alpha", message), { code: "no_path" })));
+});
+
 test("a cursor that would skip inbox entries is refused", OPTIONS, async (context) => {
   const client = await openClient(context);
   for (const payload of "abc") await client.waitForOutcome(await client.send("hub", { destination: "beta", payload }));

@@ -4,12 +4,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checkRule, HopgateError } from "../verifier/errors.js";
 import type { Confirmation } from "./confirmation.js";
 import { type Endpoint, ReplicaError } from "./endpoint.js";
+import { RequestLimiter } from "./limiter.js";
 
 const RETRYABLE_CODES = ["not_leader", "unavailable", "overloaded", "rate_limited"];
 const BACKOFF_STEP_MS = 10;
 const MAX_BACKOFF_MS = 200;
 const MAX_OVERLOAD_DELAY_MS = 500;
 const MAX_TIMEOUT_FACTOR = 8;
+/** Together they stay below the 1,000 streams of a connection. */
+const [MAX_CONCURRENT_WRITES, MAX_CONCURRENT_READS] = [768, 192];
 
 /** A write reached a ledger but got no final answer, so it may have been saved. Repeat it only with an idempotency key. */
 export class UnknownFateError extends HopgateError {
@@ -41,6 +44,8 @@ export interface PollResult {
 export class ReplicaSet {
   /** The index of the replica that is tried first. */
   #preferredIndex = 0;
+  readonly #writes = new RequestLimiter(MAX_CONCURRENT_WRITES, isRetryable);
+  readonly #reads = new RequestLimiter(MAX_CONCURRENT_READS, isRetryable);
 
   constructor(
     private readonly ledgerName: string,
@@ -98,7 +103,7 @@ export class ReplicaSet {
 
   /** Calls a method without effects on any replica. */
   read(method: string, request: object): Promise<unknown> {
-    return this.#call(method, request, 0);
+    return this.#reads.runRequest(0, () => this.#call(method, request, 0));
   }
 
   /** Calls `visit` for every replica. It returns when a majority has succeeded, all have finished, or the failover timeout has passed. */
@@ -128,11 +133,13 @@ export class ReplicaSet {
   async submit(transaction: Uint8Array, finalityDelayMs: number): Promise<unknown> {
     const fate = { isUnknown: false };
     try {
-      return await this.#call(
-        "Submit",
-        { transaction: Buffer.from(transaction).toString("base64") },
-        finalityDelayMs,
-        (error) => (fate.isUnknown ||= error.mayHaveEffect),
+      return await this.#writes.runRequest(transaction.length, () =>
+        this.#call(
+          "Submit",
+          { transaction: Buffer.from(transaction).toString("base64") },
+          finalityDelayMs,
+          (error) => (fate.isUnknown ||= error.mayHaveEffect),
+        ),
       );
     } catch (error) {
       throw fate.isUnknown && error instanceof HopgateError ? new UnknownFateError(error) : error;
