@@ -86,6 +86,10 @@ func newUnreachableError(ledgerName string, last *replicaError) *ir.Error {
 	if code := last.cause.Code; code == ir.CodeOverloaded || code == ir.CodeRateLimited {
 		return last.cause
 	}
+	if last.answered {
+		return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer (%s); `hopgate health` shows why",
+			ledgerName, last.cause.Detail)
+	}
 	return ir.Errorf(ir.CodeUnavailable, "ledger %s does not answer (%s); `hopgate health` shows why and `hopgate up` starts it",
 		ledgerName, last.cause.Detail)
 }

@@ -12,3 +12,7 @@ ledger stopped.
 **Tests.** `TestInterruptedReplacementIsDiscardedWithoutAQuorum`.
 
 **Cost.** That command fails, and must be repeated.
+
+**Second fix.** The first version discarded the proposal whenever the command's sequencer answered. With `--sequencer`, that is not the ledger that got the proposal,
+which may have committed it, and the next change would have forked the registry. It is now discarded only if every ledger that may have received it answers; otherwise
+it is committed without the check. `TestSubstituteSequencerDoesNotDiscardAReplacement` shows that.

@@ -3,6 +3,11 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -50,4 +55,49 @@ func checkStopped(ctx context.Context, directory netdir.Directory, current *regi
 		}
 		return cmp.Or(err, ctx.Err())
 	})
+}
+
+// CheckAuthority fails if a replica presents a certificate from another authority than that of directory, unless the
+// certificate is older than the directory's authority. It needs no credentials, because those may have expired.
+func CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error {
+	manifest, err := directory.LoadManifest()
+	if err != nil {
+		return err
+	}
+	block, _ := pem.Decode([]byte(manifest.Authority))
+	if block == nil {
+		return ir.Errorf(ir.CodeMalformed, "the authority in %s is not PEM", directory.GetManifestPath())
+	}
+	authority, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for name := range netdir.MapReplicasToLedgers(current) {
+		group.Go(func() error {
+			address := current.GetProcess(name).APIAddress
+			leaf := fetchCertificate(ctx, address)
+			if leaf == nil || leaf.Subject.CommonName != name || leaf.CheckSignatureFrom(authority) == nil ||
+				leaf.NotBefore.Before(authority.NotBefore) {
+				return nil
+			}
+			return ir.Errorf(ir.CodeUnauthorized, "%s at %s has another TLS authority than %s, and could load no "+
+				"certificate from there; use the directory in which `hopgate certificate rotate-authority` ran, or a "+
+				"later backup. If that process belongs to another network, stop it", name, address, directory)
+		})
+	}
+	return group.Wait()
+}
+
+// fetchCertificate returns the unverified certificate of the server at address, or nil. It sends no data.
+func fetchCertificate(ctx context.Context, address string) *x509.Certificate {
+	dialer := tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil
+	}
+	defer connection.Close()
+	return connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
 }

@@ -57,10 +57,15 @@ type BundleOptions struct {
 	RepeatsMarks bool
 	// OnOmittedMark, unless nil, is called from any goroutine for each replica that only RepeatsMarks gives a mark.
 	OnOmittedMark func()
+	// AllowsMissingKeys accepts a source that lacks signing keys of the host's processes.
+	AllowsMissingKeys bool
 }
 
 // Bundler writes network directories that hold only what one host or client needs.
 type Bundler struct {
+	// Logf reports what a bundle lacks. The default discards it.
+	Logf func(format string, arguments ...any)
+
 	source  netdir.Directory
 	current *registry.Registry
 }
@@ -68,7 +73,7 @@ type Bundler struct {
 // NewBundler reads the network in source.
 func NewBundler(source netdir.Directory) (*Bundler, error) {
 	current, err := source.LoadRegistry()
-	return &Bundler{source: source, current: current}, err
+	return &Bundler{Logf: func(string, ...any) {}, source: source, current: current}, err
 }
 
 // ListHosts returns the names of the hosts that have processes.
@@ -114,6 +119,9 @@ func (b *Bundler) WriteHost(host string, output netdir.Directory, options Bundle
 	if err != nil {
 		return err
 	}
+	if err := b.checkSigningKeys(processes, options.AllowsMissingKeys); err != nil {
+		return err
+	}
 	ledgers := netdir.MapReplicasToLedgers(b.current)
 	return b.writeBundle(output, func(staging netdir.Directory) error {
 		if err := b.markBundled(host, processes); err != nil {
@@ -155,6 +163,26 @@ func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, option
 		return staging.SaveInitialMark(name)
 	case options.OnOmittedMark != nil:
 		options.OnOmittedMark()
+	}
+	return nil
+}
+
+// checkSigningKeys fails if the source lacks the newest key of one of processes in a key set, unless isAllowed.
+// An active key may be missing beside a staged one, because that rotation needs the bundle to finish.
+func (b *Bundler) checkSigningKeys(processes []registry.Process, isAllowed bool) error {
+	for _, process := range processes {
+		held := b.source.ListSigningKeys(process.Name)
+		for _, missing := range netdir.ListMissingKeys(b.current.Records().KeySets, process.Name, held) {
+			epochs := b.current.GetKeySet(missing.KeySet).Epochs
+			hasSuccessor := int(missing.Epoch) < len(epochs) && !epochs[len(epochs)-1].Revoked
+			if !isAllowed && !hasSuccessor {
+				return ir.Errorf(ir.CodeInvalidArgument, "in %s, %s lacks %v; restore %s from a later backup, or "+
+					"make new keys with `hopgate profile rotate %s`. If the host has the key, or must start before "+
+					"that rotation, pass --allow-missing-keys",
+					b.source, process.Name, missing, b.source.GetProcessDirectory(process.Name), missing.KeySet)
+			}
+			b.Logf("In the bundle, %s lacks %v.", process.Name, missing)
+		}
 	}
 	return nil
 }
@@ -208,6 +236,9 @@ func (b *Bundler) writeBundle(output netdir.Directory, writeSecrets func(staging
 	}
 	defer os.RemoveAll(path)
 	staging := netdir.Directory(path)
+	if err := os.Mkdir(staging.GetRevisionsDirectory(), 0o700); err != nil {
+		return err
+	}
 	if err := errors.Join(copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644), staging.SaveRevisions(b.current), writeSecrets(staging)); err != nil {
 		return err
 	}

@@ -183,7 +183,7 @@ func (l *launcher) waitUntilListening(ctx context.Context, name string, checkRun
 func (l *launcher) waitUntilHealthy(ctx context.Context, name string, checkRunning func() error) error {
 	lastErr := ctx.Err()
 	for delay := pollInterval; ; delay = min(2*delay, 8*pollInterval) {
-		err := l.probe.checkHealth(ctx, l.refreshRegistry().GetProcess(name))
+		err := l.selectProber().checkHealth(ctx, l.refreshRegistry().GetProcess(name))
 		if err == nil {
 			return l.checkNotMoved(name)
 		}
@@ -221,4 +221,14 @@ func (l *launcher) refreshRegistry() *registry.Registry {
 		l.newest = next
 	}
 	return cmp.Or(l.newest, l.current)
+}
+
+// selectProber returns l.probe, or another prober if the revisions that the directory has now revoke its certificate.
+func (l *launcher) selectProber() *prober {
+	if current := l.refreshRegistry(); isRevoked(current, l.probe.credentials.Identity()) {
+		if other, err := newProber(l.directory, current); err == nil {
+			return other
+		}
+	}
+	return l.probe
 }

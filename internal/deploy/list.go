@@ -2,9 +2,13 @@ package deploy
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"path/filepath"
+	"syscall"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -17,6 +21,10 @@ type Process struct {
 	Running bool   `json:"running"`
 	Host    string `json:"host"`
 	Address string `json:"address"`
+	// Unreachable is set if the process's host gives no answer, so that it is unknown whether the process runs.
+	Unreachable bool `json:"unreachable,omitempty"`
+	// Refusal is the error with which the process refused the directory's certificate, or this program refused its.
+	Refusal string `json:"refusal,omitempty"`
 	// Replica is nil for an agent.
 	*Replica
 }
@@ -79,12 +87,36 @@ func List(ctx context.Context, directory netdir.Directory) ([]*Process, error) {
 
 // updateProcess adds to process what it reports over the network.
 func (p *prober) updateProcess(ctx context.Context, record *registry.Process, process *Process) {
+	var err error
 	if process.Replica == nil {
-		process.Running = p.checkHealth(ctx, record) == nil
-	} else if status, err := p.getStatus(ctx, record); err == nil {
-		process.Running, process.Leader = true, status.Leader
-		process.State = status.State
-		process.Height = status.Height
-		process.RulesVersion = status.RulesVersion
+		err = p.checkHealth(ctx, record)
+	} else {
+		var status netdir.ReplicaStatus
+		status, err = p.getStatus(ctx, record)
+		process.Leader, process.State = status.Leader, status.State
+		process.Height, process.RulesVersion = status.Height, status.RulesVersion
 	}
+	response, hasResponse := errors.AsType[*responseError](err)
+	switch {
+	case hasResponse && response.statusCode == http.StatusForbidden || ir.GetCode(err) == ir.CodeUnauthorized:
+		process.Running, process.Refusal = true, err.Error()
+	case err == nil || hasResponse:
+		process.Running = true
+	default:
+		process.Unreachable = !process.Running && !errors.Is(err, syscall.ECONNREFUSED)
+	}
+}
+
+// CheckAccess fails if a replica among processes has a Refusal, and none has reported its state.
+func CheckAccess(processes []*Process) (err error) {
+	for _, process := range processes {
+		switch {
+		case process.Replica == nil:
+		case process.State != "":
+			return nil
+		case process.Refusal != "" && err == nil:
+			err = ir.Errorf(ir.CodeUnauthorized, "no replica reports its state; %s: %s", process.Name, process.Refusal)
+		}
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,7 +13,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +30,14 @@ const (
 	pollInterval    = 50 * time.Millisecond
 	maxResponseSize = 4096
 )
+
+// responseError is an HTTP response with another status than 200.
+type responseError struct {
+	statusCode int
+	text       string
+}
+
+func (e *responseError) Error() string { return e.text }
 
 // prober asks replicas for their state.
 type prober struct{ credentials *keys.Credentials }
@@ -113,7 +121,7 @@ func (p *prober) sendRequest(
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(body)))
+		err = &responseError{response.StatusCode, fmt.Sprintf("%s: %s", response.Status, bytes.TrimSpace(body))}
 	}
 	return body, err
 }

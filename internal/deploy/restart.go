@@ -33,6 +33,11 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 	if err != nil {
 		return 0, err
 	}
+	lock, err := directory.LockRestarts(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
 	if err := l.checkBinary(ctx); err != nil {
 		return 0, fmt.Errorf("no process was restarted: %w", err)
 	}
@@ -41,6 +46,9 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 		return 0, err
 	}
 	pending := slices.DeleteFunc(l.processes, func(process registry.Process) bool { return slices.Contains(stopped, process) })
+	if err := l.checkResidency(pending); err != nil {
+		return 0, fmt.Errorf("no process was restarted: %w", err)
+	}
 	groups := map[string][]topology.QuorumGroup{}
 	for _, group := range topology.ListQuorumGroups(l.current.Records()) {
 		for _, member := range group.Members {
@@ -60,6 +68,20 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 		l.OnProgress(doneCount, totalCount)
 	}
 	return doneCount, nil
+}
+
+// checkResidency fails if one of the running processes could not start again from the directory.
+func (l *launcher) checkResidency(running []registry.Process) error {
+	residency, err := l.directory.LoadResidency(l.current)
+	if err != nil {
+		return err
+	}
+	for _, process := range running {
+		if err := residency.CheckProcess(&process); err != nil {
+			return fmt.Errorf("%w. `hopgate down %s` stops it here", err, process.Name)
+		}
+	}
+	return nil
 }
 
 // splitBatch returns processes of which no two share a group, and the others.

@@ -139,12 +139,12 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 // ledger serves. Any other replica becomes ready without the start of another process.
 func (l *launcher) isWaitingForPeers(ctx context.Context, name string, ledger *registry.Ledger) bool {
 	current := l.refreshRegistry()
-	body, _ := l.probe.sendRequest(ctx, http.MethodGet, current.GetProcess(name), "/healthz")
+	body, _ := l.selectProber().sendRequest(ctx, http.MethodGet, current.GetProcess(name), "/healthz")
 	var health struct {
 		LeaderName string `json:"leader_name"`
 	}
 	return json.Unmarshal(body, &health) == nil && health.LeaderName == "" ||
-		len(ListHealthyReplicas(ctx, l.probe.credentials, current, ledger.ID)) == 0
+		len(ListHealthyReplicas(ctx, l.selectProber().credentials, current, ledger.ID)) == 0
 }
 
 // mapAwaitedWitnesses maps each selected replica whose ledger waits for a witness to the name of that witness.
@@ -160,7 +160,7 @@ func (l *launcher) mapAwaitedWitnesses(ctx context.Context) map[string]string {
 			continue
 		}
 		group.Go(func() {
-			statuses := ListReplicaStatuses(ctx, l.probe.credentials, current, ledger.ID)
+			statuses := ListReplicaStatuses(ctx, l.selectProber().credentials, current, ledger.ID)
 			index := slices.IndexFunc(statuses, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
 			if index < 0 {
 				return
@@ -188,7 +188,7 @@ func (l *launcher) checkLockHeld(name string) error {
 // hasRunningMajority reports whether enough of ledger's replicas answer to elect a leader. A first
 // election among an odd number of replicas needs one more than a majority.
 func (l *launcher) hasRunningMajority(ctx context.Context, ledger *registry.Ledger) bool {
-	statuses := ListReplicaStatuses(ctx, l.probe.credentials, l.current, ledger.ID)
+	statuses := ListReplicaStatuses(ctx, l.selectProber().credentials, l.current, ledger.ID)
 	memberCount := len(l.current.GetValidators(ledger.ID).Members)
 	if !slices.ContainsFunc(statuses, func(status netdir.ReplicaStatus) bool { return status.Term > 1 }) {
 		return len(statuses) > (memberCount+1)/2

@@ -25,6 +25,9 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 	for index, queue := 0, []*registry.Ledger{record}; index < len(queue); index++ {
 		waiting := queue[index]
 		blockers := d.listBlockers(waiting)
+		if problem := d.diagnoseRolledBackWitness(waiting.Name, blockers); problem != nil {
+			return problem
+		}
 		var unexplained []ledger.Blocker
 		for _, blocker := range blockers {
 			other := d.Registry.GetLedger(blocker.Ledger)
@@ -43,6 +46,36 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 		}
 	}
 	return fallback
+}
+
+// isContradiction reports whether blocker has shown a block that the waiting ledger lacks.
+func isContradiction(blocker ledger.Blocker) bool {
+	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
+}
+
+// diagnoseRolledBackWitness returns the problem of the ledger called name if it or one of its blockers is known to
+// have lost blocks, or nil. That precedes every other cause, whose remedy would skip the check that has found the loss.
+func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blocker) *Problem {
+	if index := slices.IndexFunc(blockers, isContradiction); index >= 0 {
+		return d.describeBlockers(name, blockers[index:])
+	}
+	var stopped []ledger.Blocker
+	for _, blocker := range blockers {
+		witness := d.Registry.GetLedger(blocker.Ledger)
+		if witness == nil {
+			continue
+		}
+		if others := d.listBlockers(witness); slices.ContainsFunc(others, isContradiction) {
+			return d.diagnoseRolledBackWitness(witness.Name, others)
+		}
+		if blocker.Reason == ledger.BlockStopped || d.Ledgers[witness.Name].Overview.GetRollback() != nil {
+			stopped = append(stopped, ledger.Blocker{Ledger: witness.ID, Reason: ledger.BlockStopped})
+		}
+	}
+	if len(stopped) == 0 {
+		return nil
+	}
+	return d.describeBlockers(name, stopped)
 }
 
 // describeBlockers describes those of blockers that have the reason of the first.
@@ -65,7 +98,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
 			setRemedy("run %s, with the name of every other ledger that started from old disks",
 				"ledger restore "+strings.Join(names, " "))
-	case first.Refusal != nil && first.Refusal.Code == ir.CodeRolledBack:
+	case isContradiction(first):
 		return newProblem(CauseWitnessMissing, "%s has restarted, and %s contradicts it: %s",
 			name, listed, first.Refusal.Detail).
 			setRemedy("run %s or, only if the keys of that epoch were stolen, %s", restore, skip)

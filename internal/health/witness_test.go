@@ -10,6 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // B waits for C, and A for B. Both findings name the command that ends the wait of B.
@@ -41,6 +42,39 @@ links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: l
 		for _, finding := range findings {
 			if len(finding.Commands) == 0 || strings.Join(finding.Commands[0], " ") != expected {
 				t.Errorf("%s has the remedy %q, expected the command %q", finding.Name, finding.Remedy, expected)
+			}
+		}
+	}
+}
+
+// Skipping A would let B serve beside a ledger that is known to have lost blocks.
+func TestNoRemedySkipsARolledBackWitness(t *testing.T) {
+	current := testnet.Init(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}]
+links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry()
+	contradiction := ledger.Blocker{Ledger: 2, Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost")}
+	for _, reason := range []ledger.BlockReason{ledger.BlockSilent, ledger.BlockWaiting} {
+		for _, isStopped := range []bool{false, true} {
+			observed := newHealthyObservation(current)
+			blockers := map[string]ledger.Blocker{"A": contradiction, "B": {Ledger: 1, Reason: reason}}
+			if isStopped {
+				delete(blockers, "A")
+				observed.Ledgers["A"].Overview.Rollback = &hopgatev1.Error{}
+			}
+			for name, blocker := range blockers {
+				observed.Ledgers[name] = health.LedgerObservation{Err: ir.Errorf(ir.CodeUnavailable, "no leader")}
+				observed.editProcess(name+"-r1", func(process *health.ProcessObservation) {
+					process.Replica.Blockers = []ledger.Blocker{blocker}
+				})
+			}
+			var commands []string
+			for _, finding := range health.Diagnose(*observed.Observation) {
+				if finding.Kind == health.KindLedger {
+					commands = append(commands, strings.Join(finding.Commands[0], " "))
+				}
+			}
+			if expected := []string{"ledger restore A", "ledger restore A"}; !slices.Equal(commands, expected) {
+				t.Errorf("%s, isStopped %t: the commands are %q, expected %q", reason, isStopped, commands, expected)
 			}
 		}
 	}

@@ -34,6 +34,17 @@ func (d Directory) RemoveInitialMark(name string) error {
 	return err
 }
 
+// hasOpenedDisk reports whether a replica has opened the data directory of name, which creates a subdirectory.
+func (d Directory) hasOpenedDisk(name string) bool {
+	matches, _ := fs.Glob(os.DirFS(d.GetDataDirectory(name)), "*.generation*") // The pattern is valid.
+	return len(matches) > 0
+}
+
+// hasInitialDisk reports whether name has the unopened disk that earlier releases wrote instead of an initial mark.
+func (d Directory) hasInitialDisk(name string) bool {
+	return hasFile(filepath.Join(d.GetDataDirectory(name), "MANIFEST")) && !d.hasOpenedDisk(name)
+}
+
 func (d Directory) getStartedLedgerPath(name string) string {
 	return d.join("operator", "started-ledgers", name)
 }

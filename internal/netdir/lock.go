@@ -1,6 +1,7 @@
 package netdir
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,11 +9,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 )
+
+const lockPollInterval = 100 * time.Millisecond
 
 // The messages of the last log line of a process that was not killed.
 const (
@@ -97,4 +103,33 @@ func (d Directory) GetProcessState(name string) (ProcessState, error) {
 		return published, nil
 	}
 	return ProcessState{PID: int(holder.Pid)}, nil
+}
+
+// AcquireFileLock takes the exclusive lock of file, until that is closed. It calls onWait once if it has to wait.
+func AcquireFileLock(ctx context.Context, file *os.File, onWait func()) error {
+	for notify := sync.OnceFunc(onWait); ; {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		notify()
+		if !timeutil.Sleep(ctx, lockPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// LockRestarts waits until no other rolling restart runs in the directory, and excludes them until the result is
+// closed.
+func (d Directory) LockRestarts(ctx context.Context) (io.Closer, error) {
+	if err := os.MkdirAll(d.join("run"), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(d.join("run"))
+	if err != nil {
+		return nil, err
+	}
+	if err := AcquireFileLock(ctx, file, func() {}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

@@ -70,3 +70,24 @@ func (d Directory) LoadDiskGeneration(name string) (generation uint32, exists bo
 func (d Directory) SaveDiskGeneration(name string, generation uint32) error {
 	return atomicfile.Write(d.getDiskGenerationPath(name), fmt.Appendln(nil, generation), 0o600)
 }
+
+// IsRestoredAfterReplacement reports whether the last restore of ledger follows the last replacement of its
+// replica called name.
+func IsRestoredAfterReplacement(current *registry.Registry, ledger *registry.Ledger, name string) (bool, error) {
+	isRestored, previous := false, registry.Ledger{}
+	for _, signed := range current.Revisions() {
+		revision, err := registry.DecodeRevision(signed)
+		if err != nil {
+			return false, err
+		}
+		for _, replica := range ListReplacedReplicas(&revision.Records) {
+			isRestored = isRestored && replica.Name != name
+		}
+		for _, record := range revision.Ledgers {
+			if record.ID == ledger.ID {
+				isRestored, previous = isRestored || record.Incarnation > previous.Incarnation, record
+			}
+		}
+	}
+	return isRestored, nil
+}

@@ -17,7 +17,7 @@ import (
 // HostState is what the operator's directory records about a host.
 type HostState string
 
-// The states of a host. One without a record is HostUnbundled if it is registry.LocalHost, and else HostBundled.
+// The states of a host. One without a record is HostBundled, except for registry.LocalHost: see loadHostState.
 const (
 	// HostUnbundled hosts have no bundle, so their processes may run from the operator's directory.
 	HostUnbundled HostState = "unbundled"
@@ -30,12 +30,15 @@ func (d Directory) SaveHostState(host string, state HostState) error {
 	return atomicfile.Write(d.join("hosts", host), []byte(state), publicFileMode)
 }
 
-func (d Directory) loadHostState(host string) (HostState, error) {
+// loadHostState takes registry.LocalHost without a record for HostUnbundled, unless the directory has the initial
+// disks of an earlier release. That release recorded no bundles, so the network may have started from one.
+func (d Directory) loadHostState(host string, genesis *registry.Registry) (HostState, error) {
+	hasInitialDisk := func(process registry.Process) bool { return d.hasInitialDisk(process.Name) }
 	contents, err := os.ReadFile(d.join("hosts", host))
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):
 		return HostState(contents), err
-	case host == registry.LocalHost:
+	case host == registry.LocalHost && !slices.ContainsFunc(genesis.Records().Processes, hasInitialDisk):
 		return HostUnbundled, nil
 	default:
 		return HostBundled, nil
@@ -77,34 +80,52 @@ func (d Directory) LoadResidency(current *registry.Registry) (*Residency, error)
 	}
 	for _, process := range current.Records().Processes {
 		if _, isLoaded := r.unbundledHosts[process.Host]; !isLoaded {
-			state, err := d.loadHostState(process.Host)
+			state, err := d.loadHostState(process.Host, r.genesis)
 			if err != nil {
 				return nil, err
 			}
 			r.unbundledHosts[process.Host] = state == HostUnbundled
 		}
-		// A replaced replica may have run under another host's name.
-		if !r.usedHosts[process.Host] && replacements[process.Name] == 0 && d.HasProcessRun(process.Name) {
+		if !r.usedHosts[process.Host] && !r.isStartedByChange(&process) && r.hasRunOnCurrentHost(process.Name) {
 			r.usedHosts[process.Host] = true
 		}
 	}
 	return r, nil
 }
 
+// hasRunOnCurrentHost reports whether the process called name has run from the directory since its last replacement.
+func (r *Residency) hasRunOnCurrentHost(name string) bool {
+	if hasRun := r.directory.HasProcessRun(name); !hasRun || r.Replacements[name] == 0 {
+		return hasRun
+	}
+	// The replica's start reports a damaged record. An earlier release wrote none, and deleted a replaced disk.
+	generation, exists, _ := r.directory.LoadDiskGeneration(name)
+	return generation >= r.Replacements[name] || !exists && r.directory.hasOpenedDisk(name)
+}
+
+// isStartedByChange reports whether a change has added or replaced process on registry.LocalHost. The change starts
+// it from the operator's directory, also if the other processes run from a bundle.
+func (r *Residency) isStartedByChange(process *registry.Process) bool {
+	return process.Host == registry.LocalHost &&
+		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil)
+}
+
+// IsHostBundled reports whether host runs from a bundle, and not from the operator's directory.
+func (r *Residency) IsHostBundled(host string) bool {
+	return !r.usedHosts[host] && !r.unbundledHosts[host]
+}
+
 // IsHostUsed reports whether a process of host has run from the operator's directory.
 func (r *Residency) IsHostUsed(host string) bool { return r.usedHosts[host] }
 
-// IsHostResident reports whether the host of process runs it from the operator's directory. On
-// registry.LocalHost, a change starts the processes that it adds or replaces from there, also if the others
-// run from a bundle.
+// IsHostResident reports whether the host of process runs it from the operator's directory.
 func (r *Residency) IsHostResident(process *registry.Process) bool {
-	return r.usedHosts[process.Host] || r.unbundledHosts[process.Host] || process.Host == registry.LocalHost &&
-		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil)
+	return !r.IsHostBundled(process.Host) || r.isStartedByChange(process)
 }
 
 // NeedsBundle reports whether new keys reach process only through a bundle.
 func (r *Residency) NeedsBundle(process *registry.Process) bool {
-	return process.Host != registry.LocalHost || !r.unbundledHosts[process.Host] &&
+	return process.Host != registry.LocalHost || r.IsHostBundled(process.Host) &&
 		r.genesis.GetProcess(process.Name) != nil && !r.directory.HasProcessRun(process.Name)
 }
 
@@ -122,7 +143,8 @@ func (r *Residency) CheckProcess(process *registry.Process) error {
 	}
 	remedy := "get them with `hopgate bundle --host " + process.Host + "`"
 	if !d.HasProcessKeys(process.Name) {
-		return ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s; %s", d, process.Name, remedy)
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s, which belongs to host %s; "+
+			"run the command there or, if this is that host, %s", d, process.Name, process.Host, remedy)
 	}
 	minGeneration := r.Replacements[process.Name]
 	if minGeneration == 0 {

@@ -25,6 +25,10 @@ func (n *node) prepareDataDirectory(replacementGeneration uint32) error {
 	if err != nil {
 		return err
 	}
+	isRestored, err := netdir.IsRestoredAfterReplacement(current, record, n.Name)
+	if err != nil {
+		return err
+	}
 	switch {
 	case !hasStarted:
 		if replacementGeneration == 0 {
@@ -32,6 +36,9 @@ func (n *node) prepareDataDirectory(replacementGeneration uint32) error {
 		}
 		// The directory may lack revisions. A disk that is here now is not from before the certificate's generation.
 		n.diskGeneration = max(replacementGeneration, n.credentials.Identity().Generation)
+	case isRestored:
+		// A snapshot of the whole machine has the record of its time, and the restore continues from its disk.
+		n.diskGeneration = max(diskGeneration, replacementGeneration)
 	case diskGeneration < replacementGeneration:
 		n.logger.Info("the replica was replaced, and recovers from the other replicas on an empty disk",
 			"directory", path, "generation", replacementGeneration)

@@ -28,6 +28,8 @@ type Ledgers interface {
 	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
 	// CheckListening is deploy.CheckListening.
 	CheckListening(ctx context.Context, process *registry.Process) error
+	// CheckAuthority is deploy.CheckAuthority.
+	CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error
 	// FetchSigningKeys is deploy.FetchSigningKeys.
 	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
 }
@@ -88,6 +90,10 @@ func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registr
 
 func (apiLedgers) CheckListening(ctx context.Context, process *registry.Process) error {
 	return deploy.CheckListening(ctx, process)
+}
+
+func (apiLedgers) CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error {
+	return deploy.CheckAuthority(ctx, directory, current)
 }
 
 func (apiLedgers) FetchSigningKeys(

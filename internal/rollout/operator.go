@@ -12,12 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
-	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
@@ -120,17 +117,7 @@ func checkOperatorKeys(directory netdir.Directory, current *registry.Registry) e
 }
 
 func (o *Operator) acquireLock(ctx context.Context) error {
-	for attemptCount := 0; ; attemptCount++ {
-		if err := unix.Flock(int(o.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
-			return err
-		}
-		if attemptCount == 0 {
-			o.Logf("Waiting for another registry command to finish.")
-		}
-		if !timeutil.Sleep(ctx, pollInterval) {
-			return ctx.Err()
-		}
-	}
+	return netdir.AcquireFileLock(ctx, o.lock, func() { o.Logf("Waiting for another registry command to finish.") })
 }
 
 // catchUp saves the revisions that only the ledgers have.

@@ -123,6 +123,10 @@ func (n *fakeNetwork) CheckListening(_ context.Context, process *registry.Proces
 	return nil
 }
 
+func (n *fakeNetwork) CheckAuthority(context.Context, netdir.Directory, *registry.Registry) error {
+	return nil
+}
+
 func (n *fakeNetwork) FetchSigningKeys(context.Context, netdir.Directory, *registry.Process) []ir.PublicKey {
 	return nil
 }

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
@@ -104,6 +106,9 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 		return o.saveProposal(next, description)
 	}
 	sequencer, err := o.getSequencer()
+	if err == nil && o.Sequencer != "" {
+		err = atomicfile.Write(o.getRecipientPath(sequencer.Ledger), nil, 0o600)
+	}
 	startedAt := time.Now()
 	propose := func(ctx context.Context) error {
 		if err := installRevisions(ctx, o.Ledgers, o.current, sequencer); err != nil || !sequencer.isReachable() {
@@ -137,12 +142,12 @@ func (o *Operator) saveProposal(next *registry.Registry, description string) err
 	}
 	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
 	o.Logf("Saved revision %d: %s.", next.Revision(), description)
-	return os.Remove(o.Directory.GetProposalPath())
+	return o.removeProposal()
 }
 
 func (o *Operator) discardProposal(description string, cause error) error {
 	return errors.Join(fmt.Errorf("%w\nThe change %q is discarded; check `hopgate registry show` and repeat it", cause, description),
-		os.Remove(o.Directory.GetProposalPath()))
+		o.removeProposal())
 }
 
 // resumeProposal commits or discards the proposal of an interrupted command, if there is one.
@@ -156,7 +161,7 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 		return err
 	}
 	if hasRevision(o.current, signed) {
-		return os.Remove(path)
+		return o.removeProposal()
 	}
 	revision, err := registry.DecodeRevision(signed)
 	if err != nil {
@@ -166,8 +171,7 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 	if err != nil {
 		return o.discardProposal(revision.Description, err)
 	}
-	// A sequencer that does not answer may have committed the proposal.
-	if _, err := o.getSequencer(); err == nil {
+	if o.isProposalUncommitted() {
 		for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
 			err := o.checkReplaceable(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
 			if err != nil && ctx.Err() == nil {
@@ -176,4 +180,29 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 		}
 	}
 	return o.commitProposal(ctx, next, revision.Description)
+}
+
+// getRecipientPath returns the path of an empty file that says that the proposal was sent to the ledger called name,
+// in place of the default sequencer.
+func (o *Operator) getRecipientPath(name string) string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "proposal-recipients", name)
+}
+
+// isProposalUncommitted reports whether every ledger that may have received the proposal has answered without it.
+// Otherwise another revision with its number could fork the registry.
+func (o *Operator) isProposalUncommitted() bool {
+	for index, state := range o.GetStatus().Ledgers {
+		_, err := os.Stat(o.getRecipientPath(state.Ledger))
+		if isRecipient := index == 0 || !errors.Is(err, fs.ErrNotExist); isRecipient && !state.isReachable() {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *Operator) removeProposal() error {
+	if err := os.Remove(o.Directory.GetProposalPath()); err != nil {
+		return err
+	}
+	return os.RemoveAll(o.getRecipientPath(""))
 }

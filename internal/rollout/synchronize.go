@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,6 +74,11 @@ func (o *Operator) catchUpIfReachable(ctx context.Context) (err error) {
 	var states []*LedgerState
 	if err = o.connectLedgers(); err == nil {
 		current, states, err = Survey(ctx, o.Ledgers, o.current)
+	}
+	if !slices.ContainsFunc(states, (*LedgerState).isReachable) {
+		if err := cmp.Or[Ledgers](o.Ledgers, apiLedgers{}).CheckAuthority(ctx, o.Directory, o.current); err != nil {
+			return err
+		}
 	}
 	if err != nil {
 		// Expired certificates cause this, and their renewal must not depend on them.

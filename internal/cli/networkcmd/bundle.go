@@ -28,6 +28,8 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 	flags.BoolVar(&options.IsReplacement, "replacement", false, "the host has run before: its replicas recover from their ledgers")
 	flags.BoolVar(&options.RepeatsMarks, "initial", false,
 		"repeat a first bundle that was never used; a ledger that has run would start anew and lose its data")
+	flags.BoolVar(&options.AllowsMissingKeys, "allow-missing-keys", false,
+		"write the bundle although this directory lacks signing keys of the host")
 	flags.StringVar(&options.InstallDirectory, "install-directory", "/var/lib/hopgate", "path of the bundle on the host, for the units")
 	flags.StringVar(&options.InstallExecutable, "install-executable", "/usr/local/bin/hopgate", "path of the binary on the host, for the units")
 	bundle.MarkFlagsOneRequired("host", "all-hosts", "client")
@@ -45,6 +47,7 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		bundler.Logf = c.Logf
 		names := []string{cmp.Or(*host, *client)}
 		parent := filepath.Join(string(c.Directory), "bundles")
 		if *isForAllHosts {

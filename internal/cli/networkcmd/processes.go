@@ -135,7 +135,8 @@ func newListCommand(c *command.Context) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return command.PrintList(c, processes, []string{"NAME", "ROLE", "LEDGER", "HOST", "PID", "STATE"}, getProcessCells)
+			header := []string{"NAME", "ROLE", "LEDGER", "HOST", "PID", "STATE"}
+			return cmp.Or(command.PrintList(c, processes, header, getProcessCells), deploy.CheckAccess(processes))
 		},
 	}
 }
@@ -148,7 +149,12 @@ func getProcessCells(process *deploy.Process) []any {
 	if process.PID != 0 {
 		pid = fmt.Sprint(process.PID)
 	}
-	if !process.Running {
+	switch {
+	case process.Refusal != "":
+		state = "unauthorized"
+	case process.Unreachable:
+		state = "unreachable"
+	case !process.Running:
 		state = "stopped"
 	}
 	return []any{process.Name, process.Role, ledger, process.Host, pid, state}

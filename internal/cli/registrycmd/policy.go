@@ -82,6 +82,9 @@ func newPolicySetCommand(c *command.Context) (set *cobra.Command) {
 			copyIfChanged(set, "excluded-ledgers", &application.Policy.ExcludedLedgers, given.Policy.ExcludedLedgers)
 			copyIfChanged(set, "allowed-sources", &application.AllowedSources, given.AllowedSources)
 			copyIfChanged(set, "allowed-senders", &application.AllowedSenders, append([]string(nil), given.AllowedSenders...))
+			if !set.Flags().Changed("allowed-senders") {
+				options.HandlerOnlyApplications = nil // Earlier releases accepted senders that restrict nobody.
+			}
 			after, err := topology.ResolveApplication(current, application, options)
 			if err != nil {
 				return err
