@@ -19,6 +19,21 @@ func (f *fixture) sendWithTimeout(send ir.Send, timeout ir.Duration) ir.Verdict 
 	return f.getVerdict(id)
 }
 
+func TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient(t *testing.T) {
+	t.Parallel()
+	for destination, ends := range map[ir.LedgerID][2]string{gamma: {"beta", "gamma"}, hub: {"alpha", "hub"}} {
+		f, send := newBudgetFixture(t, 1), newSizedSend(destination, 0)
+		f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
+		f.reviseLink(ends[0], ends[1], func(link *registry.Link) { link.RateLimit = 50 })
+		ids, refusal := f.executeHeavy(repeatSend(1500, send)...)
+		expectEqual(t, "the other client's verdict", f.sendWithTimeout(*send, 10*ir.Second), ir.VerdictExecuted)
+		expectCode(t, refusal, ir.CodeRateLimited)
+		expectEqual(t, "the number of saved messages", len(ids), 250)
+		f.Run(10 * ir.Second)
+		f.sendHeavy(250, send)
+	}
+}
+
 func TestBacklogOnAHubLeavesRoomForAnotherClientOfItsSource(t *testing.T) {
 	t.Parallel()
 	f, send := newBudgetFixture(t, 1), newSizedSend(beta, 500)
@@ -65,4 +80,15 @@ func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	f.alpha.Send(1024, newPinnedSend(0))
 	f.Run(2 * ir.Second)
 	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
+}
+
+func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 50 })
+	for _, f.alpha = range []*gatewaytest.Ledger{f.beta, f.hub, f.alpha} {
+		f.sendHeavy(250, send)
+	}
+	verdict := f.sendWithTimeout(*send, 10*ir.Second)
+	knownissue.Expect(t, verdict == ir.VerdictExpired, "the backlogs of several sources expire another client's message")
 }

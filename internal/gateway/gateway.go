@@ -66,6 +66,7 @@ type Gateway struct {
 	block       block
 	work        workMeter
 	admission   admission
+	bottlenecks bottleneckCache
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

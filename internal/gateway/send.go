@@ -57,6 +57,9 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
+	if err := g.checkLinkShares(stream, group.Route, plan.owner); err != nil {
+		return ir.MessageID{}, err
+	}
 	header := ir.Header{
 		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.messages.Next()}, Sender: sender, Channel: send.Channel,
 		Deadline: g.state.Time.Add(timeout), Policy: send.Policy,
@@ -114,6 +117,7 @@ func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Dura
 // commitSends saves the planned messages and makes their first attempts.
 func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
 	g.chargePlan(plan)
+	g.chargeLinkShares(plan)
 	for index := range plan.sends {
 		g.saveMessage(&plan.sends[index])
 		ids = append(ids, plan.sends[index].header.ID)

@@ -21,6 +21,8 @@ type shares struct {
 	Producers, Responses share.Quota `json:",omitzero"`
 	// Sends divides the ledger's RateLimit. The others divide retryRate, timerRate and extraWorkRate.
 	Sends, Retries, Timers, ExtraWork sharedRate `json:",omitzero"`
+	// Links divides the getLinkRate of each link that is or was a bottleneck.
+	Links map[ir.LinkID]*sharedRate `json:",omitempty"`
 	// RetryCredits has the retry tokens that each owner has earned by resends that settled.
 	RetryCredits share.Quota `json:",omitzero"`
 	// Refusals divides refusalLogRate.

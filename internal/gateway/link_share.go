@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// maxLinkBacklog is how far a source may be ahead of a rate-limited link. A link is FIFO, so that is what another
+// client's message waits.
+const maxLinkBacklog = 5 * ir.Second
+
+// getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
+// to acknowledgements and resends.
+func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
+	limit := int64(g.registry.GetProfile(link).Link.RateLimit)
+	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
+}
+
+// checkLinkShares says whether owner may send a message of stream over route.
+func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
+	for _, link := range route.Path.Links() {
+		rate := g.state.Shares.Links[link]
+		if rate != nil && g.isBottleneck(stream, route, link) &&
+			!rate.hasTokens(owner, g.state.Time, g.getLinkRate(link)) {
+			return ir.Errorf(ir.CodeRateLimited,
+				"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
+				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+		}
+	}
+	return nil
+}
+
+// chargeLinkShares counts the sends of plan in one step per link, as chargePlan does.
+func (g *Gateway) chargeLinkShares(plan *sendPlan) {
+	var counts map[ir.LinkID]*int64
+	for index := range plan.sends {
+		send := &plan.sends[index]
+		for _, link := range send.group.Route.Path.Links() {
+			if g.isBottleneck(send.stream, send.group.Route, link) {
+				*openEntry(&counts, link)++
+			}
+		}
+	}
+	for link, count := range counts {
+		openEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
+	}
+}
+
+type bottleneckKey struct {
+	stream ir.Stream
+	link   ir.LinkID
+	floor  ir.Duration
+}
+
+// bottleneckCache has the results of isBottleneck for registry. They depend on nothing else, and count no work.
+type bottleneckCache struct {
+	registry *registry.Registry
+	results  map[bottleneckKey]bool
+}
+
+// isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
+// It does not if there is no other client, or if overdue messages fail over to a path that is about as fast.
+func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.LinkID) bool {
+	if !g.hasRulesV3() || g.getLinkRate(link).burst == 0 {
+		return false
+	}
+	if g.bottlenecks.registry != g.registry {
+		g.bottlenecks = bottleneckCache{registry: g.registry, results: map[bottleneckKey]bool{}}
+	}
+	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
+	result, isKnown := g.bottlenecks.results[key]
+	if !isKnown {
+		result = countWriters(g.registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
+		g.bottlenecks.results[key] = result
+	}
+	return result
+}
+
+// canAvoidLink reports whether the stream's application allows a path without link, with a floor up to maxFloor.
+func (g *Gateway) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Duration) bool {
+	request := g.newRouteRequest(stream, &routeGroup{})
+	request.CountSteps = func(int) {}
+	getPenalty := func(route routing.Route) int { return slices.Index(route.Path.Links(), link) + 1 }
+	alternate, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
+	return ok && getPenalty(alternate) == 0
+}
+
+func countWriters(current *registry.Registry) (count int) {
+	for _, record := range current.Records().Clients {
+		if !record.Revoked && record.CheckRole(registry.ClientWriter) == nil {
+			count++
+		}
+	}
+	return count
+}
