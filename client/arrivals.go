@@ -93,7 +93,7 @@ func (r *arrivalReader) findArrival(ctx context.Context, profile *registry.Profi
 	response := &hopgatev1.FindArrivalResponse{Accepted: index >= 0}
 	switch {
 	case index < 0:
-		response.Blocked = list.response.Blocked
+		response.Blocked, response.WindowEnd = list.response.Blocked, list.response.WindowEnd
 	case index == 0 && list.response.Truncated:
 		var err error
 		request := &hopgatev1.FindArrivalRequest{Link: uint32(profile.ID), SenderHeight: senderHeight}

@@ -125,8 +125,7 @@ func (c *Client) walkPath(
 			return false
 		}
 		if !arrival.Accepted {
-			status.Hops[index].Blocked = arrival.Blocked != ""
-			status.BlockedBy, status.Reason = explainHop(profile, arrival.Blocked, sentAt, arrival.readAt)
+			status.explainWait(&status.Hops[index], profile, arrival, sentAt)
 			return false
 		}
 		if arrival.Height == 0 {
@@ -170,13 +169,32 @@ func (c *Client) explainUntraced(
 	}
 }
 
+// explainWait describes hop, which was sent at sentAt and which its receiver has not accepted.
+func (s *Status) explainWait(hop *Hop, profile *registry.Profile, arrival *linkArrival, sentAt time.Time) {
+	var extension time.Duration
+	if hop.Blocked = arrival.Blocked != ""; !hop.Blocked && profile.Link.ChallengeWindow > 0 {
+		// Links are FIFO queues, so no batch is accepted before the window of the next one ends.
+		extension = max(convertTime(arrival.WindowEnd).Sub(estimateWindowEnd(profile, sentAt)), 0)
+		sentAt, s.ExpectedBy = sentAt.Add(extension), s.ExpectedBy.Add(extension)
+		hop.WindowEnd = estimateWindowEnd(profile, sentAt)
+	}
+	s.BlockedBy, s.Reason = explainHop(profile, arrival.Blocked, sentAt, arrival.readAt)
+	if s.BlockedBy == BlockedByChallengeWindow && extension > relayTolerance {
+		s.Reason += fmt.Sprintf(" or later: an outage of %s or of the watchers, or a late claim, has extended it", hop.To)
+	}
+}
+
+func estimateWindowEnd(profile *registry.Profile, sentAt time.Time) time.Time {
+	return sentAt.Add((profile.From.FinalityDelay + profile.Link.ChallengeWindow).Std())
+}
+
 // explainHop says why the receiver has not accepted, as of now, what the sender's block at sentAt put on a link.
 func explainHop(profile *registry.Profile, blocked string, sentAt, now time.Time) (Blocker, string) {
 	link := profile.From.Name + "->" + profile.To.Name
 	if blocked != "" {
 		return BlockedByLink, fmt.Sprintf("link %s accepts nothing: %s", link, blocked)
 	}
-	windowEnd := sentAt.Add((profile.From.FinalityDelay + profile.Link.ChallengeWindow).Std())
+	windowEnd := estimateWindowEnd(profile, sentAt)
 	finalAt := windowEnd.Add(profile.To.FinalityDelay.Std())
 	switch {
 	case profile.Link.ChallengeWindow > 0 && now.Before(windowEnd):

@@ -62,6 +62,8 @@ type Hop struct {
 	Unknown bool `json:"unknown,omitempty"`
 	// Blocked marks a hop that is not passed, on a link that accepts nothing.
 	Blocked bool `json:"blocked,omitempty"`
+	// WindowEnd is the estimated end of the challenge window of the hop that the message waits for.
+	WindowEnd time.Time `json:"window_end,omitzero"`
 	// Receipt is the receipt's hash in hexadecimal, once the destination has verified it.
 	Receipt string `json:"receipt,omitempty"`
 	// Time is the time of the receiver's accepting block, if it is known.

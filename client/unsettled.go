@@ -212,7 +212,7 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *h
 		return
 	default:
 		*budget--
-		trace = attemptTrace{height: attempt.Height, Status: &Status{Hops: slices.Clone(status.Hops)}}
+		trace = attemptTrace{height: attempt.Height, Status: convertSourceStatus(source)}
 		if t.client.walkAttempts(ctx, trace.Status, source, t.arrivals) {
 			trace.BlockedBy = ""
 			trace.Reason = "has reached " + trace.At + ", and waits for the decision there or for its acknowledgement"
@@ -220,5 +220,6 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *h
 		t.latest[path] = trace
 	}
 	status.At, status.BlockedBy, status.Reason = trace.At, trace.BlockedBy, trace.Reason
+	status.ExpectedBy = trace.ExpectedBy
 	copy(status.Hops, trace.Hops)
 }

@@ -98,6 +98,8 @@ type LinkStatus struct {
 	// Blocked says why the link accepts nothing until an operator acts, or is empty.
 	Blocked      string
 	BlockedSince ir.Time
+	// WindowEnd is when the challenge window of the oldest claimed and undelivered batch ends, or 0.
+	WindowEnd ir.Time
 	// Counters are totals for metrics, such as "claims" or "challenges".
 	Counters map[string]uint64
 }

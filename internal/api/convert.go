@@ -177,6 +177,7 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 			return &hopgatev1.InboundLink{
 				Link: c.convertLink(link.Link), Cursor: link.Cursor, AcceptedAt: convertTime(link.AcceptedAt), Packets: link.Packets,
 				Blocked: link.Status.Blocked, BlockedSince: convertTime(link.Status.BlockedSince), Counters: link.Status.Counters,
+				WindowEnd: convertTime(link.Status.WindowEnd),
 			}
 		}),
 		Streams: convertAll(overview.Streams, func(stream inspect.Stream) *hopgatev1.Stream {

@@ -98,10 +98,11 @@ func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopga
 		return nil, toRPCError(err)
 	}
 	return connect.NewResponse(&hopgatev1.FindArrivalResponse{
-		Accepted: arrival.Accepted,
-		Height:   arrival.Height,
-		Time:     convertTime(arrival.Time),
-		Blocked:  arrival.Blocked,
+		Accepted:  arrival.Accepted,
+		Height:    arrival.Height,
+		Time:      convertTime(arrival.Time),
+		Blocked:   arrival.Blocked,
+		WindowEnd: convertTime(arrival.WindowEnd),
 	}), nil
 }
 
@@ -116,7 +117,10 @@ func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopg
 		arrivals := convertAll(list.Batches, func(batch inspect.AcceptedBatch) *hopgatev1.Arrival {
 			return &hopgatev1.Arrival{SenderHeight: batch.SenderHeight, Height: batch.Height, Time: convertTime(batch.Time)}
 		})
-		return &hopgatev1.ListArrivalsResponse{Arrivals: arrivals, Truncated: list.IsTruncated, Blocked: list.Blocked}
+		return &hopgatev1.ListArrivalsResponse{
+			Arrivals: arrivals, Truncated: list.IsTruncated, Blocked: list.Blocked,
+			WindowEnd: convertTime(list.WindowEnd),
+		}
 	})
 }
 

@@ -29,8 +29,6 @@ type messageView struct {
 type hopView struct {
 	client.Hop
 	WindowMs ir.Duration `json:"window_ms,omitempty"`
-	// WindowEnd is the estimated end of the challenge window of the hop that the message waits for.
-	WindowEnd time.Time `json:"window_end,omitzero"`
 }
 
 func (s *server) parseID(r *http.Request) (ir.MessageID, error) {
@@ -53,19 +51,13 @@ func (s *server) getMessage(r *http.Request) (any, error) {
 }
 
 func describeHops(current *registry.Registry, status *client.Status) []hopView {
-	views, sentAt := []hopView{}, time.Time{}
-	if len(status.Attempts) > 0 {
-		sentAt = status.Attempts[len(status.Attempts)-1].Time
-	}
+	views := []hopView{}
 	for _, hop := range status.Hops {
 		view := hopView{Hop: hop}
-		if profile := current.GetProfile(hop.LinkID); profile != nil && profile.Link.ChallengeWindow > 0 {
+		if profile := current.GetProfile(hop.LinkID); profile != nil {
 			view.WindowMs = profile.Link.ChallengeWindow
-			if !hop.Passed && !hop.Blocked && !hop.Unknown && !sentAt.IsZero() {
-				view.WindowEnd = sentAt.Add((profile.From.FinalityDelay + view.WindowMs).Std())
-			}
 		}
-		views, sentAt = append(views, view), hop.Time
+		views = append(views, view)
 	}
 	return views
 }

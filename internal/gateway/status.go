@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 )
 
 // GetSourceStatus implements inspect.Gateway.
@@ -122,12 +123,14 @@ func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival
 			return inspect.Arrival{Accepted: true, Height: batch.Height, Time: batch.Time}
 		}
 	}
-	return inspect.Arrival{Blocked: g.getBlockedReason(id)}
+	status := g.getInboundStatus(id)
+	return inspect.Arrival{Blocked: status.Blocked, WindowEnd: status.WindowEnd}
 }
 
 // ListArrivals implements inspect.Gateway.
 func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
-	list := inspect.ArrivalList{Blocked: g.getBlockedReason(id)}
+	status := g.getInboundStatus(id)
+	list := inspect.ArrivalList{Blocked: status.Blocked, WindowEnd: status.WindowEnd}
 	if link := g.inbound[id]; link != nil {
 		first, next := link.arrivals.First(), link.arrivals.Next()
 		count := min(next-first, uint64(limit))
@@ -139,16 +142,16 @@ func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
 	return list
 }
 
-// getBlockedReason says why the inbound link id accepts nothing, or returns "".
-func (g *Gateway) getBlockedReason(id ir.LinkID) string {
+// getInboundStatus returns the protocol's status of the inbound link id, unless the registry blocks the link.
+func (g *Gateway) getInboundStatus(id ir.LinkID) protocol.LinkStatus {
 	profile, err := getInboundProfile(g.registry, g.config.Ledger, id)
 	switch {
 	case err != nil:
-		return err.Detail
+		return protocol.LinkStatus{Blocked: err.Detail}
 	case profile.Link.Paused:
-		return "the link is paused"
+		return protocol.LinkStatus{Blocked: "the link is paused"}
 	case g.ledger.Paused && !id.IsSettlement():
-		return g.ledger.Name + " is paused"
+		return protocol.LinkStatus{Blocked: g.ledger.Name + " is paused"}
 	}
-	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id)).Blocked
+	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id))
 }

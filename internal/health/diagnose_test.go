@@ -66,6 +66,13 @@ func (o observation) addOverdueStream() {
 	}
 }
 
+// stallLink gives A->B an overdue batch, whose challenge window ends after remaining.
+func (o observation) stallLink(remaining time.Duration) {
+	link, windowEnd := &hopgatev1.Link{Id: 2}, timestamppb.New(o.Time.Add(remaining))
+	o.Ledgers["A"].Overview.Outbound = []*hopgatev1.OutboundLink{{Link: link, First: 1, Next: 2, Stalled: true}}
+	o.Ledgers["B"].Overview.Inbound = []*hopgatev1.InboundLink{{Link: link, WindowEnd: windowEnd}}
+}
+
 func (o observation) addRefusal(code ir.Code, age time.Duration) {
 	ledger := o.Ledgers["B"]
 	ledger.Refusals = []client.Refusal{{Code: code, Time: o.Time.Add(-age), Link: &client.Link{From: "A", To: "B"}}}
@@ -118,6 +125,10 @@ func TestDiagnose(t *testing.T) {
 		expected []string
 	}{
 		{"healthy", func(observation) {}, nil},
+		{"an open window is no late relay", func(o observation) { o.stallLink(time.Minute) },
+			[]string{"degraded link A->B (light_client): window_extended"}},
+		{"a window that has ended explains nothing", func(o observation) { o.stallLink(-time.Minute) },
+			[]string{"stuck link A->B (light_client): relay_late"}},
 		{"a firewall before every transport port blames no process", func(o observation) {
 			for name := range o.Processes {
 				o.failProbe(name, os.ErrDeadlineExceeded, health.LocalState{})

@@ -78,6 +78,7 @@ const (
 	CauseEvidenceMissing     Cause = "evidence_missing"
 	CauseWatchersFailing     Cause = "watchers_failing"
 	CauseRelayLate           Cause = "relay_late"
+	CauseWindowExtended      Cause = "window_extended"
 	CauseForgery             Cause = "forgery"
 	CauseFalseClaim          Cause = "false_claim"
 	CauseRepeatedBatches     Cause = "repeated_batches"

@@ -60,6 +60,9 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		)
 	}
 	if outbound.GetStalled() {
+		if inbound.GetWindowEnd() != nil && inbound.Cursor < outbound.First {
+			problem = cmp.Or(problem, d.findExtendedWindow(profile, inbound.WindowEnd.AsTime()))
+		}
 		problem = cmp.Or(problem, describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
 	}
 	if problem == nil {
@@ -68,7 +71,7 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 	}
 	d.linkFaults[profile.ID], finding.Problem = problem, *problem
 	finding.Messages = &MessageQuery{MessageFilter: client.MessageFilter{Via: ends}}
-	if outbound.GetStalled() {
+	if outbound.GetStalled() && problem.Cause != CauseWindowExtended {
 		finding.Condition, finding.Since = Stuck, outbound.OldestTime.AsTime()
 		finding.Problem = *problem.addPrefix("%s (%d bytes) waiting: ",
 			formatCount(outbound.Next-outbound.First, "batch", "batches"), outbound.Bytes)
@@ -80,6 +83,18 @@ func describeFreeze(profile *registry.Profile, reason string) *Problem {
 	keySet := cmp.Or(profile.KeySets[optimistic.RoleProposer], profile.Validators)
 	return newProblem(CauseLinkFrozen, "%s", reason).setRemedy("replace the keys with %s, then run %s",
 		"profile revoke "+keySet.Name, fmt.Sprint("link unfreeze ", profile.Link.ID))
+}
+
+// findExtendedWindow returns nil unless the window of the link's overdue batch, which ends at windowEnd, explains it.
+func (d *diagnosis) findExtendedWindow(profile *registry.Profile, windowEnd time.Time) *Problem {
+	if d.Time.After(windowEnd.Add(profile.To.FinalityDelay.Std() + minFailureAge)) {
+		return nil
+	}
+	problem := newProblem(CauseWindowExtended,
+		"an outage of %s or of the watchers, or a late claim, has extended the challenge window to %s",
+		profile.To.Name, windowEnd.UTC().Format(time.RFC3339))
+	problem.Remedy = "wait for the end of the window"
+	return problem
 }
 
 func describeLateRelay(profile *registry.Profile, isAccepted bool) *Problem {

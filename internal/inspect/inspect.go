@@ -188,6 +188,8 @@ type Arrival struct {
 	Time   ir.Time
 	// Blocked says why the link accepts nothing (paused, removed, frozen), or is empty.
 	Blocked string
+	// WindowEnd is as in protocol.LinkStatus.
+	WindowEnd ir.Time
 }
 
 // AcceptedBatch has the sender's height of a batch, and the height and time of the accepting block.
@@ -201,8 +203,9 @@ type ArrivalList struct {
 	// Batches is ordered oldest first. IsTruncated is set if older ones are retained.
 	Batches     []AcceptedBatch
 	IsTruncated bool
-	// Blocked is as in Arrival.
-	Blocked string
+	// Blocked and WindowEnd are as in Arrival.
+	Blocked   string
+	WindowEnd ir.Time
 }
 
 // Refusal is an entry of the refusal log.

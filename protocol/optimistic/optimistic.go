@@ -101,12 +101,26 @@ func (Protocol) AcceptDelivery(link *protocol.Link, checkpoint ir.Checkpoint) *i
 	return nil
 }
 
+// maxStatusClaimCount bounds the claims among which GetStatus searches for the oldest valid one.
+const maxStatusClaimCount = 16
+
+// maxStatusClockOffset is how far ahead of the block time a claim may be for GetStatus. A false one can have any time.
+const maxStatusClockOffset = 24 * ir.Hour
+
 // GetStatus implements protocol.Protocol.
 func (Protocol) GetStatus(link *protocol.Link) protocol.LinkStatus {
 	current := loadState(link)
 	status := protocol.LinkStatus{Counters: map[string]uint64{
 		"claims": current.claimCount, "challenges": current.challengeCount, "answers": current.answerCount, "lies": current.lieCount,
 	}}
+	firstHeight := max(current.passedHeight, link.Profile.From.Incarnation.GetOffset()) + 1
+	for _, stored := range current.listClaims(firstHeight, ^uint64(0), maxStatusClaimCount) {
+		claimed := current.getStatus(stored.checkpoint)
+		if claimed.State.IsValid() && stored.checkpoint.Time <= link.Now.Add(maxStatusClockOffset) {
+			status.WindowEnd = claimed.MaturesAt
+			break
+		}
+	}
 	for index := range current.proposers {
 		if !current.isRemoved(index) {
 			return status

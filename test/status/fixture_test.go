@@ -104,8 +104,7 @@ type messageView struct {
 	client.Status
 	Hops []struct {
 		client.Hop
-		WindowMs  int    `json:"window_ms"`
-		WindowEnd string `json:"window_end"`
+		WindowMs int `json:"window_ms"`
 	} `json:"hops"`
 }
 

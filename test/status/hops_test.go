@@ -3,8 +3,10 @@ package status_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
 func TestCancellationDoesNotShowTheHopsOfTheDelivery(t *testing.T) {
@@ -42,7 +44,8 @@ ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, 
 links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 2000}]`)
 	f.runCommand("send --from a --to b --payload x --wait")
 	f.runCommand("link pause 2")
-	if hop := f.readMessage(f.runCommand("send --from a --to b --payload x --path a,b")).Hops[0]; hop.WindowEnd != "" {
+	id := f.runCommand("send --from a --to b --payload x --path a,b")
+	if hop := f.readMessage(id).Hops[0]; !hop.WindowEnd.IsZero() {
 		t.Errorf("the hop on a paused link is %+v, expected no countdown", hop)
 	}
 	f.runCommand("link remove 2")
@@ -50,5 +53,26 @@ links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 2000}]`)
 	f.sdk.RefreshRegistry(t.Context())
 	if hop := f.readMessage("a/b/inbox/1").Hops[0]; hop.WindowMs != 2000 {
 		t.Errorf("the hop is %+v, expected the window of the removed link, 2000 ms", hop)
+	}
+}
+
+func TestStatusFollowsARestartedWindow(t *testing.T) {
+	f := startFixture(t, `
+ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, finality_delay_ms: 50}]
+links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 600000}]`)
+	id := f.runCommand("send --from a --to b --payload x")
+	testnet.WaitUntil(t, "b has the claim", func() bool {
+		overview, _ := f.sdk.GetOverview(t.Context(), "b")
+		return client.FindInboundLink(overview, 2).GetCounters()["claims"] > 0
+	})
+	f.backUpLedger("b")
+	minWindowEnd := time.Now().Add(10 * time.Minute)
+	f.restoreLedger("b", "a")
+	listed := testnet.RunJSON[client.Status](f.Network, "messages", "--ledger", "a")[0]
+	view := f.readMessage(id)
+	for _, end := range []time.Time{view.Hops[0].WindowEnd, view.ExpectedBy, listed.ExpectedBy} {
+		if end.Before(minWindowEnd) {
+			t.Errorf("the status %+v has the time %v, expected at least %v", view, end, minWindowEnd)
+		}
 	}
 }

@@ -649,7 +649,9 @@ type FindArrivalResponse struct {
 	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Why the link accepts nothing.
-	Blocked       string `protobuf:"bytes,4,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked string `protobuf:"bytes,4,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// When the challenge window of the link's next batch ends, if that batch is claimed. An outage extends it.
+	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +712,13 @@ func (x *FindArrivalResponse) GetBlocked() string {
 		return x.Blocked
 	}
 	return ""
+}
+
+func (x *FindArrivalResponse) GetWindowEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return nil
 }
 
 type ListArrivalsRequest struct {
@@ -825,7 +834,9 @@ type ListArrivalsResponse struct {
 	// Set if the ledger retains older arrivals, which FindArrival searches.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// Why the link accepts nothing.
-	Blocked       string `protobuf:"bytes,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked string `protobuf:"bytes,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// As in FindArrivalResponse.
+	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +890,13 @@ func (x *ListArrivalsResponse) GetBlocked() string {
 		return x.Blocked
 	}
 	return ""
+}
+
+func (x *ListArrivalsResponse) GetWindowEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return nil
 }
 
 type ListUnsettledRequest struct {
@@ -2606,22 +2624,26 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\breleased\x18\x0e \x01(\bR\breleased\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
-	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\x93\x01\n" +
+	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\xce\x01\n" +
 	"\x13FindArrivalResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\ablocked\x18\x04 \x01(\tR\ablocked\")\n" +
+	"\ablocked\x18\x04 \x01(\tR\ablocked\x129\n" +
+	"\n" +
+	"window_end\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\")\n" +
 	"\x13ListArrivalsRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\"v\n" +
 	"\aArrival\x12#\n" +
 	"\rsender_height\x18\x01 \x01(\x04R\fsenderHeight\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x7f\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xba\x01\n" +
 	"\x14ListArrivalsResponse\x12/\n" +
 	"\barrivals\x18\x01 \x03(\v2\x13.hopgate.v1.ArrivalR\barrivals\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\tR\ablocked\"\xe6\x01\n" +
+	"\ablocked\x18\x03 \x01(\tR\ablocked\x129\n" +
+	"\n" +
+	"window_end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\"\xe6\x01\n" +
 	"\x14ListUnsettledRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x14\n" +
@@ -2849,73 +2871,75 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	49, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
 	50, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
 	47, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	47, // 8: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
-	12, // 9: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	46, // 10: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	51, // 11: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	52, // 12: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	52, // 13: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 14: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 15: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	47, // 16: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	53, // 17: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	43, // 18: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	54, // 19: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	55, // 20: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	56, // 21: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	57, // 22: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	58, // 23: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	59, // 24: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	60, // 25: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	45, // 26: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	37, // 27: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	36, // 28: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	47, // 29: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	47, // 30: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	38, // 31: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 32: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 33: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 34: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 35: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 36: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 37: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 38: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 39: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 40: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 41: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 42: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 43: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 44: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 45: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 46: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 47: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 48: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	39, // 49: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	41, // 50: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 51: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 52: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 53: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 54: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 55: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 56: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 57: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 58: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 59: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 60: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 61: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 62: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 63: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 64: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 65: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 66: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 67: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	40, // 68: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	42, // 69: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	47, // 8: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
+	47, // 9: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	12, // 10: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
+	47, // 11: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	46, // 12: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	51, // 13: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	52, // 14: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	52, // 15: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 16: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 17: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	47, // 18: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	53, // 19: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	43, // 20: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	54, // 21: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	55, // 22: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	56, // 23: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	57, // 24: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	58, // 25: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	59, // 26: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	60, // 27: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	45, // 28: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	37, // 29: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	36, // 30: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	47, // 31: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	47, // 32: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	38, // 33: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 34: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 35: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 36: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 37: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 38: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 39: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 40: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 41: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 42: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 43: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 44: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 45: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 46: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 47: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 48: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 49: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 50: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	39, // 51: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	41, // 52: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 53: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 54: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 55: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 56: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 57: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 58: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 59: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 60: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 61: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 62: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 63: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 64: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 65: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 66: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 67: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 68: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 69: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	40, // 70: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	42, // 71: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	53, // [53:72] is the sub-list for method output_type
+	34, // [34:53] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

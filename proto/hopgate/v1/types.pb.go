@@ -1024,9 +1024,11 @@ type InboundLink struct {
 	AcceptedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=accepted_at,json=acceptedAt,proto3" json:"accepted_at,omitempty"`
 	Packets    uint64                 `protobuf:"varint,4,opt,name=packets,proto3" json:"packets,omitempty"`
 	// Why the link accepts nothing until an operator acts.
-	Blocked       string                 `protobuf:"bytes,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	BlockedSince  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
-	Counters      map[string]uint64      `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Blocked      string                 `protobuf:"bytes,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	BlockedSince *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=blocked_since,json=blockedSince,proto3" json:"blocked_since,omitempty"`
+	Counters     map[string]uint64      `protobuf:"bytes,7,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in FindArrivalResponse.
+	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *InboundLink) GetBlockedSince() *timestamppb.Timestamp {
 func (x *InboundLink) GetCounters() map[string]uint64 {
 	if x != nil {
 		return x.Counters
+	}
+	return nil
+}
+
+func (x *InboundLink) GetWindowEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowEnd
 	}
 	return nil
 }
@@ -1693,7 +1702,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\apackets\x18\x05 \x01(\x04R\apackets\x12;\n" +
 	"\voldest_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"\xfd\x02\n" +
+	"\astalled\x18\a \x01(\bR\astalled\"\xb8\x03\n" +
 	"\vInboundLink\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopgate.v1.LinkR\x04link\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
@@ -1702,7 +1711,9 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\apackets\x18\x04 \x01(\x04R\apackets\x12\x18\n" +
 	"\ablocked\x18\x05 \x01(\tR\ablocked\x12?\n" +
 	"\rblocked_since\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fblockedSince\x12A\n" +
-	"\bcounters\x18\a \x03(\v2%.hopgate.v1.InboundLink.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\a \x03(\v2%.hopgate.v1.InboundLink.CountersEntryR\bcounters\x129\n" +
+	"\n" +
+	"window_end\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd9\x02\n" +
@@ -1806,15 +1817,16 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	18, // 18: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
 	18, // 19: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
 	17, // 20: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	18, // 21: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	18, // 22: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	18, // 23: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	18, // 24: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 21: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	18, // 22: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	18, // 23: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	18, // 24: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	18, // 25: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }

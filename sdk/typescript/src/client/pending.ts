@@ -18,10 +18,12 @@ function hasPassed(time: string | undefined): boolean {
   return time !== undefined && Date.now() > Date.parse(time);
 }
 
-function explainHop(registry: Registry, link: RawLink, sentAt: string): Explanation {
+function explainHop(registry: Registry, link: RawLink, sentAt: string, nextWindowEnd = sentAt): Explanation {
   const name = `${link.from}->${link.to}`;
   const windowMs = registry.records.links.get(link.id - (link.id % 2))?.challenge_window_ms ?? 0;
-  const windowEnd = Date.parse(sentAt) + registry.resolveLedger(link.from).finality_delay_ms + windowMs;
+  const estimatedEnd = Date.parse(sentAt) + registry.resolveLedger(link.from).finality_delay_ms + windowMs;
+  // An outage extends a window, and no batch is accepted before the window of the link's next one ends.
+  const windowEnd = Math.max(estimatedEnd, Date.parse(nextWindowEnd));
   const finalAt = windowEnd + registry.resolveLedger(link.to).finality_delay_ms;
   if (windowMs > 0 && Date.now() < windowEnd) {
     return { blockedBy: "challenge_window", reason: `waits for the challenge window of link ${name}` };
@@ -52,7 +54,7 @@ async function walkPath(getRegistry: () => Registry, attempt: RawAttempt, find: 
     if (arrival.blocked) {
       return { blockedBy: "link", reason: `link ${link.from}->${link.to} accepts nothing: ${arrival.blocked}` };
     }
-    if (!arrival.accepted) return explainHop(getRegistry(), link, time);
+    if (!arrival.accepted) return explainHop(getRegistry(), link, time, arrival.windowEnd);
     if (!arrival.height || !arrival.time) break;
     ({ height, time } = { height: arrival.height, time: arrival.time });
   }

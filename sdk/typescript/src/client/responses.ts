@@ -45,7 +45,7 @@ interface RawSourceStatus {
 export interface Responses {
   Submit: { results?: RawOperationResult[] };
   GetSourceStatus: { status: RawSourceStatus };
-  FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string };
+  FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string; windowEnd?: string };
   GetDestinationStatus: {
     verdict?: Verdict | "outcome_unknown";
     digest?: string;
