@@ -1,6 +1,8 @@
 package optimistic
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -58,9 +60,12 @@ func (s *state) applyRevisions() {
 	if current == s.applied {
 		return
 	}
+	// A sender that served after its rollback contradicts honest claims too, so its restore must leave a proposer.
+	isRemoved := func(proposer proposerState) bool { return proposer.removedBelow > s.unfreezeCount }
+	hasProposer := slices.ContainsFunc(s.proposers, func(proposer proposerState) bool { return !isRemoved(proposer) })
 	for index := range s.proposers {
 		// GetUnfreezeCount includes the sender's restores, which replace no proposer's key.
-		if proposer := &s.proposers[index]; proposer.removedBelow > s.unfreezeCount {
+		if proposer := &s.proposers[index]; hasProposer && isRemoved(*proposer) {
 			proposer.removedBelow += current.senderIncarnation - s.applied.senderIncarnation
 		}
 	}

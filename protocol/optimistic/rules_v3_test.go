@@ -87,6 +87,10 @@ func TestLinkStateUnderRulesV3(t *testing.T) {
 			claim(0, 1, ir.CodeUnauthorized, restored), claim(1, 0, "", restored),
 			claim(0, 1, ir.CodeUnauthorized, restored), unfreeze, claim(0, 1, "", newCheckpoint(restored.Height+1, 1)),
 		},
+		"a restore of the sender reinstates the proposers if none is left": {
+			activateRules, claim(0, 0, "", forged), claim(1, 0, "", newCheckpoint(5, 3)), certify(first, ""),
+			claim(1, 1, ir.CodeUnauthorized, second), restoreSender, claim(1, 1, "", restored),
+		},
 		"a restore of the sender removes no reinstated proposer": {
 			activateRules, claim(0, 0, "", forged), certify(first, ""), unfreeze, restoreSender,
 			claim(0, 1, "", restored),
