@@ -90,6 +90,9 @@ func wrapHandlers(parent *cobra.Command, hasStarted *bool) {
 func Run(ctx context.Context, c *command.Context, arguments []string) int {
 	root, hasStarted := NewRoot(c), false
 	wrapHandlers(root, &hasStarted)
+	root.PersistentPreRunE = func(target *cobra.Command, _ []string) error {
+		return checkRepeatedFlags(target, arguments)
+	}
 	root.SetArgs(append([]string{}, arguments...))
 	executed, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -42,7 +42,10 @@ func startNetwork(t *testing.T, linkFields string) faultNetwork {
 
 func (n faultNetwork) sendMessage(flags ...string) (id string) {
 	n.t.Helper()
-	arguments := append([]string{"send", "--from", "A", "--to", "B", "--payload", "text"}, flags...)
+	arguments := append([]string{"send", "--from", "A", "--to", "B"}, flags...)
+	if !slices.Contains(flags, "--payload") {
+		arguments = append(arguments, "--payload", "text")
+	}
 	return testnet.RunJSON[client.Status](n.Network, arguments...)[0].ID
 }
 

@@ -78,16 +78,16 @@ func addPathFlag(flags *pflag.FlagSet) *string {
 
 // addPolicyFlags returns the function that reads the flags once they are parsed.
 func addPolicyFlags(flags *pflag.FlagSet) func() client.Policy {
-	protocols := flags.String("protocols", "", "accept only these protocols, such as committee,light_client")
-	excluded := flags.String("exclude", "", "ledgers that may not be intermediate ledgers, such as X,Y")
+	protocols := flags.StringArray("protocols", nil, "accept only these `protocols`, such as committee,light_client")
+	excluded := flags.StringArray("exclude", nil, "`ledgers` that may not be intermediate ledgers, such as X,Y")
 	minThreshold := flags.Uint8("min-threshold", 0, "the fewest signatures that a hop may require")
 	maxHops := flags.Uint8("max-hops", 0, "the longest accepted path")
 	return func() client.Policy {
 		return client.Policy{
-			Protocols:       splitList(*protocols),
+			Protocols:       splitList(strings.Join(*protocols, ",")),
 			MinThreshold:    *minThreshold,
 			MaxHops:         *maxHops,
-			ExcludedLedgers: splitList(*excluded),
+			ExcludedLedgers: splitList(strings.Join(*excluded, ",")),
 		}
 	}
 }
