@@ -5,9 +5,10 @@ set -euo pipefail
 rate=${RATE:-30000} duration=${DURATION:-40}
 # Faults start after this many seconds of load.
 fault_start=15
+event_bytes=16000000
 
 start_network() {
-  hopgate up --challenge-window 15s --history-bytes 8000000 --event-bytes 16000000 "${@:---preset=fallowmere}" >&2
+  hopgate up --challenge-window 15s --history-bytes 8000000 --event-bytes "$event_bytes" "${@:---preset=fallowmere}" >&2
 }
 
 run_bench() {
@@ -45,7 +46,8 @@ run_storm() {
 # Sends from one source to one destination over a hub. The arguments are the rate and the payload size.
 run_competing_load() {
   printf 'source,destination,weight\ncore-00,core-01,1\n' > competing.csv
-  run_bench --flows competing.csv --rate "$1" --payload-bytes "$2" --duration "$((duration - fault_start))s" --no-commit-inbox |
+  local rate=$1 duration=$((duration - fault_start))
+  run_bench --flows competing.csv --payload-bytes "$2" --no-commit-inbox |
     grep -E '^(Sent|  refused|all .*[.].*[.].*[.])' | sed 's/^/Competing load: /'
 }
 
@@ -71,7 +73,7 @@ run_scenario() {
   case $1 in
     leader-kill) start_network; run_during_bench kill_leaders ;;
     hub-outage) start_network; duration=$((duration + 35)); run_during_bench hopgate chaos kill --ledger hub-a --duration 30s ;;
-    overload) start_network --preset fallowmere --event-bytes 256000000; rate=$((rate * 7 / 3)); run_bench --refuse-when-overloaded ;;
+    overload) event_bytes=256000000; start_network; rate=$((rate * 7 / 3)); run_bench --refuse-when-overloaded ;;
     storm) start_network; run_during_bench run_storm ;;
     promises) start_network; run_promises ;;
     reads) start_network; run_during_bench run_reads ;;
