@@ -43,6 +43,23 @@ func decodeEscape(text []byte) rune {
 	return rune(unit)
 }
 
+// CheckNulls refuses null, which encoding/json treats as an absent key. text must be valid JSON.
+func CheckNulls(text []byte) error {
+	if !bytes.Contains(text, []byte("null")) {
+		return nil
+	}
+	decoder, lastString := json.NewDecoder(bytes.NewReader(text)), ""
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		switch value := token.(type) {
+		case nil:
+			return fmt.Errorf("the null after %.80q is not accepted; give a value, or omit the key", lastString)
+		case string:
+			lastString = value
+		}
+	}
+	return nil
+}
+
 // CheckRepeatedKeys refuses an object with two keys that differ at most in case, of which encoding/json keeps only
 // the last. text must have passed DecodeKnownFields into a type without maps, which bounds an object's distinct keys.
 func CheckRepeatedKeys(text []byte) error {

@@ -143,7 +143,11 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		}
 		b.producers[source] = producer
 	}
+	channel, isOrdered := newChannelKey(source, &message), message.Ordered
 	return producer.Send(ctx, message, func(id ir.MessageID, err error) {
+		if err != nil && isOrdered {
+			b.keyed.stopChannel(&channel, line.number, err)
+		}
 		line.digest = b.network.GetSentDigest(id)
 		line.finish(id, err)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
@@ -23,6 +24,8 @@ func newChannelKey(source string, message *client.Message) channelKey {
 type keyedSender struct {
 	network   *client.Client
 	semaphore chan struct{}
+	// mutex guards the fields below, which the callbacks of producers set too.
+	mutex sync.Mutex
 	// failedLines maps an ordered channel to the number of its first line with an error.
 	failedLines map[channelKey]int
 	// unattributedLine is the number of the first line with an error whose channel is unknown, or 0.
@@ -56,13 +59,22 @@ func (s *keyedSender) sendMessage(ctx context.Context, source string, message cl
 		}()
 		return nil
 	}
-	if number := s.failedLines[newChannelKey(source, &message)]; number > 0 {
+	if err := s.checkChannel(newChannelKey(source, &message)); err != nil {
+		return err
+	}
+	return send()
+}
+
+func (s *keyedSender) checkChannel(channel channelKey) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if number := s.failedLines[channel]; number > 0 {
 		return fmt.Errorf("not sent, because line %d of its ordered channel has an error", number)
 	}
 	if number := s.unattributedLine; number > 0 {
 		return fmt.Errorf("not sent, because line %d has an error and may belong to its ordered channel", number)
 	}
-	return send()
+	return nil
 }
 
 // recordFailure stops the keyed lines of each ordered channel to which text, the line with number and err, may
@@ -75,12 +87,22 @@ func (s *keyedSender) recordFailure(text []byte, number int, err error) {
 		return
 	}
 	if decodeErr != nil || current.GetLedgerByName(line.Source) == nil ||
-		current.GetLedgerByName(line.Destination) == nil || len(line.Channel) > ir.MaxNameSize ||
-		ir.GetCode(err) == ir.CodeUnknownApplication {
-		s.unattributedLine = cmp.Or(s.unattributedLine, number)
+		current.GetLedgerByName(line.Destination) == nil || len(line.Channel) > ir.MaxNameSize {
+		s.stopChannel(nil, number, err)
 		return
 	}
 	message := line.buildMessage()
-	key := newChannelKey(line.Source, &message)
-	s.failedLines[key] = cmp.Or(s.failedLines[key], number)
+	channel := newChannelKey(line.Source, &message)
+	s.stopChannel(&channel, number, err)
+}
+
+// stopChannel records err of the line with number. channel is nil if it is unknown.
+func (s *keyedSender) stopChannel(channel *channelKey, number int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if channel == nil || ir.GetCode(err) == ir.CodeUnknownApplication {
+		s.unattributedLine = cmp.Or(s.unattributedLine, number)
+	} else {
+		s.failedLines[*channel] = cmp.Or(s.failedLines[*channel], number)
+	}
 }

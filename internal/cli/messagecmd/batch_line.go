@@ -72,10 +72,12 @@ type ledgerList []string
 // UnmarshalJSON implements json.Unmarshaler.
 func (l *ledgerList) UnmarshalJSON(encoded []byte) error {
 	var text string
-	if json.Unmarshal(encoded, &text) != nil {
-		return json.Unmarshal(encoded, (*[]string)(l))
+	if json.Unmarshal(encoded, &text) == nil {
+		*l = splitList(text)
+	} else if err := json.Unmarshal(encoded, (*[]string)(l)); err != nil {
+		return err
 	}
-	if *l = splitList(text); len(*l) == 0 && string(encoded) != "null" {
+	if len(*l) == 0 && string(encoded) != "null" {
 		return errors.New(`the value of "path" is empty`)
 	}
 	return nil
@@ -142,7 +144,7 @@ func (l *batchLine) decode(text []byte) error {
 	case l.Application != nil && *l.Application == "":
 		return errors.New(`the value of "app" is empty; give one, or omit the key`)
 	}
-	return cmp.Or(jsontree.CheckSurrogates(text), jsontree.CheckRepeatedKeys(text))
+	return cmp.Or(jsontree.CheckSurrogates(text), jsontree.CheckRepeatedKeys(text), jsontree.CheckNulls(text))
 }
 
 func (l *batchLine) checkValues() error {

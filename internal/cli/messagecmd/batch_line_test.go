@@ -40,6 +40,9 @@ func TestParseLine(t *testing.T) {
 		prefix + `,"payload":"","app":""}`:                             `"app" is empty`,
 		prefix + `,"payload":"","path":""}`:                            `"path" is empty`,
 		prefix + `,"payload":"","timeout_ms":0}`:                       "timeout_ms",
+		prefix + `,"payload":"","idempotency_key":null}`:               `null after "idempotency_key"`,
+		prefix + `,"payload":"","policy":{"max_hops":null}}`:           `null after "max_hops"`,
+		prefix + `,"payload":"","path":[]}`:                            `"path" is empty`,
 		`[]`:                                                           "one JSON object",
 		`{"payload":""}`:                                               "source",
 	} {
@@ -50,8 +53,8 @@ func TestParseLine(t *testing.T) {
 }
 
 func TestParseLineKeepsEscapesThatResembleBadInput(t *testing.T) {
-	line := `{"payload":"\ud83d\ude00 \\ud83d \ufffd \",\"source\":{","source":"A","policy":{},"destination":"B"}`
-	const expected = "\U0001F600 \\ud83d \ufffd \",\"source\":{"
+	line := `{"payload":"null \ud83d\ude00 \\ud83d \ufffd \",\"source\":{","source":"A","policy":{},"destination":"B"}`
+	const expected = "null \U0001F600 \\ud83d \ufffd \",\"source\":{"
 	if _, message, err := parseLine([]byte(line), "admin"); err != nil || string(message.Payload) != expected {
 		t.Errorf("the payload is %q with the error %v, expected %q", message.Payload, err, expected)
 	}

@@ -48,6 +48,8 @@ func checkBadKeyedLines(t *testing.T, network *testnet.Network) {
 		{`"x"}`, `"x","sender":"shpo"}`, 1},
 		{`"x"}`, `"x","sender":"shop"}`, 0},
 		{`"channel"`, `"chanel"`, 2},
+		{`"idempotency_key":"bad-5"`, `"timeout_ms":1`, 1},
+		{`"idempotency_key":"bad-6"`, `"app":"inbx"`, 2},
 		{`"x"}`, `"x`, 2},
 		{`"x"}`, "\"\xe9\"}", 2},
 		{`"B"`, `"b"`, 2},
