@@ -17,7 +17,12 @@ func TestRestoredLedgerRefusesLostKeysAndChannels(t *testing.T) {
 	n := &restoreNetwork{t: t, Network: testnet.Start(t, testnet.Options{Topology: `
 ledgers: [{name: beta, replicas: 4, finality_delay_ms: 50}, {name: alpha, replicas: 4, finality_delay_ms: 50}]
 links: [{between: [alpha, beta], protocol: light_client}]`})}
-	buildSend := func(flags string) []string { return strings.Fields("send --from alpha --to beta --wait " + flags) }
+	buildSend := func(flags string) []string {
+		if !strings.Contains(flags, "--wait") {
+			flags += " --wait"
+		}
+		return strings.Fields("send --from alpha --to beta " + flags)
+	}
 	requireRefusal := func(flags string) {
 		t.Helper()
 		result := n.Run(buildSend(flags)...)
