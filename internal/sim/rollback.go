@@ -48,7 +48,7 @@ type rollback struct {
 func (s *simulation) runRollback() bool {
 	r := &rollback{ledger: s.drawLedger(), isOnlyFault: s.drawChance(30), isIsolated: s.drawChance(35)}
 	s.rollback, r.isRestoredFirst = r, s.drawChance(20)
-	r.isSkipPlanned = r.isIsolated && s.result.Seed%2 == 0
+	r.isSkipPlanned = r.isIsolated && s.result.Seed/incidentSeedInterval%2 == 0
 	backupDelay := drawElement(s, 0, s.drawDuration(lostDuration))
 	if r.isOnlyFault {
 		s.plan.faults, backupDelay = nil, 0
