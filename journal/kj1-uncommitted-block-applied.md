@@ -14,7 +14,7 @@ Truncating to the stored state, as the design review proposed, would drop up to 
 
 **A failed attempt.** A survivor that learned of the restore only from its peers had joined first, which reset its commit index, and it dropped a final block. It now remembers the stored index.
 
-On several hosts the survivor's directory lacks the revision, and it still applied the block. So a replica whose log goes beyond its commit index now asks the ledgers for revisions before it joins, for up to 1 s.
+On several hosts the survivor's directory lacks the revision, and it still applied the block. So a replica now [asks other ledgers](uncommitted-block-applied-on-dedicated-hosts.md) for revisions before it joins, for up to 1 s.
 
 **Not fixed.** A group that starts before `ledger restore`, or gets the revision neither from a file nor within that second, cannot tell such a block from a committed one. It applies the block before its witnesses
 stop it, and a later restore keeps the effects. The simulator counts 28 repeated decisions and 49 reused IDs of this kind in 1,200 seeds with a rollback. Dropping the entries at every start would lose confirmed blocks after
@@ -23,4 +23,4 @@ a power cut. Holding them back needs the witnesses' answers before the first ele
 
 **Tests.** `TestRestoreAppliesNoUncommittedBlock`, `TestRestoreKeepsBlocksThatMajorityAcknowledged`, `TestSurvivorWithoutTheRevisionFileAppliesNoUncommittedBlock`. The crash tests of `internal/storage` include a truncation.
 
-**Cost.** The last blocks of a survivor that crashed can be dropped although they were committed, and count as lost blocks. A forced restore waits 2 s longer. A start after a crash takes up to 1 s longer while a ledger is down.
+**Cost.** The last blocks of a survivor that crashed can be dropped although they were committed, and count as lost blocks. A forced restore waits 2 s longer.

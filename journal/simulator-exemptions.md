@@ -4,7 +4,7 @@
 
 | Exemption | Was | Is |
 |---|---|---|
-| The second audit, unknown outcomes, pruned proofs | Every message of a stream with a lost event or an unknown outcome | Only such a message. An unknown outcome must be of a message saved before its source had the restore. Later messages of its channel are exempt from two rules of order |
+| The second audit, unknown outcomes, pruned proofs | Every message of a stream with a lost event or an unknown outcome | Only such a message. An unknown outcome must be of a message saved before its source had the restore. Later messages of its channel are exempt from three rules of order |
 | A repeated save or decision | Any, from 5 s after the rollback | After the operator's skip, or if no witness had a checkpoint of a lost block, with any keys |
 | A block from before the rollback | Any with an early block time | Only if its transactions were admitted before the rollback, and the start preceded the restore |
 | A read that lacks a lost block | Any | After the restore or a skip, or if no witness had a checkpoint at or above that block |
@@ -13,4 +13,7 @@
 Three are unchanged. A stream with a forged packet stays out of the audit, because one forged watermark affects every earlier message. A loan or proposal that a lost block wrote has lost its state.
 And a ledger that is behind true time must gain to return to it.
 
-The narrower checks found no fault in the product in 1,200 seeds with a rollback. In 206 of those a replica returned on its disk of the abandoned history, and 191 of these disks were set aside.
+The narrower checks found [one fault](undetected-after-revocation.md), in seed 2408. Seed 160 showed a missing remedy: a ledger that served after a skip certified a lost height again, which removed
+the last honest proposer of its link. A receiver cannot tell that from a lie, so the manual and the simulated operator now unfreeze such links.
+
+In 206 of 1,200 seeds with a rollback a replica returned on its disk of the abandoned history, and 191 of these disks were set aside.

@@ -98,6 +98,9 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 			if message.GetIndex() > r.log.last.index || getReadContext(message) > r.consensus.readContext {
 				return fmt.Errorf("%s acknowledges something that was not sent", message.GetType())
 			}
+			if !r.confirmFollower(peer) {
+				return nil
+			}
 			peer.follower.silentTickCount, peer.follower.hasResponded = 0, true
 			peer.follower.confirmedAt = max(peer.follower.confirmedAt, peer.clock.minSentAt)
 			r.consensus.isProbing = message.GetReject() || message.GetType() == pb.MsgHeartbeatResp

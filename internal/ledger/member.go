@@ -30,6 +30,10 @@ const (
 	frameLogAnswer
 	// frameReceiving tells a leader that a part of one of its frames has arrived.
 	frameReceiving
+	// frameRestore tells a current member the first term of the incarnation that a restarted majority starts.
+	frameRestore
+	// frameKnownRestore precedes a poll's answer while the sender knows of a restore that it has not applied.
+	frameKnownRestore
 )
 
 // member is a replica's view of a member of its ledger.
@@ -47,6 +51,8 @@ type member struct {
 	indexBeforeRestart uint64
 	// hasLostData is set from a frameLostData until the member restarts or answers that it is current.
 	hasLostData bool
+	// restoreTerm is the first term of the ledger's incarnation in the member's last frameKnownRestore, or 0.
+	restoreTerm uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
 	verifiedKey ir.PublicKey
 	// reportedDigest is the member's last answer in a dispute about the state digest.
@@ -62,6 +68,10 @@ type followerState struct {
 	hasResponded    bool
 	// confirmedAt is a monotonic time at which the follower had not voted in a later term, or 0.
 	confirmedAt time.Duration
+	// isUnconfirmed is set from the monotonic time startSeenAt, at which the follower's incarnation was first seen,
+	// until confirmFollower succeeds.
+	isUnconfirmed bool
+	startSeenAt   time.Duration
 	// fenceIndex is the first entry created after the follower asked to recover, or 0.
 	fenceIndex   uint64
 	isFenceAsked bool
@@ -121,6 +131,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	}
 	if peer.incarnation != received.senderIncarnation {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
+		r.startFollowerConfirmation(peer)
 	}
 	peer.appliedHeight = received.applied.height
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
@@ -142,6 +153,9 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receivePollReply(peer, reader)
 	case kind == frameFence:
 		err = r.receiveFence(reader)
+	case kind == frameKnownRestore:
+		peer.restoreTerm = reader.Bounded(maxLogValue)
+		err = reader.Finish()
 	case kind == frameLostData:
 		peer.hasLostData, err = true, reader.Finish()
 	case kind == frameFromAgent || kind == frameToAgent:
@@ -159,6 +173,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveLogQuery(peer, reader)
 	case kind == frameLogAnswer:
 		err = r.receiveLogAnswer(reader)
+	case kind == frameRestore:
+		err = r.receiveRestore(reader)
 	case kind == frameReceiving:
 		err = r.receiveProgress(peer, reader)
 	case kind == frameDigest:

@@ -182,6 +182,9 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 	if r.hardState.Term > 0 && r.config.Disk.HasLostData() {
 		r.env.Send(peer.name, r.startPeerFrame(peer, frameLostData, 0))
 	}
+	if applied, known := r.getIncarnations(); known > applied && r.log.last.index > 0 {
+		r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameKnownRestore, 0), known.GetOffset()))
+	}
 	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, framePollReply, 0), round), r.hardState.Term)
 	r.env.Send(peer.name, wire.AppendBool(r.log.last.append(frame), r.recovery.isCurrent))
 	if isFenceAsked && r.node != nil && r.leader == r.self {

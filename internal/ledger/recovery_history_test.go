@@ -196,6 +196,21 @@ func (g *testGroup) rollBackWithUncommittedBlock() *testReplica {
 	return survivor
 }
 
+func TestPeersLearnOfARestoreFromAMemberWhosePollHasNotEnded(t *testing.T) {
+	g := newTestGroup(t, 1, 4, nil)
+	survivor := g.rollBackWithUncommittedBlock()
+	informed := g.getOthers(survivor)[0]
+	informed.knownIncarnation = 1
+	g.world.Filter = func(_, to string, frame []byte) bool { return to != informed.name || frame[0] != framePollReply }
+	g.start(g.replicas...)
+	g.world.RunFor(time.Second)
+	g.world.Filter = nil
+	g.checkConvergence()
+	if _, err := survivor.Peek().Query([]byte("uncommitted")); err == nil {
+		t.Fatal("the restored ledger has applied a block that was never committed")
+	}
+}
+
 func TestKnownIssueStartBeforeTheRestoreAppliesAnUncommittedBlock(t *testing.T) {
 	g := newTestGroup(t, 1, 4, nil)
 	survivor := g.rollBackWithUncommittedBlock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -13,14 +14,21 @@ import (
 // restore, and that its log can be a floor.
 
 // getRestoreTerm returns the first term of the incarnation that the polled group is about to start, or 0. It is 0
-// too while a member is current: that group has kept its log, and installs the restore like any revision.
+// too unless a majority recovers: any other group has kept its log, and installs the restore like any revision.
 func (r *Replica) getRestoreTerm() uint64 {
 	term, floor, _, _ := r.summarizePoll()
 	term -= term % ir.IncarnationSpan
 	if applied, known := r.getIncarnations(); known > applied && r.log.last.index > 0 {
 		term = max(term, known.GetOffset())
 	}
-	if term <= floor.term || slices.ContainsFunc(r.recovery.answers, func(a pollAnswer) bool { return a.isCurrent }) {
+	recoveringCount := 0
+	for index, answer := range r.recovery.answers {
+		term = max(term, r.members[index].restoreTerm)
+		if answer.round > 0 && !answer.isCurrent {
+			recoveringCount++
+		}
+	}
+	if term <= floor.term || recoveringCount < r.majority {
 		return 0
 	}
 	return term
@@ -30,12 +38,42 @@ func (r *Replica) getRestoreTerm() uint64 {
 // because they include a log that was not truncated.
 func (r *Replica) prepareRestore() bool {
 	restoreTerm := r.getRestoreTerm()
-	if r.hardState.Term >= restoreTerm {
-		return slices.ContainsFunc(r.recovery.answers, func(answer pollAnswer) bool {
-			return answer.term < restoreTerm && answer.last.index > 0
-		})
+	if r.hardState.Term < restoreTerm {
+		r.truncateForRestore(restoreTerm, r.getProvenIndex(restoreTerm))
+		return true
 	}
-	lastIndex := r.getProvenIndex(restoreTerm)
+	isUnusable := false
+	for _, peer := range r.peers {
+		if answer := r.recovery.answers[peer.index]; answer.term < restoreTerm && answer.last.index > 0 {
+			if isUnusable = true; answer.isCurrent {
+				r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameRestore, 0), restoreTerm))
+			}
+		}
+	}
+	return isUnusable
+}
+
+// receiveRestore makes a member that has kept running, and so does not poll, drop the entries that it has not applied.
+func (r *Replica) receiveRestore(reader *wire.Reader) error {
+	restoreTerm := reader.Bounded(maxLogValue)
+	if err := reader.Finish(); err != nil || restoreTerm <= r.hardState.Term {
+		return err
+	}
+	r.truncateForRestore(restoreTerm, r.applied.index)
+	return nil
+}
+
+// checkTermIncarnation fails while the term shows a restore that the machine has not applied.
+func (r *Replica) checkTermIncarnation() *ir.Error {
+	if applied, _ := r.getIncarnations(); r.hardState.Term >= (applied + 1).GetOffset() {
+		return ir.Errorf(ir.CodeInvalidRevision, "a replica has started incarnation %d, and the leader lacks the "+
+			"revision of that restore; start a neighbour and run `hopgate registry resume`",
+			r.hardState.Term/ir.IncarnationSpan)
+	}
+	return nil
+}
+
+func (r *Replica) truncateForRestore(restoreTerm, lastIndex uint64) {
 	r.env.Logger().Info("dropping the entries that are not known to be committed, because the ledger is restored",
 		"ledger", r.config.Ledger, "entry_count", r.log.last.index-lastIndex)
 	r.recovery.pollTimer.stop()
@@ -44,7 +82,6 @@ func (r *Replica) prepareRestore() bool {
 		checkError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
 		r.startIncarnation()
 	})
-	return true
 }
 
 // followRestore lets a replica whose poll cannot end truncate its log once a peer has, which may be forced and

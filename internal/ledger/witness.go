@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -62,10 +63,13 @@ type polledWitness struct {
 	inactive [][]byte
 }
 
-// recordRunningMembers notes the members' incarnations at a time when a leader has served.
+// recordRunningMembers notes the members' incarnations on a leader that has served. A follower cannot tell whether
+// the block that it applies is older than a member's start, so it uses confirmRunningMembers.
 func (r *Replica) recordRunningMembers() {
 	for _, running := range r.members {
-		running.servingIncarnation = running.incarnation
+		if r.leader == r.self && !running.follower.isUnconfirmed {
+			running.servingIncarnation = running.incarnation
+		}
 	}
 }
 
@@ -133,7 +137,7 @@ func (p *witnessPoll) stop() {
 	}
 }
 
-// hasUnannouncedMember asks for a block after a member's start. The block tells every member that a leader has served
+// hasUnannouncedMember asks for a block after a member's start. With it the leader records that it has served
 // since, so that an idle ledger does not wait for its witnesses after a leader change or a rolling restart.
 func (p *witnessPoll) hasUnannouncedMember() bool {
 	return p != nil && p.wait == nil && slices.ContainsFunc(p.replica.members, func(m *member) bool {
@@ -221,8 +225,12 @@ func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][
 		witness.refusal = nil // A transaction may be refused only because a pending one is not final yet.
 	} else if witness.refusal == nil {
 		witness.refusal = p.machine.CheckWitnessAnswer(transactions)
+		if witness == p.witnesses[0] {
+			witness.refusal = cmp.Or(witness.refusal, p.replica.checkTermIncarnation())
+		}
 	}
-	witness.isConfirmed = witness.pendingCount == 0 && witness.refusal == nil
+	// A stopped machine takes its evidence for a duplicate, and a revocation may end the stop.
+	witness.isConfirmed = witness.pendingCount == 0 && witness.refusal == nil && !p.machine.IsStopped()
 }
 
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {

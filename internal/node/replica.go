@@ -38,7 +38,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	if err := n.completeRevisions(ctx, record.ID, disk.Log()); err != nil {
+	if err := n.completeRevisions(ctx, record.ID, disk.IsGenesis()); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", netdir.GetListenAddress(n.process.APIAddress))

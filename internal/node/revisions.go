@@ -2,24 +2,40 @@ package node
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/deploy"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
-// revisionFetchTimeout bounds the delay of a start while the asked ledgers do not serve.
-const revisionFetchTimeout = time.Second
+const (
+	// revisionFetchTimeout bounds the delay of a start while an asked ledger hangs.
+	revisionFetchTimeout = time.Second
+	// maxAskedLedgerCount bounds the ledgers that a starting replica asks for revisions.
+	maxAskedLedgerCount = 3
+)
 
-// completeRevisions asks for the revisions that the host of a replica of the ledger id has missed, if they matter
-// before the replica joins. One that knows of its ledger's restore drops the uncommitted entries of log, which the
-// first leader would commit. And a missing file must not hide the restores and revocations after it, so that is an
-// error unless a ledger has the revision.
-func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, log storage.Log) error {
-	_, gapErr := n.Directory.ApplyAllRevisions(n.newest.Load())
-	if gapErr != nil || log.GetLastIndex() > log.GetHardState().Commit {
-		n.fetchRevisions(ctx, id)
+// completeRevisions gets the revisions that the host of a replica of the ledger id has missed. The replica must know of
+// its ledger's restore before it joins: the first leader would commit its uncommitted entries, and the witnesses may
+// lack the revision too. A missing file must not hide the revisions after it, so that is an error.
+func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis bool) error {
+	known := n.newest.Load()
+	if _, gapErr := n.Directory.ApplyAllRevisions(known); gapErr != nil || !isGenesis {
+		sources := selectRevisionSources(known, id)
+		fetched := make([]*registry.Registry, len(sources))
+		var group sync.WaitGroup
+		for index, source := range sources {
+			group.Go(func() { fetched[index] = n.fetchRevisions(ctx, known, source) })
+		}
+		group.Wait()
+		for _, current := range fetched {
+			n.observeRegistry(current)
+		}
 	}
 	current, err := n.Directory.ApplyAllRevisions(n.newest.Load())
 	if err == nil {
@@ -28,12 +44,45 @@ func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, log storag
 	return err
 }
 
-func (n *node) fetchRevisions(ctx context.Context, id ir.LedgerID) {
+// selectRevisionSources returns the ledger that orders a restore of the ledger id, and some neighbours.
+func selectRevisionSources(known *registry.Registry, id ir.LedgerID) []ir.LedgerID {
+	sources := known.ListNeighbours(id)
+	for _, sequencer := range known.Records().Ledgers {
+		if sequencer.ID != id {
+			others := slices.DeleteFunc(slices.Clone(sources), func(other ir.LedgerID) bool { return other == sequencer.ID })
+			sources = slices.Insert(others, 0, sequencer.ID)
+			break
+		}
+	}
+	return sources[:min(len(sources), maxAskedLedgerCount)]
+}
+
+// fetchRevisions returns known after the revisions that it gets from source in time.
+func (n *node) fetchRevisions(ctx context.Context, known *registry.Registry, source ir.LedgerID) *registry.Registry {
 	ctx, cancel := context.WithTimeout(ctx, revisionFetchTimeout)
+	var probe sync.WaitGroup
+	defer probe.Wait()
 	defer cancel()
-	known := n.newest.Load()
+	probe.Go(func() { // The client would retry a ledger without a leader until the timeout.
+		statuses := deploy.ListReplicaStatuses(ctx, n.credentials, known, source)
+		if !slices.ContainsFunc(statuses, func(status netdir.ReplicaStatus) bool { return status.Leader }) {
+			cancel()
+		}
+	})
 	connection := client.New(client.Config{Registry: known, NewTLSConfig: n.credentials.ClientConfig})
 	defer connection.Close()
-	sequencer := known.Genesis().Records().Ledgers[0].ID
-	n.observeRegistry(connection.RefreshRegistry(ctx, append([]ir.LedgerID{sequencer}, known.ListNeighbours(id)...)...))
+	for current := known; ; {
+		_, page, err := connection.ListRevisions(ctx, known.GetLedgerName(source), current.Revision())
+		if err != nil || len(page) == 0 {
+			return current
+		}
+		for _, signed := range page {
+			next, err := current.Apply(signed)
+			if err != nil {
+				n.logger.Warn("cannot apply another ledger's revision", "ledger", source, "error", err)
+				return current
+			}
+			current = next
+		}
+	}
 }

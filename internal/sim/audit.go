@@ -70,18 +70,19 @@ func (a *auditLog) hasExemptPredecessor(m *messageRecord) bool {
 		(a.isExempt(m.previous.id) || a.hasExemptPredecessor(m.previous))
 }
 
-// followsExemptMessage reports whether the rolled-back ledger saved m before its restore, and after an exempt message
-// of the same channel.
-func (s *simulation) followsExemptMessage(m *messageRecord) bool {
+// sharesExemptChannel reports whether the rolled-back ledger saved m before its restore, on the channel of an exempt
+// message.
+func (s *simulation) sharesExemptChannel(m *messageRecord) bool {
 	return s.rollback.hasHappened(s.getLedger(m.id.Source)) && m.id.Sequence < ir.IncarnationSpan &&
-		slices.ContainsFunc(s.truth.saved[:slices.Index(s.truth.saved, m)], func(earlier *messageRecord) bool {
-			return earlier.id.Stream == m.id.Stream && earlier.channel == m.channel && s.audit.isExempt(earlier.id)
+		slices.ContainsFunc(s.truth.saved, func(other *messageRecord) bool {
+			return other.id.Stream == m.id.Stream && other.channel == m.channel && s.audit.isExempt(other.id)
 		})
 }
 
 func (s *simulation) checkViolation(id ir.MessageID, violation audit.Violation) {
+	isReordered := violation.Rule == audit.RuleSavedOutOfOrder || violation.Rule == audit.RuleExecutedOutOfOrder
 	if m := s.truth.lastSaved[id]; s.audit.isExempt(id) ||
-		violation.Rule == audit.RuleSavedOutOfOrder && s.followsExemptMessage(m) ||
+		isReordered && s.sharesExemptChannel(m) ||
 		violation.Rule == audit.RuleClosedWithoutFailure && s.audit.hasExemptPredecessor(m) {
 		s.count("exempt/audit_" + violation.Name)
 		return

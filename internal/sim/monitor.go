@@ -102,6 +102,14 @@ func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemac
 	return admission
 }
 
+func (m *monitoredMachine) FlushReports(blockTime ir.Time) (reports [][]byte, hasMore bool) {
+	reports, hasMore = m.Gateway.FlushReports(blockTime)
+	for _, report := range reports {
+		m.simulation.recordAdmission(m.ledger, report, blockTime)
+	}
+	return reports, hasMore
+}
+
 func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statemachine.Result {
 	if m.isCorrupt {
 		panic(statemachine.Fault{Err: fmt.Errorf("injected: %w", storage.ErrCorrupt)})

@@ -1,10 +1,13 @@
 package virtualnet_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -31,4 +34,59 @@ func TestRestartedLedgerDoesNotWaitForTheNeighbourOfAPendingLink(t *testing.T) {
 	n.powerOff(n.listReplicas(gamma))
 	n.startAll(n.listReplicas(alpha))
 	n.waitForLeader(alpha)
+}
+
+// The backups have the suspended leader's term, so they could follow it without an election.
+func TestLeaderThatResumesAfterTheRollbackOfItsPeersSavesNothing(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		n := startChain(t, 200, 200)
+		n.exchangeMessages()
+		n.World.RunFor(10 * time.Second)
+		suspended, disks := n.GetLeader(alpha), n.backUpAlpha()
+		delete(disks, suspended)
+		others := slices.Sorted(maps.Keys(disks))
+		n.World.Pause(suspended)
+		n.World.Partition([]string{suspended}, slices.Concat(others, n.listRelayers()))
+		n.waitUntil("another replica leads", func() bool { return slices.Contains(others, n.GetLeader(alpha)) })
+		n.waitForExecution(n.saveMessage(alpha, "lost"))
+		n.World.RunFor(3 * time.Second)
+		if n.powerOff(slices.Concat(others, n.listRelayers())); isRestored {
+			n.signRestore(beta)
+			for _, name := range others {
+				n.SetRegistry(name, n.current)
+			}
+		}
+		n.restartFrom(disks)
+		n.World.Heal()
+		n.World.Resume(suspended)
+		send, isConfirmed := n.signSend(alpha, "other").Encode(), false
+		n.World.Post(suspended, func() {
+			n.GetReplica(suspended).Submit(send, func(_ []byte, err *ir.Error) { isConfirmed = err == nil })
+		})
+		n.waitUntil("alpha is stopped or restored", func() bool {
+			state := n.GetGateway(alpha)
+			return isConfirmed || state != nil && (state.IsStopped() || state.GetRegistry().Revision() == 1)
+		})
+		if savedCount := n.getOverview(alpha).Totals.Saved; isConfirmed || isRestored && savedCount != 1 {
+			t.Errorf("with isRestored=%t, isConfirmed is %t and savedCount %d", isRestored, isConfirmed, savedCount)
+		}
+	}
+}
+
+// Only gamma and one replica of alpha have the revision.
+func TestLeaderWaitsForTheRestoreThatAFollowerStartedWith(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	n.World.RunFor(10 * time.Second) // beta has ended its poll of gamma by then.
+	replicas := n.listReplicas(alpha)
+	n.powerOff(slices.Concat(replicas, n.listRelayers()))
+	n.signRestore(gamma)
+	n.SetRegistry(replicas[len(replicas)-1], n.current)
+	n.startAll(replicas)
+	n.requireWait(alpha, ledger.Blocker{Ledger: alpha, Reason: ledger.BlockAnswer})
+	n.startAll(n.listRelayers())
+	n.waitForLeader(alpha)
+	if incarnation := n.getOverview(alpha).Restore.Incarnation; incarnation != 1 {
+		t.Errorf("alpha serves incarnation %d, expected 1", incarnation)
+	}
 }

@@ -263,3 +263,15 @@ func TestRelayerSubmitsItsRevisionsBeforeABatch(t *testing.T) {
 		t.Errorf("the verdict is %s, expected policy_refused", verdict)
 	}
 }
+
+func TestRevocationThatEndsAStopLeavesTheRestartedLedgerWaiting(t *testing.T) {
+	n := startPair(t, "light_client")
+	disks := n.backUpAlpha()
+	n.exchangeMessages()
+	n.powerOff(n.listRelayers())
+	n.restartFrom(disks)
+	n.waitForStop(alpha)
+	n.World.RunFor(2250 * time.Millisecond) // The revocation becomes final between two rounds of the poll.
+	n.replaceKeys(func(first *registry.Epoch) { first.Revoked = true })
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+}

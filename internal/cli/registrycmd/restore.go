@@ -52,6 +52,9 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 			c.Logf("No ledger runs, so only %s has this revision. If the replicas run from other directories, copy "+
 				"its revisions directory into each BEFORE you start them, or they serve the old incarnation.",
 				c.Directory)
+		} else {
+			c.Logf("If the replicas run from other directories, copy the revisions directory of %s into each before "+
+				"you start them. Otherwise they learn of the restore in time only if another ledger answers.", c.Directory)
 		}
 		return nil
 	}
