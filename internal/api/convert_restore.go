@@ -22,6 +22,7 @@ func (c converter) convertRestore(restore inspect.Restore) *hopgatev1.Restore {
 				Last:        unknown.Last,
 			}
 		}),
-		BackupHistoryNext: restore.BackupHistoryNext,
+		BackupHistoryNext:  restore.BackupHistoryNext,
+		UnreconciledOwners: restore.UnreconciledOwners,
 	}
 }

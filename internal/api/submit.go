@@ -58,6 +58,7 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		if err != nil && isLinkTransaction && s.OnRefusal != nil {
 			s.OnRefusal(c.Identity, err.Code)
 		}
+		s.reportShareRefusals(c, response)
 		done(answer)
 	}
 	var err *ir.Error

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -218,6 +219,7 @@ func (g *Gateway) describeRestore() inspect.Restore {
 	return inspect.Restore{
 		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.Time,
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
-		BackupHistoryNext: g.state.Restore.BackupHistoryNext,
+		BackupHistoryNext:  g.state.Restore.BackupHistoryNext,
+		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),
 	}
 }

@@ -45,6 +45,7 @@ func Diagnose(observed Observation) []Finding {
 			traffic,
 			d.diagnoseArchive(&ledger),
 			d.diagnoseApplications(&ledger),
+			d.diagnoseClients(&ledger),
 			d.diagnoseStreams(&ledger),
 			d.diagnoseChannels(&ledger),
 		)

@@ -37,6 +37,7 @@ const (
 	KindEvidence    Kind = "evidence"
 	KindApplication Kind = "application"
 	KindArchive     Kind = "archive"
+	KindClient      Kind = "client"
 	KindStream      Kind = "stream"
 	KindChannel     Kind = "channel"
 )
@@ -86,6 +87,8 @@ const (
 	CauseMigrating           Cause = "migrating"
 	CauseMigrationFailed     Cause = "migration_failed"
 	CauseArchiveLagging      Cause = "archive_lagging"
+	CauseShareExhausted      Cause = "share_exhausted"
+	CauseUnreconciled        Cause = "unreconciled"
 	CauseNoPath              Cause = "no_path"
 	CauseOverdue             Cause = "overdue"
 	CauseIDConflict          Cause = "id_conflict"

@@ -14,6 +14,8 @@ type Restore struct {
 	// BackupHistoryNext is the index that follows the backup's last history record, with the offset of the backup's
 	// incarnation. It is 0 after a restore under rules version 2.
 	BackupHistoryNext uint64
+	// UnreconciledOwners are the sorted owners whose ordered sends are refused.
+	UnreconciledOwners []string
 }
 
 // SequenceRange is the sequences of a stream from First to Last, inclusive.

@@ -64,12 +64,19 @@ func (o *Operator) activate(ctx context.Context, links []registry.Link, keySets 
 		link.Pending = false
 		changes.Links, names = append(changes.Links, link), append(names, fmt.Sprint("link ", link.ID))
 	}
-	for _, keySet := range keySets {
-		keySet.Epochs = slices.Clone(keySet.Epochs)
-		activateNewestEpoch(&keySet, gracePeriod)
-		changes.KeySets, names = append(changes.KeySets, keySet), append(names, fmt.Sprintf("%s epoch %d", keySet.Name, keySet.Active))
+	for _, part := range splitKeySets(keySets) {
+		for _, keySet := range part {
+			keySet.Epochs = slices.Clone(keySet.Epochs)
+			activateNewestEpoch(&keySet, gracePeriod)
+			changes.KeySets = append(changes.KeySets, keySet)
+			names = append(names, fmt.Sprintf("%s epoch %d", keySet.Name, keySet.Active))
+		}
+		if err := o.Revise(ctx, "activate "+strings.Join(names, ", "), changes); err != nil {
+			return err
+		}
+		changes, names = registry.Records{}, nil
 	}
-	return o.Revise(ctx, "activate "+strings.Join(names, ", "), changes)
+	return nil
 }
 
 // activateNewestEpoch ends all earlier epochs that have no end after gracePeriod. The active epoch never has one.

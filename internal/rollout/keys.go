@@ -60,6 +60,9 @@ func (o *Operator) saveKeys(change *keyChange) error {
 }
 
 func (o *Operator) reviseKeys(ctx context.Context, description string, change *keyChange) error {
+	if err := checkKeySetsFit(change.keySets); err != nil {
+		return err
+	}
 	if err := o.saveRevision(ctx, description, registry.Records{KeySets: change.keySets}, func() error { return o.saveKeys(change) }); err != nil {
 		return err
 	}
@@ -73,17 +76,23 @@ func (o *Operator) Rotate(ctx context.Context, keySets []*registry.KeySet, thres
 		return err
 	}
 	var change keyChange
-	var names []string
 	for _, keySet := range keySets {
 		keySet = change.addKeySet(keySet)
 		change.appendEpoch(o.current, keySet, keySet.Members, threshold)
 		if err := checkThreshold(o.current, keySet); err != nil {
 			return err
 		}
-		names = append(names, fmt.Sprintf("%s epoch %d", keySet.Name, len(keySet.Epochs)))
 	}
-	if err := o.reviseKeys(ctx, "install "+strings.Join(names, ", "), &change); err != nil {
-		return err
+	part := change // The first revision saves all keys.
+	for _, part.keySets = range splitKeySets(change.keySets) {
+		var names []string
+		for _, keySet := range part.keySets {
+			names = append(names, fmt.Sprintf("%s epoch %d", keySet.Name, len(keySet.Epochs)))
+		}
+		if err := o.reviseKeys(ctx, "install "+strings.Join(names, ", "), &part); err != nil {
+			return err
+		}
+		part = keyChange{}
 	}
 	if o.reportNewKeys(change.owners) || activation.Deferred {
 		return nil

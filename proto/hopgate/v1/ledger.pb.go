@@ -2221,8 +2221,10 @@ type Restore struct {
 	// The index that follows the backup's last history record, with the offset of the backup's incarnation. It is 0
 	// after a restore under rules version 2.
 	BackupHistoryNext uint64 `protobuf:"varint,5,opt,name=backup_history_next,json=backupHistoryNext,proto3" json:"backup_history_next,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The clients, and applications as "application/NAME", whose ordered sends are refused until they are reconciled.
+	UnreconciledOwners []string `protobuf:"bytes,6,rep,name=unreconciled_owners,json=unreconciledOwners,proto3" json:"unreconciled_owners,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -2288,6 +2290,13 @@ func (x *Restore) GetBackupHistoryNext() uint64 {
 		return x.BackupHistoryNext
 	}
 	return 0
+}
+
+func (x *Restore) GetUnreconciledOwners() []string {
+	if x != nil {
+		return x.UnreconciledOwners
+	}
+	return nil
 }
 
 type SequenceRange struct {
@@ -2731,13 +2740,14 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"oldestTime\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
-	"limitBytes\"\xf6\x01\n" +
+	"limitBytes\"\xa7\x02\n" +
 	"\aRestore\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
 	"\x0fpending_sources\x18\x03 \x03(\tR\x0ependingSources\x12@\n" +
 	"\x0eunknown_ranges\x18\x04 \x03(\v2\x19.hopgate.v1.SequenceRangeR\runknownRanges\x12.\n" +
-	"\x13backup_history_next\x18\x05 \x01(\x04R\x11backupHistoryNext\"\x95\x01\n" +
+	"\x13backup_history_next\x18\x05 \x01(\x04R\x11backupHistoryNext\x12/\n" +
+	"\x13unreconciled_owners\x18\x06 \x03(\tR\x12unreconciledOwners\"\x95\x01\n" +
 	"\rSequenceRange\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12 \n" +

@@ -1,0 +1,38 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// diagnoseClients returns a finding for each reason for which ledger refuses the sends of some clients.
+func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding) {
+	addFinding := func(name string, problem *Problem) {
+		if !slices.ContainsFunc(findings, func(other Finding) bool { return other.Reason == problem.Reason }) {
+			findings = append(findings, Finding{
+				Kind: KindClient, Name: name, Condition: OK, Problem: *problem, Ledgers: []string{ledger.Name},
+			})
+		}
+	}
+	for _, name := range d.listMembers(ledger) {
+		for _, burst := range d.Processes[name].Refusals {
+			isShare := burst.Code == ir.CodeBacklogFull || burst.Code == ir.CodeRateLimited
+			if isShare && burst.IsClient && burst.LastAge < d.Window {
+				problem := newProblem(CauseShareExhausted, "%s has refused writes of %s with %s",
+					ledger.Name, burst.Name, burst.Code)
+				problem.Remedy = "let its messages settle, lower its rate, or raise the limit with `hopgate ledger set`"
+				addFinding(burst.Name, problem)
+			}
+		}
+	}
+	if owners := d.Ledgers[ledger.Name].Overview.GetRestore().GetUnreconciledOwners(); len(owners) > 0 {
+		problem := newProblem(CauseUnreconciled, "%s was restored, and refuses the ordered sends of %s",
+			ledger.Name, formatNames(owners))
+		problem.Remedy = "stop each sender, and run `hopgate ledger reconcile " + ledger.Name +
+			" --channels` with --sender CLIENT or --app NAME"
+		addFinding(ledger.Name+" senders", problem)
+	}
+	return findings
+}
