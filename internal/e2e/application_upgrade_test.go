@@ -87,10 +87,15 @@ func TestApplicationUpgradeUnderLoad(t *testing.T) {
 	_, err := n.callCounter("beta", countertest.Request{FillCount: keyCount})
 	n.RequireNoError(err)
 	n.requireRefusedRestart(testnet.BuildBinary(t, ""), `lacks the network's application "counter"`)
-	otherRules := testnet.WriteFile(t, "hopgate", "#!/bin/sh\necho '{\"rules_version\": 1}'\n")
-	n.RequireNoError(os.Chmod(otherRules, 0o700))
-	_, err = deploy.RestartRolling(t.Context(), n.Directory, deploy.Options{Executable: otherRules})
-	expectApplicationOutput(t, fmt.Sprint(err), "no process was restarted", "cannot run in one network")
+	for versions, expected := range map[string]string{
+		`{"rules_version": 1}`:                           "has activated rules version",
+		`{"rules_version": 99, "min_rules_version": 99}`: "cannot run in one network",
+	} {
+		otherRules := testnet.WriteFile(t, "hopgate", "#!/bin/sh\necho '"+versions+"'\n")
+		n.RequireNoError(os.Chmod(otherRules, 0o700))
+		_, err = deploy.RestartRolling(t.Context(), n.Directory, deploy.Options{Executable: otherRules})
+		expectApplicationOutput(t, fmt.Sprint(err), "no process was restarted", expected)
+	}
 	callCount, stopLoad := n.startCounterLoad(keyCount)
 
 	n.Executable = version2

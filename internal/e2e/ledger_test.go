@@ -101,8 +101,11 @@ func TestFaultFilesNeedFaultHooksOnSeveralMachines(t *testing.T) {
 		t.Cleanup(func() { network.MustRun("down", "--dir", string(bundle)) })
 		blocked := []byte(`{"inbound": ["beta-r2", "beta-r3", "beta-r4"]}`)
 		requireNoError(t, atomicfile.Write(bundle.GetBlockedPath("beta-r1"), blocked, 0o600))
-		for _, peer := range []string{"beta-r2", "beta-r3", "beta-r4"} {
-			network.MustRun("up", peer)
+		// The leader of beta serves only once its witness alpha has answered.
+		for _, process := range network.LoadRegistry().Records().Processes {
+			if process.APIAddress != "" && process.Host != host {
+				network.MustRun("up", process.Name)
+			}
 		}
 		network.WaitForLeader("beta")
 		network.MustRun("up", "--dir", string(bundle))
