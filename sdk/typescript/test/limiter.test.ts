@@ -1,15 +1,19 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as yieldToEvents } from "node:timers/promises";
+import { Confirmation } from "../src/client/confirmation.js";
 import { type Endpoint, ReplicaError } from "../src/client/endpoint.js";
 import { ReplicaSet, UnknownFateError } from "../src/client/failover.js";
 
 function createReplicas(call: () => Promise<unknown>): ReplicaSet {
   const endpoints = [{ call } as unknown as Endpoint];
+  const confirmation = new Confirmation(60_000, () => Promise.resolve());
+  confirmation.recordPoll(performance.now());
   return new ReplicaSet(
     "alpha",
     () => endpoints,
     () => undefined,
+    confirmation,
     { failoverTimeoutMs: 1000, requestTimeoutMs: 0 },
     new AbortController().signal,
   );
