@@ -7,7 +7,11 @@
 **Cause.** The fix for short-timeouts-never-fail-over moved the group at once, on news that was a timeout old, to a path that nothing had tested.
 
 **Fix.** The other path is only a candidate. The group resends over it, repeats one new message per second over it, and moves when it carries an
-acknowledgement. One over the present path ends the test.
+acknowledgement. Without one in a round trip, the next expiry chooses another.
+
+**Failed attempts.** A second model tester (the core under load) broke the first version twice. A candidate that never answered got no failure, so it was chosen
+again (dead-candidate-blocks-failover). And any acknowledgement over the present path ended the test, even one of expired messages
+(late-acknowledgement-cancels-candidate). `TestShortTimeoutsGetPastADeadCandidate` and `TestShortTimeoutsLeaveAPathThatDeliversTooLate` have those cases.
 
 **Test.** `TestExpiryDoesNotMoveAGroupToADeadPath`.
 

@@ -8,6 +8,9 @@
 
 **Fix.** Under rules version 3 it adds each configured interval twice.
 
+**Failed attempt.** Doing so for every group moved the failover past short deadlines: a model tester (the core under load) saw 48 of 100 messages expire
+(block-intervals-delay-failover). Timeouts below four round trips now leave the intervals out: `TestLongBlockIntervalDoesNotDelayAFailoverPastTheDeadline`.
+
 **Test.** `TestLongBlockIntervalCausesNoRetry`.
 
 **Cost.** A failover on such a path starts that much later.

@@ -98,7 +98,7 @@ var revisionRemovals = []removal{
 	newRemoval("other_previous_revision",
 		forceFalse(goRevision, "revision.Previous !="), forceTrue(jsRegistry, "changes.previous ===")),
 	newRemoval("unsigned_revision",
-		replaceText(goRevision, "(r.records.Operators); err != nil", "(r.records.Operators); false"),
+		replaceText(goRevision, "return header.checkSignatures(r.records.Operators)", "return nil"),
 		forceTrue(jsRegistry, "checkOperatorQuorum(")),
 	newRemoval("changed_finality_delay",
 		forceFalse("registry/merge.go", "check != nil"), forceTrue(jsDirectory+"merge.js", "canReplace(old, record)")),

@@ -198,3 +198,35 @@ func TestResendOverADeadPathEndsInAFailover(t *testing.T) {
 	f.RunUntil(20*ir.Second, "an attempt over bypass", func() bool { return f.getBypassedCount() > 0 })
 	f.Finish(ir.Minute)
 }
+
+func TestShortTimeoutsGetPastADeadCandidate(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	third := *f.Registry.GetProfile(f.GetLink("hub", "beta").ID).Link
+	third.ID, third.Between = 102, [2]ir.LedgerID{alpha, gamma}
+	f.Revise(registry.Records{Links: []registry.Link{third}})
+	f.hub.IsDown, f.GetLedger("gamma").IsDown, send.Timeout = true, true, 3*ir.Second
+	f.runLoad(30*ir.Second, 1, send)
+	id := f.alpha.Send(2, send)[1]
+	f.Run(10 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, id)
+}
+
+func TestShortTimeoutsLeaveAPathThatDeliversTooLate(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.GetLink("hub", "beta").Delay, send.Timeout = 3500, 3*ir.Second
+	f.runLoad(20*ir.Second, 1, send)
+	executedCount := f.beta.GetOverview(f.Now).Totals.Executed
+	f.runLoad(20*ir.Second, 1, send)
+	if count := f.beta.GetOverview(f.Now).Totals.Executed - executedCount; count < 190 {
+		t.Fatalf("%d of 200 messages executed, expected at least 190", count)
+	}
+}
+
+func TestLongBlockIntervalDoesNotDelayAFailoverPastTheDeadline(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.BlockInterval = 8 * ir.Second })
+	f.hub.IsDown, send.Timeout = true, 16*ir.Second
+	ids := f.alpha.Send(10, send)
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, ids...)
+}

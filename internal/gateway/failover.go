@@ -32,7 +32,9 @@ type failoverState struct {
 	// ExpiredAt is when an expiry last counted as a failure. Messages that were saved before it say nothing new.
 	ExpiredAt ir.Time `json:",omitempty"`
 	// Candidate is the path that the group tests after that expiry, and takes once it has carried an acknowledgement.
-	Candidate *routing.Route `json:",omitempty"`
+	// CandidateFailsAt is one round trip after its first test, or 0 before that test.
+	Candidate        *routing.Route `json:",omitempty"`
+	CandidateFailsAt ir.Time        `json:",omitempty"`
 }
 
 type pathFailure struct {
@@ -156,16 +158,19 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 		failover := &group.Failover
 		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
 			!group.acceptsDeferral() || group.IsRouteStale || len(group.Via) > 0 ||
+			failover.isTestingCandidate(g.state.Time) ||
 			message.first.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.sequence {
 			continue
 		}
 		failover.ExpiredAt = g.state.Time
 		failover.recordFailure(failed, g.state.Time)
-		request := g.newRouteRequest(stream, group)
-		route, ok := routing.FindAlternate(g.registry, request, timeout, g.newPenalty(failover.Failures))
+		if failover.Candidate != nil {
+			failover.addFailure(failover.Candidate.Path)
+		}
+		route, ok := g.findTestRoute(stream, group, timeout, func(route routing.Route) bool { return route.Path != failed })
 		g.selectRoute(stream, group, group.Route)
-		if failover.Candidate = nil; ok && route.Path != failed {
-			failover.Candidate, failover.TestAt = &route, 0
+		if failover.Candidate = nil; ok {
+			failover.Candidate, failover.TestAt, failover.CandidateFailsAt = &route, 0, 0
 			if !group.Unsettled.IsEmpty() {
 				g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
 			}
@@ -173,18 +178,52 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 	}
 }
 
-// confirmCandidate handles an acknowledgement over path, which decides between a group's path and its candidate.
+// confirmCandidate moves a group to its candidate if an acknowledgement took that path.
 func (g *Gateway) confirmCandidate(stream *outStream, group *routeGroup, path ir.Path) {
-	switch candidate := group.Failover.Candidate; {
-	case candidate == nil:
-	case path == candidate.Path:
-		g.selectRoute(stream, group, *candidate)
-		if !group.Unsettled.IsEmpty() {
-			g.startResend(stream, group, path, group.Unsettled.Maximum())
-		}
-	case path == group.Route.Path:
-		group.Failover.Candidate = nil
+	if candidate := group.Failover.Candidate; candidate != nil && path == candidate.Path {
+		g.moveGroup(stream, group, *candidate)
 	}
+}
+
+// moveGroup selects a route that is known to work, and resends over it.
+func (g *Gateway) moveGroup(stream *outStream, group *routeGroup, route routing.Route) {
+	if g.selectRoute(stream, group, route); !group.Unsettled.IsEmpty() {
+		g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+	}
+}
+
+func (d *failoverState) isTestingCandidate(now ir.Time) bool {
+	return d.Candidate != nil && now < d.CandidateFailsAt
+}
+
+// testCandidate repeats the newest message, which alone may still arrive in time, for one round trip from the first
+// test. It reports whether it did.
+func (g *Gateway) testCandidate(stream *outStream, group *routeGroup) bool {
+	failover, now := &group.Failover, g.state.Time
+	if failover.Candidate != nil && failover.CandidateFailsAt == 0 {
+		failover.CandidateFailsAt = now.Add(g.getRoundTrip(stream, failover.Candidate.Path))
+	}
+	if !failover.isTestingCandidate(now) {
+		return false
+	}
+	newest := g.loadMessage(stream, group.Unsettled.Maximum())
+	g.retryFromBudget(stream, group, newest, g.startAttempt(stream, failover.Candidate.Path))
+	failover.TestAt = now.Add(candidateTestInterval)
+	return true
+}
+
+// findTestRoute returns the route with the fewest failures among those up to maxFloor that isEligible accepts.
+func (g *Gateway) findTestRoute(
+	stream *outStream, group *routeGroup, maxFloor ir.Duration, isEligible func(routing.Route) bool,
+) (routing.Route, bool) {
+	request, getPenalty := g.newRouteRequest(stream, group), g.newPenalty(group.Failover.Failures)
+	route, ok := routing.FindAlternate(g.registry, request, maxFloor, func(route routing.Route) int {
+		if !isEligible(route) {
+			return math.MaxInt
+		}
+		return getPenalty(route)
+	})
+	return route, ok && isEligible(route)
 }
 
 // selectRoute makes route the group's path after a failure.
@@ -213,10 +252,7 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 		return
 	}
 	g.runAtTimerRate(group.Owner, func() {
-		if failover.Candidate != nil { // Only the newest message may still arrive in time.
-			newest := g.loadMessage(stream, group.Unsettled.Maximum())
-			g.retryFromBudget(stream, group, newest, g.startAttempt(stream, failover.Candidate.Path))
-			failover.TestAt = g.state.Time.Add(candidateTestInterval)
+		if g.testCandidate(stream, group) || group.Route == group.Preferred {
 			return
 		}
 		for _, path := range g.listTestPaths(stream, group) {
@@ -235,18 +271,9 @@ func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path 
 	if !g.hasRulesV3() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
 		return paths
 	}
-	isCandidate := func(route routing.Route) bool {
+	if route, ok := g.findTestRoute(stream, group, group.Route.Floor/2, func(route routing.Route) bool {
 		return route != group.Preferred && g.isMuchSlower(stream, group.Route, route)
-	}
-	getPenalty := g.newPenalty(group.Failover.Failures)
-	request := g.newRouteRequest(stream, group)
-	route, ok := routing.FindAlternate(g.registry, request, group.Route.Floor/2, func(route routing.Route) int {
-		if !isCandidate(route) {
-			return math.MaxInt
-		}
-		return getPenalty(route)
-	})
-	if ok && isCandidate(route) {
+	}); ok {
 		group.Failover.addFailure(route.Path)
 		paths = append(paths, route.Path)
 	}
@@ -260,13 +287,9 @@ func (g *Gateway) confirmFasterPath(stream *outStream, group *routeGroup, path i
 		return
 	}
 	route := routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
-	if !g.isMuchSlower(stream, group.Route, route) {
-		return
-	}
-	g.selectRoute(stream, group, route)
-	group.Failover.Count++
-	if !group.Unsettled.IsEmpty() {
-		g.startResend(stream, group, path, group.Unsettled.Maximum())
+	if g.isMuchSlower(stream, group.Route, route) {
+		g.moveGroup(stream, group, route)
+		group.Failover.Count++
 	}
 }
 

@@ -102,7 +102,16 @@ func (group *routeGroup) getLastAttempt(message *savedMessage) inspect.AttemptSt
 }
 
 func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspect.AttemptStatus) ir.Time {
-	return attempt.Time.Add(g.getRoundTrip(stream, attempt.Path) + group.getBackoff(attempt.Path))
+	return attempt.Time.Add(g.getAttemptTimeout(stream, group, attempt.Path) + group.getBackoff(attempt.Path))
+}
+
+// getAttemptTimeout is getRoundTrip, without the block intervals if the group's timeouts leave no time for them.
+func (g *Gateway) getAttemptTimeout(stream *outStream, group *routeGroup, path ir.Path) ir.Duration {
+	timeout := g.getRoundTrip(stream, path)
+	if group.Expiry.MinTimeout < 4*timeout {
+		timeout -= 2 * g.sumBlockIntervals(path)
+	}
+	return timeout
 }
 
 // checkGroup continues a resend, or probes if the group's oldest message is overdue.

@@ -250,12 +250,12 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 // addToGroup starts the timers for a message that has just made an attempt on the group's path.
 func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
 	group.Unsettled.Add(message.sequence)
-	if group.CheckAt == ir.Never && group.NoPath == nil {
-		group.CheckAt = g.scheduleAt(g.state.Time.Add(g.getRoundTrip(stream, group.Route.Path)))
-	}
 	if !group.IsSettlement {
 		group.Expiry.At = min(group.Expiry.At, g.scheduleAt(deadline+1))
 		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.state.Time))
+	}
+	if group.CheckAt == ir.Never && group.NoPath == nil {
+		group.CheckAt = g.scheduleAt(g.state.Time.Add(g.getAttemptTimeout(stream, group, group.Route.Path)))
 	}
 }
 
