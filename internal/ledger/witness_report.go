@@ -29,10 +29,13 @@ type waitProgress struct {
 // progressTable has the highest known stage of each ledger.
 type progressTable map[ir.LedgerID]waitProgress
 
-// merge takes the entries of other that are ahead, up to maxStage.
+// merge takes the entries of other that are ahead, up to maxStage. A ledger that serves has no dependencies left, so
+// its entry also replaces one of maxStage.
 func (t progressTable) merge(other progressTable, maxStage waitStage) {
 	for id, progress := range other {
-		if progress.stage = min(progress.stage, maxStage); progress.stage > t[id].stage {
+		isServing := progress.stage == stageServing
+		progress.stage = min(progress.stage, maxStage)
+		if progress.stage > t[id].stage || isServing && progress.stage == t[id].stage {
 			t[id] = progress
 		}
 	}

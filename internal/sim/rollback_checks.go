@@ -33,12 +33,19 @@ func (r *rollback) hasAffectedKey(l *ledgerState, suffix string) bool {
 	return r.hasHappened(l) && slices.ContainsFunc(r.affectedKeys, hasSuffix)
 }
 
-// isExplainedByRollback accepts two events of l that the audit would reject: an unknown outcome at the restored ledger
-// of a message that was saved before its source had the restore, and an attempt that a lost block has forwarded too.
+// isExplainedByRollback accepts the events of l that the audit would reject: an unknown outcome at the restored ledger
+// of a message that was saved before its source had the restore, a lost send that is saved again before the restore,
+// and an attempt that a lost block has forwarded too.
 func (s *simulation) isExplainedByRollback(l *ledgerState, e *event.Event) bool {
 	r := s.rollback
 	if e.Kind == event.OutcomeUnknown && r.isRestored(e.ID.Destination) {
 		return l.blocks[s.truth.lastSaved[e.ID].savedIn.height-1].revision < r.restoreRevision
+	}
+	if e.Kind == event.Saved && r.hasHappened(l) && !l.hasRevision(r.restoreRevision) {
+		index := slices.IndexFunc(s.truth.saved, func(m *messageRecord) bool {
+			return m.savedIn.isLost && m.id.Stream == e.ID.Stream && m.id != e.ID && m.payload == e.Message.Payload
+		})
+		return index >= 0 && s.checkRepeat(l, "resent", e.ID, s.truth.saved[index].savedIn)
 	}
 	return e.Kind == event.Forwarded && r.hasHappened(l) && r.lostForwards[attemptKey{e.ID, e.Attempt.Number}]
 }
