@@ -15,5 +15,6 @@ which no lost block accepted, or if its client is reconciled. Both SDKs now date
 **Test.** `TestRestoredLedgerRefusesAFirstTransactionThatALostBlockCouldHaveApplied`. The test fixtures and the simulator's producers date their
 transactions as the SDKs do.
 
-**Cost.** For 23 hours after a restore, programs built with the SDKs of ea271bc need `ledger reconcile --keys`. A dated transaction is up to 6 bytes
+**Cost.** For 23 hours after a restore, programs built with the SDKs of ea271bc need `ledger reconcile --keys`, which the error names since a model tester (clients) was left without a remedy.
+They cannot run it themselves, because the replay of a lost `Reconcile` would lift the guard. A dated transaction is up to 6 bytes
 longer. The date is the client's word, so a clock that is ahead by more than the outage still defeats it.

@@ -9,7 +9,11 @@
 **Fix.** That speed is now the start. After 3 s it doubles whenever a batch that was submitted at the present speed becomes final on time. A late batch or a refusal resets it. On a receiver with spare
 capacity, the time to drain thus grows with the logarithm of the outage.
 
+**Failed attempt.** At first every link doubled its speed. A model tester (the core under load) showed that this moves a backlog into the hub's outbox, where 204 of
+another source's 1,100 messages expired (catch-up-expires-other-sources). A batch with transit now resets the speed: `TestOnlyBatchesWithoutTransitKeepADoubledSpeed`.
+So the symptom remains on links that carry transit.
+
 **Tests.** `TestLongBacklogDrainsAsFastAsTheReceiverApplies` (2 minutes within 12 s; 27% before), `TestSpeedDoublesOnlyAfterATimelyProbeOfADelayedLink`. `TestLargeBacklogIsPaced` is unchanged.
 
-**Cost.** A catch-up can make its receiver apply blocks up to about 1 s late before it slows down, and it does not see the ledgers behind a hub. The reference network was not measured again. Each doubling takes a finality delay,
+**Cost.** A catch-up can make its receiver apply blocks up to about 1 s late before it slows down. Each doubling takes a finality delay,
 and a link is still FIFO, so a message with a timeout of a few finality delays can still expire behind a backlog.

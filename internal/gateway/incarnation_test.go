@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
@@ -63,7 +64,9 @@ func TestRestoredLedgerRefusesAFirstTransactionThatALostBlockCouldHaveApplied(t 
 	f, call := newFixture(t), &ir.Call{Application: "script"}
 	signedBefore := ir.ClientTransaction{Sender: "user", ValidUntil: f.Now.Add(ir.MaxValidity)}
 	f.restoreAlpha()
-	expectCode(t, f.submitFirstTransaction(signedBefore, call), ir.CodeRolledBack)
+	refusal := f.submitFirstTransaction(signedBefore, call)
+	expectCode(t, refusal, ir.CodeRolledBack)
+	expectEqual(t, "the remedy in "+refusal.Detail, strings.Contains(refusal.Detail, "--keys --sender user"), true)
 	f.Now = signedBefore.ValidUntil.Add(-ir.Minute)
 	expectCode(t, f.submitFirstTransaction(signedBefore, call), ir.CodeRolledBack)
 

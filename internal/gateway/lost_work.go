@@ -44,6 +44,11 @@ func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now i
 	if keyErr != nil && hasKey || transaction.ValidUntil > limit {
 		return keyErr
 	}
+	if validity == ir.MaxValidity {
+		return ir.Errorf(ir.CodeRolledBack, "the transaction has no creation time, so it may precede the restore of %s; "+
+			"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
+			g.ledger.Name, g.ledger.Name, transaction.Sender)
+	}
 	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
 		"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
 }

@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -41,12 +42,23 @@ type pacer struct {
 
 // recordBatch charges a submission of delivery.
 func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
+	if p.doublingCount > 0 && hasTransit(delivery) {
+		p.resetSpeed(now)
+	}
 	interval := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0), ir.Second).Std()
 	cost := min(time.Duration(float64(interval)/catchUpSpeed), time.Duration(len(delivery.Body))*time.Second/minCatchUpBytesPerSecond)
 	p.nextAt, p.lastCheckpointTime = max(p.nextAt, now-pacingBurst)+cost>>p.doublingCount, delivery.Checkpoint.Time
 	if p.probeSequence == 0 && now >= p.probeAt {
 		p.probeSequence, p.probeAt = delivery.Sequence, now
 	}
+}
+
+// hasTransit reports whether the receiver forwards a packet of delivery. A probe shows nothing about the next links.
+func hasTransit(delivery *ir.Delivery) bool {
+	bundle, _ := ir.DecodeRawBundle(delivery.Body) // The receiver refuses a malformed body.
+	return slices.ContainsFunc(bundle.Packets, func(packet ir.RawPacket) bool {
+		return packet.Attempt.Path.Len() > len(packet.HopIndices)+1
+	})
 }
 
 func (p *pacer) resetSpeed(now time.Duration) {

@@ -27,3 +27,14 @@ func TestSpeedDoublesOnlyAfterATimelyProbeOfADelayedLink(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBatchesWithoutTransitKeepADoubledSpeed(t *testing.T) {
+	for path, expectedCount := range map[ir.Path]int{{2}: 3, {2, 4}: 0} {
+		attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: path}
+		bundle := ir.RawBundle{Packets: []ir.RawPacket{{Header: []byte("header"), Attempt: attempt}}}
+		p := pacer{doublingCount: 3}
+		if p.recordBatch(&ir.Delivery{Sequence: 1, Body: bundle.Encode()}, time.Minute); p.doublingCount != expectedCount {
+			t.Errorf("over the path %v doublingCount is %d, expected %d", path, p.doublingCount, expectedCount)
+		}
+	}
+}
