@@ -6,7 +6,8 @@ set -euo pipefail
 cd "$(dirname "$0")"
 export HOPGATE_SOURCE="$PWD/../.."
 readonly ports_per_case=200 case_timeout_seconds=900
-base_port=${BASE_PORT:-11000}
+# The Go tests reserve their ports from 8192 on.
+base_port=${BASE_PORT:-5100}
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
