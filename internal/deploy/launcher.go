@@ -26,6 +26,8 @@ const (
 	maxStderrSize = 1 << 20
 	// maxCauseSize bounds the part of it that an error quotes.
 	maxCauseSize = 2000
+	// portReleaseTimeout bounds the wait for the ports of a process that has lost its lock.
+	portReleaseTimeout = 5 * time.Second
 )
 
 // Options configure Up and Restart.
@@ -109,6 +111,18 @@ func CheckPorts(processes []registry.Process) error {
 		}
 	}
 	return nil
+}
+
+// waitForPorts repeats CheckPorts for up to portReleaseTimeout while a port is in use. The kernel releases the lock
+// of a killed process before it closes its sockets.
+func (l *launcher) waitForPorts(ctx context.Context, processes []registry.Process) error {
+	ctx, cancel := context.WithTimeout(ctx, min(portReleaseTimeout, l.Timeout))
+	defer cancel()
+	for {
+		if err := CheckPorts(processes); ir.GetCode(err) != ir.CodeUnavailable || !timeutil.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
 }
 
 // startProcess starts name in its own process group and returns once it listens. The returned function

@@ -81,6 +81,19 @@ func TestUpNamesTheCauseOfAFailure(t *testing.T) {
 	checkFailure(t, network, "load TLS credentials", "up", "relayer-2")
 }
 
+// The kernel releases the lock of a killed process before its sockets. A listener stands for such a socket.
+func TestUpWaitsForThePortOfAKilledProcess(t *testing.T) {
+	const releaseDelay = time.Second
+	network := testnet.Start(t, testnet.Options{Topology: oneLedger})
+	network.MustRun("down", "a-r1")
+	listener, err := net.Listen("tcp", network.LoadRegistry().GetProcess("a-r1").APIAddress)
+	checkError(t, err)
+	defer listener.Close()
+	checkFailure(t, network, "of a-r1 is already in use", "up")
+	time.AfterFunc(releaseDelay, func() { listener.Close() })
+	checkUp(t, network, deploy.UpResult{Started: 1, AlreadyRunning: 5})
+}
+
 func TestBlockedPeersMoveTheLeadership(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Topology: oneLedger})
 	leader := network.WaitForLeader("a")

@@ -162,6 +162,9 @@ func (l *launcher) stopAndStart(ctx context.Context, name string) (checkRunning 
 		return nil, err
 	}
 	if !state.Supervised {
+		if err := l.waitForPorts(ctx, []registry.Process{*l.current.GetProcess(name)}); err != nil {
+			return nil, err
+		}
 		return l.startProcess(ctx, name)
 	}
 	checkRunning = func() error { return nil }

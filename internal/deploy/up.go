@@ -58,7 +58,7 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 		}
 	}
 	if err == nil {
-		err = CheckPorts(stopped)
+		err = l.waitForPorts(ctx, stopped)
 	}
 	if err != nil {
 		return UpResult{}, err
