@@ -9,10 +9,12 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -21,6 +23,9 @@ import (
 const (
 	maxPort         = 65535
 	stateRecovering = string(ledger.RoleRecovering)
+	// quorumTimeout lets an election or a probe's timeout pass before a replacement is refused.
+	quorumTimeout      = 10 * time.Second
+	quorumPollInterval = 250 * time.Millisecond
 )
 
 // Target is where a replica moves. Zero fields have defaults.
@@ -152,9 +157,20 @@ func isReplacementStaged(current *registry.Registry, name string) bool {
 	})
 }
 
-// checkReplaceable fails unless the other members can serve the ledger, and the old process is
-// stopped or can be stopped from here: two processes in one slot could vote twice.
+// checkReplaceable repeats probeReplacement for up to quorumTimeout while too few members are current.
 func (o *Operator) checkReplaceable(ctx context.Context, ledger *registry.Ledger, moved registry.Process) error {
+	for start := time.Now(); ; {
+		err := o.probeReplacement(ctx, ledger, moved)
+		if ir.GetCode(err) != ir.CodeUnavailable || time.Since(start) > quorumTimeout ||
+			!timeutil.Sleep(ctx, quorumPollInterval) {
+			return err
+		}
+	}
+}
+
+// probeReplacement fails unless the other members can serve the ledger, and the old process is
+// stopped or can be stopped from here: two processes in one slot could vote twice.
+func (o *Operator) probeReplacement(ctx context.Context, ledger *registry.Ledger, moved registry.Process) error {
 	local, err := o.Directory.GetProcessState(moved.Name)
 	if err != nil {
 		return err
