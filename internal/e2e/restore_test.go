@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,8 @@ type restoreNetwork struct {
 	archiveDirectory string
 
 	executed map[string]execution
+	// sentIndex is the index of the load's last send, and savedIndex that of the last one that was reported saved.
+	sentIndex, savedIndex atomic.Int64
 
 	mutex sync.Mutex
 	// saved maps IDs to payloads, which are unique.
@@ -61,10 +64,12 @@ func (n *restoreNetwork) startLoad() (stop func()) {
 		defer producer.Close(ctx) //nolint:errcheck // ctx has ended, which fails the unanswered sends.
 		for index := 0; ctx.Err() == nil; index++ {
 			payload := fmt.Sprint("payload ", index)
+			n.sentIndex.Store(int64(index))
 			_ = producer.Send(ctx, client.Message{Destination: "beta", Payload: []byte(payload)},
 				func(id ir.MessageID, err error) {
 					if err == nil {
 						n.recordSaved(id, payload)
+						n.savedIndex.Store(int64(index))
 					}
 				})
 			time.Sleep(auditedLoadInterval)
@@ -127,10 +132,14 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 	for _, name := range restored {
 		n.RequireNoError(os.CopyFS(filepath.Join(backups, name), os.DirFS(n.Directory.GetDataDirectory(name))))
 	}
+	maxBackupIndex := n.sentIndex.Load()
 	n.MustRun(append([]string{"up"}, replicas...)...)
 	n.KillProcesses(replicas[len(restored):]...)
 	n.MustRun("client", "add", "lost-revision")
 	n.waitForTraffic() // The first responses may be those of retransmissions, whose messages the backup has.
+	testnet.WaitUntil(n.t, "a send after the backup is saved", func() bool {
+		return n.savedIndex.Load() > maxBackupIndex
+	})
 	lost = n.waitForTraffic()
 	n.waitForArchivedProof(lost)
 	n.waitForTraffic()
@@ -163,11 +172,14 @@ func (n *restoreNetwork) requireStop(ledger string) {
 func (n *restoreNetwork) requireReportedLoss(ledger string, lost ir.MessageID) {
 	n.t.Helper()
 	type lossRow struct {
+		Stream      string
 		First, Last uint64
 		Unopened    bool
 	}
 	losses := testnet.RunJSON[lossRow](n.Network, "ledger", "losses", ledger)
-	losses = slices.DeleteFunc(losses, func(row lossRow) bool { return row.Unopened })
+	losses = slices.DeleteFunc(losses, func(row lossRow) bool {
+		return row.Unopened && strings.HasPrefix(row.Stream, ledger+"/") && row.Stream != "alpha/beta/inbox"
+	})
 	isCovered := len(losses) == 1 && losses[0].First <= lost.Sequence && lost.Sequence <= losses[0].Last
 	if ledger == "hub" && len(losses) > 0 || ledger != "hub" && !isCovered {
 		n.t.Errorf("the losses of %s are %+v, and a lost block had sequence %d", ledger, losses, lost.Sequence)

@@ -26,7 +26,8 @@ func TestHandlerWithStoppedNetwork(t *testing.T) {
 	}{
 		{"GET", "http://localhost:1/message/alpha/beta/inbox/1", "", http.StatusOK, "/assets/app.js"},
 		{"GET", "http://[::1]:1/api/network", "", http.StatusOK, `"name":"rollup"`},
-		{"GET", "http://Explorer.Example/api/problems?ledger=hub", "", http.StatusOK, `"missing":["alpha","hub",`},
+		{"GET", "http://Explorer.Example/api/problems?ledger=hub", "", http.StatusOK,
+			`"missing":["alpha","hub","beta","gamma","rollup","bypass"]`},
 		{"GET", "http://other.example/api/network", "", http.StatusForbidden, "--allow-host"},
 		{"GET", "http://localhost.other.example/", "", http.StatusForbidden, "--allow-host"},
 		{"GET", "http://127.0.0.1/api/ledger?name=absent", "", http.StatusNotFound, "unknown_ledger"},

@@ -99,8 +99,11 @@ func TestRestartedWitnessShowsTheCheckpointsOfBlocksThatAreNotFinal(t *testing.T
 
 // The gaps between the calls would evict the evidence, and alpha prunes the checkpoint at its height.
 func TestEvidenceOutlastsASkippedWitness(t *testing.T) {
-	for _, isWitnessRunning := range []bool{true, false} {
-		n := startPair(t, "light_client")
+	for _, test := range []struct {
+		protocol         string
+		isWitnessRunning bool
+	}{{"light_client", true}, {"optimistic", true}, {"committee", true}, {"light_client", false}} {
+		n, isWitnessRunning := startPair(t, test.protocol), test.isWitnessRunning
 		disks := n.backUpAlpha()
 		n.callAlpha()
 		n.World.RunFor(3 * time.Second)

@@ -67,6 +67,11 @@ func (r *upgradeRun) finishUpgrade(proofs []string, archive string) {
 	if ledgers := r.MustRun("--json", "ledger", "list"); strings.Count(ledgers, `"rules_version":3`) != 5 {
 		r.t.Fatalf("not every ledger has rules version 3:\n%s", ledgers)
 	}
+	r.settleAndCheckMessages(proofs, archive)
+}
+
+// settleAndCheckMessages lets the messages in flight settle under the active rules, and checks what the network holds.
+func (r *upgradeRun) settleAndCheckMessages(proofs []string, archive string) {
 	r.sendOnAllRoutes()
 	r.MustRun("link", "resume", "a", "bypass")
 	r.waitUntilSettled()

@@ -47,12 +47,16 @@ func TestUpgradeWithMessagesInFlight(t *testing.T) {
 		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
 	}
 	for name, stop := range map[string][]string{"stopped": {"down"}, "killed": {"chaos", "kill", "--all"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			run, proofs, archive := startEarlierRelease(t, previous, stop)
-			run.MustRun("up")
-			run.finishUpgrade(proofs, archive)
-		})
+		for suffix, finishRun := range map[string]func(*upgradeRun, []string, string){
+			"": (*upgradeRun).settleAndCheckMessages, " and activated": (*upgradeRun).finishUpgrade,
+		} {
+			t.Run(name+suffix, func(t *testing.T) {
+				t.Parallel()
+				run, proofs, archive := startEarlierRelease(t, previous, stop)
+				run.MustRun("up")
+				finishRun(run, proofs, archive)
+			})
+		}
 	}
 }
 

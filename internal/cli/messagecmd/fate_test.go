@@ -81,6 +81,9 @@ links: [{between: [A, B], protocol: light_client}]
 		_, flags, _ = strings.Cut(output.String(), "within 24 hours with ")
 		return strings.Contains(output.String(), "fate unknown")
 	})
+	if !strings.Contains(flags, "--idempotency-key") {
+		t.Fatalf("the error suggests the flags %q, expected --idempotency-key", flags)
+	}
 	expectText(t, network.MustRun(append(send, strings.Fields(flags)...)...), "A/B/inbox/1\n")
 	expectText(t, network.MustRun(send...), "A/B/inbox/2\n")
 }

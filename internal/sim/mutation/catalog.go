@@ -46,7 +46,7 @@ func listPromiseBugs() []Mutation {
 			Edit{
 				Path: "internal/gateway/outbox_share.go",
 				Old:  "link.packetBytes += size\n\t\tg.enqueuePacket(packet)",
-				New:  "g.verified = append(g.verified, packet)",
+				New:  "link.packetBytes += size\ng.verified = append(g.verified, packet)",
 			},
 			Edit{
 				Path: "internal/gateway/apply.go",
