@@ -28,6 +28,10 @@ type ProducerOptions struct {
 	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
 	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
 	RefuseWhenOverloaded bool
+	// ContinueAfterRefusal lets an ordered channel continue past a message that failed with a transient
+	// refusal. It suits a sender whose messages supersede each other. It is off because the gap cannot be
+	// repaired (journal/link-rate-limit-skips-ordered-messages.md).
+	ContinueAfterRefusal bool
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
 	// answers no transaction. It then fails all that it holds, and goes on with later messages. Those of
 	// an ordered channel wait until the ledger has saved or excluded its messages with an unknown fate.
@@ -36,8 +40,8 @@ type ProducerOptions struct {
 
 	// keyCreatedAt is as in ir.ClientTransaction.
 	keyCreatedAt ir.Time
-	// waitsForRateLimit makes the ledger's rate limit delay ordered messages instead of failing them.
-	waitsForRateLimit bool
+	// keepsChannelOrder is set if senders do not wait for each result; see channel_order.go.
+	keepsChannelOrder bool
 }
 
 // operation is an accepted write. done is called exactly once, unless it is withdrawn.
@@ -47,6 +51,10 @@ type operation struct {
 	done  func(ir.OperationResult, error)
 	// barrier is that of an ordered message's channel when the message was accepted, or nil.
 	barrier *channelBarrier
+	// With keepsChannelOrder, result and err are the arguments of done once isFinal is set.
+	result  ir.OperationResult
+	err     error
+	isFinal bool
 }
 
 // explainUnsent returns the error of an operation that was in no transaction when cause ended it.
@@ -76,6 +84,10 @@ type Producer struct {
 	queue      []*operation
 	queueBytes int
 	window     window
+	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.
+	unreported []*operation
+	throttle   throttle
+	stops      map[channelKey]*channelStop
 	// acceptedCount minus finishedCount operations are queued or in flight.
 	acceptedCount, finishedCount uint64
 	closed                       bool
@@ -96,7 +108,7 @@ func (c *Client) NewProducerWithOptions(ledgerName string, options ProducerOptio
 	if err != nil {
 		return nil, err
 	}
-	options.waitsForRateLimit = true
+	options.keepsChannelOrder = true
 	return c.startProducer(ledger, newProducerID(), options), nil
 }
 
@@ -122,6 +134,7 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 		stopped: make(chan struct{}),
 		wake:    make(chan struct{}, 1),
 		window:  window{producer: id},
+		stops:   map[channelKey]*channelStop{},
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
 	return p
@@ -131,6 +144,10 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // the ID when the message is saved, or with an error, which matches ErrUnknownFate if the message
 // may have been saved. The calls of done are in the order of the calls of Send, on one goroutine;
 // they must not wait for this producer. ctx bounds only the wait for buffer space.
+//
+// A rate limit delays an ordered message. If one fails with another transient refusal, such as
+// ir.CodeBacklogFull or ir.CodePaused, the later messages of its channel fail with the same code,
+// until the caller sends the refused payload again or calls Flush.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	if message.IdempotencyKey != "" {
 		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
@@ -166,6 +183,7 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
 		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
 	}
+	p.resumeOnRepeat(accepted.value)
 	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
 		if p.options.RefuseWhenFull {
 			return ir.Errorf(ir.CodeOverloaded, "the producer's buffer of %d bytes is full, and the message was not sent; send more slowly or raise BufferBytes",
@@ -177,6 +195,12 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	}
 	if p.closed {
 		return errClosed
+	}
+	if stop := p.findStop(accepted.value); stop != nil {
+		return stop.err
+	}
+	if p.options.keepsChannelOrder {
+		p.unreported = append(p.unreported, accepted)
 	}
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
@@ -205,7 +229,8 @@ func (p *Producer) withdraw(withdrawn *operation) bool {
 	return index >= 0
 }
 
-// Flush waits until the callbacks of all messages accepted so far have returned.
+// Flush waits until the callbacks of all messages accepted so far have returned. The ordered channels
+// that their refusals have stopped then accept messages again.
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -213,6 +238,9 @@ func (p *Producer) Flush(ctx context.Context) error {
 		if err := p.waitForChange(ctx); err != nil {
 			return err
 		}
+	}
+	for key := range p.stops {
+		p.resumeChannel(key)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,14 +163,23 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
 	}
 	answered := p.window.popAnswered()
-	if len(answered) > 0 && len(p.window.transactions) == 0 {
-		p.requeueRateLimited(answered[len(answered)-1])
+	isRecorded := p.options.keepsChannelOrder && len(answered) > 0
+	if isRecorded {
+		// Under the same lock, because the next transaction acknowledges the refusals in answered.
+		for _, final := range answered {
+			p.recordResults(final.operations, final.results, nil)
+		}
+		p.requeueRateLimited()
 	}
 	isRefused := p.window.isOldestRefused()
 	p.mutex.Unlock()
 	p.wakeTransmitter()
-	for _, final := range answered {
-		p.finish(final.operations, final.results, nil)
+	if isRecorded {
+		p.reportResults()
+	} else {
+		for _, final := range answered {
+			p.finish(final.operations, final.results, nil)
+		}
 	}
 	if isRefused {
 		return errSessionDone
@@ -199,18 +209,46 @@ func (p *Producer) checkProgress(s *session) error {
 	return nil
 }
 
-// finish calls the callbacks of operations with their results, or with err if results is nil.
+// selectResult returns the arguments of the callback at index, which gets err if results is nil.
+func selectResult(results []ir.OperationResult, index int, err error) (ir.OperationResult, error) {
+	switch {
+	case results == nil:
+		return ir.OperationResult{}, err
+	case results[index].Err != nil:
+		return ir.OperationResult{Err: results[index].Err}, results[index].Err
+	}
+	return results[index], nil
+}
+
+// finish ends operations with their results, or with err if results is nil, and calls the callbacks that are due.
 func (p *Producer) finish(operations []*operation, results []ir.OperationResult, err error) {
+	if p.options.keepsChannelOrder {
+		p.mutex.Lock()
+		p.requeueRateLimited()
+		p.recordResults(operations, results, err)
+		p.failRateLimited()
+		p.mutex.Unlock()
+		p.reportResults()
+		return
+	}
+	p.runCallbacks(operations, func(index int) (ir.OperationResult, error) { return selectResult(results, index, err) })
+}
+
+// reportResults calls the callbacks that recordResults has made due.
+func (p *Producer) reportResults() {
+	p.mutex.Lock()
+	due := p.takeReportable()
+	p.mutex.Unlock()
+	p.runCallbacks(due, func(index int) (ir.OperationResult, error) { return due[index].result, due[index].err })
+}
+
+func (p *Producer) runCallbacks(operations []*operation, getResult func(index int) (ir.OperationResult, error)) {
 	for index, finished := range operations {
-		switch {
-		case results == nil:
-			finished.done(ir.OperationResult{}, err)
-		case results[index].Err != nil:
-			finished.done(ir.OperationResult{Err: results[index].Err}, results[index].Err)
-		default:
-			p.client.recordSent(&results[index])
-			finished.done(results[index], nil)
+		result, err := getResult(index)
+		if err == nil {
+			p.client.recordSent(&result)
 		}
+		finished.done(result, err)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -243,6 +281,7 @@ func (p *Producer) finishRefused() {
 		p.queueBytes += later.size
 	}
 	p.queue = append(requeued, p.queue...)
+	p.failStoppedOperations()
 	p.mutex.Unlock()
 	p.finish(oldest.operations, nil, oldest.refusal)
 }
@@ -250,7 +289,7 @@ func (p *Producer) finishRefused() {
 // abandonAll fails every unanswered operation with cause, between sessions.
 func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
-	transactions, queue := p.window.reset(), p.queue
+	transactions, queue := p.window.reset(), slices.Concat(p.throttle.takeRefused(), p.queue)
 	p.queue, p.queueBytes = nil, 0
 	if !p.isResubmission {
 		p.client.startResubmission(p.ledger, transactions) // under the mutex, so that enqueue finds the barriers

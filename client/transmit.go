@@ -28,7 +28,7 @@ func (p *Producer) hasFullBatch() bool {
 
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
-	maxCount := min(len(p.queue), ir.MaxOperations, cmp.Or(p.getRateLimit(), ir.MaxOperations))
+	maxCount := min(len(p.queue), p.getMaxBatchLength())
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
 		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, ir.Time(now.UnixMilli())),

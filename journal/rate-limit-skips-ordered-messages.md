@@ -8,7 +8,7 @@
 
 **Fix.** Under a rate limit, a producer has no transaction in flight behind an ordered message, and queues the refused messages again.
 
-**Not fixed.** Messages that are in flight when the limit is first set can still fail. So can one that meets `backlog_full` or `paused`. Each gets its error, and the next may be saved.
+Messages in flight, `backlog_full` and `paused` needed [a second fix](link-rate-limit-skips-ordered-messages.md).
 
 **Tests.** `TestRateLimitDelaysAProducersOrderedMessages`, `TestRateLimitSkipsNoOrderedLineOfABatch`.
 

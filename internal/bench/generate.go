@@ -58,6 +58,7 @@ func (r *run) getProducer(source *registry.Ledger) (producer *client.Producer, e
 	producer = r.producers[source.ID]
 	if producer == nil {
 		producer, err = r.client.NewProducerWithOptions(source.Name, client.ProducerOptions{
+			ContinueAfterRefusal: true,
 			BufferBytes:          producerBufferBytes,
 			RefuseWhenFull:       true,
 			RefuseWhenOverloaded: r.options.RefuseWhenOverloaded,

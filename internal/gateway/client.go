@@ -25,6 +25,8 @@ type producer struct {
 	// isShared is set if the producer counts against its sender's shares, from its first transaction
 	// after rules version 1.
 	isKnown, isShared bool
+	// fences is empty below rules version 3.
+	fences channelFences
 }
 
 func encodeProducer(transaction *ir.ClientTransaction) []byte {
@@ -40,6 +42,7 @@ func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) pr
 		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
 		if p.isShared = reader.Remaining() > 0; p.isShared {
 			p.responseBytes = reader.Uint()
+			p.fences = readChannelFences(reader)
 		}
 		checkStored(reader.Finish())
 	}
@@ -49,7 +52,7 @@ func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) pr
 func (g *Gateway) saveProducer(p *producer) {
 	value := encodeFields(p.last, p.acknowledged, p.expiresAt)
 	if p.isShared {
-		value = wire.AppendUint(value, p.responseBytes)
+		value = appendChannelFences(wire.AppendUint(value, p.responseBytes), p.fences)
 	}
 	g.store.Set(addPrefix(prefixProducer, p.key), value)
 }
@@ -86,12 +89,15 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	}
 	g.releaseResponses(&p, transaction.Acknowledged)
 	if err := g.checkProducerShares(&p); err != nil {
-		if p.isKnown {
-			g.saveProducer(&p)
-		}
-		return nil, err
+		return nil, g.refuseTransaction(&p, err)
 	}
-	response := ir.Response{Results: g.applyOperations(g.registry.GetClient(transaction.Sender), transaction.Operations, payloadHashes)}
+	p.fences.removeAcknowledged(transaction.Acknowledged)
+	g.linkRefusal = nil
+	response := ir.Response{Results: g.applyOperations(transaction, payloadHashes, &p.fences)}
+	if g.linkRefusal != nil && len(response.Results) == 1 && response.Results[0].Err != nil {
+		// A link's rate limit only delays. A stored refusal would be final for an idempotency key.
+		return nil, g.refuseTransaction(&p, g.linkRefusal)
+	}
 	encoded := response.Encode()
 	if !p.isShared && !g.hasRulesV1() {
 		p.isShared = true
@@ -108,6 +114,14 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 		g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 	}
 	return encoded, nil
+}
+
+// refuseTransaction leaves the sequence unused, keeps what the transaction has acknowledged, and returns refusal.
+func (g *Gateway) refuseTransaction(p *producer, refusal *ir.Error) *ir.Error {
+	if p.isKnown {
+		g.saveProducer(p)
+	}
+	return refusal
 }
 
 // checkProducerShares says whether the sender's shares have room for p and for another response.

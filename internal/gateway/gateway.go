@@ -67,6 +67,8 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
+	// linkRefusal is the last error of checkLinkShares in the current client transaction, or nil.
+	linkRefusal *ir.Error
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

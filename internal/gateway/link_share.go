@@ -25,9 +25,10 @@ func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner 
 		rate := g.state.Shares.Links[link]
 		if rate != nil && g.isBottleneck(stream, route, link) &&
 			!rate.hasTokens(owner, g.state.Time, g.getLinkRate(link)) {
-			return ir.Errorf(ir.CodeRateLimited,
+			g.linkRefusal = ir.Errorf(ir.CodeRateLimited,
 				"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
 				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+			return g.linkRefusal
 		}
 	}
 	return nil

@@ -11,30 +11,40 @@ import (
 // messageIDOverhead bounds an encoded message ID without its application's name.
 const messageIDOverhead = 20
 
-var errResponseBudget = ir.Errorf(ir.CodeTooLarge, "not run: earlier results of the transaction exceed %d bytes; submit it again", ir.ResponseBudget)
+var errResponseBudget = ir.Errorf(ir.CodeTooLarge,
+	ir.NotRunPrefix+"earlier results of the transaction exceed %d bytes; submit it again", ir.ResponseBudget)
 
 var errTransactionWork = ir.Errorf(ir.CodeTooLarge,
-	"not run: the transaction would read, write and send more than %d bytes; submit fewer operations at once",
+	ir.NotRunPrefix+"the transaction would read, write and send more than %d bytes; submit fewer operations at once",
 	maxTransactionWork)
 
 // applyOperations runs operations in order until their results exceed ir.ResponseBudget, or their work
 // reaches maxTransactionWork.
-func (g *Gateway) applyOperations(client *registry.Client, operations []ir.Operation, payloadHashes []ir.Hash) []ir.OperationResult {
+func (g *Gateway) applyOperations(
+	transaction *ir.ClientTransaction, payloadHashes []ir.Hash, fences *channelFences,
+) []ir.OperationResult {
+	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
 	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
 	for index, operation := range operations {
-		if size > ir.ResponseBudget {
-			results[index].Err = errResponseBudget
+		result := &results[index]
+		switch result.Err = fences.checkOperation(operation); {
+		case result.Err != nil:
+			g.work.addWork(operationWork)
 			continue
+		case size > ir.ResponseBudget:
+			result.Err = errResponseBudget
+		case g.work.hasReached(g.work.transactionLimit):
+			result.Err = errTransactionWork
+		default:
+			g.work.addWork(operationWork)
+			*result = g.applyOperation(client, operation, payloadHashes[index])
+			size += getResultSize(result)
 		}
-		if g.work.hasReached(g.work.transactionLimit) {
-			results[index].Err = errTransactionWork
-			continue
+		if result.Err != nil && g.hasRulesV3() {
+			fences.recordRefusal(operation, transaction.Sequence, result.Err)
 		}
-		g.work.addWork(operationWork)
-		results[index] = g.applyOperation(client, operation, payloadHashes[index])
-		size += getResultSize(&results[index])
 	}
 	return results
 }

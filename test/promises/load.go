@@ -55,7 +55,8 @@ func computeChecksum(sender, channel string, isOrdered bool, payload []byte) uin
 
 // generateLoad sends Poisson arrivals on flows, which share their source, and waits for the answers.
 func (r *recorder) generateLoad(ctx context.Context, flows []*flowState, ratePerWeight float64) {
-	producer, err := r.client.NewProducerWithOptions(flows[0].Source, client.ProducerOptions{RefuseWhenFull: true})
+	producer, err := r.client.NewProducerWithOptions(flows[0].Source,
+		client.ProducerOptions{RefuseWhenFull: true, ContinueAfterRefusal: true})
 	if err != nil {
 		r.addError("open a producer for %s: %v", flows[0].Source, err)
 		return

@@ -144,6 +144,9 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		b.producers[source] = producer
 	}
 	channel, isOrdered := newChannelKey(source, &message), message.Ordered
+	if err := b.keyed.checkRefusal(channel); err != nil && isOrdered {
+		return err
+	}
 	return producer.Send(ctx, message, func(id ir.MessageID, err error) {
 		if err != nil && isOrdered {
 			b.keyed.stopChannel(&channel, line.number, err)

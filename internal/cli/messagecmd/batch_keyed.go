@@ -3,6 +3,7 @@ package messagecmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -28,6 +29,8 @@ type keyedSender struct {
 	mutex sync.Mutex
 	// failedLines maps an ordered channel to the number of its first line with an error.
 	failedLines map[channelKey]int
+	// refusals has the error for the later lines, even without a key, of a channel that got a transient refusal.
+	refusals map[channelKey]error
 	// unattributedLine is the number of the first line with an error whose channel is unknown, or 0.
 	unattributedLine int
 }
@@ -35,6 +38,7 @@ type keyedSender struct {
 func newKeyedSender(network *client.Client) *keyedSender {
 	return &keyedSender{
 		network: network, semaphore: make(chan struct{}, maxKeyedSends), failedLines: map[channelKey]int{},
+		refusals: map[channelKey]error{},
 	}
 }
 
@@ -77,6 +81,13 @@ func (s *keyedSender) checkChannel(channel channelKey) error {
 	return nil
 }
 
+// checkRefusal returns the error of an ordered line without a key, if channel got a transient refusal.
+func (s *keyedSender) checkRefusal(channel channelKey) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.refusals[channel]
+}
+
 // recordFailure stops the keyed lines of each ordered channel to which text, the line with number and err, may
 // belong once it is corrected.
 func (s *keyedSender) recordFailure(text []byte, number int, err error) {
@@ -104,5 +115,9 @@ func (s *keyedSender) stopChannel(channel *channelKey, number int, err error) {
 		s.unattributedLine = cmp.Or(s.unattributedLine, number)
 	} else {
 		s.failedLines[*channel] = cmp.Or(s.failedLines[*channel], number)
+		if refusal, _ := errors.AsType[*ir.Error](err); refusal.IsTransientRefusal() && s.refusals[*channel] == nil {
+			s.refusals[*channel] = ir.Errorf(refusal.Code,
+				"not sent, because line %d of its ordered channel was refused", number)
+		}
 	}
 }

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxChannelFences bounds a producer's fences of single channels. One more fence covers all of its channels.
+const maxChannelFences = 64
+
+// channelFence keeps a producer's ordered messages from skipping one that got a transient refusal. It refuses those
+// that were signed before the producer had that refusal: it lasts until a transaction acknowledges sequence.
+type channelFence struct {
+	// channel is the result of encodeFencedChannel, or empty for all channels.
+	channel  string
+	sequence uint64
+	code     ir.Code
+}
+
+type channelFences []channelFence
+
+func encodeFencedChannel(send *ir.Send) string {
+	stream := ir.Stream{Destination: send.Destination, Application: send.Application}
+	return string(encodeChannel(stream, "", send.Channel))
+}
+
+func (f *channelFences) removeAcknowledged(acknowledged uint64) {
+	*f = slices.DeleteFunc(*f, func(fence channelFence) bool { return fence.sequence <= acknowledged })
+}
+
+// checkOperation refuses an ordered send of a fenced channel, with the code of the first refusal.
+func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
+	send, isSend := operation.(*ir.Send)
+	if len(*f) == 0 || !isSend || !send.Ordered {
+		return nil
+	}
+	channel := encodeFencedChannel(send)
+	for _, fence := range *f {
+		if fence.channel == channel || fence.channel == "" {
+			return ir.Errorf(fence.code,
+				ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
+		}
+	}
+	return nil
+}
+
+// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal is transient.
+func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, refusal *ir.Error) {
+	send, isSend := operation.(*ir.Send)
+	if !isSend || !send.Ordered || !refusal.IsTransientRefusal() {
+		return
+	}
+	fence := channelFence{sequence: sequence, code: refusal.Code}
+	if len(*f) < maxChannelFences {
+		fence.channel = encodeFencedChannel(send)
+	}
+	*f = append(*f, fence)
+}
+
+func appendChannelFences(buffer []byte, fences channelFences) []byte {
+	for _, fence := range fences {
+		buffer = wire.AppendBytes(wire.AppendUint(wire.AppendBytes(buffer, fence.channel), fence.sequence), fence.code)
+	}
+	return buffer
+}
+
+// readChannelFences reads the rest of a producer's record.
+func readChannelFences(reader *wire.Reader) (fences channelFences) {
+	for reader.Remaining() > 0 && len(fences) <= maxChannelFences {
+		fences = append(fences, channelFence{
+			channel: string(reader.Blob()), sequence: reader.Uint(), code: ir.Code(ir.ReadName(reader)),
+		})
+	}
+	return fences
+}

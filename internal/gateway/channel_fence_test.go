@@ -1,0 +1,66 @@
+package gateway_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func newSizedOrderedSend(channel string, size int) *ir.Send {
+	send := newSizedSend(hub, size)
+	send.Channel, send.Ordered = channel, true
+	return send
+}
+
+func TestOrderedSendInFlightDoesNotSkipARefusedOne(t *testing.T) {
+	t.Parallel()
+	for _, channelCount := range []int{1, 100} {
+		f, transaction := newBudgetFixture(t, 1), ir.ClientTransaction{}
+		for index := range channelCount {
+			transaction.Operations = append(transaction.Operations, newSizedOrderedSend(strconv.Itoa(index), 0))
+		}
+		expectResults := func(sequence, acknowledged uint64, expected ir.Code) {
+			transaction.Sequence, transaction.Acknowledged = sequence, acknowledged
+			results := f.submitHeavy(transaction).Results
+			for index := range channelCount {
+				expectCode(t, results[index].Err, expected)
+			}
+		}
+		f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Paused = true })
+		expectResults(1, 0, ir.CodePaused)
+		f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Paused = false })
+		expectResults(2, 0, ir.CodePaused)
+		expectResults(3, 1, "")
+	}
+}
+
+func TestSmallOrderedSendDoesNotSkipOneAboveTheBacklog(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
+	results := f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: []ir.Operation{
+		newSizedOrderedSend("a", 100<<10), newSizedOrderedSend("a", 200<<10),
+		newSizedOrderedSend("a", 0), newSizedOrderedSend("b", 0),
+	}}).Results
+	for index, expected := range []ir.Code{"", ir.CodeBacklogFull, ir.CodeBacklogFull, ""} {
+		expectCode(t, results[index].Err, expected)
+	}
+}
+
+func TestLinkRateLimitIsNotStoredUnderAKey(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSizedSend(hub, 0)
+	f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
+	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 1 })
+	var keyed ir.ClientTransaction
+	var refusal *ir.Error
+	for count := 0; refusal == nil && count < 50; count++ {
+		keyed = ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(1, send)}
+		refusal = f.submitHeavy(keyed).Err
+	}
+	expectCode(t, refusal, ir.CodeRateLimited)
+	f.Run(10 * ir.Second)
+	expectCode(t, f.submitHeavy(keyed).Results[0].Err, "")
+}

@@ -1,0 +1,18 @@
+package ir
+
+import "strings"
+
+// NotRunPrefix starts the detail of an operation that was refused only because of the operations before it.
+const NotRunPrefix = "not run: "
+
+// IsTransientRefusal reports whether a send that was refused with e, which may be nil, can succeed later unchanged.
+func (e *Error) IsTransientRefusal() bool {
+	if e == nil {
+		return false
+	}
+	switch e.Code {
+	case CodeRateLimited, CodeBacklogFull, CodePaused, CodeOverloaded:
+		return true
+	}
+	return e.Code == CodeTooLarge && strings.HasPrefix(e.Detail, NotRunPrefix)
+}
