@@ -6,11 +6,11 @@
 
 **Cause.** A query had no limit on its work.
 
-**Fix.** A query may read 16 MiB, like a handler, and its whole time counts against its client. Lending 2 keeps sums, which each write adjusts by the difference between the stored records, so they still show a broken invariant.
+**Fix.** A query's whole time counts against its client. Lending 2 keeps sums, which each write adjusts by the difference between the stored records, so they still show a broken invariant.
 A migration converts one key at a time and cannot add up. So each write also adds 4 KiB of the records of version 1, and the query reads the rest.
 
-**Not fixed.** Go cannot interrupt a computation that calls nothing of the gateway. That is the operator's own code, and a handler that ended by a timer would make the replicas diverge.
+**Not fixed.** One query can still read any amount: a limit of 16 MiB [was undone](totals-too-large-after-upgrade.md). Go cannot interrupt a computation that calls nothing of the gateway. That is the operator's own code, and a handler that ended by a timer would make the replicas diverge.
 
-**Tests.** `TestTotalsOfMoreRecordsThanAQueryMayRead`, `TestSlowQueriesGetHalfOfTheActor`.
+**Tests.** `TestTotalsOfManyRecordsAreRightThroughoutAnUpgrade`, `TestSlowQueriesGetHalfOfTheActor`.
 
-**Cost.** A query that read more now gets `too_large`. So does `totals` while more than 16 MiB of version 1's records are not added yet. Each write of lending makes a second one.
+**Cost.** Each write of lending makes a second one.

@@ -139,16 +139,13 @@ func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Err
 	if err != nil {
 		return nil, err
 	}
-	// A query is no part of a block, but it holds up the replica like a handler.
+	// A query is no part of a block, and may read any amount. Its time counts against its client.
 	defer func(blockWork workMeter) { g.work = blockWork }(g.work)
-	g.work = workMeter{class: workExecution}
+	g.work = workMeter{class: workExecution, isUnlimited: true}
 	ctx := g.resetHandlerContext(application)
 	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
 		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
 	})
-	if errors.Is(queryErr, errHandlerWork) {
-		return nil, ir.Errorf(ir.CodeTooLarge, "the query read more than %d bytes", maxHandlerWork)
-	}
 	return response, ir.AsError(queryErr, ir.CodeApplicationError)
 }
 
