@@ -61,6 +61,9 @@ func (s *server) addAdmission(next http.Handler) http.Handler {
 		defer timed.stall.close()
 		c, err := s.identifyCaller(request)
 		if err == nil {
+			err = checkConnection(writer, request)
+		}
+		if err == nil {
 			err = s.serveCaller(c, next, timed, request)
 		}
 		if err != nil {

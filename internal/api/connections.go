@@ -95,6 +95,8 @@ type connection struct {
 	owner atomic.Pointer[quota]
 	// slot is the connection's part of quota.connections, or nil before its client is known.
 	slot *reservation
+	// isSurplus is set if the client had no room for the connection, which stays under the limits of a handshake.
+	isSurplus atomic.Bool
 
 	mutex sync.Mutex
 	// window has receiveWindowSize while pausedCount handlers do not read their bodies.
@@ -119,7 +121,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 // countConnection counts a connection against its client from its first byte after the handshake,
-// and closes it if the client has too many.
+// and marks it as surplus if the client has too many.
 func (s *server) countConnection(stream net.Conn, state http.ConnState) {
 	counted := stream.(*tls.Conn).NetConn().(*connection)
 	if state == http.StateClosed && counted.slot != nil {
@@ -139,10 +141,23 @@ func (s *server) countConnection(stream net.Conn, state http.ConnState) {
 			counted.Release()
 			return
 		}
-		s.Logger.Debug("API connection refused",
-			"client", identity.Name, "error", owner.connections.newOverloadedError())
+		counted.isSurplus.Store(true)
+		time.AfterFunc(headerTimeout, func() { counted.Close() })
+		return
 	}
 	counted.Close()
+}
+
+// checkConnection refuses a request on a surplus connection, which then ends.
+func checkConnection(writer http.ResponseWriter, request *http.Request) *ir.Error {
+	socket, ok := request.Context().Value(connectionKey{}).(*connection)
+	if !ok || !socket.isSurplus.Load() {
+		return nil
+	}
+	writer.Header().Set("Connection", "close")
+	return ir.Errorf(ir.CodeOverloaded, "the client has its share of this replica, which is at most %d connections; "+
+		"close some, use another client, or raise the replica's limit of open files if that is below %d",
+		socket.owner.Load().connections.pool.share, transport.UnscaledOpenFileCount)
 }
 
 // pauseReading runs wait, during which the request's connection buffers its unread body.

@@ -8,6 +8,10 @@ const (
 	inboundDescriptorCount = 3840
 	// reservedDescriptorCount is left to storage and to the peers.
 	reservedDescriptorCount = 1024
+	// minReservedDescriptorCount is left under a low limit. It is twice what the database keeps open.
+	minReservedDescriptorCount = 512
+	// UnscaledOpenFileCount is the lowest limit of open files under which the default bounds apply.
+	UnscaledOpenFileCount = inboundDescriptorCount + reservedDescriptorCount
 )
 
 // ScaleConnectionLimit returns defaultCount, or less if the process's limit of open files requires that.
@@ -17,10 +21,11 @@ func ScaleConnectionLimit(defaultCount int) int {
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return defaultCount
 	}
-	return scaleToOpenFiles(defaultCount, int(min(limit.Cur, inboundDescriptorCount+reservedDescriptorCount)))
+	return scaleToOpenFiles(defaultCount, int(min(limit.Cur, UnscaledOpenFileCount)))
 }
 
 func scaleToOpenFiles(defaultCount, maxOpenFiles int) int {
-	availableCount := max(maxOpenFiles-reservedDescriptorCount, maxOpenFiles/4)
+	reservedCount := min(max(maxOpenFiles/2, minReservedDescriptorCount), reservedDescriptorCount)
+	availableCount := max(maxOpenFiles-reservedCount, maxOpenFiles/4)
 	return max(defaultCount*availableCount/inboundDescriptorCount, 1)
 }

@@ -74,7 +74,7 @@ func TestHandshakeRateServesHostsInTurn(t *testing.T) {
 }
 
 func TestConnectionLimitsLeaveDescriptorsToStorage(t *testing.T) {
-	for maxOpenFiles, expected := range map[int]int{1024: 256, 4096: 3072, 4864: inboundDescriptorCount} {
+	for maxOpenFiles, expected := range map[int]int{512: 128, 1024: 512, 4096: 3072, 4864: inboundDescriptorCount} {
 		if actual := scaleToOpenFiles(inboundDescriptorCount, maxOpenFiles); actual != expected {
 			t.Errorf("%d open files permit %d connections, expected %d", maxOpenFiles, actual, expected)
 		}
