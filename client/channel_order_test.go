@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
@@ -45,5 +47,26 @@ func TestRefusalStopsAnOrderedChannelUntilTheCallerResumesIt(t *testing.T) {
 	expectResult("6", false)
 	if saved, expected := ledger.getPayloads(), []string{"1", "2", "4", "6"}; !slices.Equal(saved, expected) {
 		t.Errorf("the ledger saved %v, expected %v", saved, expected)
+	}
+}
+
+func TestOrderedProducerPipelinesUnderARateLimit(t *testing.T) {
+	sequences := make(chan uint64, 100)
+	_, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+		sequences <- transaction.Sequence
+		return fault{omitsAnswer: true}
+	})
+	sdk.Registry().GetLedgerByName("A").RateLimit = 10
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	for index := range 15 {
+		message := newOrderedMessage(strconv.Itoa(index), "")
+		mustSucceed(t, producer.Send(t.Context(), message, func(ir.MessageID, error) {}))
+	}
+	for sequence := uint64(0); sequence < 2; {
+		select {
+		case sequence = <-sequences:
+		case <-time.After(20 * time.Second):
+			t.Fatal("the producer sent no transaction behind an unanswered one")
+		}
 	}
 }

@@ -49,6 +49,8 @@ type fakeLedger struct {
 	responses map[ir.ProducerID][][]byte
 	// payloads[i] has the sequence i + 1.
 	payloads []string
+	// fenceSequence is that of the last transaction above acceptedCount. Tests of it have one producer and channel.
+	fenceSequence uint64
 }
 
 func (l *fakeLedger) getPayloads() []string {
@@ -69,8 +71,12 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 	}
 	if transaction.Sequence > uint64(len(stored)) {
 		var response ir.Response
+		isFenced := transaction.Acknowledged < l.fenceSequence
 		for index, operation := range transaction.Operations {
-			if chosen.acceptedCount > 0 && index >= chosen.acceptedCount {
+			if isFenced || chosen.acceptedCount > 0 && index >= chosen.acceptedCount {
+				if !isFenced {
+					l.fenceSequence = transaction.Sequence
+				}
 				refusal := ir.Errorf(ir.CodeRateLimited, "no tokens")
 				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
 				continue

@@ -12,18 +12,18 @@ import (
 // ordered channels that are in flight. The producer waits for those answers, and sends all of them again.
 // The functions of this file need Producer.mutex.
 
-const (
-	minThrottledBatchLength = 16
-	rateLimitedResendDelay  = 100 * time.Millisecond
-)
+const rateLimitedResendDelay = 100 * time.Millisecond
 
 // throttle is a producer's state under a rate limit.
 type throttle struct {
 	// refused has the ordered messages that return to the queue once the window is empty, and channels their channels.
 	refused  []*operation
 	channels map[channelKey]bool
-	// maxBatchLength bounds the operations in flight after a refusal, unless it is 0.
-	maxBatchLength int
+	// rate bounds the ordered messages per second after a refusal, unless it is 0. It last changed at adjustedAt.
+	rate       int
+	adjustedAt time.Time
+	// nextBatchAt is when the rate allows another transaction.
+	nextBatchAt time.Time
 	// isDraining is set from the stop of a channel until the window is empty, because it may hold more refusals.
 	isDraining bool
 }
@@ -49,8 +49,45 @@ func (p *Producer) getRateLimit() int {
 	return int(p.client.Registry().GetLedger(p.ledger).RateLimit)
 }
 
+// getSendRate returns the ordered messages per second that the producer may send, or 0 without a limit.
+func (p *Producer) getSendRate() int {
+	limit, rate := p.getRateLimit(), p.throttle.rate
+	return min(cmp.Or(limit, rate), cmp.Or(rate, limit))
+}
+
+// getMaxBatchLength leaves half of a ledger's burst of one second to jitter.
 func (p *Producer) getMaxBatchLength() int {
-	return min(cmp.Or(p.getRateLimit(), ir.MaxOperations), cmp.Or(p.throttle.maxBatchLength, ir.MaxOperations))
+	return min(cmp.Or((p.getSendRate()+1)/2, ir.MaxOperations), ir.MaxOperations)
+}
+
+// chargeSendRate delays the transaction after batch, which starts at now.
+func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
+	if rate := p.getSendRate(); rate > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
+		p.throttle.nextBatchAt = now.Add(time.Duration(len(batch.Operations)) * time.Second / time.Duration(rate))
+	}
+}
+
+// getMaxLinkRate returns the highest rate limit of any link, or 0.
+func (p *Producer) getMaxLinkRate() (rate int) {
+	for _, link := range p.client.Registry().Records().Links {
+		rate = max(rate, int(link.RateLimit))
+	}
+	return rate
+}
+
+// adjustSendRate halves the rate after a refusal, and doubles it once a round trip has had none.
+func (p *Producer) adjustSendRate(isRefused bool) {
+	t := &p.throttle
+	if !isRefused && (t.rate == 0 ||
+		time.Since(t.adjustedAt) < p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+time.Second) {
+		return
+	}
+	maxRate := cmp.Or(p.getRateLimit(), p.getMaxLinkRate(), ir.MaxOperations)
+	if t.adjustedAt = time.Now(); isRefused {
+		t.rate = (cmp.Or(t.rate, maxRate) + 1) / 2
+	} else if t.rate *= 2; t.rate > 2*maxRate {
+		t.rate = 0
+	}
 }
 
 func isOrderedSend(value ir.Operation) bool {
@@ -65,26 +102,24 @@ func (p *Producer) awaitsOrderedResult() bool {
 	if len(transactions) == 0 {
 		return false
 	}
-	return len(p.throttle.refused) > 0 || p.throttle.maxBatchLength > 0 || p.throttle.isDraining ||
-		p.getRateLimit() > 0 && slices.ContainsFunc(transactions[len(transactions)-1].Operations, isOrderedSend)
+	return len(p.throttle.refused) > 0 || p.throttle.isDraining ||
+		p.getRateLimit() > 0 && !p.client.Registry().GetLedger(p.ledger).HasRulesV3() &&
+			slices.ContainsFunc(transactions[len(transactions)-1].Operations, isOrderedSend)
 }
 
-// requeueRateLimited returns the refused messages to the queue if the window is empty, and adapts the batch length.
+// requeueRateLimited adapts the rate, and returns the refused messages to the queue if the window is empty.
 func (p *Producer) requeueRateLimited() {
-	if len(p.window.transactions) > 0 {
+	t, isEmpty := &p.throttle, len(p.window.transactions) == 0
+	t.isDraining = t.isDraining && !isEmpty
+	if len(t.refused) == 0 {
+		p.adjustSendRate(false)
 		return
 	}
-	t := &p.throttle
-	t.isDraining = false
+	if !isEmpty {
+		return
+	}
+	p.adjustSendRate(true)
 	refused := t.takeRefused()
-	if len(refused) == 0 {
-		if t.maxBatchLength = min(2*t.maxBatchLength, ir.MaxOperations); len(p.queue) == 0 {
-			t.maxBatchLength = 0
-		}
-		return
-	}
-	savedCount := t.maxBatchLength - len(refused)
-	t.maxBatchLength = min(max(2*savedCount, minThrottledBatchLength), ir.MaxOperations)
 	for _, requeued := range refused {
 		p.queueBytes += requeued.size
 	}

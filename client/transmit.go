@@ -74,8 +74,13 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay
 		}
+		if delay := p.throttle.nextBatchAt.Sub(now); delay > 0 {
+			return nil, 0, delay
+		}
 		s.batchedAt = now
-		w.push(p.takeBatch(now))
+		batch := p.takeBatch(now)
+		p.chargeSendRate(batch, now)
+		w.push(batch)
 	}
 	selected := w.transactions[w.next]
 	if selected.refusal != nil {

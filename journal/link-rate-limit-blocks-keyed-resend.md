@@ -6,10 +6,12 @@
 
 **Cause.** The new refusal was an operation's result, and a key keeps its first result.
 
-**Fix.** If a link's limit fails the only operation of a transaction, a send or a call, the ledger refuses the whole transaction and stores nothing. Both SDKs already repeat such a transaction.
+**Fix.** A block never refuses the only operation of a transaction for a link's limit. The leader refuses such a send at admission instead, which stores nothing, and both SDKs repeat it.
+
+**Failed attempt.** Refusing the whole transaction in its block passed the script. The simulator rejected it (seed 21783): a valid transaction in a block must get its results.
 
 **Not fixed.** An unordered message that shares its transaction with others still fails with `rate_limited`. Sending it again would save it after the producer's later messages.
 
 **Test.** `TestLinkRateLimitIsNotStoredUnderAKey`.
 
-**Cost.** Each repeat takes room in a block.
+**Cost.** Single sends that are admitted for one block can exceed the share, and later sends pay for that. A single call is not delayed, so such calls can still build a backlog.

@@ -9,7 +9,7 @@
 **Fix.** Under rules version 3, a transient refusal of an ordered send puts a fence for that channel in the producer's record. It refuses later sends until a transaction acknowledges the refused one's sequence,
 which shows that the producer had the answer. So no format of the API changes. A record has at most 64 fences, and then one for all channels.
 
-The Go producer drains its window, queues the rate-limited messages again, and adapts its batch length. Callbacks keep their order. Any other transient refusal stops the channel until the caller repeats
+The Go producer drains its window, queues the rate-limited messages again, and adapts [its rate](rate-limit-throttles-ordered-producer.md). Callbacks keep their order. Any other transient refusal stops the channel until the caller repeats
 the refused payload or calls `Flush`. `send --batch` sends no later line of that channel. `ContinueAfterRefusal` keeps the old behaviour for load generators.
 
 **Rejected by argument.** One transaction in flight costs every ordered producer its pipelining, and a small message still passes a large one within a transaction.
@@ -19,4 +19,4 @@ Waiting at `backlog_full` would let one stalled destination delay the callbacks 
 
 **Tests.** `TestOrderedSendInFlightDoesNotSkipARefusedOne`, `TestSmallOrderedSendDoesNotSkipOneAboveTheBacklog`, `TestRefusalStopsAnOrderedChannelUntilTheCallerResumesIt`, `TestLinkRateLimitSkipsNoOrderedLineOfAMixedBatch`.
 
-**Cost.** A program that ignores a refusal and continues the channel now gets errors. A rate-limited producer has one transaction in flight until its queue is empty, which slows its other channels too.
+**Cost.** A program that ignores a refusal and continues the channel now gets errors. A rate-limited producer slows down on its other channels too.

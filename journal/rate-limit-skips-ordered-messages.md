@@ -12,4 +12,4 @@ Messages in flight, `backlog_full` and `paused` needed [a second fix](link-rate-
 
 **Tests.** `TestRateLimitDelaysAProducersOrderedMessages`, `TestRateLimitSkipsNoOrderedLineOfABatch`.
 
-**Cost.** Such a producer saves at most `rate_limit` messages, and at most 4,096, per finality delay. With a delay above 1 s that is less than the limit allows.
+**Cost.** [Below rules version 3](rate-limit-throttles-ordered-producer.md), such a producer saves at most `rate_limit` messages, and at most 4,096, per finality delay. With a delay above 1 s that is less than the limit allows.

@@ -253,6 +253,11 @@ func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, work
 	if err := checkClientTransaction(transaction, last, now); err != nil {
 		return err
 	}
+	if transaction.Sequence > last {
+		if err := g.admitSoleSend(transaction, now); err != nil {
+			return err
+		}
+	}
 	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
 	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
 	if transaction.Sequence > last { // a repeat is included too, so that Apply returns its stored response

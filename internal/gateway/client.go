@@ -89,15 +89,13 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	}
 	g.releaseResponses(&p, transaction.Acknowledged)
 	if err := g.checkProducerShares(&p); err != nil {
-		return nil, g.refuseTransaction(&p, err)
+		if p.isKnown {
+			g.saveProducer(&p)
+		}
+		return nil, err
 	}
 	p.fences.removeAcknowledged(transaction.Acknowledged)
-	g.linkRefusal = nil
 	response := ir.Response{Results: g.applyOperations(transaction, payloadHashes, &p.fences)}
-	if g.linkRefusal != nil && len(response.Results) == 1 && response.Results[0].Err != nil {
-		// A link's rate limit only delays. A stored refusal would be final for an idempotency key.
-		return nil, g.refuseTransaction(&p, g.linkRefusal)
-	}
 	encoded := response.Encode()
 	if !p.isShared && !g.hasRulesV1() {
 		p.isShared = true
@@ -114,14 +112,6 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 		g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
 	}
 	return encoded, nil
-}
-
-// refuseTransaction leaves the sequence unused, keeps what the transaction has acknowledged, and returns refusal.
-func (g *Gateway) refuseTransaction(p *producer, refusal *ir.Error) *ir.Error {
-	if p.isKnown {
-		g.saveProducer(p)
-	}
-	return refusal
 }
 
 // checkProducerShares says whether the sender's shares have room for p and for another response.

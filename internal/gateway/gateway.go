@@ -67,8 +67,8 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
-	// linkRefusal is the last error of checkLinkShares in the current client transaction, or nil.
-	linkRefusal *ir.Error
+	// isSoleOperation is set while the only operation of a client transaction runs.
+	isSoleOperation bool
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

@@ -19,16 +19,48 @@ func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
 	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
-// checkLinkShares says whether owner may send a message of stream over route.
+// checkLinkShares says whether owner may send a message of stream over route. It allows a transaction's only
+// operation, whose refusal would be final for an idempotency key. admitSoleSend delays that one instead.
 func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
+	if g.isSoleOperation {
+		return nil
+	}
+	return g.checkLinkTokens(stream, route, owner, g.state.Time)
+}
+
+// admitSoleSend refuses a transaction of one send while its sender has used its share of a link that carries its
+// unsettled messages of that stream. The ledger stores nothing, and the SDKs repeat the transaction.
+func (g *Gateway) admitSoleSend(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
+	if len(transaction.Operations) != 1 || len(g.state.Shares.Links) == 0 {
+		return nil
+	}
+	send, isSend := transaction.Operations[0].(*ir.Send)
+	if !isSend {
+		return nil
+	}
+	id := ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application}
+	stream := g.outStreams[id]
+	if stream == nil {
+		return nil
+	}
+	for _, group := range stream.Groups {
+		if group.Owner == transaction.Sender && slices.Equal(group.Via, send.Via) {
+			if err := g.checkLinkTokens(stream, group.Route, group.Owner, now); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) checkLinkTokens(stream *outStream, route routing.Route, owner string, now ir.Time) *ir.Error {
 	for _, link := range route.Path.Links() {
 		rate := g.state.Shares.Links[link]
 		if rate != nil && g.isBottleneck(stream, route, link) &&
-			!rate.hasTokens(owner, g.state.Time, g.getLinkRate(link)) {
-			g.linkRefusal = ir.Errorf(ir.CodeRateLimited,
+			!rate.hasTokens(owner, now, g.getLinkRate(link)) {
+			return ir.Errorf(ir.CodeRateLimited,
 				"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
 				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
-			return g.linkRefusal
 		}
 	}
 	return nil

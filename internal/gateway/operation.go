@@ -26,6 +26,8 @@ func (g *Gateway) applyOperations(
 	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
+	g.isSoleOperation = len(operations) == 1
+	defer func() { g.isSoleOperation = false }()
 	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
