@@ -56,7 +56,8 @@ func (g *Gateway) admitSoleSend(transaction *ir.ClientTransaction, now ir.Time) 
 func (g *Gateway) checkLinkTokens(stream *outStream, route routing.Route, owner string, now ir.Time) *ir.Error {
 	for _, link := range route.Path.Links() {
 		rate := g.state.Shares.Links[link]
-		if rate != nil && g.isBottleneck(stream, route, link) &&
+		// The route of a group without a path can have a removed link.
+		if rate != nil && g.registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
 			!rate.hasTokens(owner, now, g.getLinkRate(link)) {
 			return ir.Errorf(ir.CodeRateLimited,
 				"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
