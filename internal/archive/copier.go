@@ -142,8 +142,11 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 			"%s has records up to %d, but the ledger's last is %d: it has lost history; run `hopgate ledger restore`",
 			directory, next-1, bounds.Next-1)
 	case next < bounds.First:
-		c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs", next, bounds.First-1)
-		c.result.Gaps = append(c.result.Gaps, Gap{First: next, Last: bounds.First - 1})
+		for _, gap := range splitGap(Gap{First: next, Last: bounds.First - 1}, c.writer.tailEntries) {
+			c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs",
+				gap.First, gap.Last)
+			c.result.Gaps = append(c.result.Gaps, gap)
+		}
 		return c.writer.skipTo(bounds.First)
 	case next > c.writer.nextIndex:
 		return c.writer.skipTo(next)
@@ -244,7 +247,7 @@ func (c *copier) fetchRecords(ctx context.Context, nextIndex, endIndex uint64, p
 }
 
 // writeRecords appends the pending records in order. It calls onSync with the index of the last
-// durable record: at the start, which stops the ledger's pruning, and whenever that has changed.
+// durable record: at the start, which creates a missing cursor, and whenever that has changed.
 func (c *copier) writeRecords(pending <-chan pendingRecord, onSync func(index uint64)) error {
 	var syncedNext uint64
 	syncRecords := func() error {

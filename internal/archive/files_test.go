@@ -214,3 +214,42 @@ func TestIndexWithoutSomeRecordsIsIgnored(t *testing.T) {
 		expectRecords(t, directory, 1, 6)
 	}
 }
+
+func TestInterruptedRepairKeepsIntactRecords(t *testing.T) {
+	directory := t.TempDir()
+	path := segment{directory, 1}.getPath(segmentSuffix)
+	appendUpTo(t, directory, defaultSegmentSize, 1, 8)
+	// Each repair ends early, and the ledger then prunes the rest.
+	for _, lastIndex := range []uint64{5, 2} {
+		replaceInFile(t, path, "history 1", "history 0")
+		appendUpTo(t, directory, defaultSegmentSize, 1, lastIndex)
+		expectRecords(t, directory, 1, 8)
+	}
+	appendUpTo(t, directory, defaultSegmentSize, 9, 10)
+	expectRecords(t, directory, 1, 10)
+}
+
+func TestUnreadableSegmentDoesNotHideLaterOnes(t *testing.T) {
+	directory := t.TempDir()
+	appendUpTo(t, directory, defaultSegmentSize, 1, 3)
+	appendUpTo(t, directory, defaultSegmentSize, 6, 8)
+	replaceInFile(t, segment{directory, 1}.getPath(segmentSuffix), "hopgate", "Xopgate")
+	expectRecords(t, directory, 6, 8)
+	expectRecords(t, directory, 1, 3)
+	requireNoError(t, os.Remove(segment{directory, 1}.getPath(indexSuffix)))
+	expectRecords(t, directory, 6, 8)
+	expectDefect(t, directory, newID(1, 2), "Xopgate")
+}
+
+func TestGapExcludesTheRecordsOfASavedTail(t *testing.T) {
+	directory := t.TempDir()
+	appendUpTo(t, directory, defaultSegmentSize, 1, 5)
+	replaceInFile(t, segment{directory, 1}.getPath(segmentSuffix), "history 2", "history 0")
+	w, err := openWriter(directory, defaultSegmentSize, 1, t.Logf)
+	requireNoError(t, err)
+	defer w.Close()
+	expected := []Gap{{First: 2, Last: 2}, {First: 6, Last: 7}}
+	if gaps := splitGap(Gap{First: 2, Last: 7}, w.tailEntries); !slices.Equal(gaps, expected) {
+		t.Errorf("the gaps are %v, expected %v", gaps, expected)
+	}
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -99,6 +100,7 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 		return nil, nil, err
 	}
 	nextIndex := uint64(1)
+	var firstScanErr error
 	for position, current := range segments {
 		// A restore adds an offset to the history's indices.
 		nextIndex = max(nextIndex, current.firstIndex-current.firstIndex%ir.IncarnationSpan+1)
@@ -111,12 +113,15 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 		// restored the records that an index lacks.
 		if err != nil || position == len(segments)-1 || nextIndex < segments[position+1].firstIndex ||
 			current.countLostRecords(entries) > 0 {
-			scan, err := current.scanRecords()
-			if err != nil {
-				return nil, nil, err
+			scan, scanErr := current.scanRecords()
+			switch {
+			case scanErr == nil:
+				nextIndex, entries = current.getNextIndex(scan.entries), scan.entries
+			case err == nil: // The index remains usable.
+				defects = append(defects, scanErr.Error())
+			default:
+				entries, firstScanErr = nil, cmp.Or(firstScanErr, scanErr)
 			}
-			nextIndex = current.getNextIndex(scan.entries)
-			entries = scan.entries
 			if scan.isDamaged {
 				defects = append(defects, fmt.Sprintf("%s is incomplete or damaged at offset %d", current.getPath(segmentSuffix), scan.intactSize))
 			}
@@ -129,5 +134,8 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 			return found, nil, err
 		}
 	}
-	return nil, defects, nil
+	if found := findTailRecord(directory, id); found != nil {
+		return found, nil, nil
+	}
+	return nil, defects, firstScanErr
 }

@@ -62,6 +62,8 @@ type segmentScan struct {
 	intactCount int
 	intactSize  int64
 	isDamaged   bool
+	// hasDataAfterDamage is set if bytes follow the first damaged frame or frame header.
+	hasDataAfterDamage bool
 }
 
 func (s segment) scanRecords() (scan segmentScan, err error) {
@@ -85,6 +87,9 @@ func (s segment) scanRecords() (scan segmentScan, err error) {
 			return scan, nil
 		case errors.Is(err, errDamaged):
 			scan.isDamaged = true
+			if _, err := reader.Peek(1); !errors.Is(err, io.EOF) {
+				scan.hasDataAfterDamage = true
+			}
 			if body == nil {
 				return scan, nil
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
@@ -19,6 +20,8 @@ type writer struct {
 	file        *os.File
 	size        int64
 	entries     []entry
+	// tailEntries has the intact records of the tail that openWriter saved.
+	tailEntries []entry
 	// nextIndex is the index of the next record.
 	nextIndex uint64
 	buffer    []byte
@@ -53,7 +56,7 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 	switch w.nextIndex = w.segment.getNextIndex(w.entries); {
 	case scan.isDamaged && w.nextIndex >= firstRetained:
 		warn("%s is incomplete or damaged from offset %d on; copying again from record %d", w.file.Name(), w.size, w.nextIndex)
-		err = w.file.Truncate(w.size)
+		err = w.truncateTail(scan, warn)
 	case scan.isDamaged:
 		warn("%s is damaged at offset %d, and the ledger has pruned record %d; the file is kept as it is, and a backup can repair it", w.file.Name(), w.size, w.nextIndex)
 		// An index would hide the damaged records after a repair, so the segment gets none.
@@ -64,6 +67,19 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
+}
+
+// truncateTail cuts the segment at its first damaged frame. It first saves a tail that may hold intact records.
+func (w *writer) truncateTail(scan segmentScan, warn func(format string, arguments ...any)) error {
+	if scan.hasDataAfterDamage {
+		directory, err := w.segment.saveTail(scan)
+		if err != nil {
+			return err
+		}
+		warn("the data from offset %d on is saved in %s, which lookups also read", w.size, directory)
+		w.tailEntries = slices.Clone(scan.entries[scan.intactCount:])
+	}
+	return w.file.Truncate(w.size)
 }
 
 func rebuildIndexes(sealed []segment) error {
