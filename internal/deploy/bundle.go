@@ -187,11 +187,19 @@ func (b *Bundler) checkSigningKeys(processes []registry.Process, isAllowed bool)
 	return nil
 }
 
-// listProcesses returns the processes of host whose keys the source has. It fails for a revoked certificate,
-// which would overwrite the valid one on the host.
+// listProcesses returns the processes of host whose keys the source has, except those that run from the source
+// beside a bundle. It fails for a revoked certificate, which would overwrite the valid one on the host.
 func (b *Bundler) listProcesses(host string) (processes []registry.Process, err error) {
+	residency, err := b.source.LoadResidency(b.current)
+	if err != nil {
+		return nil, err
+	}
 	for _, process := range b.current.Records().Processes {
 		if process.Host != host || !b.source.HasProcessKeys(process.Name) {
+			continue
+		}
+		if b.source.IsOperator() && residency.IsHostBundled(host) && residency.IsHostResident(&process) {
+			b.Logf("The bundle omits %s, which runs from %s.", process.Name, b.source)
 			continue
 		}
 		generation, _ := keys.ReadGeneration(b.source.GetProcessDirectory(process.Name))

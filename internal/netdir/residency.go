@@ -142,6 +142,9 @@ func (r *Residency) CheckProcess(process *registry.Process) error {
 			"directory; run the command on that host, with --dir set to its bundle", process.Name, process.Host, d)
 	}
 	remedy := "get them with `hopgate bundle --host " + process.Host + "`"
+	if !d.IsOperator() && r.isStartedByChange(process) {
+		remedy += "; if the bundle omits " + process.Name + ", it runs from the operator's directory"
+	}
 	if !d.HasProcessKeys(process.Name) {
 		return ir.Errorf(ir.CodeInvalidArgument, "%s has no keys of %s, which belongs to host %s; "+
 			"run the command there or, if this is that host, %s", d, process.Name, process.Host, remedy)

@@ -149,7 +149,7 @@ func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysIns
 // checkStagedKeys fails if a running member of a key set reports that it lacks its key of the staged epoch.
 func (o *Operator) checkStagedKeys(ctx context.Context) error {
 	keySets, processes := listStagedKeySets(o.current), o.current.Records().Processes
-	errs := make([]error, len(processes))
+	errs, uncheckedNames := make([]error, len(processes)), make([]string, len(processes))
 	var group sync.WaitGroup
 	for index, process := range processes {
 		if len(netdir.ListMissingKeys(keySets, process.Name, nil)) == 0 {
@@ -157,8 +157,12 @@ func (o *Operator) checkStagedKeys(ctx context.Context) error {
 		}
 		group.Go(func() {
 			held := o.Ledgers.FetchSigningKeys(ctx, o.Directory, &process)
+			if held == nil {
+				uncheckedNames[index] = process.Name
+				return
+			}
 			for _, missing := range netdir.ListMissingKeys(keySets, process.Name, held) {
-				if held != nil && missing.IsStaged {
+				if missing.IsStaged {
 					errs[index] = ir.Errorf(ir.CodeInvalidArgument,
 						"%s lacks %v; install the bundle of host %s, and run `hopgate registry resume --keys-installed`",
 						process.Name, missing, process.Host)
@@ -167,6 +171,11 @@ func (o *Operator) checkStagedKeys(ctx context.Context) error {
 		})
 	}
 	group.Wait()
+	uncheckedNames = slices.DeleteFunc(uncheckedNames, func(name string) bool { return name == "" })
+	if len(uncheckedNames) > 0 {
+		o.Logf("The new keys of %s are unchecked, because they reported no keys to any client in %s.",
+			strings.Join(uncheckedNames, ", "), o.Directory)
+	}
 	return errors.Join(errs...)
 }
 

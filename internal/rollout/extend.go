@@ -14,6 +14,9 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+// initialMarkRulesVersion is the rules version of the first release whose replicas read an initial mark.
+const initialMarkRulesVersion = 3
+
 // Extend installs new ledgers and pending links, starts the processes that they add, and then
 // activates the links.
 func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links []topology.Link, activation Activation) error {
@@ -24,6 +27,11 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	added := &extension.Records
 	if err := o.checkExtension(added); err != nil {
 		return err
+	}
+	if len(added.Ledgers) > 0 && len(listRemoteHosts(added.Processes)) > 0 {
+		if err := o.checkInitialMarkSupport(ctx); err != nil {
+			return err
+		}
 	}
 	var names []string
 	for index := range added.Ledgers {
@@ -48,6 +56,22 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 		return nil
 	}
 	return o.activate(ctx, added.Links, nil, activation)
+}
+
+// checkInitialMarkSupport fails if a replica reports a binary that ignores initial marks. With that binary, a new
+// ledger's replicas would recover forever.
+func (o *Operator) checkInitialMarkSupport(ctx context.Context) error {
+	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
+		id := o.current.GetLedgerByName(state.Ledger).ID
+		for _, status := range o.Ledgers.ListReplicaStatuses(ctx, o.current, id) {
+			if status.RulesVersion < initialMarkRulesVersion {
+				return ir.Errorf(ir.CodeInvalidArgument, "%s runs a binary of rules version %d, and a new ledger "+
+					"needs %d; first upgrade every host with `hopgate restart --rolling`",
+					status.Name, status.RulesVersion, initialMarkRulesVersion)
+			}
+		}
+		return nil
+	})
 }
 
 // listUnstartedProcesses returns the remote processes that links need, that an earlier change added, and that

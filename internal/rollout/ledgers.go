@@ -32,6 +32,8 @@ type Ledgers interface {
 	CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error
 	// FetchSigningKeys is deploy.FetchSigningKeys.
 	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
+	// ListReplicaStatuses is deploy.ListReplicaStatuses.
+	ListReplicaStatuses(ctx context.Context, current *registry.Registry, ledger ir.LedgerID) []netdir.ReplicaStatus
 }
 
 type apiLedgers struct {
@@ -100,6 +102,12 @@ func (apiLedgers) FetchSigningKeys(
 	ctx context.Context, directory netdir.Directory, process *registry.Process,
 ) []ir.PublicKey {
 	return deploy.FetchSigningKeys(ctx, directory, process)
+}
+
+func (l apiLedgers) ListReplicaStatuses(
+	ctx context.Context, current *registry.Registry, ledger ir.LedgerID,
+) []netdir.ReplicaStatus {
+	return deploy.ListReplicaStatuses(ctx, l.credentials, current, ledger)
 }
 
 // LedgerState is a ledger's part in a rollout.

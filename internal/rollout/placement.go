@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -93,6 +94,39 @@ func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error)
 	}
 	group.Wait()
 	return isSilent, ctx.Err()
+}
+
+// resolveTarget takes the default address of a host without processes from the hosts file. It fails if
+// target.Address is that of exactly one other host, because placement identifies a machine by its host name.
+func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Target, error) {
+	hosts, err := o.loadHosts()
+	if err != nil {
+		return target, fmt.Errorf("%s: %w", o.Directory.GetHostsPath(), err)
+	}
+	target.Host = cmp.Or(target.Host, replica.Host)
+	hasProcesses, hasAddress := map[string]bool{}, map[string]bool{}
+	for _, process := range o.current.Records().Processes {
+		hasProcesses[process.Host] = true
+		if netdir.GetHost(process.Address) == target.Address {
+			hasAddress[process.Host] = true
+		}
+	}
+	for _, host := range hosts {
+		switch {
+		case hasProcesses[host.Name]: // The registry's address takes precedence.
+		case host.Name == target.Host && target.Address == "":
+			target.Address = host.Address
+			return target, nil
+		case host.Address == target.Address:
+			hasAddress[host.Name] = true
+		}
+	}
+	owners := slices.Collect(maps.Keys(hasAddress))
+	if len(owners) == 1 && owners[0] != target.Host && !target.AllowsSharedHost {
+		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; pass --host %s",
+			target.Address, owners[0], target.Host, owners[0])
+	}
+	return target, nil
 }
 
 // checkMove fails if moved, a member of validators, would join so many members on its new host that the

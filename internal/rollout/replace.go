@@ -57,6 +57,10 @@ func (o *Operator) ReplaceReplica(ctx context.Context, name string, target Targe
 	if _, err := activation.resolveGracePeriod(o.current); err != nil {
 		return err
 	}
+	target, err := o.resolveTarget(o.current.GetProcess(name), target)
+	if err != nil {
+		return err
+	}
 	moved, err := moveReplica(o.current, *o.current.GetProcess(name), target)
 	if err == nil && !target.AllowsSharedHost {
 		err = checkMove(o.current, validators, &moved)

@@ -37,6 +37,8 @@ type fakeNetwork struct {
 	stoppedLedger string
 	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.
 	areAddedProcessesListening bool
+	// replicaStatuses is the result of ListReplicaStatuses.
+	replicaStatuses []netdir.ReplicaStatus
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -129,6 +131,10 @@ func (n *fakeNetwork) CheckAuthority(context.Context, netdir.Directory, *registr
 
 func (n *fakeNetwork) FetchSigningKeys(context.Context, netdir.Directory, *registry.Process) []ir.PublicKey {
 	return nil
+}
+
+func (n *fakeNetwork) ListReplicaStatuses(context.Context, *registry.Registry, ir.LedgerID) []netdir.ReplicaStatus {
+	return n.replicaStatuses
 }
 
 // runChange runs change like one command, and returns the status after it.
@@ -458,4 +464,18 @@ func TestLedgerIsAddedAfterAMoveToAHighPort(t *testing.T) {
 			owners[address] = process.Name
 		}
 	}
+}
+
+func TestLedgerIsNotAddedToHostsOfAnEarlierRelease(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	addLedger := func(o *Operator) error {
+		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 4}}, nil, Activation{})
+	}
+	n.replicaStatuses = []netdir.ReplicaStatus{{Name: "a-r1", RulesVersion: 3}, {Name: "a-r2", RulesVersion: 2}}
+	_, err := n.runChange(addLedger)
+	requireCode(t, err, ir.CodeInvalidArgument)
+	n.requireAgreement(0)
+	n.replicaStatuses[1].RulesVersion = 3
+	_, err = n.runChange(addLedger)
+	requireNoError(t, err)
 }

@@ -100,3 +100,12 @@ func TestExpiredCertificateFileIsReportedBeforeARestart(t *testing.T) {
 	network.MustRun("certificate", "renew", "a-r2")
 	waitForCauses(t, network)
 }
+
+func TestStagedKeysAreCheckedWithoutTheDefaultClient(t *testing.T) {
+	t.Parallel()
+	operator, _ := startFromBundle(t)
+	operator.MustRun("client", "add", "operations", "--administrator")
+	operator.MustRun("client", "revoke", netdir.DefaultClient)
+	operator.MustRun("profile", "rotate", "--ledger", "a", "--no-activate")
+	requireResult(t, operator.Run("registry", "resume", "--keys-installed"), 1, "a-r4 lacks its signing key")
+}

@@ -51,3 +51,15 @@ func TestKnownIssueAgentMissesTheMoveOfEveryReplica(t *testing.T) {
 	network.MustRun("status", id, "--wait")
 	knownissue.Expect(t, isStuck, "agents that know no current address need a copy of the revisions")
 }
+
+func TestKnownIssueRollingRestartCountsAnAgentWithoutItsKey(t *testing.T) {
+	t.Parallel()
+	description := strings.Replace(pairTopology, "light_client", "committee", 1)
+	network, host := testnet.Init(t, testnet.Options{Topology: description}), testnet.New(t, "")
+	network.MustRun("bundle", "--host", "local", "--output", string(host.Directory))
+	host.MustRun("up")
+	network.MustRun("profile", "revoke", "attestor-1")
+	waitForFinding(t, network, "lacks its signing key")
+	result := host.Run("restart", "--rolling", network.LoadRegistry().GetKeySet("attestor-1").Members[0])
+	knownissue.Expect(t, result.ExitCode == 0, "a rolling restart counts agents without their signing keys as ready")
+}

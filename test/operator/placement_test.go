@@ -47,3 +47,19 @@ func TestAddedLedgerAvoidsALostHost(t *testing.T) {
 	d.MustRun("registry", "resume", "--keys-installed")
 	d.MustRun("send", "--from", "c", "--to", "a", "--payload", "x", "--wait")
 }
+
+func TestReplacementResolvesHostsAndAddresses(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	hosts := []byte("hosts: [{name: spare, address: 127.0.0.2}]")
+	d.RequireNoError(os.WriteFile(d.Directory.GetHostsPath(), hosts, 0o600))
+	waitUntilAllServe(t, d.Network)
+	d.getHost("b-r1").MustRun("down", "b-r1")
+	d.sendMessage()
+	requireFailure(t, d.Run("replica", "replace", "b-r1", "--address", "127.0.0.2"), "--host spare")
+	d.MustRun("replica", "replace", "b-r1", "--host", "spare")
+	// Only the registry has the address now.
+	d.RequireNoError(os.Remove(d.Directory.GetHostsPath()))
+	requireFailure(t, d.Run("replica", "replace", "b-r2", "--address", "127.0.0.2"), "--host spare")
+	requireFailure(t, d.Run("replica", "replace", "b-r2", "--host", "alias", "--address", "127.0.0.2"), "--host spare")
+}

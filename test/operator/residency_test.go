@@ -111,3 +111,24 @@ func TestConcurrentRollingRestartsRunInSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestSingleMachineBundleOmitsProcessesOfTheOperatorDirectory(t *testing.T) {
+	t.Parallel()
+	d := &deployment{
+		Network: testnet.Init(t, testnet.Options{Topology: pairTopology}), hosts: map[string]*testnet.Network{}, t: t,
+	}
+	d.installBundle("local")
+	d.runOnHosts("up")
+	waitUntilAllServe(t, d.Network)
+	d.runOnHosts("down", "b-r1")
+	d.sendMessage()
+	d.MustRun("replica", "replace", "b-r1")
+	d.MustRun("ledger", "add", "c", "--replicas", "4", "--finality-delay", "50ms", "--link", "a:light_client")
+	d.installBundle("local")
+	d.MustRun("down")
+	requireFailure(t, d.hosts["local"].Run("up", "b-r1"), "it runs from the operator's directory")
+	requireFailure(t, d.hosts["local"].Run("up", "c-r1"), "it runs from the operator's directory")
+	d.MustRun("up")
+	d.runOnHosts("up")
+	d.MustRun("send", "--from", "c", "--to", "b", "--payload", "x", "--wait")
+}
