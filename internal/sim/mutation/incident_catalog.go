@@ -28,7 +28,7 @@ func listIncidentBugs() []Mutation {
 			disableCondition("internal/gateway/order.go", "case",
 				"isRetained && digest != header.Extension.PredecessorDigest")),
 		newMutation("clock_step_moves_block_time", sim.CheckBlockTime, followClockStep),
-		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, countOutage, Edit{
+		newMutation("clock_step_shortens_window", sim.CheckWindow, followClockStep, Edit{
 			Path: "internal/ledger/clock_step.go", Old: "if s.size <= maxClockStep ||", New: "if true ||",
 		}),
 		newMutation("outage_counts_towards_window", sim.CheckForgedClaim, countOutage),

@@ -1,0 +1,46 @@
+# Review of the tests that changed with rules version 3
+
+A model reviewer, who wrote none of these changes, read the changed and removed lines of the tests, checkers, planted bugs and scripts of ea271bc, up to 06c6231.
+No seed, seed count or test timeout was loosened, no test file was deleted, and models/ is unchanged. The reviewer's own edits have had no second reader.
+
+## Weakened, and restored
+
+| Test | Loss | Now |
+|---|---|---|
+| `TestUpgradeWithMessagesInFlight` | It activated the new rules and applications first, so the messages on the paused link never settled under the old ones | Runs both ways |
+| Planted bug `clock_step_shortens_window` | It also disabled the extension of a window after an outage | Has its two original edits. Seed 127 catches it |
+| Planted bug `forward_in_separate_block` | It also removed the accounting of the outbox's size | Has one defect. Seed 4 catches it |
+| `TestUnreachableWitnessDelaysServiceAndStopsTheLedgerLater` | Its relayers are off, so the witness gets no newer checkpoints. The test with relayers covered only a light client | `TestEvidenceOutlastsASkippedWitness` covers all three protocols |
+| `requireReportedLoss` | It ignored every `unopened` row | Rejects one of another source, or of the stream under load |
+| `TestHandlerWithStoppedNetwork` | It matched a prefix of the missing ledgers | Matches the list |
+
+## Still weaker
+
+- **A restarted ledger need not serve unaided.** `TestWitnessCannotProlongTheWait` required service within 13 s. Its successor requires a minute without service, and then a skip. The binding test skips a witness too, and the
+  test of fault hooks starts one. That is the cost of [waiting for witnesses](k1-undetected-rollback.md).
+- **The simulated operator has new remedies, which act as exemptions from progress.** It skips a witness during a restore, after a theft of validator keys, and if the witness's clocks have stepped.
+  Those are counted as `run/witness_skipped_*`, not `exempt/`. It also gives a restore's revision to every ledger, so the relayers need not carry it.
+- **`reinstateProposers` is wider than its reason.** If a ledger could serve before its restore, it unfreezes all its outbound optimistic links, without a check that a lost height was certified twice. That could hide another freeze.
+- **The fixtures date every transaction.** Undated ones across a restore, as the SDKs of ea271bc send them, are left to the gateway's unit tests.
+
+## As strict or stricter
+
+- The simulator's [exemptions from safety](simulator-exemptions.md) are each within an earlier one. That includes the new `exempt/audit_*` and the lost send that is saved again, whose whole stream was exempt.
+  New random draws change the runs of existing seeds.
+- The audit checks more claims and messages. Its gap `restored` is new.
+- `TestMissingFilesAreCorruption` lost its case of a missing `MANIFEST`. `TestGenerationOutlivesItsManifest` requires the whole data instead of an error.
+- The deferred vote's test is pinned to governance 2, and version 3 has its own.
+- The other changes add cases, move helpers, adapt fixtures to new interfaces, pass a flag once, or expect rules version 3.
+
+## `TestRolledBackLedgerStopsUntilItIsRestored`
+
+f2bd752 added one wait and changed no assertion. The test was wrong: a response after the backup can name a message that the backup has. The wait made that unlikely, but not impossible.
+The test now also waits for the response to a send that began after the backup.
+
+## Scripts that can no longer pass
+
+| Script | Its tests | The script, adapted to the fix and run once |
+|---|---|---|
+| cli-misstates-what-was-saved, third case | As strict for the documented repeat, since the next ID shows one save. The finality delay is 3 s instead of 8 s | With the suggested flags, the message executes once |
+| unsigned-revision-stalls-leader | Stricter on the cause, weaker on the effect: they measure neither elections nor latency | No election. The median send takes 146 ms during a writer's revisions, and 157 ms during an administrator's |
+| kj2-detection-missed-for-good | Stricter in its faults (ten gaps, pruning), but in virtual time. With a running witness it does not require the ten calls to succeed | After `ledger skip-witness`, the ledger stops with `rolled_back` before the partition ends, so the script ends in its set-up |
