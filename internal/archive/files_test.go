@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -252,4 +253,17 @@ func TestGapExcludesTheRecordsOfASavedTail(t *testing.T) {
 	if gaps := splitGap(Gap{First: 2, Last: 7}, w.tailEntries); !slices.Equal(gaps, expected) {
 		t.Errorf("the gaps are %v, expected %v", gaps, expected)
 	}
+}
+
+func TestKnownIssueDamagedFrameHeaderHidesLaterRecords(t *testing.T) {
+	directory := t.TempDir()
+	path := segment{directory, 1}.getPath(segmentSuffix)
+	appendUpTo(t, directory, defaultSegmentSize, 1, 3)
+	damaged := readFile(t, path)
+	damaged[len(segmentHeader)] ^= 1
+	requireNoError(t, os.WriteFile(path, damaged, fileMode))
+	appendUpTo(t, directory, defaultSegmentSize, 4, 5)
+	found, _, err := findRecord(directory, newID(1, 3))
+	requireNoError(t, err)
+	knownissue.Expect(t, found == nil, "a damaged frame header hides the later records of a segment without an index")
 }
