@@ -109,7 +109,7 @@ func (c *Client) NewProducerWithOptions(ledgerName string, options ProducerOptio
 		return nil, err
 	}
 	options.keepsChannelOrder = true
-	return c.startProducer(ledger, newProducerID(), options), nil
+	return c.startProducer(ledger, newProducerID().MarkResending(), options), nil
 }
 
 func newProducerID() (id ir.ProducerID) {

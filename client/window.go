@@ -100,8 +100,11 @@ func (w *window) recordRefusal(refused *transaction, tag uint64, refusal *ir.Err
 
 // reset empties the window, starts a new producer ID and returns the removed transactions.
 func (w *window) reset() []*transaction {
-	removed := w.transactions
-	*w = window{producer: newProducerID()}
+	removed, producer := w.transactions, newProducerID()
+	if w.producer.IsResending() {
+		producer = producer.MarkResending()
+	}
+	*w = window{producer: producer}
 	return removed
 }
 

@@ -33,6 +33,18 @@ const (
 // derives it from an idempotency key.
 type ProducerID [16]byte
 
+// resendingPrefix is long enough that no random ID has it. A ledger below rules version 3 ignores it.
+const resendingPrefix = "resend"
+
+// MarkResending returns id for a producer that sends ordered messages again after CodeRateLimited.
+func (id ProducerID) MarkResending() ProducerID {
+	copy(id[:], resendingPrefix)
+	return id
+}
+
+// IsResending reports whether id is a result of MarkResending.
+func (id ProducerID) IsResending() bool { return id == id.MarkResending() }
+
 // ClientTransaction is a signed list of operations. The ledger applies a producer's transactions
 // in Sequence order and once each: a repeat with the same operations gets the stored result, one
 // with other operations CodeIdempotencyConflict, and one that is ahead CodeSequenceGap.

@@ -12,6 +12,9 @@ which shows that the producer had the answer. So no format of the API changes. A
 The Go producer drains its window, queues the rate-limited messages again, and adapts [its rate](rate-limit-throttles-ordered-producer.md). Callbacks keep their order. Any other transient refusal stops the channel until the caller repeats
 the refused payload or calls `Flush`. `send --batch` sends no later line of that channel. `ContinueAfterRefusal` keeps the old behaviour for load generators.
 
+With that alone, the client of ea271bc still lost 3,477 of the 6,000 lines. So a link's limit refuses ordered sends in a block only for a producer whose ID has a prefix, which says that it resends them.
+A new field would fail on old replicas during an upgrade. Other producers can build an ordered backlog on a link, as before.
+
 **Rejected by argument.** One transaction in flight costs every ordered producer its pipelining, and a small message still passes a large one within a transaction.
 Waiting at `backlog_full` would let one stalled destination delay the callbacks of all others. Resuming a channel after the callback races with a caller that is about to send.
 

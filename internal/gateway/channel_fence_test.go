@@ -64,3 +64,16 @@ func TestLinkRateLimitIsNotStoredUnderAKey(t *testing.T) {
 	f.Run(10 * ir.Second)
 	expectCode(t, f.submitHeavy(keyed).Results[0].Err, "")
 }
+
+func TestLinkRefusesOrderedSendsOnlyOfAProducerThatResendsThem(t *testing.T) {
+	t.Parallel()
+	var plain ir.ProducerID
+	for producer, expected := range map[ir.ProducerID]ir.Code{plain: "", plain.MarkResending(): ir.CodeRateLimited} {
+		f := newBudgetFixture(t, 1)
+		f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
+		f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 2 })
+		operations := repeatSend(20, newSizedOrderedSend("a", 0))
+		response := f.submitHeavy(ir.ClientTransaction{Producer: producer, Sequence: 1, Operations: operations})
+		expectCode(t, response.Results[19].Err, expected)
+	}
+}

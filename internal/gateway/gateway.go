@@ -67,8 +67,8 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
-	// isSoleOperation is set while the only operation of a client transaction runs.
-	isSoleOperation bool
+	// skipsLinkShares is the result of isExemptFromLinkShares for the running operation.
+	skipsLinkShares bool
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

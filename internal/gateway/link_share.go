@@ -19,10 +19,17 @@ func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
 	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
-// checkLinkShares says whether owner may send a message of stream over route. It allows a transaction's only
-// operation, whose refusal would be final for an idempotency key. admitSoleSend delays that one instead.
+// isExemptFromLinkShares reports whether a block must not refuse operation for a link's limit. The refusal of a
+// transaction's only operation would be final for an idempotency key, so admitSoleSend delays it instead. That of an
+// ordered send would leave a gap, unless the producer resends it.
+func isExemptFromLinkShares(transaction *ir.ClientTransaction, operation ir.Operation) bool {
+	send, isSend := operation.(*ir.Send)
+	return len(transaction.Operations) == 1 || isSend && send.Ordered && !transaction.Producer.IsResending()
+}
+
+// checkLinkShares says whether owner may send a message of stream over route.
 func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
-	if g.isSoleOperation {
+	if g.skipsLinkShares {
 		return nil
 	}
 	return g.checkLinkTokens(stream, route, owner, g.state.Time)

@@ -26,8 +26,7 @@ func (g *Gateway) applyOperations(
 	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
-	g.isSoleOperation = len(operations) == 1
-	defer func() { g.isSoleOperation = false }()
+	defer func() { g.skipsLinkShares = false }()
 	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
@@ -41,6 +40,7 @@ func (g *Gateway) applyOperations(
 			result.Err = errTransactionWork
 		default:
 			g.work.addWork(operationWork)
+			g.skipsLinkShares = isExemptFromLinkShares(transaction, operation)
 			*result = g.applyOperation(client, operation, payloadHashes[index])
 			size += getResultSize(result)
 		}
