@@ -39,6 +39,9 @@ type failureScan struct {
 	includesPayloads bool
 	failures         []FailedMessage
 	isPruned         bool
+	// recordIndex is that of the record that readLog visits. The source's event log ended at sourceEnd before the
+	// destination's history was read, which may lack the failures that were settled later.
+	recordIndex, sourceEnd uint64
 }
 
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
@@ -56,6 +59,11 @@ func (c *Client) ListFailed(
 	if err := c.checkFilter(ctx, filter); err != nil {
 		return nil, false, err
 	}
+	bounds, err := c.GetLogBounds(ctx, filter.Source, LogEvents)
+	if err != nil {
+		return nil, false, err
+	}
+	scan.sourceEnd = bounds.Next
 	if err := scan.readLog(ctx, filter.Destination, LogHistory, scan.addDecisions); err != nil {
 		return nil, false, err
 	}
@@ -84,7 +92,7 @@ func (s *failureScan) readLog(ctx context.Context, ledgerName string, log Log, v
 			return nil
 		}
 		err := s.client.FollowLog(ctx, ledgerName, log, after, func(index uint64, record []byte) error {
-			after, s.isPruned = index, s.isPruned || index != after+1
+			after, s.recordIndex, s.isPruned = index, index, s.isPruned || index != after+1
 			if err := visit(record); err != nil || index+1 < end {
 				return err
 			}
@@ -207,7 +215,7 @@ func (s *failureScan) addSettledFailures(ctx context.Context) error {
 		if _, isListed := listed[e.ID]; e.Kind == event.Saved && listed[e.ID] != nil {
 			listed[e.ID].Timeout = e.Message.Deadline.Sub(at).Std()
 			listed[e.ID].Path = s.getPinnedPath(e)
-		} else if e.Kind == event.Settled && !e.Verdict.IsExecuted() && !isListed &&
+		} else if e.Kind == event.Settled && !e.Verdict.IsExecuted() && !isListed && s.recordIndex < s.sourceEnd &&
 			s.client.Registry().GetLedgerName(e.ID.Destination) == s.filter.Destination {
 			unlisted[e.ID] = &settledFailure{verdict: e.Verdict, settledAt: at}
 		}

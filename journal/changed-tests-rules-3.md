@@ -21,6 +21,7 @@ No seed, seed count or test timeout was loosened, no test file was deleted, and 
 - **The simulated operator has new remedies, which act as exemptions from progress.** It skips a witness during a restore, after a theft of validator keys, and if the witness's clocks have stepped.
   Those are counted as `run/witness_skipped_*`, not `exempt/`. It also gives a restore's revision to every ledger, so the relayers need not carry it.
 - **`reinstateProposers` is wider than its reason.** If a ledger could serve before its restore, it unfreezes all its outbound optimistic links, without a check that a lost height was certified twice. That could hide another freeze.
+  It has been removed, because [a restore now leaves a proposer](restore-leaves-no-proposer.md).
 - **The load of test/promises sets `ContinueAfterRefusal`.** That keeps its workload, so its checker does not see a producer's new default.
 - **The fixtures date every transaction.** Undated ones across a restore, as the SDKs of ea271bc send them, are left to the gateway's unit tests.
 

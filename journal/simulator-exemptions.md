@@ -14,6 +14,6 @@ Three are unchanged. A stream with a forged packet stays out of the audit, becau
 And a ledger that is behind true time must gain to return to it.
 
 The narrower checks found [one fault](undetected-after-revocation.md), in seed 2408. Seed 160 showed a missing remedy: a ledger that served after a skip certified a lost height again, which removed
-the last honest proposer of its link. A receiver cannot tell that from a lie, so the manual and the simulated operator now unfreeze such links.
+the last honest proposer of its link. A receiver cannot tell that from a lie, so [a restore leaves a proposer](restore-leaves-no-proposer.md).
 
 In 206 of 1,200 seeds with a rollback a replica returned on its disk of the abandoned history, and 191 of these disks were set aside.

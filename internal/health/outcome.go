@@ -29,7 +29,8 @@ func (d *diagnosis) diagnoseOutcomes(source *registry.Ledger, stream *hopgatev1.
 			"the outcome of %s is unknown: %s cannot tell what it executed",
 			formatMessageCount(stream.NeedsResolution), stream.Destination).
 			setRemedy("check each message in the destination's application, and settle it with "+
-				"`hopgate resolve ID --as executed|failed`; if new messages are affected too, run %s", advance)
+				"`hopgate resolve ID --as executed|application_error|failed`; if new messages are affected too, run %s",
+				advance)
 		findings = append(findings, finding)
 	}
 	return findings

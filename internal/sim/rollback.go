@@ -72,7 +72,6 @@ func (s *simulation) runRollback() bool {
 		s.fail(CheckRemedy, "%s is stopped or waits for stream ends after its restore%s", l.name, s.describeWaits())
 		return false
 	}
-	s.reinstateProposers()
 	s.returnAbandonedDisk()
 	s.replaceProducer(s.getUser(l))
 	s.replaceProducer(s.getAdministrator(l))

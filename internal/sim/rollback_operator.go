@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -56,20 +55,6 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		return "after_theft"
 	}
 	return ""
-}
-
-// reinstateProposers unfreezes the optimistic links out of a ledger that served before its restore. It may have
-// certified a lost height again, which removes the proposer of the lost checkpoint.
-func (s *simulation) reinstateProposers() {
-	r := s.rollback
-	if r.isRestoredFirst || len(r.lostBlocks) == 0 || !r.isSkipped && r.isWitnessed(r.lostBlocks[0].height) {
-		return
-	}
-	for _, profile := range s.operator.registry.GetOutbound(r.ledger.id) {
-		if profile.Link.ChallengeWindow > 0 {
-			s.reviseLink("unfreeze", profile.Link.ID, func(link *registry.Link) { link.UnfreezeCount++ })
-		}
-	}
 }
 
 // describeWaits lists the ledgers that wait for their witnesses, for the text of a failure.

@@ -1,0 +1,32 @@
+# Weaknesses that remain under rules version 3
+
+The README lists the bugs that have been shown. This page has the reasons for those without a page of their own, and the suspicions that nobody has reproduced.
+
+## Shown, and not fixed
+
+| Bug | Found by | Why it stays |
+|---|---|---|
+| A restore hangs while the replicas run different releases | A model tester (restores) | ea271bc cannot compare logs or truncate for a restore. Following it without that would bring back [the overwrite](old-disk-overwrites-restored-ledger.md). No fix was tried |
+| Ordered channels keep stalling after `early_bytes` overflows | A model tester (message delivery), with a quota of 2 MB; the default passed | A resend ends at the probe's last sequence, so later drops open a new gap. The source would need a notice of each drop. No fix was tried |
+| A dropped deferred message is resent every 8 minutes | A model tester, by reading | Resending the group before each deadline would make a full inbox cause a steady retry storm. Rejected by reading |
+| Messages wait for a failed or slow migration | A model tester (the operator's tools) | Every ledger would have to migrate before any switches, which needs a second revision. No fix was tried |
+| Old records retain later digests and checkpoints | The notes of ea271bc, and a model tester by reading | Both are queues that release only a prefix. No fix was tried |
+| A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
+
+## Outside the trust model
+
+Judged by reading the trust model in docs/concepts.md, without a new test:
+
+- Stolen keys of a profile that the policy accepts can forge watermarks, which makes genuine outcomes unknown. Such signers can already forge a message.
+- Stolen validator keys of an end ledger can drop its batches. Both ends are trusted.
+- A verifier with only the manifest accepts operator keys that were replaced, and a proof can omit a revocation. An offline verifier cannot know a revision that it lacks.
+- No signature covers the manifest's TLS authority. The manifest is the root of trust.
+
+## Admitted earlier, and not examined again
+
+- A process that lacks a revocation accepts the revoked certificate until it gets that revision. A proof under revoked keys verifies with a warning.
+- The limit on forged signatures bounds the mean and not a burst, and a forger slows an honest hub's link.
+- Replaying a block of rules version 1 with thousands of retries can exhaust the memory. The sets of failed sequences only grow.
+- The buffers of the HTTP server have no share per client. All clients' deferred callbacks share one queue.
+- A source cannot tell a waiting ordered probe from a lost one, nor which link of a path failed. Only a send tests a faster path, so an idle stream waits out a slow detour.
+- A dead archiver stops a ledger's decisions at 64 times its history quota. Nothing moves the leadership off a saturated machine.
