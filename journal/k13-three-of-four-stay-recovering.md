@@ -2,7 +2,7 @@
 
 This covers k13-three-of-four-stay-recovering and k3-restart-with-minority-down. **Both are open.** They lose no data and give no wrong answer.
 
-**Found by** the last round's notes, and shown on ea271bc by model testers.
+**Found by** the notes of ea271bc, and shown on ea271bc by model testers.
 
 **Symptom.** After `down`, three intact replicas of four wait for the fourth. In a group of five or six with two down, one more restart makes it wait for all.
 
