@@ -198,7 +198,8 @@ func (b *Bundler) listProcesses(host string) (processes []registry.Process, err 
 		if process.Host != host || !b.source.HasProcessKeys(process.Name) {
 			continue
 		}
-		if b.source.IsOperator() && residency.IsHostBundled(host) && residency.IsHostResident(&process) {
+		if b.source.IsOperator() && residency.IsHostBundled(host) && residency.IsHostResident(&process) &&
+			b.source.HasProcessRun(process.Name) {
 			b.Logf("The bundle omits %s, which runs from %s.", process.Name, b.source)
 			continue
 		}

@@ -132,3 +132,21 @@ func TestSingleMachineBundleOmitsProcessesOfTheOperatorDirectory(t *testing.T) {
 	d.runOnHosts("up")
 	d.MustRun("send", "--from", "c", "--to", "b", "--payload", "x", "--wait")
 }
+
+func TestBundlesOfARestoredOperatorDirectoryIncludeAReplacedReplica(t *testing.T) {
+	t.Parallel()
+	network, restored := testnet.Start(t, testnet.Options{Topology: pairTopology}), testnet.New(t, "")
+	network.MustRun("replica", "replace", "b-r1")
+	network.MustRun("down")
+	copyDirectory(t, network.Directory, restored.Directory)
+	for _, name := range []string{"data", "run", "hosts"} { // The operator's backup lacks these.
+		restored.RequireNoError(os.RemoveAll(string(restored.Directory) + "/" + name))
+	}
+	for index := range 2 {
+		bundle := t.TempDir() + "/bundle"
+		restored.MustRun("bundle", "--host", "local", "--replacement", "--output", bundle)
+		if !netdir.Directory(bundle).HasProcessKeys("b-r1") {
+			t.Errorf("bundle %d lacks the keys of b-r1", index)
+		}
+	}
+}
