@@ -10,7 +10,7 @@
 
 **Failed attempt.** Refusing the whole transaction in its block passed the script. The simulator rejected it (seed 21783): a valid transaction in a block must get its results.
 
-**Not fixed.** An unordered message that shares its transaction with others still fails with `rate_limited`. Sending it again would save it after the producer's later messages.
+**Not fixed.** A Go producer's unordered message that shares its transaction with others still fails with `rate_limited`. Sending it again would save it after the producer's later messages.
 
 **Test.** `TestLinkRateLimitIsNotStoredUnderAKey`.
 

@@ -7,7 +7,7 @@
 **Cause.** A ledger refuses single operations, and a producer has more in flight. [The first fix](rate-limit-skips-ordered-messages.md) knew only a ledger's own limit.
 
 **Fix.** Under rules version 3, a transient refusal of an ordered send puts a fence for that channel in the producer's record. It refuses later sends until a transaction acknowledges the refused one's sequence,
-which shows that the producer had the answer. So no format of the API changes. A record has at most 64 fences, and then one for all channels.
+which shows that the producer had the answer. So no format of the API changes. A record has at most 64 such fences, and then [wider ones](fence-overflow-refuses-healthy-channels.md).
 
 The Go producer drains its window, queues the rate-limited messages again, and adapts [its rate](rate-limit-throttles-ordered-producer.md). Callbacks keep their order. Any other transient refusal stops the channel until the caller repeats
 the refused payload or calls `Flush`. `send --batch` sends no later line of that channel. `ContinueAfterRefusal` keeps the old behaviour for load generators.

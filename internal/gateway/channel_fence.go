@@ -7,13 +7,17 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxChannelFences bounds a producer's fences of single channels. One more fence covers all of its channels.
-const maxChannelFences = 64
+// A producer's first maxChannelFences fences each cover a channel, and the next maxStreamFences each a stream. One
+// more fence covers all of its channels.
+const (
+	maxChannelFences = 64
+	maxStreamFences  = 64
+)
 
 // channelFence keeps a producer's ordered messages from skipping one that got a transient refusal. It refuses those
 // that were signed before the producer had that refusal: it lasts until a transaction acknowledges sequence.
 type channelFence struct {
-	// channel is the result of encodeFencedChannel, or empty for all channels.
+	// channel is the result of encodeFencedChannel or encodeFencedStream, or empty for all channels.
 	channel  string
 	sequence uint64
 	code     ir.Code
@@ -26,6 +30,12 @@ func encodeFencedChannel(send *ir.Send) string {
 	return string(encodeChannel(stream, "", send.Channel))
 }
 
+// encodeFencedStream returns a proper prefix of encodeFencedChannel(send), so it equals no channel's encoding.
+func encodeFencedStream(send *ir.Send) string {
+	stream := ir.Stream{Destination: send.Destination, Application: send.Application}
+	return string(stream.Append(nil))
+}
+
 func (f *channelFences) removeAcknowledged(acknowledged uint64) {
 	*f = slices.DeleteFunc(*f, func(fence channelFence) bool { return fence.sequence <= acknowledged })
 }
@@ -36,9 +46,9 @@ func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
 	if len(*f) == 0 || !isSend || !send.Ordered {
 		return nil
 	}
-	channel := encodeFencedChannel(send)
+	channel, stream := encodeFencedChannel(send), encodeFencedStream(send)
 	for _, fence := range *f {
-		if fence.channel == channel || fence.channel == "" {
+		if fence.channel == channel || fence.channel == stream || fence.channel == "" {
 			return ir.Errorf(fence.code,
 				ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
 		}
@@ -55,6 +65,8 @@ func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, r
 	fence := channelFence{sequence: sequence, code: refusal.Code}
 	if len(*f) < maxChannelFences {
 		fence.channel = encodeFencedChannel(send)
+	} else if len(*f) < maxChannelFences+maxStreamFences {
+		fence.channel = encodeFencedStream(send)
 	}
 	*f = append(*f, fence)
 }
@@ -68,7 +80,7 @@ func appendChannelFences(buffer []byte, fences channelFences) []byte {
 
 // readChannelFences reads the rest of a producer's record.
 func readChannelFences(reader *wire.Reader) (fences channelFences) {
-	for reader.Remaining() > 0 && len(fences) <= maxChannelFences {
+	for reader.Remaining() > 0 && len(fences) <= maxChannelFences+maxStreamFences {
 		fences = append(fences, channelFence{
 			channel: string(reader.Blob()), sequence: reader.Uint(), code: ir.Code(ir.ReadName(reader)),
 		})

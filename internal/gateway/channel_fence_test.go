@@ -77,3 +77,31 @@ func TestLinkRefusesOrderedSendsOnlyOfAProducerThatResendsThem(t *testing.T) {
 		expectCode(t, response.Results[19].Err, expected)
 	}
 }
+
+func TestLinkRefusesNoUnorderedSendOfASharedTransaction(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
+	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 2 })
+	response := f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: repeatSend(20, newSizedSend(hub, 0))})
+	expectCode(t, response.Results[19].Err, "")
+}
+
+func TestFenceOverflowRefusesNoChannelOfAnotherStream(t *testing.T) {
+	t.Parallel()
+	const channelCount = 200
+	f := newBudgetFixture(t, 1)
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
+	var operations []ir.Operation
+	for index := range channelCount {
+		operations = append(operations, newSizedOrderedSend(strconv.Itoa(index), 8<<10))
+	}
+	lastChannel := strconv.Itoa(channelCount - 1)
+	otherStreamSend := newSizedOrderedSend(lastChannel, 0)
+	otherStreamSend.Destination = beta
+	operations = append(operations, newSizedOrderedSend(lastChannel, 0), otherStreamSend)
+	results := f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: operations}).Results
+	for index, expected := range []ir.Code{ir.CodeBacklogFull, ir.CodeBacklogFull, ""} {
+		expectCode(t, results[channelCount-1+index].Err, expected)
+	}
+}

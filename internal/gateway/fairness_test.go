@@ -25,10 +25,16 @@ func TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient(t *testing.T) {
 		f, send := newBudgetFixture(t, 1), newSizedSend(destination, 0)
 		f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
 		f.reviseLink(ends[0], ends[1], func(link *registry.Link) { link.RateLimit = 50 })
-		ids, refusal := f.executeHeavy(repeatSend(1500, send)...)
+		results := f.submitHeavy(ir.ClientTransaction{
+			Producer: ir.ProducerID{}.MarkResending(), Sequence: 1, Operations: repeatSend(1500, send),
+		}).Results
 		expectEqual(t, "the other client's verdict", f.sendWithTimeout(*send, 10*ir.Second), ir.VerdictExecuted)
-		expectCode(t, refusal, ir.CodeRateLimited)
-		expectEqual(t, "the number of saved messages", len(ids), 250)
+		for _, result := range results[:250] {
+			expectCode(t, result.Err, "")
+		}
+		for _, result := range results[250:1500] {
+			expectCode(t, result.Err, ir.CodeRateLimited)
+		}
 		f.Run(10 * ir.Second)
 		f.sendHeavy(250, send)
 	}
@@ -80,6 +86,15 @@ func TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink(t *testing.T) {
 	f.alpha.Send(1024, newPinnedSend(0))
 	f.Run(2 * ir.Second)
 	knownissue.Expect(t, f.beta.GetOverview(f.Now).Totals.Executed > 15, "a batch passes a rate limit as a whole")
+}
+
+func TestKnownIssueSharedTransactionExceedsARateLimitedLink(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 50 })
+	f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: repeatSend(1500, send)})
+	verdict := f.sendWithTimeout(*send, 10*ir.Second)
+	knownissue.Expect(t, verdict == ir.VerdictExpired, "a backlog of concurrent sends expires another client's message")
 }
 
 func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {

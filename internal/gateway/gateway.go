@@ -67,7 +67,7 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
-	// skipsLinkShares is the result of isExemptFromLinkShares for the running operation.
+	// skipsLinkShares is the result of isExemptFromLinkShares for the running transaction.
 	skipsLinkShares bool
 }
 

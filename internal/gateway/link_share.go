@@ -19,12 +19,11 @@ func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
 	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
-// isExemptFromLinkShares reports whether a block must not refuse operation for a link's limit. The refusal of a
-// transaction's only operation would be final for an idempotency key, so admitSoleSend delays it instead. That of an
-// ordered send would leave a gap, unless the producer resends it.
-func isExemptFromLinkShares(transaction *ir.ClientTransaction, operation ir.Operation) bool {
-	send, isSend := operation.(*ir.Send)
-	return len(transaction.Operations) == 1 || isSend && send.Ordered && !transaction.Producer.IsResending()
+// isExemptFromLinkShares reports whether a block must refuse no operation of transaction for a link's limit. The
+// refusal of its only operation would be final for an idempotency key, so admitSoleSend delays it instead. A producer
+// that does not resend would leave a gap in an ordered channel, or fail single sends that share a transaction.
+func isExemptFromLinkShares(transaction *ir.ClientTransaction) bool {
+	return len(transaction.Operations) == 1 || !transaction.Producer.IsResending()
 }
 
 // checkLinkShares says whether owner may send a message of stream over route.

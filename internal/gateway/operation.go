@@ -26,6 +26,7 @@ func (g *Gateway) applyOperations(
 	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
+	g.skipsLinkShares = isExemptFromLinkShares(transaction)
 	defer func() { g.skipsLinkShares = false }()
 	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
 	for index, operation := range operations {
@@ -40,7 +41,6 @@ func (g *Gateway) applyOperations(
 			result.Err = errTransactionWork
 		default:
 			g.work.addWork(operationWork)
-			g.skipsLinkShares = isExemptFromLinkShares(transaction, operation)
 			*result = g.applyOperation(client, operation, payloadHashes[index])
 			size += getResultSize(result)
 		}
