@@ -7,7 +7,6 @@
 **Cause.** Concurrent calls share a transaction, and a block refused its unordered sends singly. Nothing repeated them.
 
 **Fix.** A block applies a link's limit only to a producer whose ID says that it resends. Other transactions of several operations are saved, as on ea271bc.
-They still count against the sender's share, which delays its next single send.
 
 **Rejected by argument.** A repeat in the SDK would not help programs that were built with the earlier one.
 

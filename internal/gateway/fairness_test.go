@@ -107,3 +107,19 @@ func TestKnownIssueSeveralSourcesExceedARateLimitedLink(t *testing.T) {
 	verdict := f.sendWithTimeout(*send, 10*ir.Second)
 	knownissue.Expect(t, verdict == ir.VerdictExpired, "the backlogs of several sources expire another client's message")
 }
+
+func TestKnownIssueKeyedSendsExceedARateLimitedLink(t *testing.T) {
+	t.Parallel()
+	f, send := newBudgetFixture(t, 1), newSizedSend(gamma, 0)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = 10 })
+	for range 16 {
+		for range 64 {
+			_ = f.alpha.Submit(f.alpha.Sign(ir.ClientTransaction{ // A refusal at admission is correct.
+				Sender: heavyClient, Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(1, send),
+			}), nil)
+		}
+		f.Run(500)
+	}
+	verdict := f.sendWithTimeout(*send, 20*ir.Second)
+	knownissue.Expect(t, verdict == ir.VerdictExpired, "a backlog of keyed sends expires another client's message")
+}
