@@ -4,7 +4,7 @@
 
 **Symptom.** The leader was suspended while the others confirmed a payment, lost their disks and were restored. It then reused the payment's ID, and the payment's key executed again.
 
-**Cause.** The backups had its term, so the peers followed it without an election, and only a new leader checked for a restarted majority. Its answer "current" also made them ignore the restore.
+**Cause.** The backups had its term, so the peers followed it without an election, and only a new leader checked for a restarted majority. Its answer "current" also made them ignore the restore, so that a cut-off survivor granted a refunded loan (cut-off-survivor-cancels-restore-truncation).
 
 **Fix.**
 

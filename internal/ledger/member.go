@@ -44,7 +44,9 @@ type member struct {
 	incarnation uint64
 	// servingIncarnation is what incarnation was when a leader was last known to serve.
 	servingIncarnation uint64
-	clock              memberClock
+	// acknowledgedIncarnation is this replica's own incarnation in the member's last frame.
+	acknowledgedIncarnation uint64
+	clock                   memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
@@ -133,7 +135,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
 		r.startFollowerConfirmation(peer)
 	}
-	peer.appliedHeight = received.applied.height
+	peer.appliedHeight, peer.acknowledgedIncarnation = received.applied.height, received.receiverIncarnation
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
 	now := r.env.Elapsed()
 	if suspendedTime := peer.clock.getSuspendedTime(received.clock, now); suspendedTime > 0 {

@@ -94,6 +94,9 @@ func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
 	} else if r.log.contains(last) && firstIndex > r.log.baseIndex && r.log.hashEntries(firstIndex, last.index) == hash {
 		result = logMatches
 	}
+	if result != logMatches {
+		peer.servingIncarnation = 0 // It has kept running, but this leader may lack its entries.
+	}
 	frame := last.append(wire.AppendUint(r.startPeerFrame(peer, frameLogAnswer, 0), term))
 	r.env.Send(peer.name, append(frame, result))
 	return nil

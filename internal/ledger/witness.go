@@ -13,8 +13,8 @@ import (
 )
 
 // The recovery rule cannot tell that a majority of the disks is old. Other ledgers can, so every new
-// leader polls them. A committed entry is on a majority, so the ledger can have lost one only if no
-// majority has kept running. Only then does the leader wait before it serves, and without a timeout:
+// leader polls them. A committed entry is on a majority, so the ledger can have lost one only if a
+// majority has restarted. Only then does the leader wait before it serves, and without a timeout:
 // witness_wait.go decides when that ends.
 
 const (
@@ -102,8 +102,21 @@ func (r *Replica) confirmRunningMembers() {
 	})
 }
 
-// hasRunningMajority reports whether a majority has run since a leader served. A leader counts only the peers
-// that have responded in its term, because another may have restarted unnoticed.
+// announceIncarnation polls the peers that may have missed this replica's start. Followers exchange no other frames.
+func (r *Replica) announceIncarnation() {
+	if !r.isServing() || r.env.Elapsed() < r.nextAnnouncementAt {
+		return
+	}
+	r.nextAnnouncementAt = r.env.Elapsed() + longWitnessInterval
+	for _, peer := range r.peers {
+		if peer.acknowledgedIncarnation != r.self.incarnation {
+			r.sendPoll(peer, false)
+		}
+	}
+}
+
+// hasRunningMajority reports whether every majority has a member that has run since a leader served. A leader counts
+// only the peers that have responded in its term, because another may have restarted unnoticed.
 func (r *Replica) hasRunningMajority() bool {
 	runningCount := 0
 	for _, m := range r.members {
@@ -112,7 +125,7 @@ func (r *Replica) hasRunningMajority() bool {
 			runningCount++
 		}
 	}
-	return runningCount >= r.majority
+	return runningCount > len(r.members)-r.majority
 }
 
 // isLeading reports whether the replica leads and serves.

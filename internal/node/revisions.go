@@ -17,7 +17,7 @@ const (
 	// revisionFetchTimeout bounds the delay of a start while an asked ledger hangs.
 	revisionFetchTimeout = time.Second
 	// maxAskedLedgerCount bounds the ledgers that a starting replica asks for revisions.
-	maxAskedLedgerCount = 3
+	maxAskedLedgerCount = 4
 )
 
 // completeRevisions gets the revisions that the host of a replica of the ledger id has missed. The replica must know of
@@ -44,17 +44,20 @@ func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis 
 	return err
 }
 
-// selectRevisionSources returns the ledger that orders a restore of the ledger id, and some neighbours.
-func selectRevisionSources(known *registry.Registry, id ir.LedgerID) []ir.LedgerID {
-	sources := known.ListNeighbours(id)
-	for _, sequencer := range known.Records().Ledgers {
-		if sequencer.ID != id {
-			others := slices.DeleteFunc(slices.Clone(sources), func(other ir.LedgerID) bool { return other == sequencer.ID })
-			sources = slices.Insert(others, 0, sequencer.ID)
-			break
+// selectRevisionSources returns the first other ledgers, of which the first that is not restored too orders a restore
+// of the ledger id, and some neighbours.
+func selectRevisionSources(known *registry.Registry, id ir.LedgerID) (sources []ir.LedgerID) {
+	for _, record := range known.Records().Ledgers {
+		if record.ID != id && len(sources) < maxAskedLedgerCount/2 {
+			sources = append(sources, record.ID)
 		}
 	}
-	return sources[:min(len(sources), maxAskedLedgerCount)]
+	for _, neighbour := range known.ListNeighbours(id) {
+		if !slices.Contains(sources, neighbour) && len(sources) < maxAskedLedgerCount {
+			sources = append(sources, neighbour)
+		}
+	}
+	return sources
 }
 
 // fetchRevisions returns known after the revisions that it gets from source in time.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -15,9 +16,7 @@ func TestRollingRestartWithinTheFinalityDelayNeedsNoWitness(t *testing.T) {
 	n := startChain(t, 200, 5000)
 	n.exchangeMessages()
 	n.powerOff(n.listReplicas(gamma))
-	leader := n.GetLeader(beta)
-	followers := slices.DeleteFunc(slices.Clone(n.listReplicas(beta)), func(name string) bool { return name == leader })
-	for _, name := range append(followers, leader) {
+	for _, name := range append(n.listFollowers(beta), n.GetLeader(beta)) {
 		n.Start(name)
 		n.waitUntil("the recovery of "+name, func() bool { return n.GetReplica(name).Peek() != nil })
 		n.World.RunFor(10 * time.Millisecond)
@@ -89,4 +88,33 @@ func TestLeaderWaitsForTheRestoreThatAFollowerStartedWith(t *testing.T) {
 	if incarnation := n.getOverview(alpha).Restore.Incarnation; incarnation != 1 {
 		t.Errorf("alpha serves incarnation %d, expected 1", incarnation)
 	}
+}
+
+func TestRestartOfHalfOfTheReplicasNeedsNoWitness(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	n.powerOff(n.listReplicas(gamma))
+	n.startAll([]string{n.GetLeader(beta), n.listFollowers(beta)[0]})
+	n.waitForLeader(beta)
+}
+
+func TestFollowerThatMissedRestartsSucceedsWithoutAWitness(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	leader, followers := n.GetLeader(beta), n.listFollowers(beta)
+	n.World.Partition(followers[:1], followers[1:])
+	for _, name := range followers[1:] {
+		n.Start(name)
+		n.World.RunFor(5 * time.Second)
+	}
+	n.World.Heal()
+	n.World.RunFor(5 * time.Second)
+	n.World.Partition(followers[1:2], followers[2:]) // Only the first follower can win.
+	n.powerOff(append(slices.Clone(n.listReplicas(gamma)), leader))
+	n.waitUntil("the follower serves", func() bool { return n.GetLeader(beta) == followers[0] })
+}
+
+func (n *pair) listFollowers(id ir.LedgerID) []string {
+	leader := n.GetLeader(id)
+	return slices.DeleteFunc(slices.Clone(n.listReplicas(id)), func(name string) bool { return name == leader })
 }
