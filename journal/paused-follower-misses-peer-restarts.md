@@ -6,8 +6,11 @@
 
 **Cause.** Followers exchange frames only at a start, so it first saw the new incarnations in its election.
 
-**Fix.** A started replica polls each peer until that peer's frames name its incarnation.
+**Failed attempt.** Repeating a start's poll until each peer had it fixed this case. It did not help a leader that had restarted itself, which knows
+of no running member.
 
-**Test.** `TestFollowerThatMissedRestartsSucceedsWithoutAWitness`.
+**Fix.** A member that has run since a leader served says so to each new leader.
 
-**Cost.** Up to two frames per second to a peer that has been down since that start.
+**Tests.** `TestFollowerThatMissedRestartsSucceedsWithoutAWitness`, `TestRestartedLeaderLearnsWhichMembersKeptRunning`.
+
+**Cost.** One frame of a new kind per follower and leader change.

@@ -138,6 +138,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
 		r.election.termLeader = r.leader
+		r.reportRunning()
 		r.counters.LeaderChanges++
 		r.env.Logger().Info("new leader", "ledger", r.config.Ledger, "leader", r.leader.name, "term", r.hardState.Term)
 	}

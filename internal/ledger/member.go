@@ -34,6 +34,8 @@ const (
 	frameRestore
 	// frameKnownRestore precedes a poll's answer while the sender knows of a restore that it has not applied.
 	frameKnownRestore
+	// frameRunning tells a new leader that its sender has run since a leader served.
+	frameRunning
 )
 
 // member is a replica's view of a member of its ledger.
@@ -44,9 +46,7 @@ type member struct {
 	incarnation uint64
 	// servingIncarnation is what incarnation was when a leader was last known to serve.
 	servingIncarnation uint64
-	// acknowledgedIncarnation is this replica's own incarnation in the member's last frame.
-	acknowledgedIncarnation uint64
-	clock                   memberClock
+	clock              memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
@@ -135,7 +135,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
 		r.startFollowerConfirmation(peer)
 	}
-	peer.appliedHeight, peer.acknowledgedIncarnation = received.applied.height, received.receiverIncarnation
+	peer.appliedHeight = received.applied.height
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
 	now := r.env.Elapsed()
 	if suspendedTime := peer.clock.getSuspendedTime(received.clock, now); suspendedTime > 0 {
@@ -177,6 +177,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveLogAnswer(reader)
 	case kind == frameRestore:
 		err = r.receiveRestore(reader)
+	case kind == frameRunning:
+		peer.servingIncarnation, err = peer.incarnation, reader.Finish()
 	case kind == frameReceiving:
 		err = r.receiveProgress(peer, reader)
 	case kind == frameDigest:

@@ -71,7 +71,6 @@ type session struct {
 	storedCommit uint64
 	// nextServiceCheckAt is the monotonic time before which confirmRunningMembers starts no further read.
 	nextServiceCheckAt time.Duration
-	nextAnnouncementAt time.Duration
 }
 
 var _ actor.Actor = (*Replica)(nil)
@@ -234,7 +233,6 @@ func (r *Replica) runEvent(handle func()) {
 		r.updateRecovery()
 		r.advanceReads()
 		r.confirmRunningMembers()
-		r.announceIncarnation()
 		r.advanceProposer()
 		if !r.hasNestedEvent && !r.node.HasReady() {
 			break

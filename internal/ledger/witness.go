@@ -102,16 +102,11 @@ func (r *Replica) confirmRunningMembers() {
 	})
 }
 
-// announceIncarnation polls the peers that may have missed this replica's start. Followers exchange no other frames.
-func (r *Replica) announceIncarnation() {
-	if !r.isServing() || r.env.Elapsed() < r.nextAnnouncementAt {
-		return
-	}
-	r.nextAnnouncementAt = r.env.Elapsed() + longWitnessInterval
-	for _, peer := range r.peers {
-		if peer.acknowledgedIncarnation != r.self.incarnation {
-			r.sendPoll(peer, false)
-		}
+// reportRunning tells a new leader that this replica has run since a leader served. That leader may have restarted
+// itself, or have missed this replica's start.
+func (r *Replica) reportRunning() {
+	if r.leader != r.self && r.self.incarnation == r.self.servingIncarnation {
+		r.env.Send(r.leader.name, r.startPeerFrame(r.leader, frameRunning, 0))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -117,4 +116,14 @@ func TestFollowerThatMissedRestartsSucceedsWithoutAWitness(t *testing.T) {
 func (n *pair) listFollowers(id ir.LedgerID) []string {
 	leader := n.GetLeader(id)
 	return slices.DeleteFunc(slices.Clone(n.listReplicas(id)), func(name string) bool { return name == leader })
+}
+
+func TestRestartedLeaderLearnsWhichMembersKeptRunning(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	leader, followers := n.GetLeader(beta), n.listFollowers(beta)
+	n.World.Partition(followers[:1], followers[1:2], followers[2:]) // Only the leader can win again.
+	n.powerOff(n.listReplicas(gamma))
+	n.Start(leader)
+	n.waitForLeader(beta)
 }
