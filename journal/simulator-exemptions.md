@@ -17,3 +17,6 @@ The narrower checks found [one fault](undetected-after-revocation.md), in seed 2
 the last honest proposer of its link. A receiver cannot tell that from a lie, so [a restore leaves a proposer](restore-leaves-no-proposer.md).
 
 In 206 of 1,200 seeds with a rollback a replica returned on its disk of the abandoned history, and 191 of these disks were set aside.
+
+Seed 136 showed that the audit's exemption had become too narrow. Lost blocks had opened a channel, and after the restore and the reconciliation it started at 1 again, as documented. The audit
+still had the lost sends, and reported `saved_out_of_order`. That one message is exempt again; on ea271bc its whole stream was.

@@ -70,12 +70,13 @@ func (a *auditLog) hasExemptPredecessor(m *messageRecord) bool {
 		(a.isExempt(m.previous.id) || a.hasExemptPredecessor(m.previous))
 }
 
-// sharesExemptChannel reports whether the rolled-back ledger saved m before its restore, on the channel of an exempt
-// message.
+// sharesExemptChannel reports whether the rolled-back ledger saved m on the channel of an exempt message, either before
+// its restore or as the start of a channel whose earlier messages it has lost.
 func (s *simulation) sharesExemptChannel(m *messageRecord) bool {
-	return s.rollback.hasHappened(s.getLedger(m.id.Source)) && m.id.Sequence < ir.IncarnationSpan &&
+	return s.rollback.hasHappened(s.getLedger(m.id.Source)) &&
 		slices.ContainsFunc(s.truth.saved, func(other *messageRecord) bool {
-			return other.id.Stream == m.id.Stream && other.channel == m.channel && s.audit.isExempt(other.id)
+			return other.id.Stream == m.id.Stream && other.channel == m.channel && s.audit.isExempt(other.id) &&
+				(m.id.Sequence < ir.IncarnationSpan || !m.hasPredecessor && other.savedIn.isLost)
 		})
 }
 
