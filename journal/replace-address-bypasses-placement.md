@@ -8,6 +8,7 @@
 
 **Fix.** The command refuses an address that exactly one other host has, in the registry or in the hosts file, unless `--allow-shared-host` is given. An address that several
 hosts have is accepted, since the operator has declared them so. A host without processes takes its default address from the hosts file.
+The first fix missed `--host ADDRESS`, where a new host's name is its default address. That default is now checked too.
 
 **Tests.** `TestReplacementResolvesHostsAndAddresses`.
 

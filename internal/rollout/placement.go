@@ -107,7 +107,13 @@ func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Targ
 	hasProcesses, hasAddress := map[string]bool{}, map[string]bool{}
 	for _, process := range o.current.Records().Processes {
 		hasProcesses[process.Host] = true
-		if netdir.GetHost(process.Address) == target.Address {
+	}
+	address := target.Address
+	if !hasProcesses[target.Host] {
+		address = cmp.Or(address, target.Host) // The default of moveReplica.
+	}
+	for _, process := range o.current.Records().Processes {
+		if netdir.GetHost(process.Address) == address {
 			hasAddress[process.Host] = true
 		}
 	}
@@ -117,14 +123,14 @@ func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Targ
 		case host.Name == target.Host && target.Address == "":
 			target.Address = host.Address
 			return target, nil
-		case host.Address == target.Address:
+		case host.Address == address:
 			hasAddress[host.Name] = true
 		}
 	}
 	owners := slices.Collect(maps.Keys(hasAddress))
 	if len(owners) == 1 && owners[0] != target.Host && !target.AllowsSharedHost {
 		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; pass --host %s",
-			target.Address, owners[0], target.Host, owners[0])
+			address, owners[0], target.Host, owners[0])
 	}
 	return target, nil
 }

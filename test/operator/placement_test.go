@@ -62,4 +62,5 @@ func TestReplacementResolvesHostsAndAddresses(t *testing.T) {
 	d.RequireNoError(os.Remove(d.Directory.GetHostsPath()))
 	requireFailure(t, d.Run("replica", "replace", "b-r2", "--address", "127.0.0.2"), "--host spare")
 	requireFailure(t, d.Run("replica", "replace", "b-r2", "--host", "alias", "--address", "127.0.0.2"), "--host spare")
+	requireFailure(t, d.Run("replica", "replace", "b-r2", "--host", "127.0.0.2"), "--host spare")
 }
