@@ -7,7 +7,10 @@
 **Cause.** The leader required a majority that had kept running. One member of every majority is enough, because the recovery rule then finds every
 committed entry. That differs for four and six.
 
-**Fix.** It requires that. A member whose log a forced recovery has abandoned no longer counts; that part is by reading, and has no test.
+**Fix.** It requires that. A member whose log a forced recovery has abandoned takes a new incarnation, so that nobody counts it.
+
+**Failed attempt.** At first only that member and the comparing leader stopped counting it. A model tester (restarts) made another member lead, which served without its witness and
+executed a payment twice (abandoned-survivor-counts-as-running). `TestAbandonedSurvivorCountsAsRestartedOnEveryMember` has the cause.
 
 **Test.** `TestRestartOfHalfOfTheReplicasNeedsNoWitness`.
 

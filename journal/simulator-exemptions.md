@@ -20,3 +20,4 @@ In 206 of 1,200 seeds with a rollback a replica returned on its disk of the aban
 
 Seed 136 showed that the audit's exemption had become too narrow. Lost blocks had opened a channel, and after the restore and the reconciliation it started at 1 again, as documented. The audit
 still had the lost sends, and reported `saved_out_of_order`. That one message is exempt again; on ea271bc its whole stream was.
+A second model reviewer narrowed the condition to a save that directly follows a lost one.

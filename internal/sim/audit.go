@@ -70,13 +70,13 @@ func (a *auditLog) hasExemptPredecessor(m *messageRecord) bool {
 		(a.isExempt(m.previous.id) || a.hasExemptPredecessor(m.previous))
 }
 
-// sharesExemptChannel reports whether the rolled-back ledger saved m on the channel of an exempt message, either before
-// its restore or as the start of a channel whose earlier messages it has lost.
+// sharesExemptChannel reports whether the rolled-back ledger saved m on the channel of an exempt message, before
+// its restore.
 func (s *simulation) sharesExemptChannel(m *messageRecord) bool {
 	return s.rollback.hasHappened(s.getLedger(m.id.Source)) &&
 		slices.ContainsFunc(s.truth.saved, func(other *messageRecord) bool {
 			return other.id.Stream == m.id.Stream && other.channel == m.channel && s.audit.isExempt(other.id) &&
-				(m.id.Sequence < ir.IncarnationSpan || !m.hasPredecessor && other.savedIn.isLost)
+				m.id.Sequence < ir.IncarnationSpan
 		})
 }
 
@@ -84,6 +84,7 @@ func (s *simulation) checkViolation(id ir.MessageID, violation audit.Violation) 
 	isReordered := violation.Rule == audit.RuleSavedOutOfOrder || violation.Rule == audit.RuleExecutedOutOfOrder
 	if m := s.truth.lastSaved[id]; s.audit.isExempt(id) ||
 		isReordered && s.sharesExemptChannel(m) ||
+		violation.Rule == audit.RuleSavedOutOfOrder && m.followsLostSave && !m.hasPredecessor ||
 		violation.Rule == audit.RuleClosedWithoutFailure && s.audit.hasExemptPredecessor(m) {
 		s.count("exempt/audit_" + violation.Name)
 		return

@@ -31,6 +31,8 @@ type messageRecord struct {
 	// previous is the message before this one with its channel's name. It must execute first if hasPredecessor is set.
 	previous       *messageRecord
 	hasPredecessor bool
+	// followsLostSave is set if the last save on the channel before this one was in a lost block.
+	followsLostSave bool
 	// executions has the results of the application's handler, and executedIn the block of the last one.
 	executions []ir.Outcome
 	executedIn *blockRecord
@@ -77,6 +79,7 @@ func (t *groundTruth) recordSave(block *blockRecord, e *event.Event, digest ir.H
 	}
 	channel := messageKey{id: ir.MessageID{Stream: e.ID.Stream}, sender: m.sender, channel: m.channel}
 	previous := t.channelEnds[channel]
+	m.followsLostSave = previous != nil && previous.savedIn.isLost
 	for previous != nil && (previous == m || previous.savedIn.isLost) {
 		previous = previous.previous
 	}
