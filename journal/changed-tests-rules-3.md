@@ -46,3 +46,8 @@ The test now also waits for the response to a send that began after the backup.
 | cli-misstates-what-was-saved, third case | As strict for the documented repeat, since the next ID shows one save. The finality delay is 3 s instead of 8 s | With the suggested flags, the message executes once |
 | unsigned-revision-stalls-leader | Stricter on the cause, weaker on the effect: they measure neither elections nor latency | No election. The median send takes 146 ms during a writer's revisions, and 157 ms during an administrator's |
 | kj2-detection-missed-for-good | Stricter in its faults (ten gaps, pruning), but in virtual time. With a running witness it does not require the ten calls to succeed | After `ledger skip-witness`, the ledger stops with `rolled_back` before the partition ends, so the script ends in its set-up |
+
+## Later changes
+
+A second model reviewer found the reviewer's own edits and the moved removal `unsigned_revision` as strict as before, and narrowed [one exemption](simulator-exemptions.md).
+`TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now covers only producers that resend; the other case is a known issue. That change has had no second reader.

@@ -7,10 +7,11 @@
 **Cause.** The leader required a majority that had kept running. One member of every majority is enough, because the recovery rule then finds every
 committed entry. That differs for four and six.
 
-**Fix.** It requires that. A member whose log a forced recovery has abandoned takes a new incarnation, so that nobody counts it.
+**Fix.** A leader requires that. After a restore or a forced recovery it counts a peer only by its own report, which one that has abandoned its log does not send.
 
-**Failed attempt.** At first only that member and the comparing leader stopped counting it. A model tester (restarts) made another member lead, which served without its witness and
-executed a payment twice (abandoned-survivor-counts-as-running). `TestAbandonedSurvivorCountsAsRestartedOnEveryMember` has the cause.
+**Failed attempts.** At first only that member and the comparing leader stopped counting it. A model tester (restarts) made another member lead, which served without its witness and
+executed a payment twice (abandoned-survivor-counts-as-running). `TestAbandonedSurvivorDoesNotEndTheWaitOfALaterLeader` has that case.
+Giving that member a new incarnation fixed it too, but 16 of the simulator's first 3,000 seeds then never finished their restore.
 
 **Test.** `TestRestartOfHalfOfTheReplicasNeedsNoWitness`.
 

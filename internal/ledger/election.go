@@ -148,6 +148,12 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 		r.scheduleCampaign(r.election.timeout)
 	}
 	if r.leader == r.self {
+		if getHistory(r.hardState.Term) > 0 {
+			// A peer may have abandoned its log under another leader, so only its frameRunning counts.
+			for _, peer := range r.peers {
+				peer.servingIncarnation = 0
+			}
+		}
 		r.election.campaignCount, r.election.unappliedTickCount = 0, 0
 		r.election.leaseEnd = 0
 		r.consensus.readContext = 0

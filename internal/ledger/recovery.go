@@ -66,13 +66,9 @@ type pollAnswer struct {
 	isEmpty bool
 }
 
-func (r *Replica) drawIncarnation() {
-	r.self.incarnation = (r.env.Random().Uint64() ^ uint64(r.env.Now().UnixNano())) | 1
-}
-
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
 func (r *Replica) startIncarnation() {
-	r.drawIncarnation()
+	r.self.incarnation = (r.env.Random().Uint64() ^ uint64(r.env.Now().UnixNano())) | 1
 	r.openSession()
 	if r.config.Disk.IsGenesis() {
 		r.hardState.Term = max(r.hardState.Term, genesisTerm)

@@ -114,7 +114,7 @@ func (r *Replica) receiveLogAnswer(reader *wire.Reader) error {
 		// A log with an entry of the leader's term has every committed entry that this replica is about to drop.
 		state := &r.recovery
 		state.isCurrent, state.hasTarget, state.answers = false, false, nil
-		r.drawIncarnation() // No member may count this replica as one that has kept its entries.
+		r.self.servingIncarnation = 0
 		if floor := (logPosition{term: term}); state.floor.isBefore(floor) {
 			state.floor = floor
 		}

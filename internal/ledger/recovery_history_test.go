@@ -278,28 +278,3 @@ func TestInterruptedRestoreEnds(t *testing.T) {
 		interrupt()
 	})
 }
-
-func TestAbandonedSurvivorCountsAsRestartedOnEveryMember(t *testing.T) {
-	g := newTestGroup(t, 1, 4, nil)
-	g.checkConvergence()
-	survivor := g.waitForLeader()
-	others := g.getOthers(survivor)
-	lagging, forced := others[0], others[1:]
-	g.world.Partition(getNames(lagging), getNames(g.getOthers(lagging)...))
-	backup := groupBackup{map[*testReplica]*storage.MemoryDisk{}, len(g.blocks), len(g.confirmed)}
-	for _, replica := range forced {
-		backup.disks[replica], replica.isForced = replica.disk.Clone(), true
-	}
-	g.commitNext()
-	g.world.Heal()
-	g.world.Partition(getNames(survivor), getNames(others...))
-	g.rollBack(backup, forced...)
-	g.start(forced...)
-	g.waitUntil("forced recovery", 10*time.Second, func() bool { return forced[0].Peek() != nil })
-	incarnation := survivor.self.incarnation
-	g.world.Heal()
-	g.checkConvergence()
-	if survivor.self.incarnation == incarnation {
-		t.Fatal("the survivor kept its incarnation, so its peers count it as a member with every committed entry")
-	}
-}

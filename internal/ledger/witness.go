@@ -112,6 +112,7 @@ func (r *Replica) reportRunning() {
 
 // hasRunningMajority reports whether every majority has a member that has run since a leader served. A leader counts
 // only the peers that have responded in its term, because another may have restarted unnoticed.
+// A follower cannot tell, and so needs a whole majority.
 func (r *Replica) hasRunningMajority() bool {
 	runningCount := 0
 	for _, m := range r.members {
@@ -120,7 +121,7 @@ func (r *Replica) hasRunningMajority() bool {
 			runningCount++
 		}
 	}
-	return runningCount > len(r.members)-r.majority
+	return runningCount >= r.majority || r.leader == r.self && runningCount > len(r.members)-r.majority
 }
 
 // isLeading reports whether the replica leads and serves.

@@ -127,3 +127,27 @@ func TestRestartedLeaderLearnsWhichMembersKeptRunning(t *testing.T) {
 	n.Start(leader)
 	n.waitForLeader(beta)
 }
+
+func TestAbandonedSurvivorDoesNotEndTheWaitOfALaterLeader(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	survivor, followers := n.GetLeader(beta), n.listFollowers(beta)
+	lagging, forced := followers[:1], followers[1:]
+	n.World.Partition(lagging, append([]string{survivor}, forced...))
+	n.saveMessage(beta, "kept")
+	disks := n.copyDisks(forced...)
+	n.waitForExecution(n.saveMessage(beta, "lost"))
+	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
+	n.World.Heal()
+	n.World.Partition([]string{survivor}, followers)
+	n.isForced = true
+	n.restartFrom(disks)
+	n.World.RunFor(10 * time.Second)
+	n.World.Heal()
+	n.World.RunFor(10 * time.Second)
+	n.World.Partition([]string{survivor}, forced[:1], forced[1:]) // Only the lagging member can win.
+	n.World.RunFor(10 * time.Second)
+	if name, _ := n.findWaitingLeader(beta); name != lagging[0] {
+		t.Fatalf("%q waits and %q serves, expected %s to wait", name, n.GetLeader(beta), lagging[0])
+	}
+}
