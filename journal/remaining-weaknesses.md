@@ -30,3 +30,12 @@ Judged by reading the trust model in docs/concepts.md, without a new test:
 - The buffers of the HTTP server have no share per client. All clients' deferred callbacks share one queue.
 - A source cannot tell a waiting ordered probe from a lost one, nor which link of a path failed. Only a send tests a faster path, so an idle stream waits out a slow detour.
 - A dead archiver stops a ledger's decisions at 64 times its history quota. Nothing moves the leadership off a saturated machine.
+
+## Checks on the reference network
+
+`test/promises` ran once in each of these conditions at commit c32be81, with the reference flows at 30,000 messages/s and a 15 s window. Both verdicts were `clean`.
+
+| Conditions | Sent | Executed | Unknown fates |
+|---|---|---|---|
+| 60 s on 32 cores, under `chaos random --seed 1` with kills, pauses, partitions, wipes and rollbacks | 1,802,151 | 1,801,925 | 0 |
+| 25 s with the network on 10 cores. No send ended with `overloaded` | 751,048 | 750,502 | 25 |
