@@ -15,7 +15,7 @@ func TestRollingRestartWithinTheFinalityDelayNeedsNoWitness(t *testing.T) {
 	n := startChain(t, 200, 5000)
 	n.exchangeMessages()
 	n.powerOff(n.listReplicas(gamma))
-	for _, name := range append(n.listFollowers(beta), n.GetLeader(beta)) {
+	for _, name := range append(n.listBetaFollowers(), n.GetLeader(beta)) {
 		n.Start(name)
 		n.waitUntil("the recovery of "+name, func() bool { return n.GetReplica(name).Peek() != nil })
 		n.World.RunFor(10 * time.Millisecond)
@@ -93,14 +93,14 @@ func TestRestartOfHalfOfTheReplicasNeedsNoWitness(t *testing.T) {
 	n := startChain(t, 200, 200)
 	n.exchangeMessages()
 	n.powerOff(n.listReplicas(gamma))
-	n.startAll([]string{n.GetLeader(beta), n.listFollowers(beta)[0]})
+	n.startAll([]string{n.GetLeader(beta), n.listBetaFollowers()[0]})
 	n.waitForLeader(beta)
 }
 
 func TestFollowerThatMissedRestartsSucceedsWithoutAWitness(t *testing.T) {
 	n := startChain(t, 200, 200)
 	n.exchangeMessages()
-	leader, followers := n.GetLeader(beta), n.listFollowers(beta)
+	leader, followers := n.GetLeader(beta), n.listBetaFollowers()
 	n.World.Partition(followers[:1], followers[1:])
 	for _, name := range followers[1:] {
 		n.Start(name)
@@ -113,15 +113,15 @@ func TestFollowerThatMissedRestartsSucceedsWithoutAWitness(t *testing.T) {
 	n.waitUntil("the follower serves", func() bool { return n.GetLeader(beta) == followers[0] })
 }
 
-func (n *pair) listFollowers(id ir.LedgerID) []string {
-	leader := n.GetLeader(id)
-	return slices.DeleteFunc(slices.Clone(n.listReplicas(id)), func(name string) bool { return name == leader })
+func (n *pair) listBetaFollowers() []string {
+	leader := n.GetLeader(beta)
+	return slices.DeleteFunc(slices.Clone(n.listReplicas(beta)), func(name string) bool { return name == leader })
 }
 
 func TestRestartedLeaderLearnsWhichMembersKeptRunning(t *testing.T) {
 	n := startChain(t, 200, 200)
 	n.exchangeMessages()
-	leader, followers := n.GetLeader(beta), n.listFollowers(beta)
+	leader, followers := n.GetLeader(beta), n.listBetaFollowers()
 	n.World.Partition(followers[:1], followers[1:2], followers[2:]) // Only the leader can win again.
 	n.powerOff(n.listReplicas(gamma))
 	n.Start(leader)
@@ -131,7 +131,7 @@ func TestRestartedLeaderLearnsWhichMembersKeptRunning(t *testing.T) {
 func TestAbandonedSurvivorDoesNotEndTheWaitOfALaterLeader(t *testing.T) {
 	n := startChain(t, 200, 200)
 	n.exchangeMessages()
-	survivor, followers := n.GetLeader(beta), n.listFollowers(beta)
+	survivor, followers := n.GetLeader(beta), n.listBetaFollowers()
 	lagging, forced := followers[:1], followers[1:]
 	n.World.Partition(lagging, append([]string{survivor}, forced...))
 	n.saveMessage(beta, "kept")
