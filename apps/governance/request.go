@@ -2,9 +2,11 @@ package governance
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/internal/methodinput"
+	"github.com/fallowmere/hopgate/internal/jsontree"
 )
 
 // methodKeys has the calls and the queries. A method that runs only on the home ledger checks "home".
@@ -38,5 +40,21 @@ func (a Application) decodeRequest(encoded []byte) (Request, error) {
 		}
 		return request, err
 	}
-	return methodinput.Decode[Request](encoded, methodKeys)
+	request, err := methodinput.Decode[Request](encoded, methodKeys)
+	if err == nil && len(request.Actions) > 0 {
+		err = checkActionValues(encoded)
+	}
+	return request, err
+}
+
+// checkActionValues refuses a request with an action that omits its value, which would clear the parameter.
+func checkActionValues(encoded []byte) error {
+	var request struct{ Actions []struct{ Value *string } }
+	err := json.Unmarshal(jsontree.TrimByteOrderMark(encoded), &request)
+	for index, action := range request.Actions {
+		if action.Value == nil {
+			return fmt.Errorf(`action %d needs the key "value"`, index+1)
+		}
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -20,6 +21,7 @@ func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
 		`{"method":"set_weight","account":"alice"}`:                                  `needs the key "weight"`,
 		`{"method":"propose","threshold":1,"actions":[{"key":"fee","key":"limit"}]}`: `duplicate key "key"`,
 		`{"method":"set_weight","account":"\ud800","weight":1}`:                      "surrogate",
+		`{"method":"propose","threshold":1,"actions":[{"key":"fee"}]}`:               `needs the key "value"`,
 	} {
 		f.expectError(f.home, input, expected)
 	}
@@ -98,4 +100,14 @@ func TestResumeRequestWaitsForAPath(t *testing.T) {
 	if err := (governance.Application{}).OnOutcome(disconnectedContext{}, vote, outcome); !app.IsDeferral(err) {
 		t.Fatalf("the callback returned %v, expected a deferral", err)
 	}
+}
+
+func TestKnownIssueExpiredProposalOfVersion2ReadsVoting(t *testing.T) {
+	f := newFixture(t, apptest.Options{Versions: map[string]uint32{governance.Name: 2}}, "hub")
+	request := newProposal(1, 1, "5")
+	request.VotingPeriodMS = uint32(time.Hour.Milliseconds())
+	f.home.MustCall(governance.Name, request)
+	f.Advance(2 * time.Hour)
+	knownissue.Expect(t, f.getReport(1).State == governance.StateVoting,
+		"a proposal of version 2 reads voting after its period, until the ledger's next block")
 }
