@@ -13,8 +13,7 @@ reads the saved tails. The run's gap report leaves out their intact records.
 **Rejected.** A fetched record may differ in size, since its certificate may, so it cannot overwrite the damaged one. A temporary copy that replaces the segment when it is
 complete needs the segment's last index, which a damaged frame header hides.
 
-**Limits.** The bytes after a damaged frame header are saved, but no scan reaches them, as before: `TestKnownIssueDamagedFrameHeaderHidesLaterRecords`.
-A search for the next valid frame could take one from a payload, whose index would then misdirect the writer. If the repairing run is killed, the next one may report saved records
+**Limits.** If the repairing run is killed, the next one may report saved records
 as a gap; their proofs work.
 
 **Tests.** `TestInterruptedRepairKeepsIntactRecords`, `TestGapExcludesTheRecordsOfASavedTail`.

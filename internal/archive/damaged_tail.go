@@ -32,12 +32,19 @@ func (s segment) saveTail(scan segmentScan) (directory string, err error) {
 	return tail.directory, atomicfile.Write(tail.getPath(segmentSuffix), encoded, fileMode)
 }
 
+func listTailDirectories(directory string) []string {
+	paths, _ := fs.Glob(os.DirFS(directory), tailPrefix+"*") // The pattern is valid.
+	for index, name := range paths {
+		paths[index] = filepath.Join(directory, name)
+	}
+	return paths
+}
+
 // findTailRecord returns the record that holds id in a saved tail of directory, or nil.
 func findTailRecord(directory string, id ir.MessageID) *record {
-	names, _ := fs.Glob(os.DirFS(directory), tailPrefix+"*") // The pattern is valid.
-	for _, name := range names {
+	for _, tail := range listTailDirectories(directory) {
 		// Every tail has defects. The caller reports what the segments lack.
-		if found, _, err := findRecord(filepath.Join(directory, name), id); found != nil && err == nil {
+		if found, _, err := findRecord(tail, id); found != nil && err == nil {
 			return found
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -255,15 +254,18 @@ func TestGapExcludesTheRecordsOfASavedTail(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDamagedFrameHeaderHidesLaterRecords(t *testing.T) {
-	directory := t.TempDir()
-	path := segment{directory, 1}.getPath(segmentSuffix)
-	appendUpTo(t, directory, defaultSegmentSize, 1, 3)
-	damaged := readFile(t, path)
-	damaged[len(segmentHeader)] ^= 1
-	requireNoError(t, os.WriteFile(path, damaged, fileMode))
-	appendUpTo(t, directory, defaultSegmentSize, 4, 5)
-	found, _, err := findRecord(directory, newID(1, 3))
-	requireNoError(t, err)
-	knownissue.Expect(t, found == nil, "a damaged frame header hides the later records of a segment without an index")
+func TestRecordsAfterADamagedFrameHeaderAreSalvaged(t *testing.T) {
+	for _, firstRetained := range []uint64{1, 4} { // The writer moves the damaged part into a tail, or leaves it.
+		directory := t.TempDir()
+		path := segment{directory, 1}.getPath(segmentSuffix)
+		appendUpTo(t, directory, defaultSegmentSize, 1, 3)
+		damaged := readFile(t, path)
+		damaged[len(segmentHeader)] ^= 1
+		requireNoError(t, os.WriteFile(path, damaged, fileMode))
+		appendUpTo(t, directory, defaultSegmentSize, firstRetained, 0)
+		found := salvageRecords(directory, newID(1, 3))
+		if len(found) != 1 || !bytes.Equal(found[0].encode(), newRecord(3).encode()) {
+			t.Errorf("firstRetained %d: got %+v, expected record 3", firstRetained, found)
+		}
+	}
 }

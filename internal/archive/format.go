@@ -36,6 +36,13 @@ func appendFrame(buffer, body []byte) []byte {
 	return append(buffer, body...)
 }
 
+// decodeFrameHeader returns the size of the body, and whether header has a valid checksum and size.
+func decodeFrameHeader(header []byte) (size uint32, isIntact bool) {
+	size = binary.LittleEndian.Uint32(header)
+	isIntact = crc32.Checksum(header[:8], castagnoli) == binary.LittleEndian.Uint32(header[8:])
+	return size, isIntact && size <= maxFrameSize
+}
+
 // readFrame returns the next frame's body, or io.EOF, errDamaged or an error of reader. With
 // errDamaged, body is not nil if the frame's length is intact, so that the next frame can be read.
 func readFrame(reader io.Reader) (body []byte, err error) {
@@ -45,8 +52,8 @@ func readFrame(reader io.Reader) (body []byte, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	size := binary.LittleEndian.Uint32(header[:])
-	if crc32.Checksum(header[:8], castagnoli) != binary.LittleEndian.Uint32(header[8:]) || size > maxFrameSize {
+	size, isIntact := decodeFrameHeader(header[:])
+	if !isIntact {
 		return nil, errDamaged
 	}
 	body = make([]byte, size)

@@ -40,6 +40,11 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 		return nil, ir.Errorf(ir.CodeUnknownLedger, "the archive's registry lacks the destination of %s", name)
 	}
 	found, defects, err := r.findFirstRecord(destination, id)
+	if err != nil || len(defects) > 0 {
+		if proof := r.salvageProof(destination, id, protocols); proof != nil {
+			return proof, nil
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -49,7 +54,26 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	case found == nil:
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s; if the message has one, run `hopgate archive` for ledger %s",
 			name, destination.Name)
-	case found.revisionCount > r.Registry.Revision():
+	}
+	return r.buildRecordProof(found, id, protocols)
+}
+
+// salvageProof returns a verified proof of id from a record that damage hides from a scan, or nil.
+func (r *Reader) salvageProof(ledger *registry.Ledger, id ir.MessageID, protocols protocol.Set) *ir.Proof {
+	for incarnation := range ledger.Incarnation + 1 {
+		for _, candidate := range salvageRecords(getLedgerDirectory(r.directory, ledger, incarnation), id) {
+			if proof, err := r.buildRecordProof(candidate, id, protocols); err == nil {
+				return proof
+			}
+		}
+	}
+	return nil
+}
+
+// buildRecordProof returns the verified proof of id from found, which lists id.
+func (r *Reader) buildRecordProof(found *record, id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
+	name, destination := r.Registry.FormatMessageID(id), r.Registry.GetLedger(id.Destination)
+	if found.revisionCount > r.Registry.Revision() {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof of %s needs revision %d, and the archive has %d; run `hopgate archive` again",
 			name, found.revisionCount, r.Registry.Revision())
 	}
