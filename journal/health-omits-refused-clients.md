@@ -11,6 +11,7 @@ the status `ok`, like a closed channel, because the network serves the other cli
 
 **Not fixed.** An old disk still shows only if the leader kept running. Only that leader knows what the replica had acknowledged; to any other, an old disk is the same as
 that of a follower that lagged. Damage to bytes that are never read needs a scrubber. The replica recovers in both cases, whether or not `health` names the cause.
+`TestKnownIssueOldDiskIsNotNamedAfterTheLeadersRestart` shows the first.
 
 **Tests.** `TestClientAtItsShareIsNamed`, `TestUnreconciledOwnersAreNamed`.
 

@@ -104,7 +104,8 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 		described := describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name])
 		view.Ledgers = append(view.Ledgers, described)
 		// The findings can be older than the overview.
-		if described.isSilent() && ledgerFindings[ledger.Name].Condition != health.Stuck {
+		condition := ledgerFindings[ledger.Name].Condition
+		if described.isSilent() && condition != health.Stuck && condition != health.Unknown {
 			view.IsDiagnosing = true
 		}
 		for _, profile := range current.GetOutbound(ledger.ID) {

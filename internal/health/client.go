@@ -7,6 +7,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+const overloadRemedy = "end some of this client's connections or requests, or select another client with --client"
+
 // diagnoseClients returns a finding for each reason for which ledger refuses the sends of some clients.
 func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding) {
 	addFinding := func(name string, problem *Problem) {
@@ -35,4 +37,35 @@ func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding
 		addFinding(ledger.Name+" senders", problem)
 	}
 	return findings
+}
+
+// isClientRefusal reports whether err is a replica's refusal of the observing client.
+func isClientRefusal(err error) bool {
+	return ir.GetCode(err) == ir.CodeUnauthorized || ir.GetCode(err) == ir.CodeOverloaded
+}
+
+// diagnoseAccess returns the refusal for which the ledger called name could not be read, or nil.
+func (d *diagnosis) diagnoseAccess(name string) *Problem {
+	observed := d.Ledgers[name]
+	if observed.Err == nil {
+		return nil
+	}
+	if ir.GetCode(observed.Err) == ir.CodeUnauthorized {
+		return newProblem(CauseUnauthorized, "%s refuses this client: %v", name, observed.Err).
+			setRemedy("select another client with --client")
+	}
+	var refusal error
+	answerCount := 0
+	for _, replica := range observed.Replicas {
+		if ir.GetCode(replica.Err) == ir.CodeOverloaded {
+			refusal = replica.Err
+		} else if replica.Err != nil {
+			continue
+		}
+		answerCount++
+	}
+	if refusal == nil || answerCount <= len(observed.Replicas)/2 {
+		return nil
+	}
+	return newProblem(CauseOverloaded, "%s refuses this client: %v", name, refusal).setRemedy(overloadRemedy)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -393,4 +394,19 @@ func TestMonitorRoleAndRevokedClient(t *testing.T) {
 		})
 	}
 	n.waitForCause(health.KindLedger, health.CauseUnauthorized, "revoked", "--client", "prometheus")
+}
+
+func TestKnownIssueOldDiskIsNotNamedAfterTheLeadersRestart(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, "protocol: light_client")
+	n.MustRun("chaos", "snapshot", "B-r2")
+	for range 3 {
+		n.sendMessage("--wait")
+	}
+	n.MustRun("chaos", "rollback", "B-r2")
+	n.MustRun("down", "B")
+	n.MustRun("up", "B")
+	n.expectRecovery()
+	knownissue.Expect(t, !strings.Contains(n.Run("health", "--json").Stdout, string(health.CauseDiskOld)),
+		"health does not name an old disk if the leader that got its acknowledgements has restarted")
 }

@@ -23,6 +23,8 @@ const (
 	// Degraded needs attention, but delays no message.
 	Degraded Condition = "degraded"
 	Stuck    Condition = "stuck"
+	// Unknown is a subject that could not be checked, because a ledger refuses the observing client.
+	Unknown Condition = "unknown"
 )
 
 // Kind is the type of a Finding's subject.
@@ -57,6 +59,7 @@ const (
 	CauseCertificateInvalid  Cause = "certificate_invalid"
 	CauseKeyMissing          Cause = "key_missing"
 	CauseUnauthorized        Cause = "unauthorized"
+	CauseOverloaded          Cause = "overloaded"
 	CausePartition           Cause = "partition"
 	CauseClockOffset         Cause = "clock_offset"
 	CauseDiskEmpty           Cause = "disk_empty"

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -16,9 +15,13 @@ import (
 func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Finding) Finding {
 	observed := d.Ledgers[record.Name]
 	finding := Finding{Kind: KindLedger, Name: record.Name, Condition: OK, Ledgers: []string{record.Name}}
+	if problem := d.diagnoseAccess(record.Name); problem != nil {
+		finding.Condition, finding.Problem = Unknown, *problem
+		return finding
+	}
 	leader, answerCount := "unknown", 0
 	for _, replica := range observed.Replicas {
-		if replica.Err == nil {
+		if replica.Err == nil || isClientRefusal(replica.Err) {
 			answerCount++
 		}
 		if replica.IsLeader {
@@ -100,9 +103,6 @@ func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (prob
 // nothing else keeps it from ending.
 func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	err, members := d.Ledgers[record.Name].Err, d.listMembers(record)
-	if ir.GetCode(err) == ir.CodeUnauthorized {
-		return newProblem(CauseUnauthorized, "%v", err).setRemedy("select another client with --client")
-	}
 	if problem := d.diagnoseWitnessWait(record); problem != nil {
 		return problem
 	}

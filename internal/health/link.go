@@ -67,6 +67,9 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 	}
 	if problem == nil {
 		finding.Condition = OK
+		if refusal := cmp.Or(d.diagnoseAccess(ends[0]), d.diagnoseAccess(ends[1])); refusal != nil {
+			finding.Condition, finding.Problem = Unknown, *refusal
+		}
 		return finding
 	}
 	d.linkFaults[profile.ID], finding.Problem = problem, *problem

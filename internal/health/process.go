@@ -50,6 +50,8 @@ func (s processSymptom) describe(names []string) *Problem {
 		problem.setRemedy("check its host, and the network and firewall between this machine and its address")
 	case CauseUnauthorized:
 		problem.setRemedy("run %s, or select another client with --client", "registry resume")
+	case CauseOverloaded:
+		problem.setRemedy(overloadRemedy)
 	case CauseCertificateExpired:
 		problem.setRemedy("run %s and %s", "certificate renew "+arguments, "up "+arguments)
 	case CauseCertificateRevoked, CauseKeyMissing:
@@ -166,7 +168,7 @@ func (d *diagnosis) canProbeProcesses() bool {
 		}
 		replica := d.findReplica(name)
 		hasAPIAnswer = hasAPIAnswer ||
-			replica != nil && (replica.Err == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized)
+			replica != nil && (replica.Err == nil || isClientRefusal(replica.Err))
 	}
 	return !hasAPIAnswer
 }
@@ -204,6 +206,9 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	case canProbe && observed.Err != nil && !isServing:
 		symptoms = slices.Insert(symptoms, 0, classifyProbeFailure(&observed))
 	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:
+	case ir.GetCode(replica.Err) == ir.CodeOverloaded:
+		detail := "runs, but gives this client no status: " + replica.Err.Error()
+		symptoms = append(symptoms, processSymptom{cause: CauseOverloaded, detail: detail})
 	case replica.Err != nil:
 		detail := "does not answer on its API port: " + replica.Err.Error()
 		symptoms = append(symptoms, processSymptom{cause: CauseUnreachable, detail: detail, isOutage: true})

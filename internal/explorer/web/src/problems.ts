@@ -10,7 +10,7 @@ export interface Condition {
   labels: string[];
 }
 
-const TONES: Record<Finding["status"], Tone> = { ok: "neutral", degraded: "warning", stuck: "bad" };
+const TONES: Record<Finding["status"], Tone> = { ok: "neutral", degraded: "warning", stuck: "bad", unknown: "warning" };
 
 /** Returns every symptom of a ledger, so that none hides another. */
 export function getCondition(ledger: Ledger): Condition {

@@ -51,7 +51,7 @@ export interface MessageQuery {
 export interface Finding {
   kind: string;
   name: string;
-  status: "ok" | "degraded" | "stuck";
+  status: "ok" | "degraded" | "stuck" | "unknown";
   since?: string;
   cause: string;
   reason: string;
