@@ -10,4 +10,4 @@
 
 **Test.** `TestTotalsOfManyRecordsAreRightThroughoutAnUpgrade`.
 
-**Cost.** As on ea271bc, one query holds the event loop for as long as it reads. `TestKnownIssueQueryReadsWithoutALimit` shows that.
+**Cost.** One query again held the event loop for as long as it read, until queries [ran in steps](query-holds-event-loop.md).

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 func TestTotalsOfManyRecordsAreRightThroughoutAnUpgrade(t *testing.T) {
@@ -38,15 +37,4 @@ func TestTotalsOfManyRecordsAreRightThroughoutAnUpgrade(t *testing.T) {
 		}
 		expectBalances(uint64(accountCount + index + 1))
 	}
-}
-
-func TestKnownIssueQueryReadsWithoutALimit(t *testing.T) {
-	network := apptest.New(t, apptest.Options{Versions: map[string]uint32{lending.Name: 1}}, lending.Application{})
-	ledger := network.GetLedger("alpha")
-	for index := range 300 {
-		account := fmt.Sprintf("%-60000d", index)
-		ledger.MustCall(lending.Name, lending.Request{Method: "mint", Account: account, Amount: 1})
-	}
-	_, err := ledger.Query(lending.Name, lending.Request{Method: "totals"})
-	knownissue.Expect(t, err == nil, "one query reads more than a handler may, without yielding the event loop")
 }

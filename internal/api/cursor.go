@@ -1,8 +1,6 @@
 package api
 
 import (
-	"time"
-
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
@@ -48,12 +46,6 @@ func queryApplication(gateway inspect.Gateway, application string, request []byt
 		}
 	}
 	return gateway.QueryApplication(application, request)
-}
-
-// runQuery is queryApplication, with its whole time charged to the caller.
-func (s *server) runQuery(c *caller, gateway inspect.Gateway, application string, request []byte) ([]byte, *ir.Error) {
-	defer func(startedAt time.Time) { s.scheduler.chargeExcess(&c.reads, time.Since(startedAt)) }(time.Now())
-	return queryApplication(gateway, application, request)
 }
 
 // locateLog returns the location of a page of log, from after + 1 on.

@@ -2,7 +2,8 @@ package api
 
 import (
 	"context"
-	"hash/maphash"
+	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,11 +17,18 @@ import (
 // heartbeatInterval is the time without a message after which a stream sends a heartbeat.
 const heartbeatInterval = 300 * time.Millisecond
 
+// errNothingSent is the result of feed.send for an update that it omits.
+var errNothingSent = errors.New("the update was omitted")
+
 // feed is the content of a server stream. poll and send never run at the same time.
 type feed[T any] struct {
 	// poll runs on the actor, and returns the next update if there is one. It reserves the update's memory.
 	poll func(inspect.Gateway) (update T, found bool, err *ir.Error)
-	send func(update T) error
+	// isPartial, unless nil, selects the updates that complete must replace. That runs on a goroutine of its own,
+	// while the heartbeats continue, and reserves its result's memory.
+	isPartial func(update T) bool
+	complete  func(ctx context.Context) (T, *ir.Error)
+	send      func(update T) error
 	// heartbeat gets the ledger's registry revision.
 	heartbeat func(revision uint64) error
 }
@@ -114,6 +122,10 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 		u.close()
 		finish(struct{}{}, nil)
 	})
+	var completion sync.WaitGroup
+	defer completion.Wait()
+	completionContext, cancelCompletion := context.WithCancel(ctx)
+	defer cancelCompletion()
 	barriers, isReading := make(chan result[uint64], 1), false
 	startBarrier := func() {
 		s.startRead(u.caller, func(gateway inspect.Gateway, err *ir.Error) {
@@ -160,11 +172,22 @@ func serveFeed[T any](ctx context.Context, s *server, content feed[T]) error {
 			if update.err != nil {
 				return toRPCError(update.err)
 			}
-			if err := content.send(update.value); err != nil {
+			if content.isPartial != nil && content.isPartial(update.value) {
+				completion.Go(func() {
+					value, err := content.complete(completionContext)
+					u.updates <- result[T]{value: value, err: err} // The subscription does not wait, so there is room.
+				})
+				continue
+			}
+			err := content.send(update.value)
+			if err != nil && !errors.Is(err, errNothingSent) {
 				return err
 			}
 			memory.tryResize(0)
 			s.scheduler.enqueue(tasks, u.wait)
+			if err != nil {
+				continue // The next heartbeat stays due.
+			}
 		}
 		timer.Reset(heartbeatInterval)
 	}
@@ -207,28 +230,6 @@ func (s *server) FollowLog(ctx context.Context, request *connect.Request[hopgate
 			return stream.Send(&hopgatev1.FollowLogResponse{First: page.First, Records: page.Records, Revision: located.revision})
 		},
 		heartbeat: func(revision uint64) error { return stream.Send(&hopgatev1.FollowLogResponse{Revision: revision}) },
-	})
-}
-
-func (s *server) FollowQuery(ctx context.Context, request *connect.Request[hopgatev1.FollowQueryRequest], stream *connect.ServerStream[hopgatev1.FollowQueryResponse]) error {
-	// An idle stream keeps only the hash of its last answer.
-	seed, lastHash, hasAnswered := maphash.MakeSeed(), uint64(0), false
-	return serveFeed(ctx, s, feed[[]byte]{
-		poll: func(gateway inspect.Gateway) ([]byte, bool, *ir.Error) {
-			answer, err := s.runQuery(getCaller(ctx), gateway, request.Msg.Application, request.Msg.Request)
-			if err != nil || hasAnswered && maphash.Bytes(seed, answer) == lastHash {
-				return nil, false, err
-			}
-			return answer, true, getCaller(ctx).response.reserve(len(answer))
-		},
-		send: func(answer []byte) error {
-			lastHash, hasAnswered = maphash.Bytes(seed, answer), true
-			if answer == nil {
-				answer = []byte{} // nil is a heartbeat
-			}
-			return stream.Send(&hopgatev1.FollowQueryResponse{Response: answer})
-		},
-		heartbeat: func(uint64) error { return stream.Send(&hopgatev1.FollowQueryResponse{}) },
 	})
 }
 

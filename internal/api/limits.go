@@ -41,6 +41,8 @@ type limiter struct {
 	requestPool, responsePool, answerPool pool
 	// decoderPool counts the history records that are being decoded, whose memory is not known in advance.
 	decoderPool pool
+	// longQueryPool counts the queries of several steps, each of which retains a state and its handler's memory.
+	longQueryPool pool
 	// certificationPool keeps clients far below the replica's limit, which blocks and agents share.
 	certificationPool pool
 	// handlerPool counts the calls of Config.Handlers, which neither reserve memory nor use the scheduler.
@@ -61,7 +63,7 @@ type quota struct {
 
 	requestBytes, responseBytes, answerBytes                     account
 	decoders, certifications, handlers, connections, socketReads account
-	refusals                                                     account
+	refusals, longQueries                                        account
 }
 
 func newLimiter(limits Limits) *limiter {
@@ -76,6 +78,7 @@ func newLimiter(limits Limits) *limiter {
 		responsePool:      pool{unit: "bytes of memory for responses", capacity: 128 << 20, share: 32 << 20},
 		answerPool:        pool{capacity: 96 << 20, share: 32 << 20},
 		decoderPool:       pool{unit: "history record being decoded", capacity: 2, share: 1},
+		longQueryPool:     pool{capacity: 4, share: 1},
 		certificationPool: pool{unit: "certificates being collected", capacity: 256, share: 64},
 		handlerPool:       pool{unit: "concurrent scrapes and profiles", capacity: 16, share: 4},
 		connectionPool:    pool{unit: "connections", capacity: maxConnections, share: maxConnections / 2},
@@ -102,6 +105,7 @@ func (l *limiter) getQuota(identity keys.Identity) *quota {
 			responseBytes:  account{pool: &l.responsePool},
 			answerBytes:    account{pool: &l.answerPool},
 			decoders:       account{pool: &l.decoderPool},
+			longQueries:    account{pool: &l.longQueryPool},
 			certifications: account{pool: &l.certificationPool},
 			handlers:       account{pool: &l.handlerPool},
 			connections:    account{pool: &l.connectionPool},

@@ -13,9 +13,15 @@ const queryDuration = 500 * time.Millisecond
 
 type slowGateway struct{ inspect.Gateway }
 
-func (slowGateway) QueryApplication(string, []byte) ([]byte, *ir.Error) {
+func (slowGateway) OpenQuery(string, []byte) (inspect.Query, *ir.Error) { return slowQuery{}, nil }
+
+type slowQuery struct{}
+
+func (slowQuery) Close() {}
+
+func (slowQuery) RunStep() (inspect.QueryResult, bool) {
 	time.Sleep(queryDuration)
-	return nil, nil
+	return inspect.QueryResult{}, true
 }
 
 func TestSlowQueriesGetHalfOfTheActor(t *testing.T) {
@@ -27,7 +33,7 @@ func TestSlowQueriesGetHalfOfTheActor(t *testing.T) {
 		})}
 		c, startedAt := &caller{quota: &quota{}}, time.Now()
 		for range queryCount {
-			if _, err := awaitTask(t.Context(), s, &c.reads, func(finish func([]byte, *ir.Error)) {
+			if _, err := awaitTask(t.Context(), s, &c.reads, func(finish func(queryAnswer, *ir.Error)) {
 				finish(s.runQuery(c, slowGateway{}, "slow", nil))
 			}); err != nil {
 				t.Fatal(err)

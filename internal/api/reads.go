@@ -160,14 +160,6 @@ func (s *server) ListRefusals(ctx context.Context, request *connect.Request[hopg
 	})
 }
 
-func (s *server) Query(ctx context.Context, request *connect.Request[hopgatev1.QueryRequest]) (*connect.Response[hopgatev1.QueryResponse], error) {
-	return serveRead(ctx, s, func(gateway inspect.Gateway) ([]byte, *ir.Error) {
-		return s.runQuery(getCaller(ctx), gateway, request.Msg.Application, request.Msg.Request)
-	}, func(answer []byte, _ *registry.Registry) *hopgatev1.QueryResponse {
-		return &hopgatev1.QueryResponse{Response: answer}
-	})
-}
-
 func (s *server) ReadInbox(ctx context.Context, request *connect.Request[hopgatev1.ReadInboxRequest]) (*connect.Response[hopgatev1.ReadInboxResponse], error) {
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inbox.Page, *ir.Error) {
 		return readInbox(gateway, request.Msg.After, getPageLength(request.Msg.Limit))

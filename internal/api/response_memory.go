@@ -24,7 +24,8 @@ var errMemoryPending = ir.Errorf(ir.CodeOverloaded, "the response waits for memo
 // responseMemory is the memory of the response that a request is making or writing.
 //
 // Often only the read tells a response's size. The actor therefore reads, tries to reserve, and drops
-// the value if that fails. So at most one value per replica exists without a reservation.
+// the value if that fails. So at most one value per replica exists without a reservation, and one per
+// slot of limiter.longQueryPool.
 type responseMemory struct {
 	reservation
 	expansion int

@@ -14,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // errPanicked has a fixed text, because a panic's value may differ between replicas.
@@ -107,6 +108,9 @@ func (g *Gateway) runHandler(
 	if len(output) > maxOutputSize {
 		return nil, nil, fmt.Errorf("the application returned %d bytes, the limit is %d", len(output), maxOutputSize)
 	}
+	for _, view := range application.queryViews {
+		view.retainState(ctx)
+	}
 	if application.state.Migration != nil {
 		g.mirrorWrites(application, &ctx.store)
 	}
@@ -133,22 +137,6 @@ func (g *Gateway) runHandler(
 	return output, g.commitSends(&ctx.sends), nil
 }
 
-// QueryApplication implements inspect.Gateway.
-func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
-	application, err := g.getApplication(name)
-	if err != nil {
-		return nil, err
-	}
-	// A query is no part of a block, and may read any amount. Its time counts against its client.
-	defer func(blockWork workMeter) { g.work = blockWork }(g.work)
-	g.work = workMeter{class: workExecution, isUnlimited: true}
-	ctx := g.resetHandlerContext(application)
-	response, queryErr := g.callApplicationCode(application, func() ([]byte, error) {
-		return application.handlers.Query(struct{ app.View }{ctx}, request) // hides the methods that write
-	})
-	return response, ir.AsError(queryErr, ir.CodeApplicationError)
-}
-
 func (g *Gateway) nameMessage(id ir.MessageID) app.MessageID {
 	return app.MessageID{
 		Source:      g.registry.GetLedgerName(id.Source),
@@ -171,8 +159,10 @@ func (c *handlerContext) Time() time.Time { return c.gateway.state.Time.Std().UT
 
 func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.gateway.ledger.Incarnation }
 
-func (c *handlerContext) Ledgers() []string {
-	ledgers := c.gateway.registry.Records().Ledgers
+func (c *handlerContext) Ledgers() []string { return listLedgerNames(c.gateway.registry) }
+
+func listLedgerNames(current *registry.Registry) []string {
+	ledgers := current.Records().Ledgers
 	names := make([]string, len(ledgers))
 	for index := range ledgers {
 		names[index] = ledgers[index].Name
@@ -196,13 +186,17 @@ func (c *handlerContext) Delete(key string) {
 	c.store.Delete([]byte(key))
 }
 
-func (c *handlerContext) Scan(prefix, after string, visit func(key string, value []byte) bool) {
-	start := prefix
-	if after != "" {
-		start = max(prefix, after+"\x00")
+// getScanStart returns the lowest key that app.View.Scan can visit.
+func getScanStart(prefix, after string) []byte {
+	if after == "" {
+		return []byte(prefix)
 	}
+	return []byte(max(prefix, after+"\x00"))
+}
+
+func (c *handlerContext) Scan(prefix, after string, visit func(key string, value []byte) bool) {
 	c.addWork(messageWork)
-	c.store.Scan([]byte(start), nil, func(key, value []byte) bool {
+	c.store.Scan(getScanStart(prefix, after), nil, func(key, value []byte) bool {
 		c.addWork(keyWork/4 + len(key) + len(value))
 		return bytes.HasPrefix(key, []byte(prefix)) && visit(string(key), value)
 	})

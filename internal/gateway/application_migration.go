@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 )
 
 // migrationStepWork bounds what one block does to convert or delete one application's old state: about
@@ -43,7 +44,7 @@ func (p keyValue) getWork() int { return keyWork + len(p.key) + len(p.value) }
 func (p keyValue) getNextKey() []byte { return append(bytes.Clone(p.key), 0) }
 
 // readPairs returns the pairs from start on, until their work has reached limit.
-func readPairs(store prefixedStore, start []byte, limit int) (pairs []keyValue) {
+func readPairs(store protocol.Store, start []byte, limit int) (pairs []keyValue) {
 	store.Scan(start, nil, func(key, value []byte) bool {
 		pairs = append(pairs, keyValue{key: bytes.Clone(key), value: bytes.Clone(value)})
 		limit -= pairs[len(pairs)-1].getWork()

@@ -21,6 +21,8 @@ type application struct {
 	versions map[uint32]app.Application
 	// queue belongs to the handlers, and callbacks holds the deferred outcome callbacks.
 	queue, callbacks statemachine.Queue
+	// queryViews belong to the queries in progress. They are local to the replica, and affect no block.
+	queryViews []*queryView
 
 	// The other fields are set once the registry has the application. handlers and store are the active version's.
 	state    *applicationState

@@ -46,8 +46,24 @@ type Gateway interface {
 	GetRefusalBounds() (first, next uint64)
 	// QueryApplication runs an application's Query handler.
 	QueryApplication(application string, request []byte) ([]byte, *ir.Error)
+	// OpenQuery is QueryApplication in steps of bounded work, between which blocks may be applied.
+	OpenQuery(application string, request []byte) (Query, *ir.Error)
 	// GetOverview returns the state of the ledger's links, streams and channels as of now.
 	GetOverview(now ir.Time) Overview
+}
+
+// Query is a call of an application's Query handler, which sees the state of one block in all its steps.
+type Query interface {
+	// RunStep continues the handler. It must not be called after it has reported isDone.
+	RunStep() (result QueryResult, isDone bool)
+	// Close must follow the last RunStep. It does not use the store, which may be closed already.
+	Close()
+}
+
+// QueryResult is the answer of a Query.
+type QueryResult struct {
+	Response []byte
+	Err      *ir.Error
 }
 
 // Log names a log of per-block records.
