@@ -10,7 +10,7 @@ has the revision.
 
 **Fix.** It asks the first two other ledgers and two neighbours.
 
-**Not fixed.** A restore that includes all four still depends on that copy: see [the open case](kj1-uncommitted-block-applied.md). Asking every ledger
+If a restore includes all four, the ledger [truncates its log later](start-before-restore-keeps-uncommitted-block.md), when a witness passes the revision. Asking every ledger
 would take about 110,000 handshakes at a restart of the reference network.
 
 **Test.** `TestReplicaAsksTheLedgerThatOrdersARestoreWithTheSequencer`.

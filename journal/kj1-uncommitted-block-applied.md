@@ -16,10 +16,7 @@ Truncating to the stored state, as the design review proposed, would drop up to 
 
 On several hosts the survivor's directory lacks the revision, and it still applied the block. So a replica now [asks other ledgers](uncommitted-block-applied-on-dedicated-hosts.md) for revisions before it joins, for up to 1 s.
 
-**Not fixed.** A group that starts before `ledger restore`, or gets the revision neither from a file nor within that second, cannot tell such a block from a committed one. It applies the block before its witnesses
-stop it, and a later restore keeps the effects. The simulator counts 28 repeated decisions and 49 reused IDs of this kind in 1,200 seeds with a rollback. Dropping the entries at every start would lose confirmed blocks after
-a power cut. Holding them back needs the witnesses' answers before the first election, but only a leader can ask and answer, and it can compare a checkpoint only after applying the block. That was not built.
-`TestKnownIssueStartBeforeTheRestoreAppliesAnUncommittedBlock` shows it.
+A group that starts without the revision [drops the block when it gets the revision](start-before-restore-keeps-uncommitted-block.md).
 
 **Tests.** `TestRestoreAppliesNoUncommittedBlock`, `TestRestoreKeepsBlocksThatMajorityAcknowledged`, `TestSurvivorWithoutTheRevisionFileAppliesNoUncommittedBlock`. The crash tests of `internal/storage` include a truncation.
 

@@ -6,7 +6,7 @@
 |---|---|---|
 | The second audit, unknown outcomes, pruned proofs | Every message of a stream with a lost event or an unknown outcome | Only such a message. An unknown outcome must be of a message saved before its source had the restore. Later messages of its channel are exempt from three rules of order |
 | A repeated save or decision | Any, from 5 s after the rollback | After the operator's skip, or if no witness had a checkpoint of a lost block, with any keys |
-| A block from before the rollback | Any with an early block time | Only if its transactions were admitted before the rollback, and the start preceded the restore |
+| A block from before the rollback | Any with an early block time | Only if [the restore drops it](start-before-restore-keeps-uncommitted-block.md) before the ledger serves |
 | A read that lacks a lost block | Any | After the restore or a skip, or if no witness had a checkpoint at or above that block |
 | A forward step of the clocks | Corrected before every reboot unless a block had stored it | Only if it is at most 2 s, or another ledger's clocks are ahead too |
 

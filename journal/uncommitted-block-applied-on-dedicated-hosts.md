@@ -12,4 +12,4 @@
 
 **Cost.** Each start connects to the replicas of up to three ledgers, and takes up to 1 s longer if one of them hangs.
 
-**Limit.** If nobody copies the revision and none of those ledgers answers any replica in time, the open case of kj1 applies. An unlimited wait would keep a whole network from starting.
+**Limit.** If nobody copies the revision and none of those ledgers answers any replica in time, the ledger [truncates its log later](start-before-restore-keeps-uncommitted-block.md). An unlimited wait would keep a whole network from starting.

@@ -143,7 +143,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			err = g.checkStreamEnds(&transaction.StreamEnds)
 		case *ir.RevisionTransaction:
 			if err = g.admitRevision(transaction.Revision); err == nil {
-				return statemachine.Admission{Include: encoded, EndsBlock: true}
+				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: g.getAdmittedRestore()}
 			}
 		case *ir.RefusalReport:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")

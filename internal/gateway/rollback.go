@@ -109,6 +109,14 @@ func (g *Gateway) dropRollbackEvidence() {
 	})
 }
 
+// getAdmittedRestore returns the incarnation that the admitted revisions start, or 0.
+func (g *Gateway) getAdmittedRestore() ir.Incarnation {
+	if next := g.admission.registry.GetLedger(g.config.Ledger).Incarnation; next > g.ledger.Incarnation {
+		return next
+	}
+	return 0
+}
+
 // isStopped is also true for the rest of the block that installs a new incarnation, whose height may
 // be that of a lost block.
 func (g *Gateway) isStopped() bool { return len(g.state.Rollbacks) > 0 || g.block.isIncarnationEnded }

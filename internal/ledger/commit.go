@@ -27,12 +27,16 @@ func (r *Replica) isCommitBehind() bool {
 	return r.committer.isRunning && r.log.state.GetDirtyBytes() > maxDirtyFactor*r.config.CommitBytes
 }
 
+func (r *Replica) canCommitState() bool {
+	return !r.committer.isRunning && r.committer.index != r.applied.index && r.applied.index <= r.proof.index
+}
+
 // scheduleStateCommit makes sure that a commit will include the applied entries. The jitter keeps
 // the replicas on one machine from writing at the same time.
 func (r *Replica) scheduleStateCommit() {
 	c := &r.committer
 	switch {
-	case c.isRunning || c.index == r.applied.index:
+	case !r.canCommitState():
 	case r.log.state.GetDirtyBytes() >= r.config.CommitBytes:
 		r.startStateCommit()
 	case c.timer.timer == nil:
@@ -51,6 +55,9 @@ func (r *Replica) beginStateCommit() (write func() error, finish func()) {
 }
 
 func (r *Replica) startStateCommit() {
+	if !r.canCommitState() {
+		return
+	}
 	generation := r.generation
 	write, finish := r.beginStateCommit()
 	r.offloadDiskJob(stateCommitSlack, write, func(err error) {
@@ -80,7 +87,7 @@ func (r *Replica) compactLog() {
 
 // commitStateNow commits on the actor's thread, so that the next start replays nothing.
 func (r *Replica) commitStateNow() {
-	if r.node != nil && !r.committer.isRunning && r.committer.index != r.applied.index {
+	if r.node != nil && r.canCommitState() {
 		write, finish := r.beginStateCommit()
 		checkError(write())
 		finish()

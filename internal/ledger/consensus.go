@@ -50,13 +50,13 @@ type logWrite struct {
 	needsSync bool
 }
 
-// startRaft joins the group with the given term and vote. The stored commit index is not used,
-// because a torn write may have stored it without its entries.
+// startRaft joins the group with the given term and vote. The stored commit index is the proven index, and Raft
+// does not use it.
 func (r *Replica) startRaft(term, vote uint64) {
 	r.hardState = storage.HardState{Term: term, Vote: vote, Commit: r.applied.index}
-	checkError(r.log.write(r.hardState, nil))
 	r.log.initialState = r.hardState
-	r.consensus.acceptedState = r.hardState
+	r.acceptHardState()
+	checkError(r.log.write(r.consensus.acceptedState, nil))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.self.getRaftID(), Storage: r.log, Applied: r.applied.index, Logger: raftLogger{r.env.Logger()},
 		// The node is never ticked: election.go has the timers, the lease and the quorum check.
@@ -68,6 +68,18 @@ func (r *Replica) startRaft(term, vote uint64) {
 	checkError(err)
 	r.node = node
 	r.startElectionTimer()
+}
+
+func (r *Replica) acceptHardState() {
+	r.consensus.acceptedState = storage.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote, Commit: r.proof.index}
+}
+
+// getLastIssuedIndex returns the last entry that is on the disk once the write in progress has ended.
+func (r *Replica) getLastIssuedIndex() uint64 {
+	if queued := r.consensus.queued.entries; len(queued) > 0 {
+		return queued[0].Index - 1
+	}
+	return r.log.last.index
 }
 
 // step ignores Raft's errors, which only say that a message was dropped.
@@ -156,6 +168,7 @@ func (r *Replica) processReady() {
 		if ready.SoftState != nil || isNewTerm {
 			r.handleLeaderChange(r.node.BasicStatus().Lead)
 		}
+		r.advanceProvenIndex(ready.Entries)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case pb.MsgStorageAppend:
@@ -262,7 +275,7 @@ func (r *Replica) queueLogWrite(message *pb.Message) {
 		c.queued.needsSync = true
 	}
 	c.queued.needsSync = c.queued.needsSync || c.acceptedState.Term != r.hardState.Term || c.acceptedState.Vote != r.hardState.Vote
-	c.acceptedState = r.hardState
+	r.acceptHardState()
 	c.queued.responses = append(c.queued.responses, message.GetResponses()...)
 	r.startLogWrite()
 }
@@ -289,11 +302,8 @@ func (r *Replica) startLogWrite() {
 			return
 		}
 		c.isWriting = false
-		c.writtenIndex = log.last.index
+		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0
-		if len(c.queued.entries) > 0 {
-			c.writtenIndex = c.queued.entries[0].Index - 1
-		}
 		log.trimTail(c.writtenIndex)
 		r.deliverResponses(write.responses)
 		r.compactLog()

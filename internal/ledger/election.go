@@ -134,7 +134,7 @@ func (r *Replica) isElectionMessageAllowed(message *pb.Message) bool {
 // handleLeaderChange runs when the leader, the term or the Raft role has changed.
 func (r *Replica) handleLeaderChange(leaderID uint64) {
 	wasLeader := r.leader == r.self
-	r.leader = nil
+	r.leader, r.proof.leaderIndex = nil, 0
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
 		r.election.termLeader = r.leader
@@ -157,7 +157,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 		r.election.campaignCount, r.election.unappliedTickCount = 0, 0
 		r.election.leaseEnd = 0
 		r.consensus.readContext = 0
-		r.consensus.proposedIndex = r.log.last.index
+		r.consensus.proposedIndex, r.proof.termStartIndex = r.log.last.index, r.log.last.index
 		r.election.timer.stop()
 		r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
 		r.updateQuorumClock()
@@ -202,6 +202,7 @@ func (r *Replica) handleHeartbeatTimer() {
 		}
 	}
 	r.checkApplyProgress()
+	r.reportProvenIndex()
 	r.updateQuorumClock()
 	r.stepLocal(pb.MsgBeat)
 	r.election.tickCount++

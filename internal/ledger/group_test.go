@@ -71,6 +71,8 @@ type testGroup struct {
 	sentCount  int
 	// isFailureExpected allows replicas to stop through Environment.Fail.
 	isFailureExpected bool
+	// witness, if set, makes the machines statemachine.Witnessed from their next start on.
+	witness *testWitness
 }
 
 // newStoppedGroup returns a group without a world.
@@ -123,7 +125,13 @@ func (g *testGroup) newFactory(replica *testReplica, disk storage.Disk) func(act
 	config := g.config
 	config.Disk, config.ForceRecovery = disk, replica.isForced
 	config.SavedTime, replica.savedTime = replica.savedTime, nil
-	config.Open = func(store statemachine.Store) (statemachine.Machine, error) { return g.openMachine(replica, store) }
+	config.Open = func(store statemachine.Store) (statemachine.Machine, error) {
+		machine, err := g.openMachine(replica, store)
+		if err == nil && g.witness != nil {
+			return witnessedMachine{machine.(*testMachine), g.witness}, nil
+		}
+		return machine, err
+	}
 	return func(env actor.Environment) actor.Actor {
 		replica.Replica = NewReplica(env, config)
 		return replica.Replica

@@ -36,6 +36,8 @@ const (
 	frameKnownRestore
 	// frameRunning tells a new leader that its sender has run since a leader served.
 	frameRunning
+	// frameProvenIndex tells a follower that catches up the leader's proven index.
+	frameProvenIndex
 )
 
 // member is a replica's view of a member of its ledger.
@@ -179,6 +181,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveRestore(reader)
 	case kind == frameRunning:
 		peer.servingIncarnation, err = peer.incarnation, reader.Finish()
+	case kind == frameProvenIndex:
+		err = r.receiveProvenIndex(peer, reader)
 	case kind == frameReceiving:
 		err = r.receiveProgress(peer, reader)
 	case kind == frameDigest:

@@ -221,6 +221,7 @@ func (r *Replica) applyBlock() {
 		}
 	}
 	r.applied.logPosition = pending.position
+	r.proveAppliedEntry(pending)
 	p.blocks[0], p.blocks = nil, p.blocks[1:]
 	p.startedCount--
 	p.startedBytes -= pending.size

@@ -84,6 +84,8 @@ type proposer struct {
 
 	witnesses *witnessPoll
 	scan      admissionScan
+	// truncationTimer is set by checkUnprovenBlocks.
+	truncationTimer deadline
 }
 
 // Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
@@ -144,7 +146,11 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		return ir.Errorf(ir.CodeOverloaded, "ledger %d has %d uncommitted bytes and applies blocks %d ms late; retry later",
 			r.config.Ledger, p.uncommittedBytes, lag.Milliseconds())
 	}
-	return r.includeAdmission(r.machine.Admit(transaction, r.getNextBlockTime()), submitter, done)
+	admission := r.machine.Admit(transaction, r.getNextBlockTime())
+	if err := r.checkUnprovenBlocks(admission.Incarnation); err != nil {
+		return err
+	}
+	return r.includeAdmission(admission, submitter, done)
 }
 
 // flushReports adds the machine's postponed records of refusals to the open block when they are due.
@@ -271,7 +277,7 @@ func (r *Replica) getProposalDeadline() time.Duration {
 func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	switch p := &r.proposer; {
 	case p.witnesses.isCheckingTime():
-	case r.clock.hasUnsavedStep || p.witnesses.hasUnannouncedMember():
+	case r.clock.hasUnsavedStep || p.witnesses.hasUnannouncedMember() || p.witnesses.needsServiceBlock():
 		return p.nextBlockAt
 	case p.witnesses.isWaiting():
 	case p.wake <= r.applied.time && r.applied.height > 0:

@@ -93,7 +93,7 @@ func (r *Replica) openSession() {
 	checkError(err)
 	r.session = session{machine: machine, log: log, applied: applied, hardState: disk.Log().GetHardState()}
 	r.hardState.Term = max(r.hardState.Term, log.last.term)
-	r.storedCommit = r.hardState.Commit
+	r.proof.index = max(applied.index, min(r.hardState.Commit, log.last.index))
 	r.pipeline.deliveredHeight = applied.height
 	r.committer.index = applied.index
 	r.digests.add(applied.getHeightDigest())
@@ -291,7 +291,7 @@ func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, 
 
 func (r *Replica) receiveFence(reader *wire.Reader) error {
 	fence := readLogPosition(reader)
-	if err := reader.Finish(); err != nil {
+	if err := reader.Finish(); err != nil || r.hasTruncated() && fence.term < r.hardState.Term {
 		return err
 	}
 	if r.node == nil {
@@ -306,6 +306,7 @@ func (r *Replica) joinGroup(proof string, term uint64, floor logPosition) {
 	r.env.Logger().Info("joining the group", "ledger", r.config.Ledger, "proof", proof, "term", term,
 		"floor_index", floor.index, "last_index", r.log.last.index)
 	r.recovery.pollTimer.stop()
+	r.proof.index = r.getProvenIndex(maxLogValue)
 	r.recovery.floor, r.recovery.answers = floor, nil
 	r.startRaft(term, r.self.getRaftID())
 	checkError(r.config.Disk.ClearGenesis())

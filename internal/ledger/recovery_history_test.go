@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -209,15 +208,6 @@ func TestPeersLearnOfARestoreFromAMemberWhosePollHasNotEnded(t *testing.T) {
 	if _, err := survivor.Peek().Query([]byte("uncommitted")); err == nil {
 		t.Fatal("the restored ledger has applied a block that was never committed")
 	}
-}
-
-func TestKnownIssueStartBeforeTheRestoreAppliesAnUncommittedBlock(t *testing.T) {
-	g := newTestGroup(t, 1, 4, nil)
-	survivor := g.rollBackWithUncommittedBlock()
-	g.start(g.replicas...)
-	g.checkConvergence()
-	_, err := survivor.Peek().Query([]byte("uncommitted"))
-	knownissue.Expect(t, err == nil, "a ledger that starts before its restore applies a block that was never committed")
 }
 
 func TestRestoreKeepsBlocksThatMajorityAcknowledged(t *testing.T) {

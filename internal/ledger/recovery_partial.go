@@ -23,7 +23,7 @@ const (
 func (r *Replica) finishPartialRound() bool {
 	state := &r.recovery
 	if len(r.members) != partialPollMemberCount || state.answers == nil || len(r.getSilentMembers()) != 1 ||
-		r.env.Elapsed()-state.startedAt < partialPollDelay {
+		r.env.Elapsed()-state.startedAt < partialPollDelay || r.getRestoreTerm() > 0 {
 		return false
 	}
 	for _, peer := range r.peers {

@@ -15,6 +15,7 @@ import (
 
 // getRestoreTerm returns the first term of the incarnation that the polled group is about to start, or 0. It is 0
 // too unless a majority recovers: any other group has kept its log, and installs the restore like any revision.
+// Once any member has truncated its log, all must: joining at its term would mark another log as truncated.
 func (r *Replica) getRestoreTerm() uint64 {
 	term, floor, _, _ := r.summarizePoll()
 	term -= term % ir.IncarnationSpan
@@ -28,7 +29,8 @@ func (r *Replica) getRestoreTerm() uint64 {
 			recoveringCount++
 		}
 	}
-	if term <= floor.term || recoveringCount < r.majority {
+	isStarted := slices.ContainsFunc(r.recovery.answers, func(answer pollAnswer) bool { return answer.term == term })
+	if term <= floor.term || recoveringCount < r.majority && !isStarted {
 		return 0
 	}
 	return term
@@ -46,21 +48,36 @@ func (r *Replica) prepareRestore() bool {
 	for _, peer := range r.peers {
 		if answer := r.recovery.answers[peer.index]; answer.term < restoreTerm && answer.last.index > 0 {
 			if isUnusable = true; answer.isCurrent {
-				r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameRestore, 0), restoreTerm))
+				r.sendRestoreTerm(peer, restoreTerm)
 			}
 		}
 	}
 	return isUnusable
 }
 
-// receiveRestore makes a member that has kept running, and so does not poll, drop the entries that it has not applied.
+// hasTruncated reports whether the replica has the term that truncateForRestore stores. No leader has such a term.
+func (r *Replica) hasTruncated() bool {
+	return r.hardState.Term > 0 && r.hardState.Term%ir.IncarnationSpan == 0
+}
+
+func (r *Replica) sendRestoreTerm(peer *member, restoreTerm uint64) {
+	r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameRestore, 0), restoreTerm))
+}
+
+// receiveRestore makes a member that has kept running, and so does not poll, drop its unproven entries.
 func (r *Replica) receiveRestore(reader *wire.Reader) error {
 	restoreTerm := reader.Bounded(maxLogValue)
-	if err := reader.Finish(); err != nil || restoreTerm <= r.hardState.Term {
+	if err := reader.Finish(); err != nil {
 		return err
 	}
-	r.truncateForRestore(restoreTerm, r.applied.index)
+	r.truncateToProvenIndex(restoreTerm)
 	return nil
+}
+
+func (r *Replica) truncateToProvenIndex(restoreTerm uint64) {
+	if restoreTerm > r.hardState.Term {
+		r.truncateForRestore(restoreTerm, r.proof.index)
+	}
 }
 
 // checkTermIncarnation fails while the term shows a restore that the machine has not applied.
@@ -77,9 +94,11 @@ func (r *Replica) truncateForRestore(restoreTerm, lastIndex uint64) {
 	r.env.Logger().Info("dropping the entries that are not known to be committed, because the ledger is restored",
 		"ledger", r.config.Ledger, "entry_count", r.log.last.index-lastIndex)
 	r.recovery.pollTimer.stop()
-	r.recovery.answers = nil
+	r.recovery = recovery{round: r.recovery.round, isDiskReset: r.recovery.isDiskReset}
+	lastIndex = min(lastIndex, r.getLastIssuedIndex())
 	r.suspend(func() {
 		checkError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
+		checkError(r.config.Disk.ReloadState())
 		r.startIncarnation()
 	})
 }
@@ -92,20 +111,26 @@ func (r *Replica) followRestore() bool {
 	return answerCount >= r.majority && r.hardState.Term < restoreTerm && restoreTerm <= term && r.prepareRestore()
 }
 
-// getProvenIndex returns the last index of this replica's log that is certainly committed: by its own commit index,
+// getProvenIndex returns the last index of this replica's log that is certainly committed: by its own proven index,
 // or because a majority has acknowledged it in the term of the entry. An append stores the commit index and its
 // entries atomically.
 func (r *Replica) getProvenIndex(restoreTerm uint64) uint64 {
 	last := r.log.last
 	var indices []uint64
-	for _, answer := range r.recovery.answers {
+	for index, answer := range r.recovery.answers {
+		if index == r.self.index {
+			answer = pollAnswer{term: r.hardState.Term, last: last}
+		}
 		if answer.last.term == last.term && (answer.term == last.term || answer.term >= restoreTerm) {
 			indices = append(indices, answer.last.index)
 		}
 	}
-	provenIndex := max(r.applied.index, r.storedCommit, r.hardState.Commit)
 	if slices.Sort(indices); len(indices) >= r.majority {
-		provenIndex = max(provenIndex, indices[len(indices)-r.majority])
+		index := min(indices[len(indices)-r.majority], last.index)
+		// A leader that has not served proves no block of an earlier term.
+		if term := r.findUnprovenTerm(index); term == 0 || term == last.term {
+			return max(r.proof.index, index)
+		}
 	}
-	return min(provenIndex, last.index)
+	return r.proof.index
 }

@@ -67,8 +67,7 @@ type session struct {
 	download  *snapshotDownload
 
 	comparison logComparison
-	// storedCommit is the commit index that the disk had when the session began.
-	storedCommit uint64
+	proof      commitProof
 	// nextServiceCheckAt is the monotonic time before which confirmRunningMembers starts no further read.
 	nextServiceCheckAt time.Duration
 }

@@ -43,6 +43,7 @@ type witnessPoll struct {
 	timer      deadline
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
+	hasServiceBlock       bool
 	// nextLargeAnswerAt maps the names of asking processes to monotonic times.
 	nextLargeAnswerAt map[string]time.Duration
 }
@@ -154,9 +155,15 @@ func (p *witnessPoll) hasUnannouncedMember() bool {
 	})
 }
 
+// needsServiceBlock asks for the block that proves those of earlier terms. See proven_index.go.
+func (p *witnessPoll) needsServiceBlock() bool {
+	return p != nil && p.wait == nil && !p.hasServiceBlock
+}
+
 // announceMembers is called for each block that the leader closes.
 func (p *witnessPoll) announceMembers() {
 	if p != nil && p.wait == nil {
+		p.hasServiceBlock = true
 		for _, m := range p.replica.members {
 			p.announcedIncarnations[m.index] = m.incarnation
 		}

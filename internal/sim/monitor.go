@@ -36,6 +36,8 @@ type blockRecord struct {
 	writtenKeys []string
 	// isLost is set once a block from after a rollback has replaced this one or an earlier one.
 	isLost bool
+	// precedesService is as in statemachine.Block.
+	precedesService bool
 }
 
 // decision is a destination's verdict about an ID.
@@ -189,7 +191,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	s.result.Coverage["run/deferrals"] += s.effects.deferralCount
 	record := &blockRecord{
 		chainState: l.getLastBlock().chainState, height: block.Height, time: block.Time, digest: digest,
-		writtenKeys: s.effects.writtenKeys,
+		writtenKeys: s.effects.writtenKeys, precedesService: block.PrecedesService,
 	}
 	s.checkBlockTime(machine, block, record)
 	l.blocks = append(l.blocks, record)
@@ -213,6 +215,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	s.checkEvidenceEpochs(l, record.revision)
 	record.revision = machine.GetRegistry().Revision()
 	s.checkStop(machine)
+	s.checkUnprovenBlocks(l)
 	s.rollback.recordWitnessed(block.Transactions)
 }
 

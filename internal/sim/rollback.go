@@ -34,6 +34,8 @@ type rollback struct {
 	// lostBlocks is empty until another block has replaced the first of them.
 	lostBlocks   []*blockRecord
 	lostForwards map[attemptKey]bool
+	// unprovenBlocks have repeated a lost block's work while the ledger waited. The restore must drop them.
+	unprovenBlocks []*blockRecord
 	// affectedKeys are the applications' keys that a lost block wrote, or a message that was decided again.
 	affectedKeys []string
 	// witnessed lists the ledger's certified checkpoints that were in a final block of a witness at the rollback.
@@ -47,6 +49,7 @@ type rollback struct {
 // runRollback rolls back a ledger during a phase, restores it, and reports whether it carries traffic again.
 func (s *simulation) runRollback() bool {
 	r := &rollback{ledger: s.drawLedger(), isOnlyFault: s.drawChance(30), isIsolated: s.drawChance(35)}
+	r.lostForwards = map[attemptKey]bool{}
 	s.rollback, r.isRestoredFirst = r, s.drawChance(20)
 	r.isSkipPlanned = r.isIsolated && s.result.Seed/incidentSeedInterval%2 == 0
 	backupDelay := drawElement(s, 0, s.drawDuration(lostDuration))

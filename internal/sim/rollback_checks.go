@@ -62,16 +62,49 @@ func (r *rollback) recordWitnessed(transactions [][]byte) {
 	}
 }
 
+// isFromBeforeRollback reports whether a leader can have proposed block before the rollback.
+func (r *rollback) isFromBeforeRollback(block *blockRecord) bool {
+	return block.time <= r.maxBlockTime && block.admittedAt.UnixMilli() <= int64(r.time)
+}
+
+// mayTruncate reports whether the restore may drop the blocks of l from height on, because l has not served since.
+func (r *rollback) mayTruncate(l *ledgerState, height uint64) bool {
+	return r.isRestored(l.id) && !l.hasRevision(r.restoreRevision) && height > r.backupHeight &&
+		!slices.ContainsFunc(l.blocks[height:], func(block *blockRecord) bool {
+			return !block.precedesService && !r.isFromBeforeRollback(block)
+		})
+}
+
+// checkUnprovenBlocks requires that l has dropped unprovenBlocks if its last block is restored or in service.
+func (s *simulation) checkUnprovenBlocks(l *ledgerState) {
+	r, last := s.rollback, l.getLastBlock()
+	if !r.hasHappened(l) || !l.hasRevision(r.restoreRevision) && (last.precedesService || r.isFromBeforeRollback(last)) {
+		return
+	}
+	for _, block := range r.unprovenBlocks {
+		switch {
+		case block.isLost:
+			s.count("rollback/unproven_repeat_dropped")
+		case r.isSkipped:
+			s.count("exempt/repeat_kept_after_skipped_witness")
+		default:
+			s.fail(CheckRollback, "%s keeps the uncommitted block %d, which repeats a lost block", l.name, block.height)
+		}
+	}
+	r.unprovenBlocks = nil
+}
+
 // followFork drops the blocks of l from height on, and reports whether the rollback can have lost them.
 func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 	r := s.rollback
-	if !r.mayLack(l, l.blocks[height]) {
+	if !r.mayLack(l, l.blocks[height]) && !r.mayTruncate(l, height) {
 		return false
 	}
 	s.logger.Info("final blocks are lost", "ledger", l.name, "first_height", height, "last_height", len(l.blocks)-1)
 	s.count("rollback/with_lost_blocks")
-	r.lostBlocks, r.lostForwards, l.blocks = l.blocks[height:], map[attemptKey]bool{}, slices.Clip(l.blocks[:height])
-	for _, block := range r.lostBlocks {
+	dropped := l.blocks[height:]
+	r.lostBlocks, l.blocks = append(r.lostBlocks, dropped...), slices.Clip(l.blocks[:height])
+	for _, block := range dropped {
 		block.isLost, r.affectedKeys = true, append(r.affectedKeys, block.writtenKeys...)
 		for _, e := range block.events.Events {
 			switch e.Kind {
@@ -129,12 +162,13 @@ func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID,
 	switch {
 	case !earlier.isLost || l.hasRevision(r.restoreRevision):
 	case r.isRestoredFirst:
-	case block.time <= r.maxBlockTime && block.admittedAt.UnixMilli() <= int64(r.time):
-		reason = "in_block_from_before_rollback" // a lagging replica proposed it, and the next election committed it
 	case r.isSkipped:
 		reason = "after_skipped_witness"
 	case !r.isOnlyFault && !r.isWitnessed(r.lostBlocks[0].height):
 		reason = "without_evidence"
+	case r.isFromBeforeRollback(block):
+		r.unprovenBlocks = append(r.unprovenBlocks, block)
+		return true
 	}
 	if reason == "" {
 		s.fail(CheckRollback, "%s has %s the ID %s again", l.name, action, s.Registry.FormatMessageID(id))

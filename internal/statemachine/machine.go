@@ -65,6 +65,8 @@ type Admission struct {
 	IsDeferrable bool
 	// EndsBlock is set if Include takes effect only after its block, and later transactions must be subject to it.
 	EndsBlock bool
+	// Incarnation is the one that Include starts by restoring this ledger, or 0.
+	Incarnation ir.Incarnation
 	// Work estimates what Include adds to Result.Work.
 	Work int
 }

@@ -68,8 +68,10 @@ type State interface {
 type Disk interface {
 	// Log returns the log. The value is invalid after Reset or a snapshot's install.
 	Log() Log
-	// State returns the state. The value is invalid after Reset or a snapshot's install.
+	// State returns the state. The value is invalid after ReloadState, Reset or a snapshot's install.
 	State() State
+	// ReloadState drops the state's writes since its last commit. No commit may be in progress.
+	ReloadState() error
 	// IsGenesis reports whether the directory was formatted for a new ledger and ClearGenesis was
 	// never called. A directory that is merely empty is not a genesis.
 	IsGenesis() bool

@@ -274,6 +274,14 @@ func (d *fileDisk) Log() Log        { return d.log }
 func (d *fileDisk) State() State    { return d.state }
 func (d *fileDisk) IsGenesis() bool { return d.manifest.isGenesis }
 
+func (d *fileDisk) ReloadState() error {
+	err := d.state.close()
+	if d.state = nil; err == nil {
+		d.state, err = openState(d.generations.getPath(d.manifest.generation), d.options)
+	}
+	return err
+}
+
 func (d *fileDisk) ClearGenesis() error {
 	if !d.manifest.isGenesis {
 		return nil

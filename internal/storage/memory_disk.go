@@ -107,6 +107,12 @@ func (d *MemoryDisk) Log() Log { return d.log }
 // State implements Disk.
 func (d *MemoryDisk) State() State { return d.state }
 
+// ReloadState implements Disk.
+func (d *MemoryDisk) ReloadState() error {
+	d.state = &memoryState{memoryStore: d.committed.clone(), disk: d}
+	return nil
+}
+
 // IsGenesis implements Disk.
 func (d *MemoryDisk) IsGenesis() bool { return d.isGenesis }
 

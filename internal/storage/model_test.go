@@ -33,6 +33,7 @@ func TestFileDiskMatchesMemoryDisk(t *testing.T) {
 		actions := []func(*rapid.T){
 			m.mutate, m.mutate, m.mutate, m.stepCommit, m.stepCommit, m.stepCommit, m.stepCommit, m.appendEntries, m.appendEntries,
 			m.compactLog, m.readLog, m.readStore, m.readStore, m.stepSnapshot, m.compareDisks, m.replaceState,
+			m.reloadState,
 		}
 		for range rapid.IntRange(50, 120).Draw(t, "stepCount") {
 			actions[newRandom(rapid.Uint64().Draw(t, "action")).IntN(len(actions))](t)
@@ -55,6 +56,14 @@ func (m *modelTest) mutate(t *rapid.T) {
 	seed := rapid.Uint64().Draw(t, "seed")
 	mutateStore(m.disk.State(), newRandom(seed))
 	mutateStore(m.model.State(), newRandom(seed))
+}
+
+func (m *modelTest) reloadState(t *rapid.T) {
+	if len(m.commitSteps) == 0 && m.snapshot == nil {
+		requireNoError(t, m.disk.ReloadState())
+		requireNoError(t, m.model.ReloadState())
+		requireEqual(t, "state", describeState(m.disk.State()), describeState(m.model.Clone().State()))
+	}
 }
 
 func (m *modelTest) readStore(t *rapid.T) {
