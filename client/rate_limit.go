@@ -57,7 +57,15 @@ func (p *Producer) getSendRate() int {
 
 // getMaxBatchLength leaves half of a ledger's burst of one second to jitter.
 func (p *Producer) getMaxBatchLength() int {
-	return min(cmp.Or((p.getSendRate()+1)/2, ir.MaxOperations), ir.MaxOperations)
+	return min(cmp.Or((p.getSendRate()+1)/2, ir.MaxOperations), p.getFullBatchLength())
+}
+
+// getFullBatchLength keeps a link's rate limit from refusing single sends that share a transaction.
+func (p *Producer) getFullBatchLength() int {
+	if !p.options.keepsChannelOrder && len(p.queue) >= ir.MinLinkBurst && p.getMaxLinkRate() > 0 {
+		return ir.MinLinkBurst
+	}
+	return ir.MaxOperations
 }
 
 // chargeSendRate delays the transaction after batch, which starts at now.

@@ -22,6 +22,9 @@ const (
 	UnknownKeyTime Time = 1
 	// MaxUnacknowledged bounds Sequence minus Acknowledged.
 	MaxUnacknowledged = 1 << 14
+	// MinLinkBurst is how many sends of one transaction a link's rate limit delays together instead of refusing some,
+	// unless ProducerID.IsResending.
+	MinLinkBurst = 32
 	// MaxCallOutputSize bounds the output of an application call.
 	MaxCallOutputSize = 64 << 10
 	// ResponseBudget bounds a transaction's response. Once the results so far exceed it, the

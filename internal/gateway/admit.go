@@ -31,6 +31,8 @@ type admission struct {
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
 	clients   clientAdmission
+	// linkShares is keyed by links on the paths of this ledger's messages.
+	linkShares map[ir.LinkID]*linkShareAdmission
 	// witness has the neighbours' admitted checkpoints.
 	witness witnessState
 	// registry has the admitted revisions, or is nil.
@@ -95,7 +97,7 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 			switch transaction := prepared.decoded.(type) {
 			case *ir.ClientTransaction:
 				// A refusal here only means that Apply will refuse it too.
-				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time)
+				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time, true)
 			case *ir.Delivery:
 				g.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
 			case *ir.ProtocolTransaction:
@@ -122,7 +124,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		switch transaction := prepared.decoded.(type) {
 		case *ir.ClientTransaction:
 			if err = g.checkClientLoad(transaction.Sender, now); err == nil {
-				err = g.admitClientTransaction(transaction, work, now)
+				err = g.admitClientTransaction(transaction, work, now, false)
 			}
 		case *ir.Delivery:
 			if err = g.checkDelivery(batch, transaction, now); err == nil {
@@ -241,7 +243,10 @@ func (a *admission) finishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
 	}
 }
 
-func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, work int, now ir.Time) *ir.Error {
+// admitClientTransaction adds transaction to the view. It cannot delay one that isInLog.
+func (g *Gateway) admitClientTransaction(
+	transaction *ir.ClientTransaction, work int, now ir.Time, isInLog bool,
+) *ir.Error {
 	key := encodeProducer(transaction)
 	last, ok := g.admission.producers[string(key)]
 	if !ok {
@@ -254,9 +259,13 @@ func (g *Gateway) admitClientTransaction(transaction *ir.ClientTransaction, work
 		return err
 	}
 	if transaction.Sequence > last {
-		if err := g.admitSoleSend(transaction, now); err != nil {
-			return err
+		sendCounts := g.predictLinkSends(transaction)
+		if len(sendCounts) > 0 && !isInLog {
+			if err := g.checkLinkAdmission(transaction, sendCounts, now); err != nil {
+				return err
+			}
 		}
+		g.chargeLinkAdmission(transaction, sendCounts, now)
 	}
 	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
 	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)

@@ -67,8 +67,8 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
-	// skipsLinkShares is the result of isExemptFromLinkShares for the running transaction.
-	skipsLinkShares bool
+	// linkExemption belongs to the running client transaction.
+	linkExemption linkExemption
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

@@ -13,64 +13,56 @@ import (
 const maxLinkBacklog = 5 * ir.Second
 
 // getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
-// to acknowledgements and resends.
+// to acknowledgements and resends. The debt delays a client by about half of the SDKs' default request timeout.
 func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
 	limit := int64(g.registry.GetProfile(link).Link.RateLimit)
-	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
+	burst := limit * int64(maxLinkBacklog/ir.Second)
+	return rateLimit{perSecond: limit - limit/16, burst: burst, maxDebt: 2 * burst}
 }
 
-// isExemptFromLinkShares reports whether a block must refuse no operation of transaction for a link's limit. The
-// refusal of its only operation would be final for an idempotency key, so admitSoleSend delays it instead. A producer
-// that does not resend would leave a gap in an ordered channel, or fail single sends that share a transaction.
-func isExemptFromLinkShares(transaction *ir.ClientTransaction) bool {
+// isDelayedAtAdmission reports whether the leader delays transaction for a link's limit, so that its block need not
+// refuse its operations. The refusal of an only operation would be final for an idempotency key. A producer that does
+// not resend would leave a gap in an ordered channel, or fail single sends that share a transaction.
+func isDelayedAtAdmission(transaction *ir.ClientTransaction) bool {
 	return len(transaction.Operations) == 1 || !transaction.Producer.IsResending()
+}
+
+// linkExemption says which sends of the running transaction a block does not check against a link's shares.
+type linkExemption struct {
+	isDelayedAtAdmission bool
+	// isUnorderedSend describes the running operation.
+	isUnorderedSend bool
+	sendCounts      map[ir.LinkID]*int64
+}
+
+// coversSend reports whether the next send over link is exempt. Unordered sends are only up to guaranteedBurst.
+func (e *linkExemption) coversSend(link ir.LinkID, guaranteedBurst int64) bool {
+	count := e.sendCounts[link]
+	return e.isDelayedAtAdmission &&
+		(!e.isUnorderedSend || count == nil || *count < max(guaranteedBurst, ir.MinLinkBurst))
 }
 
 // checkLinkShares says whether owner may send a message of stream over route.
 func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
-	if g.skipsLinkShares {
-		return nil
-	}
-	return g.checkLinkTokens(stream, route, owner, g.state.Time)
-}
-
-// admitSoleSend refuses a transaction of one send while its sender has used its share of a link that carries its
-// unsettled messages of that stream. The ledger stores nothing, and the SDKs repeat the transaction.
-func (g *Gateway) admitSoleSend(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	if len(transaction.Operations) != 1 || len(g.state.Shares.Links) == 0 {
-		return nil
-	}
-	send, isSend := transaction.Operations[0].(*ir.Send)
-	if !isSend {
-		return nil
-	}
-	id := ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application}
-	stream := g.outStreams[id]
-	if stream == nil {
-		return nil
-	}
-	for _, group := range stream.Groups {
-		if group.Owner == transaction.Sender && slices.Equal(group.Via, send.Via) {
-			if err := g.checkLinkTokens(stream, group.Route, group.Owner, now); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (g *Gateway) checkLinkTokens(stream *outStream, route routing.Route, owner string, now ir.Time) *ir.Error {
 	for _, link := range route.Path.Links() {
 		rate := g.state.Shares.Links[link]
 		// The route of a group without a path can have a removed link.
-		if rate != nil && g.registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
-			!rate.hasTokens(owner, now, g.getLinkRate(link)) {
-			return ir.Errorf(ir.CodeRateLimited,
-				"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
-				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+		if rate == nil || g.registry.GetProfile(link) == nil || !g.isBottleneck(stream, route, link) {
+			continue
+		}
+		limit := g.getLinkRate(link)
+		isExempt := g.linkExemption.coversSend(link, limit.burst/rate.countOwners(owner))
+		if !isExempt && !rate.hasTokens(owner, g.state.Time, limit) {
+			return g.newLinkShareError(link, owner)
 		}
 	}
 	return nil
+}
+
+func (g *Gateway) newLinkShareError(link ir.LinkID, owner string) *ir.Error {
+	return ir.Errorf(ir.CodeRateLimited,
+		"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
+		g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
 }
 
 // chargeLinkShares counts the sends of plan in one step per link, as chargePlan does.
@@ -86,6 +78,9 @@ func (g *Gateway) chargeLinkShares(plan *sendPlan) {
 	}
 	for link, count := range counts {
 		openEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
+		if g.linkExemption.isDelayedAtAdmission {
+			*openEntry(&g.linkExemption.sendCounts, link) += *count
+		}
 	}
 }
 
@@ -98,7 +93,20 @@ type bottleneckKey struct {
 // bottleneckCache has the results of isBottleneck for registry. They depend on nothing else, and count no work.
 type bottleneckCache struct {
 	registry *registry.Registry
-	results  map[bottleneckKey]bool
+	// hasLinkShares is false if no link can be a bottleneck.
+	hasLinkShares bool
+	results       map[bottleneckKey]bool
+}
+
+func (g *Gateway) getBottleneckCache() *bottleneckCache {
+	if g.bottlenecks.registry != g.registry {
+		isLimited := func(link registry.Link) bool { return link.RateLimit > 0 }
+		g.bottlenecks = bottleneckCache{
+			registry: g.registry, results: map[bottleneckKey]bool{},
+			hasLinkShares: countWriters(g.registry) > 1 && slices.ContainsFunc(g.registry.Records().Links, isLimited),
+		}
+	}
+	return &g.bottlenecks
 }
 
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
@@ -107,14 +115,12 @@ func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.L
 	if !g.hasRulesV3() || g.getLinkRate(link).burst == 0 {
 		return false
 	}
-	if g.bottlenecks.registry != g.registry {
-		g.bottlenecks = bottleneckCache{registry: g.registry, results: map[bottleneckKey]bool{}}
-	}
+	cache := g.getBottleneckCache()
 	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
-	result, isKnown := g.bottlenecks.results[key]
+	result, isKnown := cache.results[key]
 	if !isKnown {
-		result = countWriters(g.registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
-		g.bottlenecks.results[key] = result
+		result = cache.hasLinkShares && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
+		cache.results[key] = result
 	}
 	return result
 }
