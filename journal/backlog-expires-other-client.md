@@ -12,7 +12,7 @@ that may write, or if a path that is at most 5 s slower avoids the link: a backl
 Serving the clients in turn would refuse nothing, but a saved message would have no first attempt yet, on which statuses and retries depend. Commit e47890b has that design, and `congestion-review.md` its defects.
 
 **Not fixed.** Sources do not know of each other, so several can together exceed a hub's limited link. A message that is pinned to an avoidable link still waits behind its backlog.
-[Concurrent sends](link-rate-limit-fails-concurrent-sends.md) can still build a backlog.
+Concurrent sends needed [a further fix](keyed-sends-bypass-link-share.md).
 
 **Tests.** `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient`; `TestKnownIssueSeveralSourcesExceedARateLimitedLink`, which is expected to fail.
 

@@ -1,14 +1,30 @@
-# Concurrent keyed sends exceed a link's share
+# Keyed and concurrent sends exceeded a link's share
 
-**Found by** a model tester (record of requests). It is open, and ea271bc has it too.
+**Found by** a model tester (record of requests). ea271bc has it too.
 
-**Symptom.** A batch of 1,000 keyed lines is saved in 8 s over a link of 10/s, and another client's message expires.
+**Symptom.** A batch of 1,000 keyed lines was saved in 8 s over a link of 10/s, and another client's message expired. Concurrent calls of `Client.Send` did the same.
 
-**Cause.** Admission checks a single send against the applied state, so all that are in flight pass together. An owner's guarantee is charged only while it is positive, so the excess is never paid.
+**Cause.** Admission checked a single send against the applied state, so all that were in flight passed together. A shared transaction was not checked at all.
+An owner's guarantee was charged only while it was positive, so the excess was never paid.
 
-**Failed attempt.** Charging the whole excess passed the script. But over a link of 2/s, 136 lines of such a batch failed with `rate_limited` within 75 s, and 192 were saved.
-Without the change all 1,000 are saved. Each was run once.
+**Fix.** Under rules version 3 the leader predicts the route of each send, charges a rate of its own at admission, and delays whole transactions, which stores nothing and leaves no gap.
+A block charges an excess up to a debt of 10 s, so that the next transaction passes before the SDKs' timeout of 20 s. It refuses the unordered sends of one transaction beyond the sender's burst,
+or beyond 32 if that is more. If any link has a limit, the Go SDK puts at most 32 concurrent calls into a transaction, so they are only delayed.
 
-**Rejected by argument.** Counting admitted sends has the same defect: 64 sends take 32 s at 2/s, and a request times out after 20 s. The SDKs would have to wait longer too.
+| Part left out | Result |
+|---|---|
+| The debt | Transactions of 32 sends saved 3,840 messages in a minute at 10/s |
+| Admitting the oldest delayed transaction first | One of 64 keyed sends at 10/s waited 43.5 s, instead of less than 8 s |
+| The SDK's short transactions | 400 of 900 concurrent calls at 100/s failed at once |
+| `send --batch` keeping fewer keyed lines in flight on a slow link | 29 of 120 lines at 2/s failed after the request timeout |
 
-**Test.** `TestKnownIssueKeyedSendsExceedARateLimitedLink`, which is expected to fail.
+**Failed attempt.** Charging the whole excess, and nothing else, passed the script. But over a link of 2/s, 136 lines of such a batch failed with `rate_limited` within 75 s.
+
+**Not fixed.** Some sends can be neither refused in a block nor delayed for long enough. A refused ordered send leaves a gap if its producer does not resend, and the leader cannot tell whether a call will send.
+Below 4 packets/s, 32 sends cost more than the largest debt. `TestKnownIssueUnrefusableSendsExceedARateLimitedLink` shows the first two.
+
+**Tests.** `TestKeyedSendsLeaveARateLimitedLinkToAnotherClient`, `TestSharedTransactionLeavesARateLimitedLinkToAnotherClient`, `TestConcurrentSendsAreDelayedToTheRateOfTheirLink`,
+`TestNewLeaderCountsPendingSendsAndAdmitsTheirRepeats`, `TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst`, `TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout`.
+
+**Cost.** A program with more keyed sends in flight than its share carries within its request timeout gets `rate_limited` for the rest. A delayed transaction delays the other unkeyed writes of its `Client` on that ledger.
+The producer of ea271bc can get `rate_limited` for unordered messages, as today's does: 338 of 6,000 at 500/s. Its 6,000 ordered ones were all saved.

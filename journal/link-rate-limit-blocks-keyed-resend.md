@@ -14,4 +14,4 @@
 
 **Test.** `TestLinkRateLimitIsNotStoredUnderAKey`.
 
-**Cost.** Single sends that are admitted for one block can [exceed the share](keyed-sends-bypass-link-share.md). A single call is not delayed, so such calls can still build a backlog.
+**Cost.** Single sends that were admitted for one block could [exceed the share](keyed-sends-bypass-link-share.md). A single call is not delayed, so such calls can still build a backlog.

@@ -11,6 +11,5 @@
 **Rejected by argument.** A repeat in the SDK would not help programs that were built with the earlier one.
 
 **Tests.** `TestLinkRefusesNoUnorderedSendOfASharedTransaction`. `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now uses a resending producer's ID.
-Its earlier case is `TestKnownIssueSharedTransactionExceedsARateLimitedLink`, which is expected to fail.
 
-**Cost.** This undoes a part of [an earlier fix](backlog-expires-other-client.md): many concurrent calls, or a batch of another SDK, can again delay or expire another client's message.
+**Cost.** This undid a part of [an earlier fix](backlog-expires-other-client.md), until the leader [delayed such transactions](keyed-sends-bypass-link-share.md).

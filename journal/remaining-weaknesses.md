@@ -13,21 +13,12 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | Old records retain later digests and checkpoints | The notes of ea271bc, and a model tester by reading | Both are queues that release only a prefix. No fix was tried |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
-## Outside the trust model
-
-Judged by reading the trust model in docs/concepts.md, without a new test:
-
-- Stolen keys of a profile that the policy accepts can forge watermarks, which makes genuine outcomes unknown. Such signers can already forge a message.
-- Stolen validator keys of an end ledger can drop its batches. Both ends are trusted.
-- A verifier with only the manifest accepts operator keys that were replaced, and a proof can omit a revocation. An offline verifier cannot know a revision that it lacks.
-- No signature covers the manifest's TLS authority. The manifest is the root of trust.
+[trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
 
 ## Admitted earlier, and not examined again
 
-- A process that lacks a revocation accepts the revoked certificate until it gets that revision. A proof under revoked keys verifies with a warning.
-- The limit on forged signatures bounds the mean and not a burst, and a forger slows an honest hub's link.
-- Replaying a block of rules version 1 with thousands of retries can exhaust the memory. The sets of failed sequences only grow.
-- The buffers of the HTTP server have no share per client. All clients' deferred callbacks share one queue.
+- The sets of failed sequences only grow.
+- All clients' deferred callbacks share one queue.
 - A source cannot tell a waiting ordered probe from a lost one, nor which link of a path failed. Only a send tests a faster path, so an idle stream waits out a slow detour.
 - A dead archiver stops a ledger's decisions at 64 times its history quota. Nothing moves the leadership off a saturated machine.
 

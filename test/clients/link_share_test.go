@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,12 +11,29 @@ import (
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-func TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst(t *testing.T) {
-	network := testnet.Start(t, testnet.Options{Topology: `
+func startLimitedNetwork(t *testing.T, rateLimit int) *testnet.Network {
+	return testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(`
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, finality_delay_ms: 50}]
-links: [{between: [a, b], protocol: light_client, rate_limit: 100}]
+links: [{between: [a, b], protocol: light_client, rate_limit: %d}]
 clients: [{name: shop}]
-`})
+`, rateLimit)})
+}
+
+// With all its lines in flight, the last one would wait for 15 s.
+func TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout(t *testing.T) {
+	network := startLimitedNetwork(t, 2)
+	var input strings.Builder
+	for index := range 40 {
+		fmt.Fprintf(&input, `{"source":"a","destination":"b","idempotency_key":"%d","payload":""}`+"\n", index)
+	}
+	result := network.RunWithInput(input.String(), "send", "--batch", "-", "--request-timeout", "10s")
+	if strings.Count(result.Stdout, "a/b/inbox/") != 40 {
+		t.Errorf("send --batch reported %q, expected an ID for every line", result.Stderr)
+	}
+}
+
+func TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst(t *testing.T) {
+	network := startLimitedNetwork(t, 100)
 	sdk, err := client.Open(string(network.Directory), client.Options{Name: "shop"})
 	network.RequireNoError(err)
 	defer sdk.Close()
