@@ -28,6 +28,8 @@ type pendingAcknowledgement struct {
 	Sequences sequenceSet
 	// Deferred holds the messages of reportDeferral.
 	Deferred sequenceSet
+	// Dropped holds those of reportDrop.
+	Dropped sequenceSet `json:",omitzero"`
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
@@ -143,7 +145,7 @@ func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowl
 }
 
 func (p *pendingAcknowledgement) isEmpty() bool {
-	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty()
+	return len(p.Decisions) == 0 && p.Sequences.IsEmpty() && p.Deferred.IsEmpty() && p.Dropped.IsEmpty()
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.

@@ -26,11 +26,15 @@ func (g *Gateway) reportDeferral(stream *inStream, attempt *ir.Attempt, header *
 	}
 }
 
-// takeDeferralNotice removes one group's worth of sequences from Deferred.
+// takeDeferralNotice removes one group's worth of sequences from Deferred or, once that is empty, from Dropped.
 func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
-	for _, sequence := range p.Deferred.list(0, ir.MaxCommitted) {
-		p.Deferred.Remove(sequence)
-		group.Ranges = appendOutcome(group.Ranges, sequence, ir.Outcome{Verdict: ir.VerdictDeferred})
+	sequences, notice := &p.Deferred, ir.Outcome{Verdict: ir.VerdictDeferred}
+	if sequences.IsEmpty() {
+		sequences, notice = &p.Dropped, dropNotice
+	}
+	for _, sequence := range sequences.list(0, ir.MaxCommitted) {
+		sequences.Remove(sequence)
+		group.Ranges = appendOutcome(group.Ranges, sequence, notice)
 	}
 	return group
 }

@@ -236,6 +236,7 @@ func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routin
 	}
 	if route != group.Route {
 		group.Route, group.Retry.HighestAcknowledged, failover.Candidate = route, 0, nil
+		group.Retry.DroppedAt = 0
 	}
 	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
 }

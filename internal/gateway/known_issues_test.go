@@ -6,7 +6,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
@@ -40,17 +39,4 @@ func TestKnownIssueOutboxToADeadLedgerRetainsLaterCheckpoints(t *testing.T) {
 	}
 	checkpoint, _ := f.alpha.GetCheckpoint(height)
 	knownissue.Expect(t, checkpoint.Height == height, "one batch in an outbox retains all later checkpoints")
-}
-
-func TestKnownIssueDroppedDeferredMessageExpiresBeforeItIsResent(t *testing.T) {
-	f := newFixture(t)
-	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
-	blocked, ready := newScriptSend("", "await:never"), newScriptSend("", "await:room")
-	blocked.Timeout, ready.Timeout = 12*ir.Minute, 12*ir.Minute
-	f.alpha.Send(300, blocked)
-	id := f.alpha.Send(1, ready)[0]
-	f.Run(8 * ir.Minute)
-	f.callScript(f.beta, "set:room")
-	f.Settle(10 * ir.Minute)
-	knownissue.Expect(t, f.getVerdict(id) == ir.VerdictExpired, "a message that could execute expires")
 }

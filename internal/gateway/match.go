@@ -9,6 +9,7 @@ import (
 
 // matchAcknowledgement returns the outcomes that a verified acknowledgement proves for the messages
 // that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
+// Drop notices come last, because a deferral notice changes the group that they concern.
 // A refusal with a nil slice concerns the whole acknowledgement.
 func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
 	groups, err := g.decodeAcknowledgement(packet.Payload)
@@ -34,7 +35,14 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	}
 	var refusal *ir.Error
 	matched := make([]ir.OutcomeRange, 0, len(groups))
+	var dropped []ir.OutcomeRange
 	for _, group := range groups {
+		if len(group.Ranges) > 0 && !slices.ContainsFunc(group.Ranges, func(outcomes ir.OutcomeRange) bool {
+			return !g.isDropNotice(outcomes.Outcome)
+		}) {
+			dropped = append(dropped, group.Ranges...)
+			continue
+		}
 		if group.Commitment == (ir.Hash{}) {
 			matched = stream.appendUnbound(matched, group.Ranges)
 			continue
@@ -46,7 +54,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 		}
 	}
 	slices.SortStableFunc(matched, func(a, b ir.OutcomeRange) int { return cmp.Compare(a.First, b.First) })
-	return matched, refusal
+	return append(matched, dropped...), refusal
 }
 
 func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {

@@ -37,6 +37,9 @@ type retryState struct {
 	// and AcknowledgedAt the time of the last such acknowledgement.
 	HighestAcknowledged uint64
 	AcknowledgedAt      ir.Time
+	// DroppedAt is the time of the last drop notice over that path, or 0.
+	DroppedAt ir.Time         `json:",omitempty"`
+	Extension resendExtension `json:",omitzero"`
 }
 
 // retryPass is one attempt of a range of a group's messages.
@@ -46,6 +49,8 @@ type retryPass struct {
 	Next, Through uint64
 	// FailsAt, unless 0, is when a resend counts as a failed probe. Each acknowledgement over its path postpones that.
 	FailsAt ir.Time `json:",omitempty"`
+	// Oldest is the group's lowest sequence when FailsAt was set.
+	Oldest uint64 `json:",omitempty"`
 }
 
 func (r *retryState) isResending(now ir.Time) bool {
@@ -89,7 +94,7 @@ func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
 // resend, the height and time are those of its end.
 func (group *routeGroup) getLastAttempt(message *savedMessage) inspect.AttemptStatus {
 	for _, pass := range []*retryPass{group.Retry.Resend, group.Retry.Probe, group.Retry.Resent} {
-		if pass != nil && message.sequence < pass.Next {
+		if pass != nil && message.sequence < pass.Next && !pass.skipsMessage(message) {
 			return pass.Attempt
 		}
 	}
@@ -130,7 +135,10 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	if retry.Probe != nil && oldest.sequence > retry.Probe.Through ||
 		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, group, attempt) > now {
 		// Everything overdue has settled.
-		*retry = retryState{HighestAcknowledged: retry.HighestAcknowledged, AcknowledgedAt: retry.AcknowledgedAt}
+		*retry = retryState{
+			HighestAcknowledged: retry.HighestAcknowledged, AcknowledgedAt: retry.AcknowledgedAt,
+			DroppedAt: retry.DroppedAt,
+		}
 	}
 	if retry.Probe != nil {
 		attempt = retry.Probe.Attempt
@@ -151,17 +159,23 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		retry.Probe, group.CheckAt = nil, ir.Never // refreshRoute restarts the timer
 		return
 	}
-	// If a later message came through, the path works and the oldest was lost on the way.
-	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence
+	// If a later message came through, the path works and the oldest was lost on the way, or dropped at its end.
+	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence ||
+		retry.Probe == nil && g.hasRecentDrops(stream, group)
 	isAnswered := group.isDeferred() && retry.Probe == nil
 	if !isLoss && !isAnswered && !group.IsSettlement {
+		if g.hasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
+			retry.Extension.FailedPath = group.Route.Path
+		}
 		g.avoidPath(stream, group, attempt.Path, oldest)
 		if g.hasRulesV3() && group.Route.Path != attempt.Path && !g.canWaitForProbe(stream, group, oldest) {
 			g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
 			return
 		}
 	}
-	g.startProbe(stream, group)
+	if g.startProbe(stream, group); isAnswered {
+		g.resendDropped(stream, group, retry.Probe)
+	}
 }
 
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
@@ -192,7 +206,7 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
 // confirmPath handles an acknowledgement of attempts up to number that took path.
 func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
 	g.confirmPreferredPath(stream, group, path, number)
-	if resend := group.Retry.Resend; resend != nil && resend.Attempt.Path == path {
+	if resend := group.Retry.Resend; resend != nil && resend.Attempt.Path == path && !group.isResendStalled() {
 		g.extendResend(stream, group)
 	}
 	if probe := group.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
@@ -214,24 +228,29 @@ func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path
 func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
 	if resend := group.Retry.Resend; g.hasRulesV3() && group.acceptsDeferral() {
 		resend.FailsAt = g.state.Time.Add(g.getRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
+		resend.Oldest = group.Unsettled.Minimum()
 	}
 }
 
 func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
-	resend := group.Retry.Resend
-	sequences := group.Unsettled.list(resend.Next, maxRetriesPerBlock)
-	isComplete := len(sequences) < maxRetriesPerBlock
+	resend, extension := group.Retry.Resend, &group.Retry.Extension
+	through, limit := max(resend.Through, extension.Through), maxRetriesPerBlock+extension.AddedCount
+	extension.AddedCount = 0
+	sequences := group.Unsettled.list(resend.Next, limit)
+	isComplete := len(sequences) < limit
 	for _, sequence := range sequences {
-		if sequence > resend.Through || !g.canRetry(group.Owner) {
-			isComplete = sequence > resend.Through
+		if sequence > through || !g.canRetry(group.Owner) {
+			isComplete = sequence > through
 			break
 		}
-		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), resend.Attempt)
+		if message := g.loadMessage(stream, sequence); !resend.skipsMessage(message) {
+			g.retryFromBudget(stream, group, message, resend.Attempt)
+		}
 		resend.Next = sequence + 1
 	}
 	resend.Attempt.Height, resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
 	if isComplete {
-		group.Retry.Resend, group.Retry.Resent = nil, resend
+		group.Retry.Resend, group.Retry.Resent, *extension = nil, resend, resendExtension{}
 		g.checkGroup(stream, group)
 	}
 }

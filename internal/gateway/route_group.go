@@ -42,6 +42,9 @@ type routeGroup struct {
 	// NeedsResolution marks the group of the messages whose outcome is unknown. It has no route and no timer.
 	NeedsResolution bool
 	Unsettled       sequenceSet
+	// Dropped holds the sequences that drop notices have named to a deferred group. NextDropped is the next to resend.
+	Dropped     sequenceSet `json:",omitzero"`
+	NextDropped uint64      `json:",omitempty"`
 
 	// Preferred is the result of routing.FindPreferred, and Route the path that attempts take now.
 	// Both are zero while NoPath is set.
@@ -217,7 +220,7 @@ func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
 func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
-	group.IsRouteStale = false
+	group.IsRouteStale, group.Retry.Extension.FailedPath = false, ir.Path{}
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
@@ -269,6 +272,7 @@ func (group *routeGroup) remove(sequence uint64) {
 	group.Unsettled.Remove(sequence)
 	if group.Unsettled.IsEmpty() {
 		group.CheckAt, group.Retry, group.Expiry = ir.Never, retryState{}, newExpiryState()
+		group.Dropped.Clear()
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 // sequenceSet is a compressed set of sequences. The zero value is empty.
 type sequenceSet struct{ roaring64.Bitmap }
 
+// IsZero lets the JSON option omitzero omit every empty set.
+func (s *sequenceSet) IsZero() bool { return s.IsEmpty() }
+
 // MarshalText implements encoding.TextMarshaler.
 func (s *sequenceSet) MarshalText() ([]byte, error) {
 	if s.IsEmpty() {

@@ -50,6 +50,13 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 	defer func() { g.sendResultRelease(stream, released, path) }()
 	for ; len(stream.Matched) > 0; stream.Matched = stream.Matched[1:] {
 		outcomes := &stream.Matched[0]
+		if g.isDropNotice(outcomes.Outcome) {
+			if g.work.isSpent() {
+				return refusal
+			}
+			g.applyDropNotice(stream, *outcomes, path)
+			continue
+		}
 		end := outcomes.First + outcomes.Count
 		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; {
 			if g.work.isSpent() {
@@ -76,6 +83,9 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 			if path == group.Route.Path {
 				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)
 				group.Retry.AcknowledgedAt = g.state.Time
+			}
+			if extension := &group.Retry.Extension; path == extension.FailedPath {
+				extension.FailedPath = ir.Path{}
 			}
 			sequence++
 		}

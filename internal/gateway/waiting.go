@@ -100,6 +100,7 @@ func (g *Gateway) storeWaiting(
 	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
 	quota, limit := g.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
+		g.reportDrop(stream, packet.Attempt.Path, header.ID.Sequence)
 		awaited := "application " + header.ID.Application
 		if reason == waitPredecessor {
 			awaited = "a predecessor"

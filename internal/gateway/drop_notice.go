@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A destination tells the source which waiting messages it has dropped for lack of quota. The source otherwise
+// cannot tell them from stored ones, whose resend would be a duplicate. A false notice only causes resends.
+
+// dropNotice is the outcome with which an acknowledgement names dropped messages.
+var dropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
+
+func (g *Gateway) isDropNotice(outcome ir.Outcome) bool {
+	return outcome.Verdict == dropNotice.Verdict && bytes.Equal(outcome.Result, dropNotice.Result) && g.hasRulesV3()
+}
+
+// reportDrop answers an attempt over path whose message was not stored. It confirms no probe, because the resend
+// would be dropped too. A source with earlier rules would take the notice for a deferral.
+func (g *Gateway) reportDrop(stream *inStream, path ir.Path, sequence uint64) {
+	if g.hasRulesV3() && g.registry.GetLedger(stream.Stream.Source).HasRulesV3() {
+		g.scheduleAcknowledgement(stream, &ir.Attempt{Number: 1, Path: path}).Dropped.Add(sequence)
+	}
+}
+
+// applyDropNotice marks the groups with a message in dropped. Its work does not grow with dropped.Count.
+func (g *Gateway) applyDropNotice(stream *outStream, dropped ir.OutcomeRange, path ir.Path) {
+	g.work.addWork(stepWork * len(stream.Groups))
+	for _, group := range stream.Groups {
+		switch {
+		case !group.hasUnsettled(dropped):
+		case group.isDeferred():
+			group.Dropped.AddRange(dropped.First, dropped.First+dropped.Count)
+		case path == group.Route.Path:
+			group.Retry.DroppedAt = g.state.Time
+		}
+	}
+}
+
+// hasRecentDrops reports whether a notice has arrived over the group's path within a round trip.
+func (g *Gateway) hasRecentDrops(stream *outStream, group *routeGroup) bool {
+	droppedAt := group.Retry.DroppedAt
+	return droppedAt != 0 && g.state.Time < droppedAt.Add(g.getRoundTrip(stream, group.Route.Path))
+}
+
+// resendDropped adds one block's worth of a deferred group's dropped messages to a probe, in round-robin order.
+// The destination reports those that it drops again.
+func (g *Gateway) resendDropped(stream *outStream, group *routeGroup, probe *retryPass) {
+	group.Dropped.And(&group.Unsettled.Bitmap)
+	group.Dropped.RemoveRange(0, probe.Next)
+	for count := 0; count < maxRetriesPerBlock && !group.Dropped.IsEmpty() && g.canRetry(group.Owner); count++ {
+		if group.NextDropped > group.Dropped.Maximum() {
+			group.NextDropped = 0
+		}
+		sequence := group.Dropped.list(group.NextDropped, 1)[0]
+		group.Dropped.Remove(sequence)
+		group.NextDropped = sequence + 1
+		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
+	}
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// rampUpRoundTrips is how many round trips a resend may need until its earned tokens exceed the rate of new messages.
+const rampUpRoundTrips = 4
+
+// resendExtension adds new messages to a group's probe or resend, until the resend has reached the newest one.
+//
+// A new ordered message that overtakes a resend is early. The destination stores it, at several times the cost of
+// an execution, or drops it, which opens the next gap. Under a steady load, neither state would end.
+type resendExtension struct {
+	// FailedPath is the path that the group has left, until that carries an outcome. An ordered message follows its
+	// predecessor on it, so that the resend delivers both in order. Through is the last sequence that did.
+	FailedPath ir.Path `json:",omitzero"`
+	Through    uint64  `json:",omitempty"`
+	// AddedCount counts the new messages since the resend's last block. The next block may resend as many more.
+	AddedCount int `json:",omitempty"`
+}
+
+// extendResendRange returns the path for the first attempt of send, whose group has chosen path.
+func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
+	retry, sequence := &send.group.Retry, send.header.ID.Sequence
+	pass, extension := retry.Resend, &retry.Extension
+	if pass == nil {
+		pass = retry.Probe
+	}
+	switch {
+	case pass == nil:
+	case g.hasRecentDrops(send.stream, send.group):
+		extension.AddedCount++
+		pass.Through = sequence
+	case extension.FailedPath != ir.Path{} && extension.FailedPath != path && pass.Attempt.Path == path:
+		extension.AddedCount++
+		if g.canFollowPredecessor(send, extension.FailedPath) {
+			extension.Through = sequence
+			return extension.FailedPath
+		}
+	}
+	return path
+}
+
+// canFollowPredecessor reports whether the predecessor of send still waits on failed for its resend, and send has
+// the time to wait for its own. A resend over a much slower path earns its tokens too late to catch up.
+func (g *Gateway) canFollowPredecessor(send *plannedSend, failed ir.Path) bool {
+	stream, group, sequence := send.stream, send.group, send.header.Extension.Predecessor
+	if !group.Unsettled.Contains(sequence) || g.isMuchSlower(stream, group.Route, group.Preferred) {
+		return false
+	}
+	predecessor := g.loadMessage(stream, sequence)
+	roundTrip := g.getRoundTrip(stream, group.Route.Path)
+	needed := 2*roundTrip + min(group.estimateResendTime(predecessor), rampUpRoundTrips*roundTrip)
+	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.state.Time) > needed &&
+		g.checkOutboundShare(failed[0], group.Owner, getPacketSize(predecessor.header, send.payload)) == nil
+}
+
+// skipsMessage reports whether message is in the extension and made its first attempt over the path of the pass.
+func (p *retryPass) skipsMessage(message *savedMessage) bool {
+	return message.sequence > p.Through && message.first.Path == p.Attempt.Path
+}
+
+// isResendStalled reports whether a resend that can grow has not settled the group's oldest message since its last
+// acknowledgement. It must time out then, or a message that was lost again would wait for its end.
+func (group *routeGroup) isResendStalled() bool {
+	retry := &group.Retry
+	return (retry.DroppedAt != 0 || retry.Extension.Through != 0) && group.Unsettled.Contains(retry.Resend.Oldest)
+}
