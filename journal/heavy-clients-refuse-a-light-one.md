@@ -8,7 +8,7 @@
 
 **Fix.** The pools of memory and connections have a reserve of one eighth, which the registry's clients divide equally. A streamed message is reserved at its declared size, so that partial messages cannot fill a share.
 
-**Not fixed.** What net/http buffers before a handler first runs is bounded only by the connections times their window of 256 KiB. It has no hook for those bytes.
+**Limit.** What net/http buffers before a handler first runs is bounded only by the connections times their window of 256 KiB. It has no hook for those bytes, so [a client's share of connections](trust-model-verdicts.md) is its share of them.
 
 **Tests.** `TestEveryClientKeepsItsMinimumShare`, `TestEnvelopeIsReservedBeforeItsContent`.
 

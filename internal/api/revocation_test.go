@@ -22,7 +22,8 @@ func TestReplicaWithoutTheRevocationServesNoReadToARevokedProcess(t *testing.T) 
 	ctx := context.WithValue(t.Context(), callerKey{}, c)
 	f.replica.barrierErr = errTimeout // The replica is cut off at first.
 	for _, expected := range []connect.Code{connect.CodeUnavailable, connect.CodePermissionDenied} {
-		if _, err := f.ReadInbox(ctx, connect.NewRequest(&hopgatev1.ReadInboxRequest{})); connect.CodeOf(err) != expected {
+		_, err := f.ReadInbox(ctx, connect.NewRequest(&hopgatev1.ReadInboxRequest{}))
+		if connect.CodeOf(err) != expected {
 			t.Errorf("the error is %v, expected %v", err, expected)
 		}
 		f.replica.barrierErr = nil

@@ -124,7 +124,8 @@ type predictedGroup struct {
 func (g *Gateway) predictGroups(transaction *ir.ClientTransaction) (groups []predictedGroup) {
 	for _, operation := range transaction.Operations {
 		send, isSend := operation.(*ir.Send)
-		if !isSend || g.registry.GetApplication(send.Application) == nil || g.registry.GetLedger(send.Destination) == nil {
+		if !isSend || g.registry.GetApplication(send.Application) == nil ||
+			g.registry.GetLedger(send.Destination) == nil {
 			continue
 		}
 		stream := ir.Stream{Source: g.config.Ledger, Destination: send.Destination, Application: send.Application}
@@ -142,7 +143,7 @@ func (g *Gateway) predictGroups(transaction *ir.ClientTransaction) (groups []pre
 	return groups
 }
 
-// predictRoute returns the route of the next message with key, which has no links if there is none. It changes no state.
+// predictRoute returns the route of the next message with key, or one without links. It changes no state.
 func (g *Gateway) predictRoute(stream *outStream, key *groupKey) routing.Route {
 	for _, group := range stream.Groups {
 		if group.matchesKey(key) && !group.IsRouteStale {
