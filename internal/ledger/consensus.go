@@ -127,7 +127,7 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 		}
 	}
 	isFromLeader := message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat
-	if isFromLeader && r.holdForComparison(peer, message) {
+	if isFromLeader && (r.holdForComparison(peer, message) || r.abandonOnConflict(message)) {
 		return nil
 	}
 	if message.GetType() == pb.MsgTimeoutNow {

@@ -240,10 +240,14 @@ func (r *Replica) handOverLeadership() {
 	r.replicateBlocks()
 	r.processReady()
 	var successor, bestRank uint64
+	isStalled := r.election.unappliedTickCount >= maxStalledTickCount
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer, rank := r.members[id-1], progress.Match
 		if peer.appliedHeight+maxSuccessorHeightLag >= r.applied.height {
 			rank += r.log.last.index
+		}
+		if isStalled { // Another stalled member has the same log, and about the same height as this one.
+			rank = peer.appliedHeight
 		}
 		isResponsive := progress.State == tracker.StateReplicate && peer.follower.silentTickCount < 2
 		if peer != r.self && isResponsive && rank > bestRank {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,5 +111,24 @@ func TestSlowLargeFrameCausesNoElection(t *testing.T) {
 		g.waitUntil("election after the transfer has stopped", 3*time.Second, func() bool {
 			return g.findLeader() != nil && g.findLeader() != leader
 		})
+	})
+}
+
+func TestStalledLeaderDoesNotHandOverToAStalledFollower(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5+int(seed%3), func(config *Config) { config.CommitBytes = 256 })
+		g.commitNext()
+		leader := g.waitForLeader()
+		stalled := append(g.getOthers(leader)[:(len(g.replicas)-3)/2], leader)
+		for _, replica := range stalled {
+			replica.env = stalledCommitEnvironment{replica.env}
+		}
+		stopLoad := g.startLoad(20 * time.Millisecond)
+		g.waitUntil("stall", 10*time.Second, leader.isCommitBehind)
+		g.waitUntil("handover to a healthy member", 3*time.Second, func() bool {
+			return slices.Contains(g.getOthers(stalled...), g.findLeader())
+		})
+		stopLoad()
+		g.commitNext()
 	})
 }

@@ -41,7 +41,6 @@ func isServiceBlock(entry *pb.Entry) bool {
 func (r *Replica) advanceProvenIndex(accepted []*pb.Entry) {
 	proof := &r.proof
 	for _, entry := range accepted {
-		proof.index = min(proof.index, entry.GetIndex()-1)
 		if entry.GetTerm() != proof.servingTerm && isServiceBlock(entry) {
 			proof.servingTerm = entry.GetTerm()
 		}

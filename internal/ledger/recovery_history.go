@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -19,6 +21,9 @@ import (
 
 const historySpan = 1_000_000_000
 
+// stoppedComparisonTimeout ends the wait for a leader of an earlier release, which compares no logs.
+const stoppedComparisonTimeout = 4 * heartbeatInterval
+
 func getHistory(term uint64) uint64 { return term / historySpan }
 
 // Results of the comparison of a follower's log with the leader's.
@@ -33,6 +38,11 @@ const (
 type logComparison struct {
 	// heldMessage is the leader's newest message while the result is missing.
 	heldMessage *pb.Message
+	// position is the last entry that the query covers.
+	position logPosition
+	// A stopped replica follows the leader of timedTerm without a result from the monotonic time expiresAt on.
+	timedTerm uint64
+	expiresAt time.Duration
 	// acceptedTerm is the term of the leader that this replica may follow.
 	acceptedTerm uint64
 	// isUnverified is set if that leader could not compare the logs, so that its snapshot may replace lost blocks.
@@ -58,16 +68,43 @@ func (r *Replica) enterIncarnation() {
 	}
 }
 
+func (r *Replica) isLaterHistory(term uint64) bool {
+	if getHistory(term) <= getHistory(r.log.last.term) {
+		return false
+	}
+	applied, _ := r.getIncarnations()
+	return getHistory(term) > getHistory(applied.GetOffset())
+}
+
+// checkStoppedComparison reports whether a stopped replica must compare its applied entries with the leader of term,
+// and starts the timeout. That leader may have returned with the lost blocks, whose terms the stopped group has reused.
+func (r *Replica) checkStoppedComparison(term uint64) bool {
+	if machine, ok := r.machine.(statemachine.Witnessed); term == r.log.last.term || !ok || !machine.IsStopped() {
+		return false
+	}
+	c, now := &r.comparison, r.env.Elapsed()
+	if c.timedTerm != term {
+		c.timedTerm, c.expiresAt = term, now+stoppedComparisonTimeout
+	}
+	if now >= c.expiresAt {
+		c.heldMessage = nil
+	}
+	return now < c.expiresAt
+}
+
 // holdForComparison reports whether an append or a heartbeat must wait for the comparison of the logs, and asks for it.
 func (r *Replica) holdForComparison(leader *member, message *pb.Message) bool {
 	term, last := message.GetTerm(), r.log.last
-	if getHistory(term) <= getHistory(last.term) || last.index == 0 || term < r.hardState.Term ||
-		term == r.comparison.acceptedTerm {
+	if last.index == 0 || term < r.hardState.Term || term == r.comparison.acceptedTerm {
 		return false
 	}
-	if applied, _ := r.getIncarnations(); getHistory(term) <= getHistory(applied.GetOffset()) {
-		return false
+	if !r.isLaterHistory(term) {
+		if !r.checkStoppedComparison(term) {
+			return false
+		}
+		last = r.applied.logPosition
 	}
+	r.comparison.position = last
 	r.comparison.heldMessage = message
 	r.recordLeaderContact()
 	// Blocks have times, so two histories that have the same last block have the same log before it.
@@ -105,26 +142,45 @@ func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
 func (r *Replica) receiveLogAnswer(reader *wire.Reader) error {
 	term, last, result := reader.Uint(), readLogPosition(reader), byte(reader.Bounded(uint64(logDiffers)))
 	held := r.comparison.heldMessage
-	if err := reader.Finish(); err != nil || held == nil || held.GetTerm() != term || last != r.log.last ||
-		term < r.hardState.Term {
+	if err := reader.Finish(); err != nil || held == nil || held.GetTerm() != term || term < r.hardState.Term ||
+		last != r.comparison.position || last != r.log.last && r.isLaterHistory(term) {
 		return err
 	}
 	r.comparison = logComparison{acceptedTerm: term, isUnverified: result == logIsCompacted}
 	if result != logMatches {
-		// A log with an entry of the leader's term has every committed entry that this replica is about to drop.
-		state := &r.recovery
-		state.isCurrent, state.hasTarget, state.answers = false, false, nil
-		r.self.servingIncarnation = 0
-		if floor := (logPosition{term: term}); state.floor.isBefore(floor) {
-			state.floor = floor
-		}
+		r.restartRecovery(term)
 	}
 	if result == logDiffers {
 		r.abandonDisk(term)
-	} else {
+	} else if !r.abandonOnConflict(held) {
 		r.step(held)
 	}
 	return nil
+}
+
+// restartRecovery precedes the loss of this replica's log to the leader of term. A log with an entry of that term has
+// every committed entry that this replica is about to drop.
+func (r *Replica) restartRecovery(term uint64) {
+	state := &r.recovery
+	state.isCurrent, state.hasTarget, state.answers = false, false, nil
+	r.self.servingIncarnation = 0
+	if floor := (logPosition{term: term}); state.floor.isBefore(floor) {
+		state.floor = floor
+	}
+}
+
+// abandonOnConflict sets the disk aside if the leader's message would overwrite a proven entry, and reports whether it
+// did. The group was rolled back then, so the disk may have the only copy of final blocks.
+func (r *Replica) abandonOnConflict(message *pb.Message) bool {
+	if message.GetTerm() < r.hardState.Term || !slices.ContainsFunc(message.GetEntries(), func(entry *pb.Entry) bool {
+		index := entry.GetIndex()
+		return r.hardState.Commit < index && index <= r.proof.index && r.log.getTerm(index) != entry.GetTerm()
+	}) {
+		return false
+	}
+	r.restartRecovery(message.GetTerm())
+	r.abandonDisk(message.GetTerm())
+	return true
 }
 
 // abandonDisk sets the log and the state aside, and continues in term with empty ones.

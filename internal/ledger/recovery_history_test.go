@@ -268,3 +268,29 @@ func TestInterruptedRestoreEnds(t *testing.T) {
 		interrupt()
 	})
 }
+
+// The disk's state precedes the lost blocks, so Raft alone would overwrite their last copy.
+func TestDiskThatReturnsBeforeTheRestoreIsSetAside(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.checkConvergence()
+		backup := groupBackup{map[*testReplica]*storage.MemoryDisk{}, len(g.blocks), len(g.confirmed)}
+		for _, replica := range g.replicas {
+			backup.disks[replica] = replica.disk.Clone()
+		}
+		for range 3 {
+			g.checkConvergence()
+		}
+		returning := g.replicas[len(g.replicas)-1]
+		intact := returning.disk
+		g.rollBack(backup, g.replicas...)
+		g.start(g.replicas...)
+		g.checkConvergence()
+		returning.disk = intact
+		g.start(returning)
+		g.checkConvergence()
+		if _, count := intact.CountSetAside(); count != 1 {
+			t.Fatalf("the disk has %d abandoned generations, expected 1", count)
+		}
+	})
+}
