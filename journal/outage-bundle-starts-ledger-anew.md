@@ -11,7 +11,7 @@ lock.
 outside what the manual backs up, so a restored directory has none. `--initial` stands in for the permit, though never for a ledger that has answered. The error for a
 diverged state says to move the data away, not to empty it.
 
-**Not fixed.** A copy of the whole directory from before its first `bundle` has the permits too.
+[A copy of the whole directory](copied-directory-repeats-initial-marks.md) needed a second fix.
 
 **Tests.** `TestOnlyTheFirstBundleStartsALedger`. `TestBundleStartsOnlyLedgersThatNeverAnswered` expected marks in repeated bundles; it now makes the same checks with
 `--initial`.

@@ -15,3 +15,4 @@ a restored backup.
 **Tests.** `TestOperatorDirectoryOfAnEarlierReleaseStartsNoInitialDisk`, `TestAddedProcessesDoNotMakeABundledMachineResident`.
 
 **Cost.** A network that an earlier release created, and that has never started, needs a new `init` or `bundle --host local --initial`.
+The refusal at first pointed only to a bundle, which such a network lacks, as a model tester noted. It now names that command, and the first test checks it.

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
@@ -46,7 +48,7 @@ Wants=network-online.target
 WantedBy=multi-user.target
 `
 
-// BundleOptions configure Bundler.WriteHost.
+// BundleOptions configure Bundler.WriteHosts.
 type BundleOptions struct {
 	// InstallDirectory and InstallExecutable are the paths on the host, for the systemd units.
 	InstallDirectory, InstallExecutable string
@@ -102,60 +104,104 @@ func (b *Bundler) WriteClient(name string, output netdir.Directory) error {
 			"interrupted rotation, and `hopgate client rotate %s` makes new ones",
 			b.source.GetClientDirectory(name), name)
 	}
-	return b.writeBundle(output, func(staging netdir.Directory) error {
-		return copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name))
-	})
+	staging, err := b.stageBundle(output)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(string(staging))
+	if err := copyDirectory(b.source.GetClientDirectory(name), staging.GetClientDirectory(name)); err != nil {
+		return err
+	}
+	return os.Rename(string(staging), string(output))
 }
 
-// WriteHost writes a bundle with the keys and systemd units of host's processes into output, which
-// must not exist.
-func (b *Bundler) WriteHost(host string, output netdir.Directory, options BundleOptions) error {
+// WriteHosts writes a bundle with the keys and systemd units of each host's processes into that host's entry of
+// outputs, which must not exist. The source is modified, and the bundles appear, only once all are complete.
+func (b *Bundler) WriteHosts(outputs map[string]netdir.Directory, options BundleOptions) error {
 	for _, path := range []string{options.InstallDirectory, options.InstallExecutable} {
 		if !unitPathPattern.MatchString(path) {
 			return ir.Errorf(ir.CodeInvalidArgument, "install path %q must be absolute, with only letters, digits and . _ / + -", path)
 		}
 	}
-	processes, err := b.listProcesses(host)
-	if err != nil {
-		return err
-	}
-	if err := b.checkSigningKeys(processes, options.AllowsMissingKeys); err != nil {
-		return err
-	}
-	ledgers := netdir.MapReplicasToLedgers(b.current)
-	return b.writeBundle(output, func(staging netdir.Directory) error {
-		if err := b.markBundled(host, processes); err != nil {
+	hosts := slices.Sorted(maps.Keys(outputs))
+	stagings, processes := map[string]netdir.Directory{}, map[string][]registry.Process{}
+	defer func() {
+		for _, staging := range stagings {
+			_ = os.RemoveAll(string(staging)) // The error that caused the removal is more useful.
+		}
+	}()
+	for _, host := range hosts {
+		var err error
+		if processes[host], err = b.listProcesses(host); err != nil {
 			return err
 		}
-		if b.source.HasFaultHooks() {
-			if err := staging.EnableFaultHooks(); err != nil {
-				return err
+		if err := b.checkSigningKeys(processes[host], options.AllowsMissingKeys); err != nil {
+			return err
+		}
+		if stagings[host], err = b.stageBundle(outputs[host]); err != nil {
+			return err
+		}
+		if err := b.writeHostFiles(stagings[host], host, processes[host], options); err != nil {
+			return err
+		}
+	}
+	for _, host := range hosts {
+		if err := b.markBundled(host, processes[host]); err != nil {
+			return err
+		}
+		if err := b.consumeMarkPermits(stagings[host], processes[host]); err != nil {
+			return err
+		}
+		if err := os.Rename(string(stagings[host]), string(outputs[host])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Bundler) writeHostFiles(
+	staging netdir.Directory, host string, processes []registry.Process, options BundleOptions,
+) error {
+	if b.source.HasFaultHooks() {
+		if err := staging.EnableFaultHooks(); err != nil {
+			return err
+		}
+	}
+	var dependencies strings.Builder
+	for _, process := range processes {
+		fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
+	}
+	service := fmt.Appendf(nil, serviceUnit, options.InstallExecutable, options.InstallDirectory)
+	target := fmt.Appendf(nil, targetUnit, host, &dependencies)
+	units, ledgers := filepath.Join(string(staging), "systemd"), netdir.MapReplicasToLedgers(b.current)
+	return errors.Join(
+		atomicfile.Write(filepath.Join(units, "hopgate@.service"), service, 0o644),
+		atomicfile.Write(filepath.Join(units, "hopgate.target"), target, 0o644),
+		forEach(processes, func(process registry.Process) error {
+			err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
+			ledger := ledgers[process.Name]
+			if err == nil && ledger != nil && !options.IsReplacement && !b.source.HasLedgerStarted(ledger.Name) &&
+				!b.source.HasProcessRun(process.Name) {
+				err = b.writeInitialMark(staging, process.Name, options)
 			}
+			return err
+		}))
+}
+
+// consumeMarkPermits withdraws the permits of those of processes whose initial marks are in staging.
+func (b *Bundler) consumeMarkPermits(staging netdir.Directory, processes []registry.Process) error {
+	return forEach(processes, func(process registry.Process) error {
+		if _, err := os.Stat(staging.GetInitialMarkPath(process.Name)); errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
-		var dependencies strings.Builder
-		for _, process := range processes {
-			fmt.Fprintf(&dependencies, "Wants=hopgate@%s.service\n", process.Name)
-		}
-		units := filepath.Join(string(staging), "systemd")
-		return errors.Join(
-			atomicfile.Write(filepath.Join(units, "hopgate@.service"), fmt.Appendf(nil, serviceUnit, options.InstallExecutable, options.InstallDirectory), 0o644),
-			atomicfile.Write(filepath.Join(units, "hopgate.target"), fmt.Appendf(nil, targetUnit, host, &dependencies), 0o644),
-			forEach(processes, func(process registry.Process) error {
-				err := copyDirectory(b.source.GetProcessDirectory(process.Name), staging.GetProcessDirectory(process.Name))
-				ledger := ledgers[process.Name]
-				if err == nil && ledger != nil && !options.IsReplacement && !b.source.HasLedgerStarted(ledger.Name) &&
-					!b.source.HasProcessRun(process.Name) {
-					err = b.writeInitialMark(staging, process.Name, options)
-				}
-				return err
-			}))
+		return b.source.ConsumeMarkPermit(process.Name)
 	})
 }
 
 // writeInitialMark writes the mark of the replica called name only once, because a ledger that has never answered
 // the operator may still have run from an earlier bundle.
 func (b *Bundler) writeInitialMark(staging netdir.Directory, name string, options BundleOptions) error {
-	isPermitted, err := b.source.ConsumeMarkPermit(name)
+	isPermitted, err := b.source.HasMarkPermit(name)
 	switch {
 	case err != nil:
 		return err
@@ -227,31 +273,33 @@ func (b *Bundler) markBundled(host string, processes []registry.Process) error {
 	if err := b.source.SaveHostState(host, netdir.HostBundled); err != nil {
 		return err
 	}
-	return forEach(processes, func(process registry.Process) error { return b.source.RemoveInitialMark(process.Name) })
+	return forEach(processes, func(process registry.Process) error {
+		return errors.Join(residency.SaveBundledProcess(&process), b.source.RemoveInitialMark(process.Name))
+	})
 }
 
-// writeBundle atomically creates output with the public files and those that writeSecrets adds.
-func (b *Bundler) writeBundle(output netdir.Directory, writeSecrets func(staging netdir.Directory) error) error {
+// stageBundle returns a temporary directory beside output with the public files. The caller renames or removes it.
+func (b *Bundler) stageBundle(output netdir.Directory) (netdir.Directory, error) {
 	if _, err := os.Lstat(string(output)); !errors.Is(err, fs.ErrNotExist) {
-		return ir.Errorf(ir.CodeInvalidArgument, "%s already exists; name a new directory with --output", output)
+		return "", ir.Errorf(ir.CodeInvalidArgument, "%s already exists; name a new directory with --output", output)
 	}
 	parent := filepath.Dir(filepath.Clean(string(output)))
 	if err := os.MkdirAll(parent, 0o700); err != nil {
-		return err
+		return "", err
 	}
 	path, err := os.MkdirTemp(parent, ".bundle-")
 	if err != nil {
-		return err
+		return "", err
 	}
-	defer os.RemoveAll(path)
 	staging := netdir.Directory(path)
-	if err := os.Mkdir(staging.GetRevisionsDirectory(), 0o700); err != nil {
-		return err
+	if err := errors.Join(
+		os.Mkdir(staging.GetRevisionsDirectory(), 0o700),
+		copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644),
+		staging.SaveRevisions(b.current),
+	); err != nil {
+		return "", errors.Join(err, os.RemoveAll(path))
 	}
-	if err := errors.Join(copyFile(b.source.GetManifestPath(), staging.GetManifestPath(), 0o644), staging.SaveRevisions(b.current), writeSecrets(staging)); err != nil {
-		return err
-	}
-	return os.Rename(path, string(output))
+	return staging, nil
 }
 
 func copyFile(source, destination string, mode fs.FileMode) error {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -115,7 +116,7 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	err := forEach(l.processes, func(process registry.Process) error {
 		defer func() { l.OnProgress(int(doneCount.Add(1)), len(l.processes)) }()
 		stored, _ := runningChecks.Load(process.Name)
-		checkRunning := stored.(func() error)
+		checkRunning := func() error { return cmp.Or(stored.(func() error)(), l.checkCertificate(process.Name)) }
 		ledger := ledgers[process.Name]
 		if ledger == nil {
 			return checkRunning()
@@ -130,8 +131,12 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 			return l.waitUntilHealthy(ctx, process.Name, checkRunning)
 		}
 		waitingCount.Add(1)
-		return checkRunning()
+		return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
 	})
+	if ir.GetCode(err) == ir.CodeUnauthorized {
+		// The other processes may have fetched a revision since, which tells a replacement from a revocation.
+		err = cmp.Or(forEach(l.processes, func(p registry.Process) error { return l.checkNotMoved(p.Name) }), err)
+	}
 	return int(waitingCount.Load()), err
 }
 

@@ -60,26 +60,6 @@ func (d Directory) MarkLedgerStarted(name string) error {
 // HasLedgerStarted reports whether MarkLedgerStarted was called for name.
 func (d Directory) HasLedgerStarted(name string) bool { return hasFile(d.getStartedLedgerPath(name)) }
 
-// The file is outside what a backup of the operator's directory holds, so a restored one has no permit.
-func (d Directory) getMarkPermitPath(name string) string { return d.join("unbundled-replicas", name) }
-
-// SaveMarkPermit lets one bundle hold the initial mark of the replica called name.
-func (d Directory) SaveMarkPermit(name string) error {
-	return atomicfile.Write(d.getMarkPermitPath(name), []byte(name), publicFileMode)
-}
-
-// ConsumeMarkPermit durably withdraws the permit of SaveMarkPermit, and reports whether there was one.
-func (d Directory) ConsumeMarkPermit(name string) (bool, error) {
-	contents, err := os.ReadFile(d.getMarkPermitPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	if err != nil || len(contents) == 0 {
-		return false, err
-	}
-	return true, atomicfile.Write(d.getMarkPermitPath(name), nil, publicFileMode)
-}
-
 func hasFile(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil

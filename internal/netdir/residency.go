@@ -2,6 +2,7 @@ package netdir
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -33,16 +34,20 @@ func (d Directory) SaveHostState(host string, state HostState) error {
 // loadHostState takes registry.LocalHost without a record for HostUnbundled, unless the directory has the initial
 // disks of an earlier release. That release recorded no bundles, so the network may have started from one.
 func (d Directory) loadHostState(host string, genesis *registry.Registry) (HostState, error) {
-	hasInitialDisk := func(process registry.Process) bool { return d.hasInitialDisk(process.Name) }
 	contents, err := os.ReadFile(d.join("hosts", host))
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):
 		return HostState(contents), err
-	case host == registry.LocalHost && !slices.ContainsFunc(genesis.Records().Processes, hasInitialDisk):
+	case host == registry.LocalHost && !d.hasAnyInitialDisk(genesis):
 		return HostUnbundled, nil
 	default:
 		return HostBundled, nil
 	}
+}
+
+func (d Directory) hasAnyInitialDisk(genesis *registry.Registry) bool {
+	hasInitialDisk := func(process registry.Process) bool { return d.hasInitialDisk(process.Name) }
+	return slices.ContainsFunc(genesis.Records().Processes, hasInitialDisk)
 }
 
 // IsOperator reports whether the directory is the operator's, and not a bundle.
@@ -104,10 +109,28 @@ func (r *Residency) hasRunOnCurrentHost(name string) bool {
 }
 
 // isStartedByChange reports whether a change has added or replaced process on registry.LocalHost. The change starts
-// it from the operator's directory, also if the other processes run from a bundle.
+// it from the operator's directory, also if the other processes run from a bundle. That ends with SaveBundledProcess.
 func (r *Residency) isStartedByChange(process *registry.Process) bool {
 	return process.Host == registry.LocalHost &&
-		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil)
+		(r.Replacements[process.Name] > 0 || r.genesis.GetProcess(process.Name) == nil) && !r.isProcessBundled(process)
+}
+
+// The name includes the replacement generation, because a later replacement starts from the operator's directory.
+func (r *Residency) getBundledProcessPath(process *registry.Process) string {
+	return r.directory.join("bundled-processes", fmt.Sprintf("%s.%d", process.Name, r.Replacements[process.Name]))
+}
+
+func (r *Residency) isProcessBundled(process *registry.Process) bool {
+	return hasFile(r.getBundledProcessPath(process))
+}
+
+// SaveBundledProcess records that a bundle has process, if it would otherwise start from the operator's directory
+// and has never run there, as on a rebuilt machine.
+func (r *Residency) SaveBundledProcess(process *registry.Process) error {
+	if !r.isStartedByChange(process) || r.directory.HasProcessRun(process.Name) {
+		return nil
+	}
+	return atomicfile.Write(r.getBundledProcessPath(process), nil, publicFileMode)
 }
 
 // IsHostBundled reports whether host runs from a bundle, and not from the operator's directory.
@@ -126,20 +149,33 @@ func (r *Residency) IsHostResident(process *registry.Process) bool {
 // NeedsBundle reports whether new keys reach process only through a bundle.
 func (r *Residency) NeedsBundle(process *registry.Process) bool {
 	return process.Host != registry.LocalHost || r.IsHostBundled(process.Host) &&
-		r.genesis.GetProcess(process.Name) != nil && !r.directory.HasProcessRun(process.Name)
+		(r.genesis.GetProcess(process.Name) != nil || r.isProcessBundled(process)) &&
+		!r.directory.HasProcessRun(process.Name)
 }
 
-// IsAnyHostDeployed reports whether a process may have started, from the operator's directory or from a bundle.
+// IsAnyHostDeployed reports whether a process may have started: from the operator's directory, from another copy of
+// it, or from a bundle.
 func (r *Residency) IsAnyHostDeployed() bool {
-	return len(r.usedHosts) > 0 || slices.Contains(slices.Collect(maps.Values(r.unbundledHosts)), false)
+	lacksPermit := func(process registry.Process) bool {
+		isPermitted, _ := r.directory.HasMarkPermit(process.Name) // An unreadable permit is no evidence.
+		return process.Role == registry.RoleReplica && !isPermitted
+	}
+	return len(r.usedHosts) > 0 || slices.Contains(slices.Collect(maps.Values(r.unbundledHosts)), false) ||
+		slices.ContainsFunc(r.genesis.Records().Processes, lacksPermit)
 }
 
 // CheckProcess fails unless process may run from the directory.
 func (r *Residency) CheckProcess(process *registry.Process) error {
 	d := r.directory
 	if d.IsOperator() && !r.IsHostResident(process) {
+		var alternative string
+		if !hasFile(d.join("hosts", process.Host)) && d.hasAnyInitialDisk(r.genesis) {
+			alternative = ". An earlier release created the network and recorded no bundles; only if it has never " +
+				"started, write that bundle with `hopgate bundle --host " + process.Host + " --initial`"
+		}
 		return ir.Errorf(ir.CodeInvalidArgument, "%s runs from the bundle of host %s, and %s is the operator's "+
-			"directory; run the command on that host, with --dir set to its bundle", process.Name, process.Host, d)
+			"directory; run the command on that host, with --dir set to its bundle%s",
+			process.Name, process.Host, d, alternative)
 	}
 	remedy := "get them with `hopgate bundle --host " + process.Host + "`"
 	if !d.IsOperator() && r.isStartedByChange(process) {

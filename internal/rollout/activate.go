@@ -182,9 +182,13 @@ func (o *Operator) checkStagedKeys(ctx context.Context) error {
 // startAddedProcesses starts the local processes that a revision added and that have never run, and
 // brings their ledgers up to date.
 func (o *Operator) startAddedProcesses(ctx context.Context) error {
+	residency, err := o.Directory.LoadResidency(o.current)
+	if err != nil {
+		return err
+	}
 	var names []string
 	for _, process := range o.current.Records().Processes[len(o.current.Genesis().Records().Processes):] {
-		if isLocal(&process) && !o.Directory.HasProcessRun(process.Name) {
+		if !residency.NeedsBundle(&process) && !o.Directory.HasProcessRun(process.Name) {
 			names = append(names, process.Name)
 		}
 	}

@@ -23,7 +23,8 @@ func (n *fakeNetwork) writeBundle(name string) netdir.Directory {
 	requireNoError(n.t, err)
 	output := netdir.Directory(filepath.Join(n.t.TempDir(), "bundle"))
 	options := deploy.BundleOptions{InstallDirectory: "/hopgate", InstallExecutable: "/bin/hopgate", RepeatsMarks: true}
-	requireNoError(n.t, bundler.WriteHost(n.registries["a"].GetProcess(name).Host, output, options))
+	outputs := map[string]netdir.Directory{n.registries["a"].GetProcess(name).Host: output}
+	requireNoError(n.t, bundler.WriteHosts(outputs, options))
 	return output
 }
 

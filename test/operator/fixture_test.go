@@ -24,17 +24,19 @@ type deployment struct {
 	t     *testing.T
 }
 
-func startDeployment(t *testing.T) *deployment {
+func initFourHosts(t *testing.T) *testnet.Network {
 	t.Helper()
 	hostsFile := "hosts:\n"
 	for index := range 4 {
 		hostsFile += fmt.Sprintf("- {name: host%d, address: 127.0.0.1}\n", index)
 	}
 	flags := []string{"--hosts", testnet.WriteFile(t, "hosts.yaml", hostsFile)}
-	d := &deployment{
-		Network: testnet.Init(t, testnet.Options{Topology: pairTopology, InitFlags: flags}),
-		hosts:   map[string]*testnet.Network{}, t: t,
-	}
+	return testnet.Init(t, testnet.Options{Topology: pairTopology, InitFlags: flags})
+}
+
+func startDeployment(t *testing.T) *deployment {
+	t.Helper()
+	d := &deployment{Network: initFourHosts(t), hosts: map[string]*testnet.Network{}, t: t}
 	for index := range 4 {
 		d.installBundle(fmt.Sprint("host", index))
 	}

@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,16 +18,6 @@ func TestKnownIssueBackupOfAStoppedNetworkUsesTheOldAuthority(t *testing.T) {
 	backup := copyNetwork(t, network)
 	network.MustRun("certificate", "rotate-authority")
 	knownissue.Expect(t, backup.Run("certificate", "renew").ExitCode == 0, "a replaced authority issues certificates")
-}
-
-func TestKnownIssueCopyFromBeforeTheFirstBundleRepeatsInitialMarks(t *testing.T) {
-	t.Parallel()
-	network, host := testnet.Init(t, testnet.Options{Topology: pairTopology}), testnet.New(t, "")
-	backup := copyNetwork(t, network)
-	network.MustRun("bundle", "--all-hosts")
-	backup.MustRun("bundle", "--host", "local", "--output", string(host.Directory))
-	_, err := os.Stat(host.Directory.GetInitialMarkPath("a-r1"))
-	knownissue.Expect(t, err == nil, "a second bundle can start a ledger anew")
 }
 
 func TestKnownIssueAgentMissesTheMoveOfEveryReplica(t *testing.T) {

@@ -26,6 +26,7 @@ func TestOperatorDirectoryOfAnEarlierReleaseStartsNoInitialDisk(t *testing.T) {
 		network.RequireNoError(storage.Format(network.Directory.GetDataDirectory(name), identity))
 	}
 	requireFailure(t, network.Run("up"), "runs from the bundle of host local")
+	requireFailure(t, network.Run("up"), "`hopgate bundle --host local --initial`")
 }
 
 func TestAddedProcessesDoNotMakeABundledMachineResident(t *testing.T) {

@@ -57,23 +57,27 @@ func newBundleCommand(c *command.Context) *cobra.Command {
 		}
 		var omittedCount atomic.Int32
 		options.OnOmittedMark = func() { omittedCount.Add(1) }
+		outputs := map[string]netdir.Directory{}
 		for _, name := range names {
-			directory := netdir.Directory(cmp.Or(*output, filepath.Join(parent, name)))
-			if *client != "" {
-				err = bundler.WriteClient(name, directory)
-			} else {
-				err = bundler.WriteHost(name, directory, options)
-			}
-			if err == nil {
-				err = c.Print(map[string]any{"name": name, "directory": directory}, "%s", directory)
-			}
-			if err != nil {
+			outputs[name] = netdir.Directory(cmp.Or(*output, filepath.Join(parent, name)))
+		}
+		if *client != "" {
+			err = bundler.WriteClient(*client, outputs[*client])
+		} else {
+			err = bundler.WriteHosts(outputs, options)
+		}
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			directory := outputs[name]
+			if err := c.Print(map[string]any{"name": name, "directory": directory}, "%s", directory); err != nil {
 				return err
 			}
 		}
 		if count := omittedCount.Load(); count > 0 {
-			c.Logf("%d replicas may have run from an earlier bundle, so they will recover from their ledgers. "+
-				"Only if those ledgers have never started, add --initial.", count)
+			c.Logf("%d replicas may have run from an earlier bundle or another copy of this directory, so they will "+
+				"recover from their ledgers. Only if those ledgers have never started, add --initial.", count)
 		}
 		return nil
 	}
