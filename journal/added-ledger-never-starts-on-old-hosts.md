@@ -15,3 +15,6 @@
 **Tests.** `TestLedgerIsNotAddedToHostsOfAnEarlierRelease`.
 
 **Cost.** No ledger can be added during that upgrade. An addition waits up to 2 s for silent replicas.
+
+**Hosts with only agents** were missed at first, as a model tester noted. The check now also asks the agents on the new replicas' hosts; one without [the status protocol](status-protocol.md) is too old.
+A host on which nothing runs cannot be asked. Test: `TestLedgerIsNotAddedBesideAgentsOfAnEarlierRelease`.

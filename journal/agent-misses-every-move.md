@@ -1,4 +1,4 @@
-# An agent that missed the move of every replica cannot learn the revisions
+# An agent that missed the move of every replica could not learn the revisions
 
 **Found by** a model tester, as a lead from reading ea271bc.
 
@@ -7,7 +7,9 @@
 **Cause.** An agent pulls revisions from the replicas that its registry names. It asks every ledger in turn, so one unchanged address in the network
 is enough.
 
-**Not fixed.** Without such an address, replicas would have to push revisions to agents, for which the protocol has no frame. That was not attempted.
-Messages wait or expire, and none is lost. A copy of `DIR/revisions` and a restart repair it.
+**Fix.** Once no replica has its address of the manifest, each leader pushes the revisions through [the status protocol](status-protocol.md). It skips an agent that is known to have a current address.
+The agent verifies them like those that it pulls.
 
-**Tests.** `TestKnownIssueAgentMissesTheMoveOfEveryReplica`, which also checks the repair.
+**Test.** `TestAgentLearnsOfTheMoveOfEveryReplica`.
+
+**Cost.** In such a network, one handshake per leader and agent, and a dial every 5 s for an agent that is down.

@@ -8,8 +8,11 @@
 
 **Fix.** A rolling restart locks the directory's `run/`, and a second one waits.
 
-**Limit.** Different hosts share no file. The manual has them restart one after the other.
+Different hosts share no file. There a command locks `run/NAME.restart`, which the process reports in [its status](status-protocol.md), and only then asks the other members. Of two commands at least one
+sees the other, releases its lock and retries after a random time. The lock ends with its command, so unlike a lease at the peers it needs no expiry.
 
-**Tests.** `TestConcurrentRollingRestartsRunInSequence`.
+**Limit.** Processes of ea271bc report nothing, so that upgrade still goes one host after the other.
 
-**Cost.** None.
+**Tests.** `TestConcurrentRollingRestartsRunInSequence`, `TestRollingRestartsOnDifferentHostsRunInSequence`.
+
+**Cost.** One more handshake per agent and check.

@@ -10,9 +10,8 @@
 reports `key_missing`. `registry resume` refuses to activate an epoch whose key a running member lacks. `restart --rolling` does not count a replica without its active
 key as ready.
 
-**Not fixed.** `restart --rolling` cannot ask an agent, because only clients get reports and a host's bundle has none. A signer group may then pause during one restart:
-`TestKnownIssueRollingRestartCountsAnAgentWithoutItsKey`. A probe with a process's certificate would displace that process's connection.
+Agents were left out at first, because only clients get reports. `restart --rolling` now asks every member through [the status protocol](status-protocol.md).
 
-**Tests.** `TestMissingActiveKeyIsReported`, `TestMissingStagedKeyPreventsTheActivation`.
+**Tests.** `TestMissingActiveKeyIsReported`, `TestMissingStagedKeyPreventsTheActivation`, `TestRollingRestartDoesNotCountAnAgentWithoutItsKey`.
 
 **Cost.** Each report and replica status reads the process's key files.

@@ -15,9 +15,7 @@ Test: `TestReplicaWithoutTheEndOfItsLogLosesNoConfirmedSend`.
 
 ## Open
 
-**A fork with `--sequencer`.** A ledger that cannot be reached may be dead, or may be taking another directory's revision. The flag exists so that a revocation need not wait for it. A majority of ledgers
-would rule the fork out, but a network of two could then change nothing while one is down, and it needs a consensus protocol among ledgers. It takes the flag and two directories.
-Test: `TestKnownIssueTwoSequencersForkTheRegistry`.
+**A fork with `--sequencer`** remains [across a partition](two-sequencers-fork-the-registry.md).
 
 **Callbacks of the backup's messages cannot send.** The record of which callbacks ran is what was lost, and a repeated send would execute twice under a new ID. Even a message that its destination decided after the restore
 may have had its callback, through a lost `resolve`. Test: `TestKnownIssueCallbackOfTheBackupsMessageCannotSend`.

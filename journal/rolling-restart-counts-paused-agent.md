@@ -6,7 +6,7 @@
 
 **Cause.** The probe only connected, and the kernel accepts connections for a paused process.
 
-**Fix.** The probe completes a TLS handshake. A member without its signing key still counts as ready.
+**Fix.** The probe completes a TLS handshake.
 
 **Tests.** `TestRollingRestartDoesNotCountAPausedAgent`.
 

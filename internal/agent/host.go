@@ -165,6 +165,13 @@ func (h *Host) newVerifier() verifier.Verifier {
 	return verifier.Verifier{Registry: h.config.Registry, Protocols: h.config.Protocols, Signatures: h.config.Signatures}
 }
 
+// OfferRegistry installs next, which extends a registry of this Host, unless the Host has its revision.
+func (h *Host) OfferRegistry(next *registry.Registry) {
+	if next.Revision() > h.Registry().Revision() {
+		h.installRegistry(next)
+	}
+}
+
 func (h *Host) installRegistry(next *registry.Registry) {
 	h.config.Registry = next
 	h.Env.Logger().Info("installed a registry revision", "revision", next.Revision())

@@ -30,6 +30,8 @@ type Archive struct {
 
 	mutex         sync.Mutex
 	savedRevision uint64
+	// ownedLedgers has the IDs of the ledgers whose cursors any Run has moved.
+	ownedLedgers sync.Map
 }
 
 // Open creates or continues the archive of manifest's network, and locks it until Close.

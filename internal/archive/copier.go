@@ -208,11 +208,14 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	// A commit waits for the ledger's finality, which must not delay the writes.
 	group.Go(func() error {
 		for range synced {
-			commit := ir.Archive{Index: syncedIndex.Load(), ID: c.archive.id, ReplacesOwner: c.ReplacesOwner}
+			_, wasOwner := c.archive.ownedLedgers.Load(c.ledger.ID)
+			commit := ir.Archive{
+				Index: syncedIndex.Load(), ID: c.archive.id, ReplacesOwner: c.ReplacesOwner && !wasOwner,
+			}
 			if err := c.Client.MoveArchiveCursor(ctx, c.ledger.Name, commit); err != nil {
 				return err
 			}
-			c.ReplacesOwner = false // Two running archivers must not take the cursor in turns.
+			c.archive.ownedLedgers.Store(c.ledger.ID, true) // Two running archivers must not take the cursor in turns.
 		}
 		return nil
 	})

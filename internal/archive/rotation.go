@@ -34,7 +34,6 @@ func (a *Archive) RunAsClient(
 		}
 		if secrets = waitForRotation(ctx, directory, secrets.Name, generation); secrets != nil {
 			options.Logf("Continuing with the new keys of client %s.", secrets.Name)
-			options.ReplacesOwner = false
 		}
 	}
 	return results, err

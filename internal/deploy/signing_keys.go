@@ -31,12 +31,3 @@ func FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *
 	}
 	return nil
 }
-
-// lacksActiveKey reports whether process is a replica that lacks its signing key of the active epoch.
-func (l *launcher) lacksActiveKey(ctx context.Context, process *registry.Process) bool {
-	if process.Role != registry.RoleReplica {
-		return false
-	}
-	status, err := l.probe.getStatus(ctx, process)
-	return err == nil && status.LacksKey
-}

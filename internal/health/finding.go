@@ -75,6 +75,7 @@ const (
 	CauseRestorePending      Cause = "restore_pending"
 	CausePaused              Cause = "paused"
 	CauseRevisionMissing     Cause = "revision_missing"
+	CauseRegistryForked      Cause = "registry_forked"
 	CauseVersionInactive     Cause = "version_inactive"
 	CauseSharedHost          Cause = "shared_host"
 	CauseLinkFrozen          Cause = "link_frozen"

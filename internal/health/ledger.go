@@ -46,6 +46,11 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		return finding
 	}
 	var problems []*Problem
+	if observed.ForkedRevision > 0 {
+		problems = append(problems, newProblem(CauseRegistryForked,
+			"the registry has forked: the ledger's revision %d differs from this directory's or another ledger's",
+			observed.ForkedRevision).setRemedy("compare %s in each copy of the operator's directory", "registry show"))
+	}
 	if problem := diagnoseRestore(observed.Overview); problem != nil {
 		problems = append(problems, problem)
 	}

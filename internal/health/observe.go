@@ -1,6 +1,7 @@
 package health
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"slices"
@@ -43,6 +44,8 @@ type LedgerObservation struct {
 	Err      error
 	Replicas []client.ReplicaStatus
 	Refusals []client.Refusal
+	// ForkedRevision is the number of a revision that differs from the observer's, or 0.
+	ForkedRevision uint64
 }
 
 // ProcessObservation is the result of a process's probe, and what the directory shows if the probe failed.
@@ -91,8 +94,24 @@ func (o *Observer) observeLedger(ctx context.Context, name string) (observed Led
 	if len(observed.Overview.GetRefusals()) > 0 {
 		observed.Refusals, _ = o.ReadRefusals(ctx, name)
 	}
+	observed.ForkedRevision = o.findForkedRevision(ctx, name, observed.Overview.GetRevision())
 	group.Wait()
 	return observed
+}
+
+// findForkedRevision compares the last revision that both the observer and the ledger called name have, which binds
+// the earlier ones by hash. installed is the number of the ledger's last.
+func (o *Observer) findForkedRevision(ctx context.Context, name string, installed uint64) uint64 {
+	known := o.Client.Registry()
+	number := min(installed, known.Revision())
+	if number == 0 {
+		return 0
+	}
+	_, page, err := o.Client.ListRevisions(ctx, name, number-1)
+	if err != nil || len(page) == 0 || bytes.Equal(page[0], known.Revisions()[number-1]) {
+		return 0
+	}
+	return number
 }
 
 // ReadRefusals returns the refusal log of the ledger called name, oldest first. It fetches only the entries

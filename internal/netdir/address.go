@@ -32,8 +32,6 @@ type ReplicaStatus struct {
 	ApplicationVersions map[string]app.VersionRange `json:"application_versions"`
 	// MinRulesVersion is the oldest rules version with which the binary can run in one network.
 	MinRulesVersion uint32 `json:"min_rules_version"`
-	// LacksKey is set if the replica lacks its signing key of the active epoch.
-	LacksKey bool `json:"lacks_key,omitempty"`
 	// AwaitedWitness names a ledger for whose rollback check this restarted leader waits.
 	AwaitedWitness string `json:"awaited_witness,omitempty"`
 }

@@ -133,3 +133,28 @@ func (d Directory) LockRestarts(ctx context.Context) (io.Closer, error) {
 	}
 	return file, nil
 }
+
+func (d Directory) getPendingRestartPath(name string) string { return d.join("run", name+".restart") }
+
+// AnnounceRestart makes IsRestartPending true for the process called name, until the result is closed or the caller
+// exits.
+func (d Directory) AnnounceRestart(ctx context.Context, name string) (io.Closer, error) {
+	file, err := os.OpenFile(d.getPendingRestartPath(name), os.O_RDWR|os.O_CREATE, publicFileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := AcquireFileLock(ctx, file, func() {}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// IsRestartPending reports whether a rolling restart is about to stop the process called name, or waits for it.
+func (d Directory) IsRestartPending(name string) bool {
+	file, err := os.Open(d.getPendingRestartPath(name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -210,6 +211,7 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPart
 	n.reports = &reporter{node: n}
 	n.runtime, err = transport.Start(transport.Config{
 		ServeClient: n.reports.serveReport, OnPartialFrame: onPartialFrame,
+		ServeStatus: n.reports.serveStatus, StatusProtocol: probe.StatusProtocol,
 		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
 		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
 	}, func(env actor.Environment) actor.Actor {

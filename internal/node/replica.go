@@ -55,6 +55,7 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	}
 	n.background.Go(func() { n.keepTimeSaved(ctx, replica) })
 	n.background.Go(func() { n.watchReplacement(ctx) })
+	n.background.Go(func() { n.keepAgentsUpdated(ctx, replica) })
 	server := n.newAPIServer(record.ID, replica)
 	serving, stopServing := context.WithCancel(ctx)
 	serverErr := make(chan error, 1)
@@ -129,7 +130,6 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness,
-			LacksKey:       netdir.LacksActiveKey(n.newest.Load(), n.Name, n.Directory.ListSigningKeys(n.Name)),
 		})
 	})
 	return api.NewServer(api.Config{

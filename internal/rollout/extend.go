@@ -2,13 +2,17 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -29,7 +33,7 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 		return err
 	}
 	if len(added.Ledgers) > 0 && len(listRemoteHosts(added.Processes)) > 0 {
-		if err := o.checkInitialMarkSupport(ctx); err != nil {
+		if err := o.checkInitialMarkSupport(ctx, added.Processes); err != nil {
 			return err
 		}
 	}
@@ -58,9 +62,29 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	return o.activate(ctx, added.Links, nil, activation)
 }
 
-// checkInitialMarkSupport fails if a replica reports a binary that ignores initial marks. With that binary, a new
-// ledger's replicas would recover forever.
-func (o *Operator) checkInitialMarkSupport(ctx context.Context) error {
+// checkInitialMarkSupport fails if a replica, or an agent on the host of a replica in added, runs a binary that
+// ignores initial marks. With that binary, a new ledger's replicas would recover forever.
+func (o *Operator) checkInitialMarkSupport(ctx context.Context, added []registry.Process) error {
+	var agentChecks errgroup.Group
+	for _, process := range o.current.Records().Processes {
+		if process.Role == registry.RoleReplica || !slices.ContainsFunc(added, func(replica registry.Process) bool {
+			return replica.Role == registry.RoleReplica && replica.Host == process.Host
+		}) {
+			continue
+		}
+		agentChecks.Go(func() error {
+			_, err := o.Ledgers.FetchStatus(ctx, &process, probe.StatusRequest{})
+			if !errors.Is(err, probe.ErrStatusUnsupported) {
+				return nil
+			}
+			return ir.Errorf(ir.CodeInvalidArgument, "%s on host %s runs a binary without rules version %d, which a "+
+				"new ledger needs; first upgrade every host with `hopgate restart --rolling`",
+				process.Name, process.Host, initialMarkRulesVersion)
+		})
+	}
+	if err := agentChecks.Wait(); err != nil {
+		return err
+	}
 	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
 		id := o.current.GetLedgerByName(state.Ledger).ID
 		for _, status := range o.Ledgers.ListReplicaStatuses(ctx, o.current, id) {

@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -32,6 +33,8 @@ type Ledgers interface {
 	CheckAuthority(ctx context.Context, directory netdir.Directory, current *registry.Registry) error
 	// FetchSigningKeys is deploy.FetchSigningKeys.
 	FetchSigningKeys(ctx context.Context, directory netdir.Directory, process *registry.Process) []ir.PublicKey
+	// FetchStatus is probe.FetchStatus.
+	FetchStatus(ctx context.Context, process *registry.Process, request probe.StatusRequest) (probe.Status, error)
 	// ListReplicaStatuses is deploy.ListReplicaStatuses.
 	ListReplicaStatuses(ctx context.Context, current *registry.Registry, ledger ir.LedgerID) []netdir.ReplicaStatus
 }
@@ -102,6 +105,12 @@ func (apiLedgers) FetchSigningKeys(
 	ctx context.Context, directory netdir.Directory, process *registry.Process,
 ) []ir.PublicKey {
 	return deploy.FetchSigningKeys(ctx, directory, process)
+}
+
+func (l apiLedgers) FetchStatus(
+	ctx context.Context, process *registry.Process, request probe.StatusRequest,
+) (probe.Status, error) {
+	return probe.FetchStatus(ctx, l.credentials, process, request)
 }
 
 func (l apiLedgers) ListReplicaStatuses(

@@ -3,7 +3,6 @@ package rollout
 import (
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
@@ -75,12 +74,4 @@ func TestRevisionThatTheRestoredSequencerLostReachesNoLedger(t *testing.T) {
 	requireCode(t, err, ir.CodeInvalidRevision)
 	n.resume(false)
 	n.requireAgreement(1)
-}
-
-func TestKnownIssueTwoSequencersForkTheRegistry(t *testing.T) {
-	n := newFakeNetwork(t, 0)
-	n.isDown = map[string]bool{"b": true}
-	requireNoError(t, n.openCopy().AddClient(t.Context(), "first", registry.ClientWriter))
-	n.isDown, n.sequencer = map[string]bool{"a": true}, "b"
-	knownissue.Expect(t, n.addClient("second") == nil, "with --sequencer, two directories commit different revisions 1")
 }

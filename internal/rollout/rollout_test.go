@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -33,6 +32,10 @@ type fakeNetwork struct {
 	registries map[string]*registry.Registry
 	// A ledger that is down answers nothing, and a read-only one takes no revision.
 	isDown, isReadOnly map[string]bool
+	// hasRunningReplica is set for the ledgers that are down, and of which a replica answers FetchStatus.
+	hasRunningReplica map[string]bool
+	// areAgentsOutdated makes FetchStatus fail for agents as it does for an earlier release.
+	areAgentsOutdated bool
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
 	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.
@@ -97,7 +100,7 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, dialed *registry.Registr
 	}
 	if !slices.ContainsFunc(append([]netdir.Directory{n.directory}, n.copies...), func(directory netdir.Directory) bool {
 		if proposal, _ := os.ReadFile(directory.GetProposalPath()); bytes.Equal(proposal, signed) {
-			return name == cmp.Or(n.sequencer, "a")
+			return name == "a" || name == n.sequencer && (n.isDown["a"] || n.isReadOnly["a"])
 		}
 		saved, err := directory.LoadRegistry()
 		return err == nil && saved.Revision() >= next.Revision()

@@ -105,27 +105,7 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	if o.isOffline {
 		return o.saveProposal(next, description)
 	}
-	sequencer, err := o.getSequencer()
-	if err == nil && o.Sequencer != "" {
-		err = atomicfile.Write(o.getRecipientPath(sequencer.Ledger), nil, 0o600)
-	}
-	startedAt := time.Now()
-	propose := func(ctx context.Context) error {
-		if err := installRevisions(ctx, o.Ledgers, o.current, sequencer); err != nil || !sequencer.isReachable() {
-			return err
-		}
-		// The proposal may move the sequencer's leader or revoke its certificate, but not before its commit.
-		return submitRevisions(ctx, o.Ledgers, o.current, next, sequencer)
-	}
-	if err == nil {
-		err = propose(ctx)
-	}
-	if err == nil {
-		err = o.retrySequencer(ctx, sequencer, startedAt, propose)
-	}
-	if err == nil {
-		_, err = o.getSequencer() // installRevisions records a timeout in the state.
-	}
+	err := o.submitProposal(ctx, next)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
 		return o.discardProposal(description, err)
 	}
@@ -133,6 +113,43 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`", err, next.Revision())
 	}
 	return o.saveProposal(next, description)
+}
+
+// submitProposal returns nil once a ledger has committed the last revision of next.
+func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry) error {
+	sequencer, err := o.getSequencer()
+	if err != nil {
+		return err
+	}
+	if err := o.checkNumberUnused(ctx, next); err != nil {
+		return err
+	}
+	if isCommitted, err := o.proposeToEarlierLedgers(ctx, next, sequencer); err != nil || isCommitted {
+		return err
+	}
+	startedAt := time.Now()
+	propose := func(ctx context.Context) error { return o.proposeRevision(ctx, next, sequencer) }
+	if err = propose(ctx); err == nil {
+		err = o.retrySequencer(ctx, sequencer, startedAt, propose)
+	}
+	if err == nil {
+		_, err = o.getSequencer() // installRevisions records a timeout in the state.
+	}
+	return err
+}
+
+// proposeRevision sends the last revision of next to a ledger, and records in state if that is unreachable.
+func (o *Operator) proposeRevision(ctx context.Context, next *registry.Registry, state *LedgerState) error {
+	if o.Sequencer != "" {
+		if err := atomicfile.Write(o.getRecipientPath(state.Ledger), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	if err := installRevisions(ctx, o.Ledgers, o.current, state); err != nil || !state.isReachable() {
+		return err
+	}
+	// The proposal may move the ledger's leader or revoke its certificate, but not before its commit.
+	return submitRevisions(ctx, o.Ledgers, o.current, next, state)
 }
 
 // saveProposal moves the last revision of next from the proposal file to the directory's revisions.

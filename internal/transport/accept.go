@@ -14,7 +14,7 @@ import (
 const (
 	acceptRetryDelay   = 100 * time.Millisecond
 	refusalLogInterval = time.Second
-	// maxClientConnections bounds the connections in Config.ServeClient.
+	// maxClientConnections bounds the connections in Config.ServeClient and Config.ServeStatus.
 	maxClientConnections = 256
 )
 
@@ -46,7 +46,7 @@ func (r *Runtime) acceptConnections() {
 				reportRefusal(err)
 				return
 			}
-			if opened.peerIdentity.Kind == keys.KindClient {
+			if opened.peerIdentity.Kind == keys.KindClient || opened.isStatusRequest() {
 				defer clients.AddConnection(tcp).Release()
 			}
 			r.serveConnection(opened)
@@ -54,13 +54,21 @@ func (r *Runtime) acceptConnections() {
 	}
 }
 
+func (c *connection) isStatusRequest() bool {
+	return c.stream.ConnectionState().NegotiatedProtocol != ""
+}
+
 func (r *Runtime) authenticatePeer(tcp net.Conn) (*connection, error) {
-	return openConnection(r.context, tcp, r.config.Credentials.ServerConfig(), false, func(opened *connection) (err error) {
+	config := r.config.Credentials.ServerConfig()
+	if r.config.ServeStatus != nil {
+		config.NextProtos = []string{r.config.StatusProtocol}
+	}
+	return openConnection(r.context, tcp, config, false, func(opened *connection) (err error) {
 		identity := opened.peerIdentity
 		if identity.Kind == keys.KindClient && r.config.ServeClient != nil {
 			return nil
 		}
-		if err := r.config.checkRevocation(identity); err != nil {
+		if err := r.config.checkRevocation(identity); err != nil || opened.isStatusRequest() {
 			return err
 		}
 		if _, ok := r.config.Resolve(identity.Name); !ok || identity.Kind != keys.KindProcess || identity.Name == r.config.Name {
@@ -72,10 +80,15 @@ func (r *Runtime) authenticatePeer(tcp net.Conn) (*connection, error) {
 }
 
 func (r *Runtime) serveConnection(opened *connection) {
-	if opened.peerIdentity.Kind == keys.KindClient {
+	if opened.peerIdentity.Kind == keys.KindClient || opened.isStatusRequest() {
 		defer opened.socket.Close()
 		defer context.AfterFunc(r.context, func() { opened.socket.Close() })()
-		r.config.ServeClient(r.context, opened.peerIdentity, opened.stream, r.runEvent)
+		if opened.isStatusRequest() {
+			defer time.AfterFunc(handshakeTimeout, func() { opened.socket.Close() }).Stop()
+			r.config.ServeStatus(opened.peerIdentity, opened.stream, r.runEvent)
+		} else {
+			r.config.ServeClient(r.context, opened.peerIdentity, opened.stream, r.runEvent)
+		}
 		return
 	}
 	var remote *peer

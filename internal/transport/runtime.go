@@ -47,6 +47,10 @@ type Config struct {
 	// ServeClient, if set, gets each connection with a client's certificate, on a goroutine of its own. ctx ends
 	// with the runtime. runEvent runs a callback as an event and waits for it, or skips it after that end.
 	ServeClient func(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func()))
+	// ServeStatus, if set, gets each connection that negotiates the ALPN protocol StatusProtocol, on a goroutine of
+	// its own. Such a connection does not replace that of the process whose certificate it has.
+	ServeStatus    func(caller keys.Identity, stream net.Conn, runEvent func(func()))
+	StatusProtocol string
 	// OnPartialFrame, if set, runs as an event now and then while a large frame from a peer arrives slowly.
 	OnPartialFrame func(from string)
 	// Logger defaults to slog.Default.

@@ -85,11 +85,25 @@ func TestUpOnAReturningHostProbesWithAValidCertificate(t *testing.T) {
 func TestConcurrentRollingRestartsRunInSequence(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	requireSequentialRestarts(t, func(string) *testnet.Network { return network })
+}
+
+func TestRollingRestartsOnDifferentHostsRunInSequence(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	waitUntilAllServe(t, d.Network)
+	requireSequentialRestarts(t, d.getHost)
+}
+
+// requireSequentialRestarts restarts the replicas of b with concurrent commands, each in the directory of getHost.
+func requireSequentialRestarts(t *testing.T, getHost func(name string) *testnet.Network) {
+	t.Helper()
 	names := listReplicas("b")
 	var restarts sync.WaitGroup
 	for _, name := range names {
 		restarts.Go(func() {
-			if result := network.Run("restart", "--rolling", name); !strings.Contains(result.Stdout, "Restarted 1") {
+			result := getHost(name).Run("restart", "--rolling", name)
+			if !strings.Contains(result.Stdout, "Restarted 1") {
 				t.Errorf("the restart of %s gives %+v", name, result)
 			}
 		})
@@ -98,8 +112,8 @@ func TestConcurrentRollingRestartsRunInSequence(t *testing.T) {
 	// The log lines start with their time, so they sort chronologically.
 	var events []string
 	for _, name := range names {
-		log, err := os.ReadFile(network.Directory.GetLogPath(name))
-		network.RequireNoError(err)
+		log, err := os.ReadFile(getHost(name).Directory.GetLogPath(name))
+		getHost(name).RequireNoError(err)
 		events = append(events, regexp.MustCompile(`.*"process (started|stopped)"`).FindAllString(string(log), -1)...)
 	}
 	slices.Sort(events)

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"encoding/json"
+	"io"
+	"net"
+
+	"github.com/fallowmere/hopgate/internal/agent"
+	"github.com/fallowmere/hopgate/internal/api"
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/probe"
+)
+
+// maxClientRequestSize bounds the request of a client, which can neither offer nor request a revision.
+const maxClientRequestSize = 64
+
+// serveStatus implements transport.Config.ServeStatus.
+func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent func(func())) {
+	if api.CheckRevocation(caller, r.node.newest.Load()) != nil {
+		return
+	}
+	isProcess, maxSize := caller.Kind == keys.KindProcess, int64(maxClientRequestSize)
+	if isProcess {
+		maxSize = probe.MaxStatusSize
+	}
+	var request probe.StatusRequest
+	if json.NewDecoder(io.LimitReader(stream, maxSize)).Decode(&request) != nil {
+		return
+	}
+	if !isProcess {
+		request = probe.StatusRequest{}
+	}
+	if request.OfferedRevision != nil {
+		r.installRevision(request.OfferedRevision, runEvent)
+	}
+	n, current := r.node, r.node.newest.Load()
+	status := probe.Status{
+		Revision: current.Revision(), SigningKeys: n.Directory.ListSigningKeys(n.Name),
+		IsRestartPending: n.Directory.IsRestartPending(n.Name),
+	}
+	if number := request.RequestedNumber; number > 0 && number <= current.Revision() {
+		status.RequestedRevision = current.Revisions()[number-1]
+	}
+	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
+	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.
+}
+
+// installRevision passes signed to an agent if it is the next revision. An invalid one costs the actor no time.
+func (r *reporter) installRevision(signed []byte, runEvent func(func())) {
+	next, err := r.node.newest.Load().Apply(signed)
+	if err != nil {
+		return
+	}
+	runEvent(func() {
+		if host, ok := r.role.(*agent.Host); ok {
+			host.OfferRegistry(next)
+		}
+	})
+}
