@@ -10,6 +10,9 @@ func (s *overlayStore) GetBase() protocol.Store { return s.base }
 
 // NeedsHistorySearch implements linkquery.Server.
 func (g *Gateway) NeedsHistorySearch(height uint64) bool {
+	if _, isCopied := g.findCheckpointCopy(height); isCopied {
+		return false
+	}
 	isEarlier := height < g.ledger.Incarnation.GetOffset()
 	return height <= g.state.Height && (isEarlier || height%ir.IncarnationSpan < g.checkpoints.First())
 }

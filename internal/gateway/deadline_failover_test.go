@@ -230,3 +230,21 @@ func TestLongBlockIntervalDoesNotDelayAFailoverPastTheDeadline(t *testing.T) {
 	f.Settle(ir.Minute)
 	f.expectVerdict(ir.VerdictExecuted, ids...)
 }
+
+func TestIdleStreamLeavesASlowDetour(t *testing.T) {
+	f := newFixture(t)
+	f.addSlowLink()
+	f.GetLedger("bypass").IsDown = true
+	f.GetLink("hub", "beta").Filter = func(*ir.Packet) bool { return false }
+	id := f.alpha.Send(1, newSend(beta))[0]
+	f.RunUntil(5*ir.Minute, "an attempt over the slow link", func() bool {
+		attempts := f.getSourceStatus(id).Attempts
+		return attempts[len(attempts)-1].Path.Len() == 1
+	})
+	retryCount := f.countRetries()
+	f.Run(40 * ir.Second)
+	expectAtMost(t, "the count of tests", f.countRetries()-retryCount, 4)
+	f.GetLink("hub", "beta").Filter = nil
+	f.Settle(40 * ir.Second)
+	f.expectVerdict(ir.VerdictExecuted, id)
+}

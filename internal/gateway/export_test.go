@@ -39,3 +39,11 @@ func (g *Gateway) MeasureWork(read func()) int {
 	read()
 	return g.work.getUsed() - before
 }
+
+// MeasureCheckpointCopies returns the size of all links' copies of checkpoints.
+func (g *Gateway) MeasureCheckpointCopies() (size uint64) {
+	for _, link := range g.state.Outbound {
+		size += g.getCheckpointCopies(link).Size()
+	}
+	return size
+}

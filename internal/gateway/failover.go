@@ -17,6 +17,8 @@ const (
 	// each return, so a hub that passes only tests causes ever fewer stalls.
 	minTestInterval, maxTestInterval = 4 * ir.Second, 10 * ir.Minute
 	candidateTestInterval            = ir.Second
+	// idleTestDelay is how long a test waits for a send. Tests without one are thus as rare as probes of a dead path.
+	idleTestDelay = maxBackoff
 )
 
 // failoverState is a group's memory of failed paths and its way back to the preferred one.
@@ -263,6 +265,20 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 		}
 		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
 	})
+}
+
+// getIdleTestTime returns when a group on a much slower path tests its preferred path without a send, or ir.Never.
+func (g *Gateway) getIdleTestTime(stream *outStream, group *routeGroup) ir.Time {
+	if !g.hasRulesV3() || group.Route == group.Preferred || group.NoPath != nil || group.IsRouteStale ||
+		group.Unsettled.IsEmpty() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
+		return ir.Never
+	}
+	return group.Failover.TestAt.Add(idleTestDelay)
+}
+
+// scheduleCheck returns the CheckAt of a group whose attempt is overdue at due.
+func (g *Gateway) scheduleCheck(stream *outStream, group *routeGroup, due ir.Time) ir.Time {
+	return g.scheduleAt(min(due, g.getIdleTestTime(stream, group)))
 }
 
 // listTestPaths returns the preferred path and, if there are others that are much faster than the group's, one of

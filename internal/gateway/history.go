@@ -76,13 +76,14 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 		return ir.Checkpoint{}, ir.Errorf(ir.CodeUnavailable, "height %d is above the last final height, %d", height, g.state.Height)
 	}
 	if encoded := g.checkpoints.Read(height % ir.IncarnationSpan); encoded != nil {
-		statement, err := ir.DecodeStatement(encoded)
-		checkStored(err)
 		// The empty blocks of a stopped ledger have the heights of lost ones, and must never be certified.
-		stored := statement.(ir.Checkpoint)
+		stored := decodeCheckpoint(encoded)
 		if stored.Height == height && (stored.Root != ir.Hash{} || stored.GetIncarnation() == g.ledger.Incarnation) {
 			return stored, nil
 		}
+	}
+	if copied, ok := g.findCheckpointCopy(height); ok {
+		return copied, nil
 	}
 	var found ir.Checkpoint
 	searchQueue(g.history.First(), g.history.Next(), func(index uint64) bool {

@@ -1,11 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway"
+	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
@@ -26,17 +29,56 @@ func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
 	knownissue.Expect(t, isRetained, "one unsettled message retains the digests of all later ones")
 }
 
-func TestKnownIssueOutboxToADeadLedgerRetainsLaterCheckpoints(t *testing.T) {
+func TestKnownIssueDeferredCallbacksDelayThoseOfOtherClients(t *testing.T) {
 	f := newFixture(t)
-	f.hub.IsDown = true
-	f.alpha.Send(1, newSend(beta))
+	f.alpha.Send(4000, newScriptSend("", "callback/await:never"))
 	f.Settle(ir.Minute)
-	f.callScript(f.alpha, "set:key")
-	height := f.alpha.GetOverview(f.Now).Height
-	for range 20_000 {
-		f.alpha.Include([]byte("malformed"), nil)
-		f.Step()
+	expectCode(t, f.executeAsUser(newScriptSend("", "callback/await:room")), "")
+	f.Settle(ir.Minute)
+	f.callScript(f.alpha, "set:room")
+	start := f.Now
+	f.RunUntil(5*ir.Minute, "the callback", func() bool {
+		return f.getScriptState(f.alpha).DeferredCallbackCount == 4000
+	})
+	t.Logf("the callback waited for %d ms", f.Now.Sub(start))
+	knownissue.Expect(t, f.Now.Sub(start) > 16*ir.Second, "a callback waits for the deferred ones of another client")
+}
+
+func TestKnownIssueMessageExpiresDuringTheSearchForAPath(t *testing.T) {
+	const hubCount = 8
+	ledgers := "{name: a, replicas: 4, finality_delay_ms: 200}, {name: b, replicas: 4, finality_delay_ms: 200}"
+	var links string
+	for index := range hubCount {
+		ledgers += fmt.Sprintf(", {name: h%d, replicas: 4, finality_delay_ms: %d}", index, 200+100*index)
+		for _, end := range []string{"a", "b"} {
+			links += fmt.Sprintf("{between: [%s, h%d], protocol: light_client}, ", end, index)
+		}
 	}
-	checkpoint, _ := f.alpha.GetCheckpoint(height)
-	knownissue.Expect(t, checkpoint.Height == height, "one batch in an outbox retains all later checkpoints")
+	network := gatewaytest.New(t, 1, fmt.Sprintf("ledgers: [%s]\nlinks: [%s]", ledgers, links), script{})
+	for index := range hubCount - 1 {
+		network.GetLedger(fmt.Sprint("h", index)).IsDown = true
+	}
+	source, destination := network.GetLedger("a"), network.GetLedger("b")
+	send := newSend(destination.ID)
+	control := source.Send(1, send)[0]
+	send.Timeout = 30 * ir.Second
+	id := source.Send(1, send)[0]
+	network.Settle(2 * ir.Minute)
+	getVerdict := func(id ir.MessageID) ir.Verdict { return destination.GetDestinationStatus(id).Outcome.Verdict }
+	expectEqual(t, "the verdict with the default timeout", getVerdict(control), ir.VerdictExecuted)
+	knownissue.Expect(t, getVerdict(id) == ir.VerdictExpired, "a message expires without an attempt on a working path")
+}
+
+func TestKnownIssueDeadArchiverExpiresMessages(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = 256 })
+	expectCode(t, f.beta.Execute(&ir.Archive{})[0].Err, "")
+	for range 40 {
+		f.alpha.Send(1, newSend(beta))
+	}
+	id := f.alpha.Send(1, newPinnedSend(30*ir.Second))[0]
+	f.Run(ir.Minute)
+	expectCode(t, f.beta.Execute(&ir.DetachArchive{})[0].Err, "")
+	f.Settle(2 * ir.Minute)
+	knownissue.Expect(t, f.getVerdict(id) == ir.VerdictExpired, "a ledger decides nothing while its history is full")
 }

@@ -18,6 +18,8 @@ type outboundLink struct {
 	// OldestHeight and OldestTime are of the oldest batch in the outbox, or 0 if it is empty.
 	OldestHeight uint64
 	OldestTime   ir.Time
+	// CopiedHeight is that of the last checkpoint in getCheckpointCopies, or 0.
+	CopiedHeight uint64 `json:",omitempty"`
 	// SkippedCount is the number of sequences that no batch has taken.
 	SkippedCount uint64
 	// Reserve has the shares of a nearly full outbox.
@@ -103,17 +105,21 @@ func (l *outboundLink) release(before uint64) {
 	l.batches.Release(before)
 	l.Acknowledgements.Scale(l.batches.Size(), previousSize)
 	batchCount := l.batches.Next() - l.batches.First()
-	if batchCount > l.timestamps.Next()-l.timestamps.First() {
-		oldest, err := ir.DecodeDelivery(l.batches.Read(l.batches.First()))
+	l.OldestHeight, l.OldestTime = l.readTimestamp(l.batches.First())
+	releaseAndPrefetch(l.timestamps, l.timestamps.Next()-min(batchCount, l.timestamps.Next()))
+}
+
+// readTimestamp returns the height and time of the batch with sequence, or zeros for the end of the outbox.
+func (l *outboundLink) readTimestamp(sequence uint64) (uint64, ir.Time) {
+	distance := l.batches.Next() - sequence
+	if distance > l.timestamps.Next()-l.timestamps.First() {
+		delivery, err := ir.DecodeDelivery(l.batches.Read(sequence))
 		checkStored(err)
-		l.OldestHeight, l.OldestTime = oldest.Checkpoint.Height, oldest.Checkpoint.Time
-		return
+		return delivery.Checkpoint.Height, delivery.Checkpoint.Time
 	}
 	var height, time uint64
-	oldestIndex := l.timestamps.Next() - batchCount
-	decodeFields(l.timestamps.Read(oldestIndex), &height, &time)
-	l.OldestHeight, l.OldestTime = height, ir.Time(time)
-	releaseAndPrefetch(l.timestamps, oldestIndex)
+	decodeFields(l.timestamps.Read(l.timestamps.Next()-distance), &height, &time)
+	return height, ir.Time(time)
 }
 
 // getInboundProfile returns the profile of a link into ledger that is not removed.

@@ -47,7 +47,8 @@ func (g *Gateway) prune() {
 	}
 	oldestHeight := g.state.Height - min(g.state.Height%ir.IncarnationSpan, retainedCheckpoints)
 	for _, link := range g.state.Outbound {
-		oldestHeight = min(oldestHeight, cmp.Or(link.OldestHeight, oldestHeight))
+		g.releaseCheckpointCopies(link)
+		oldestHeight = g.copyBatchCheckpoints(link, oldestHeight)
 	}
 	g.checkpoints.Release(oldestHeight % ir.IncarnationSpan)
 }

@@ -148,7 +148,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		due = max(due, min(retry.AcknowledgedAt.Add(g.getAcknowledgementInterval(attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
-		group.CheckAt = g.scheduleAt(due)
+		group.CheckAt = g.scheduleCheck(stream, group, due)
 		return
 	}
 	retry.FailureCount++
@@ -200,7 +200,7 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
 		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
 		probe.Next = sequence + 1
 	}
-	group.Retry.Probe, group.CheckAt = probe, g.scheduleAt(g.getDueTime(stream, group, probe.Attempt))
+	group.Retry.Probe, group.CheckAt = probe, g.scheduleCheck(stream, group, g.getDueTime(stream, group, probe.Attempt))
 }
 
 // confirmPath handles an acknowledgement of attempts up to number that took path.
@@ -214,6 +214,7 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 			group.Retry.Probe, group.Retry.Resent = nil, probe
 		} else {
 			g.startResend(stream, group, path, probe.Through)
+			g.startChannelResends(stream, group, path)
 		}
 	}
 }
@@ -233,26 +234,40 @@ func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
 }
 
 func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
-	resend, extension := group.Retry.Resend, &group.Retry.Extension
-	through, limit := max(resend.Through, extension.Through), maxRetriesPerBlock+extension.AddedCount
-	extension.AddedCount = 0
-	sequences := group.Unsettled.list(resend.Next, limit)
-	isComplete := len(sequences) < limit
-	for _, sequence := range sequences {
-		if sequence > through || !g.canRetry(group.Owner) {
-			isComplete = sequence > through
-			break
-		}
-		if message := g.loadMessage(stream, sequence); !resend.skipsMessage(message) {
-			g.retryFromBudget(stream, group, message, resend.Attempt)
-		}
-		resend.Next = sequence + 1
-	}
-	resend.Attempt.Height, resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
+	retry := &group.Retry
+	isComplete := g.resendThrough(stream, group, retry.getResendEnd())
+	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
 	if isComplete {
-		group.Retry.Resend, group.Retry.Resent, *extension = nil, resend, resendExtension{}
+		retry.Resend, retry.Resent, retry.Extension = nil, retry.Resend, resendExtension{}
 		g.checkGroup(stream, group)
 	}
+}
+
+// getResendEnd returns the last sequence of the resend in progress.
+func (r *retryState) getResendEnd() uint64 { return max(r.Resend.Through, r.Extension.Through) }
+
+// resendThrough advances the group's resend by a bounded step, and reports whether it has passed sequence through.
+func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through uint64) bool {
+	resend, limit := group.Retry.Resend, maxRetriesPerBlock+group.Retry.Extension.AddedCount
+	group.Retry.Extension.AddedCount = 0
+	iterator := group.Unsettled.Iterator()
+	for iterator.AdvanceIfNeeded(resend.Next); limit > 0; limit-- {
+		if !iterator.HasNext() || iterator.PeekNext() > through {
+			return true
+		}
+		if !g.canRetry(group.Owner) {
+			return false
+		}
+		message := g.loadMessage(stream, iterator.Next())
+		if !g.resendPredecessor(stream, group, message) {
+			return false
+		}
+		if !resend.skipsMessage(message) {
+			g.retryFromBudget(stream, group, message, resend.Attempt)
+		}
+		resend.Next = message.sequence + 1
+	}
+	return false
 }
 
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.

@@ -263,7 +263,8 @@ func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *save
 		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.state.Time))
 	}
 	if group.CheckAt == ir.Never && group.NoPath == nil {
-		group.CheckAt = g.scheduleAt(g.state.Time.Add(g.getAttemptTimeout(stream, group, group.Route.Path)))
+		timeout := g.getAttemptTimeout(stream, group, group.Route.Path)
+		group.CheckAt = g.scheduleCheck(stream, group, g.state.Time.Add(timeout))
 	}
 }
 

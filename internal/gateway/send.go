@@ -134,7 +134,9 @@ func (g *Gateway) saveMessage(send *plannedSend) {
 	path := g.extendResendRange(send, route.Path)
 	message := &savedMessage{
 		sequence: header.ID.Sequence, header: header.Append(make([]byte, 0, 64)), payload: send.payload,
-		first: inspect.AttemptStatus{Number: 1, Kind: ir.KindDeliver, Path: path, Height: g.state.Height, Time: g.state.Time},
+		first: inspect.AttemptStatus{
+			Number: 1, Kind: ir.KindDeliver, Path: path, Height: g.state.Height, Time: g.state.Time,
+		},
 	}
 	g.record = message.appendRecord(g.record[:0])
 	g.markRestart(stream)

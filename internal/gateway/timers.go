@@ -69,6 +69,9 @@ func (g *Gateway) serviceGroups() {
 func (g *Gateway) serviceGroup(stream *outStream, group *routeGroup) {
 	// A message whose acknowledgement only waits for the settlement budget is not overdue.
 	now, isSettling, wasResending := g.state.Time, stream.isSettling(), group.Retry.isResending(g.state.Time)
+	if g.getIdleTestTime(stream, group) <= now {
+		g.testPreferredPath(stream, group)
+	}
 	g.runAtTimerRate(group.Owner, func() {
 		if group.IsRouteStale {
 			g.refreshRoute(stream, group)

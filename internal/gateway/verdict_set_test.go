@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -60,4 +61,22 @@ func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 		d.get(first) != ir.VerdictExecuted {
 		t.Fatalf("the watermark is %d, the gap %s and the first decision %s", d.Watermark, d.get(1), d.get(first))
 	}
+}
+
+func TestKnownIssueFailedSequencesAreNeverReleased(t *testing.T) {
+	const messageCount, failureInterval = 1 << 22, 100
+	var set verdictSet
+	for sequence := uint64(1); sequence <= messageCount; sequence++ {
+		verdict := ir.VerdictExecuted
+		if sequence%failureInterval == 0 {
+			verdict = ir.VerdictExpired
+		}
+		set.add(sequence, verdict)
+	}
+	encoded, err := json.Marshal(&set)
+	const failureCount = messageCount / failureInterval
+	if err != nil || len(encoded) > 3*failureCount {
+		t.Fatalf("%d failures take %d bytes, expected at most 3 each; error: %v", failureCount, len(encoded), err)
+	}
+	knownissue.Expect(t, len(encoded) > failureCount, "a stream's state grows with each failed message")
 }

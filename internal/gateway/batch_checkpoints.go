@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// A batch needs its checkpoint until it is released. A link keeps copies of the old ones, so that an outbox to a
+// dead ledger does not retain the checkpoints of all later blocks.
+
+// maxCopiedCheckpoints bounds the batches of one link that one prune examines.
+const maxCopiedCheckpoints = 1024
+
+func (g *Gateway) getCheckpointCopies(link *outboundLink) statemachine.Queue {
+	return g.store.Queue("checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
+}
+
+func decodeCheckpoint(encoded []byte) ir.Checkpoint {
+	statement, err := ir.DecodeStatement(encoded)
+	checkStored(err)
+	return statement.(ir.Checkpoint)
+}
+
+// searchCheckpoints returns the index of the first checkpoint in copies that is not below height, or copies.Next().
+func searchCheckpoints(copies statemachine.Queue, height uint64) uint64 {
+	return searchQueueFromStart(copies.First(), copies.Next(), func(index uint64) bool {
+		return decodeCheckpoint(copies.Read(index)).Height >= height
+	})
+}
+
+// copyBatchCheckpoints copies the checkpoints of the link's batches below the height before. It returns the height,
+// at most before, below which the link needs none of g.checkpoints.
+func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64 {
+	oldestHeight := min(cmp.Or(link.OldestHeight, before), before)
+	if oldestHeight == before || !g.hasRulesV3() {
+		return oldestHeight
+	}
+	first := searchQueueFromEnd(link.batches.First(), link.batches.Next(), func(sequence uint64) bool {
+		height, _ := link.readTimestamp(sequence)
+		return height > link.CopiedHeight
+	})
+	for sequence := first; sequence < link.batches.Next(); sequence++ {
+		switch height, _ := link.readTimestamp(sequence); {
+		case height >= before || sequence-first == maxCopiedCheckpoints:
+			return min(height, before)
+		case height > link.CopiedHeight:
+			if encoded := g.checkpoints.Read(height % ir.IncarnationSpan); encoded != nil {
+				g.getCheckpointCopies(link).Append(encoded)
+			}
+			link.CopiedHeight = height
+		}
+	}
+	return before
+}
+
+// releaseCheckpointCopies drops the copies of the link's released batches.
+func (g *Gateway) releaseCheckpointCopies(link *outboundLink) {
+	if link.CopiedHeight == 0 {
+		return
+	}
+	copies := g.getCheckpointCopies(link)
+	copies.Release(searchCheckpoints(copies, cmp.Or(link.OldestHeight, link.CopiedHeight+1)))
+	if copies.First() == copies.Next() {
+		link.CopiedHeight = 0
+	}
+}
+
+// findCheckpointCopy returns the checkpoint at height if a link has a copy of it.
+func (g *Gateway) findCheckpointCopy(height uint64) (ir.Checkpoint, bool) {
+	for _, link := range g.state.Outbound {
+		if link.OldestHeight == 0 || height < link.OldestHeight || height > link.CopiedHeight {
+			continue
+		}
+		copies := g.getCheckpointCopies(link)
+		if encoded := copies.Read(searchCheckpoints(copies, height)); encoded != nil {
+			if checkpoint := decodeCheckpoint(encoded); checkpoint.Height == height {
+				return checkpoint, true
+			}
+		}
+	}
+	return ir.Checkpoint{}, false
+}

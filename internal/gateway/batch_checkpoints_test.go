@@ -1,0 +1,35 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	var batchHeights []uint64
+	for range 100 {
+		id := f.alpha.Send(1, newPinnedSend(0))[0]
+		batchHeights = append(batchHeights, f.getSourceStatus(id).Attempts[0].Height)
+	}
+	f.callScript(f.alpha, "set:key")
+	height := f.alpha.GetOverview(f.Now).Height
+	for range 20_000 {
+		f.alpha.Include([]byte("malformed"), nil)
+		f.Step()
+	}
+	_, err := f.alpha.GetCheckpoint(height)
+	expectCode(t, err, ir.CodePruned)
+	for _, batchHeight := range batchHeights {
+		checkpoint, _ := f.alpha.GetCheckpoint(batchHeight)
+		expectEqual(t, "the height of a batch's checkpoint", checkpoint.Height, batchHeight)
+		expectEqual(t, "NeedsHistorySearch", f.alpha.NeedsHistorySearch(batchHeight), false)
+	}
+
+	f.hub.IsDown = false
+	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 100)
+	f.runLoad(ir.Minute, 1, newSend(beta))
+	expectEqual(t, "the size of the copies", f.alpha.MeasureCheckpointCopies(), 0)
+}
