@@ -11,7 +11,7 @@ import (
 // was not late (journal/overload.md). A link therefore starts at catchUpSpeed times the speed at which its
 // sender made the batches, or minCatchUpBytesPerSecond if that is more, after a burst of pacingBurst.
 const (
-	catchUpSpeed             = 2.25
+	catchUpSpeed             = 2.6
 	minCatchUpBytesPerSecond = 32 << 10
 	pacingBurst              = time.Second
 )
