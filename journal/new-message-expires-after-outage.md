@@ -17,3 +17,23 @@ So the symptom remains on links that carry transit.
 
 **Cost.** A catch-up can make its receiver apply blocks up to about 1 s late before it slows down. Each doubling takes a finality delay,
 and a link is still FIFO, so a message with a timeout of a few finality delays can still expire behind a backlog.
+
+## Links with transit
+
+On ea271bc the standby took over a paced link every 5 s, each time with a new burst. Ending those takeovers made a link with transit slower than on that release.
+It now gets 2.7 times the speed once a probe has been timely. Seconds of virtual time to catch up, over two hops at 25 messages/s of 4 KiB:
+
+| Outage | Load continues | ea271bc | Without takeovers | With `transitSpeed` |
+|---|---|---|---|---|
+| 30 s | No | 11.4 | 12.3 | 10.8 |
+| 30 s | Yes | 19.6 | 22.2 | 17.3 |
+| 90 s | No | 33.6 | 39.0 | 33.1 |
+| 90 s | Yes | 57.5 | 70.2 | 52.6 |
+
+In the tester's case, 0 of the other source's 1,100 messages expire. The test is `TestTransitBacklogSpeedsUpWhileTheHubKeepsUp`.
+
+**Failed attempt.** An initial speed of 2.6 for all links broke `TestLargeBacklogIsPaced`.
+
+**Not fixed.** A new message still expires if its timeout is below about a third of the outage (`TestKnownIssueNewMessageExpiresBehindATransitBacklog`).
+Doubling on a probe that is followed to the destination was considered and not built. Its answer takes seconds, during which the excess enters the hub's shared FIFO
+outbox, and a link near its capacity then keeps that queue for the whole catch-up. A sound fix needs a queue per source at the hub.

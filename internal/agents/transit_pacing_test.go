@@ -6,8 +6,10 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // newTransitBacklog returns a network whose link from the source to a hub has just ended an outage under load.
@@ -36,7 +38,17 @@ links: [{between: [a, hub], protocol: light_client}, {between: [hub, b], protoco
 	return f
 }
 
-func TestTransitBacklogDrainsAtTheInitialSpeedOrFaster(t *testing.T) {
+func TestTransitBacklogSpeedsUpWhileTheHubKeepsUp(t *testing.T) {
 	t.Parallel()
 	newTransitBacklog(t, 90*time.Second).waitForExecution(35 * time.Second)
+}
+
+func TestKnownIssueNewMessageExpiresBehindATransitBacklog(t *testing.T) {
+	t.Parallel()
+	f := newTransitBacklog(t, time.Minute)
+	f.sendWithTimeout(15 * ir.Second)
+	f.waitUntil(time.Minute, "every message settles", func() bool {
+		return f.getOverview(source).Totals.Settled == f.savedCount
+	})
+	knownissue.Expect(t, f.getOverview(destination).Totals.Failed > 0, "a new message expires on an idle network")
 }

@@ -138,6 +138,9 @@ func (g *Gateway) getApplicationWake() ir.Time {
 			return g.state.Time
 		}
 		wake = min(wake, state.Deferrals.Messages.getNextPass(), state.Deferrals.Callbacks.getNextPass())
+		for _, owned := range state.Deferrals.OwnedCallbacks {
+			wake = min(wake, owned.getNextPass())
+		}
 	}
 	return wake
 }
@@ -155,7 +158,12 @@ func (g *Gateway) listApplications() (applications []inspect.Application) {
 		if state.Migration != nil {
 			described.MigratedKeys = state.Migration.KeyCount
 		}
-		for _, schedule := range []*passSchedule{&deferred.Messages, &deferred.Callbacks} {
+		schedules := []*passSchedule{&deferred.Messages, &deferred.Callbacks}
+		for _, owned := range deferred.OwnedCallbacks {
+			described.DeferredCallbackCount += owned.Count
+			schedules = append(schedules, &owned.passSchedule)
+		}
+		for _, schedule := range schedules {
 			if schedule.Count > 0 {
 				described.DeferredSince = min(cmp.Or(described.DeferredSince, ir.Never), schedule.Since)
 				described.DeferralReason = deferred.Reason

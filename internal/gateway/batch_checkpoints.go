@@ -15,7 +15,7 @@ import (
 const maxCopiedCheckpoints = 1024
 
 func (g *Gateway) getCheckpointCopies(link *outboundLink) statemachine.Queue {
-	return g.store.Queue("checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
+	return g.store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
 }
 
 func decodeCheckpoint(encoded []byte) ir.Checkpoint {

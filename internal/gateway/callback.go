@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -47,9 +50,10 @@ func (g *Gateway) runCallback(call *callback) bool {
 	case g.acceptDeferral(application, err):
 		record := call.encodeRecord()
 		g.work.addWork(keyWork + len(record))
-		application.callbacks.Append(record)
+		queue, schedule := g.openCallbackQueue(application, call.owner)
+		queue.Append(record)
 		application.state.Deferrals.CallbackBytes.Add(call.owner, uint64(len(record)))
-		application.state.Deferrals.Callbacks.addItem(g.state.Time)
+		schedule.addItem(g.state.Time)
 		return false
 	default:
 		g.state.Totals.CallbackErrors++
@@ -59,20 +63,56 @@ func (g *Gateway) runCallback(call *callback) bool {
 	return true
 }
 
+// ownedCallbacks schedules the queue of one owner's deferred callbacks.
+type ownedCallbacks struct {
+	Owner string
+	passSchedule
+}
+
+func (g *Gateway) getCallbackQueue(application *application, owner string) statemachine.Queue {
+	return g.store.Queue("callbacks/" + application.name + "/" + owner)
+}
+
+// openCallbackQueue returns the queue for a deferred callback of owner, and its schedule.
+func (g *Gateway) openCallbackQueue(application *application, owner string) (statemachine.Queue, *passSchedule) {
+	d := &application.state.Deferrals
+	if !g.hasRulesV3() {
+		return application.callbacks, &d.Callbacks
+	}
+	g.work.addWork(stepWork * len(d.OwnedCallbacks))
+	index := slices.IndexFunc(d.OwnedCallbacks, func(owned *ownedCallbacks) bool { return owned.Owner == owner })
+	if index < 0 {
+		index, d.OwnedCallbacks = len(d.OwnedCallbacks), append(d.OwnedCallbacks, &ownedCallbacks{Owner: owner})
+	}
+	return g.getCallbackQueue(application, owner), &d.OwnedCallbacks[index].passSchedule
+}
+
 func (g *Gateway) retryDeferredCallbacks() {
 	defer g.work.setClass(g.work.setClass(workCallbacks))
 	for application := range g.rotateApplications() {
-		queue, schedule := application.callbacks, &application.state.Deferrals.Callbacks
-		schedule.runPass(g.state.Time, &g.work, func() bool {
-			record := bytes.Clone(queue.Read(queue.First()))
-			g.work.addWork(messageWork + len(record))
-			queue.Release(queue.First() + 1)
-			schedule.Count--
-			call := decodeCallback(record)
-			application.state.Deferrals.CallbackBytes.Release(call.owner, uint64(len(record)))
-			return g.runCallback(call)
+		d := &application.state.Deferrals
+		g.runCallbackPass(application, application.callbacks, &d.Callbacks)
+		// The owner whose pass is the oldest comes first, so all share the budget.
+		slices.SortStableFunc(d.OwnedCallbacks, func(a, b *ownedCallbacks) int {
+			return cmp.Compare(a.LastPassAt, b.LastPassAt)
 		})
+		for _, owned := range d.OwnedCallbacks {
+			g.runCallbackPass(application, g.getCallbackQueue(application, owned.Owner), &owned.passSchedule)
+		}
+		d.OwnedCallbacks = slices.DeleteFunc(d.OwnedCallbacks, func(o *ownedCallbacks) bool { return o.Count == 0 })
 	}
+}
+
+func (g *Gateway) runCallbackPass(application *application, queue statemachine.Queue, schedule *passSchedule) {
+	schedule.runPass(g.state.Time, &g.work, func() bool {
+		record := bytes.Clone(queue.Read(queue.First()))
+		g.work.addWork(messageWork + len(record))
+		queue.Release(queue.First() + 1)
+		schedule.Count--
+		call := decodeCallback(record)
+		application.state.Deferrals.CallbackBytes.Release(call.owner, uint64(len(record)))
+		return g.runCallback(call)
+	})
 }
 
 // checkCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the

@@ -22,6 +22,8 @@ const (
 // deferrals is the messages and outcome callbacks that an application has deferred.
 type deferrals struct {
 	Messages, Callbacks passSchedule
+	// OwnedCallbacks replaces Callbacks under rules version 3, so that one owner's callbacks delay no other's.
+	OwnedCallbacks []*ownedCallbacks `json:",omitempty"`
 	// Bytes is the size of the stored messages.
 	Bytes share.Quota
 	// CallbackBytes counts the deferred callbacks by the owner of their message.
@@ -36,6 +38,9 @@ type deferrals struct {
 // noteChange schedules every deferred item, because the application's state has changed.
 func (d *deferrals) noteChange() {
 	d.Messages.UntriedCount, d.Callbacks.UntriedCount = d.Messages.Count, d.Callbacks.Count
+	for _, owned := range d.OwnedCallbacks {
+		owned.UntriedCount = owned.Count
+	}
 }
 
 // passSchedule decides when deferred items are tried again.

@@ -193,3 +193,18 @@ func TestDeferredMessageCausesNoFailoverAndHoldsUpNoRetry(t *testing.T) {
 	f.callScript(f.beta, "set:room")
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, 502)
 }
+
+func TestDeferredCallbacksDoNotDelayThoseOfOtherClients(t *testing.T) {
+	f := newFixture(t)
+	f.alpha.Send(4000, newScriptSend("", "callback/await:never"))
+	f.Settle(ir.Minute)
+	expectCode(t, f.executeAsUser(newScriptSend("", "callback/await:room")), "")
+	f.Settle(ir.Minute)
+	f.callScript(f.alpha, "set:room")
+	f.RunUntil(2*ir.Second, "the callback", func() bool {
+		return f.getScriptState(f.alpha).DeferredCallbackCount == 4000
+	})
+	f.callScript(f.alpha, "set:never")
+	f.Run(5 * ir.Second)
+	expectEqual(t, "the count of deferred callbacks", f.getScriptState(f.alpha).DeferredCallbackCount, 0)
+}

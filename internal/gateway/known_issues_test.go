@@ -29,21 +29,6 @@ func TestKnownIssueStuckMessageRetainsLaterDigests(t *testing.T) {
 	knownissue.Expect(t, isRetained, "one unsettled message retains the digests of all later ones")
 }
 
-func TestKnownIssueDeferredCallbacksDelayThoseOfOtherClients(t *testing.T) {
-	f := newFixture(t)
-	f.alpha.Send(4000, newScriptSend("", "callback/await:never"))
-	f.Settle(ir.Minute)
-	expectCode(t, f.executeAsUser(newScriptSend("", "callback/await:room")), "")
-	f.Settle(ir.Minute)
-	f.callScript(f.alpha, "set:room")
-	start := f.Now
-	f.RunUntil(5*ir.Minute, "the callback", func() bool {
-		return f.getScriptState(f.alpha).DeferredCallbackCount == 4000
-	})
-	t.Logf("the callback waited for %d ms", f.Now.Sub(start))
-	knownissue.Expect(t, f.Now.Sub(start) > 16*ir.Second, "a callback waits for the deferred ones of another client")
-}
-
 func TestKnownIssueMessageExpiresDuringTheSearchForAPath(t *testing.T) {
 	const hubCount = 8
 	ledgers := "{name: a, replicas: 4, finality_delay_ms: 200}, {name: b, replicas: 4, finality_delay_ms: 200}"

@@ -11,7 +11,7 @@ import (
 // was not late (journal/overload.md). A link therefore starts at catchUpSpeed times the speed at which its
 // sender made the batches, or minCatchUpBytesPerSecond if that is more, after a burst of pacingBurst.
 const (
-	catchUpSpeed             = 2.6
+	catchUpSpeed             = 2.25
 	minCatchUpBytesPerSecond = 32 << 10
 	pacingBurst              = time.Second
 )
@@ -23,6 +23,8 @@ const (
 	// maxProbeLag is how long after the receiver's finality delay and block interval a probe is late.
 	maxProbeLag      = 500 * time.Millisecond
 	maxDoublingCount = 16
+	// A batch with transit gets transitSpeed instead, because the ledgers behind the receiver may be slower.
+	transitSpeed = 2.7
 )
 
 // pacer spaces a link's batches.
@@ -35,6 +37,8 @@ type pacer struct {
 	delayedUntil time.Duration
 
 	doublingCount int
+	// hasTransitSpeed is set once a batch with transit has ended a doubled speed.
+	hasTransitSpeed bool
 	// probeSequence is the probe that was submitted at probeAt. If it is 0, the next one is due at probeAt.
 	probeSequence uint64
 	probeAt       time.Duration
@@ -44,9 +48,15 @@ type pacer struct {
 func (p *pacer) recordBatch(delivery *ir.Delivery, now time.Duration) {
 	if p.doublingCount > 0 && hasTransit(delivery) {
 		p.resetSpeed(now)
+		p.hasTransitSpeed = true
+	}
+	speed := catchUpSpeed
+	if p.hasTransitSpeed {
+		speed = transitSpeed
 	}
 	interval := min(max(delivery.Checkpoint.Time.Sub(p.lastCheckpointTime), 0), ir.Second).Std()
-	cost := min(time.Duration(float64(interval)/catchUpSpeed), time.Duration(len(delivery.Body))*time.Second/minCatchUpBytesPerSecond)
+	cost := min(time.Duration(float64(interval)/speed),
+		time.Duration(len(delivery.Body))*time.Second/minCatchUpBytesPerSecond)
 	p.nextAt, p.lastCheckpointTime = max(p.nextAt, now-pacingBurst)+cost>>p.doublingCount, delivery.Checkpoint.Time
 	if p.probeSequence == 0 && now >= p.probeAt {
 		p.probeSequence, p.probeAt = delivery.Sequence, now
