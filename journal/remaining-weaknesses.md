@@ -7,20 +7,18 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | Bug | Found by | Why it stays |
 |---|---|---|
 | A restore hangs while the replicas run different releases | A model tester (restores) | ea271bc cannot compare logs or truncate for a restore. Following it without that would bring back [the overwrite](old-disk-overwrites-restored-ledger.md). No fix was tried |
-| Ordered channels keep stalling after `early_bytes` overflows | A model tester (message delivery), with a quota of 2 MB; the default passed | A resend ends at the probe's last sequence, so later drops open a new gap. The source would need a notice of each drop. No fix was tried |
-| A dropped deferred message is resent every 8 minutes | A model tester, by reading | Resending the group before each deadline would make a full inbox cause a steady retry storm. Rejected by reading |
-| Messages wait for a failed or slow migration | A model tester (the operator's tools) | Every ledger would have to migrate before any switches, which needs a second revision. No fix was tried |
-| Old records retain later digests and checkpoints | The notes of ea271bc, and a model tester by reading | Both are queues that release only a prefix. No fix was tried |
+| Messages wait for a failed or slow migration | A model tester (the operator's tools) | Version 1 cannot run a message of version 2, so the sender would have to stay at version 1 until every ledger has migrated. That needs a second revision, and lets one dead ledger block all upgrades. It would not close the case either: a write between the two revisions is converted too, and can still fail the migration. Argued, not built |
+| One unsettled message retains later digests | The notes of ea271bc | A destination knows only the source's watermark. Releasing above it makes the outcome of a message unknown if its acknowledgement was lost, and leaves an ordered message without its predecessor's digest. A safe release needs a new statement with the unsettled messages and their predecessors. The cost is 36 bytes per message until the stuck one settles |
+| The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
+| A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
+| A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
 
 ## Admitted earlier, and not examined again
 
-- The sets of failed sequences only grow.
-- All clients' deferred callbacks share one queue.
-- A source cannot tell a waiting ordered probe from a lost one, nor which link of a path failed. Only a send tests a faster path, so an idle stream waits out a slow detour.
-- A dead archiver stops a ledger's decisions at 64 times its history quota. Nothing moves the leadership off a saturated machine.
+- Nothing moves the leadership off a saturated machine.
 
 ## Checks on the reference network
 
