@@ -46,7 +46,9 @@
 #endif
 
 #define MAJORITY (MEMBERS / 2 + 1)
+#ifndef MAX_DAMAGED
 #define MAX_DAMAGED ((MEMBERS - 1) / 2)
+#endif
 #define EVERYONE ((1 << MEMBERS) - 1)
 #define BIT(index) (1 << (index))
 #define HAS(set, index) (((set) >> (index)) & 1)

@@ -76,6 +76,7 @@ const (
 	CausePaused              Cause = "paused"
 	CauseRevisionMissing     Cause = "revision_missing"
 	CauseRegistryForked      Cause = "registry_forked"
+	CauseMixedReleases       Cause = "mixed_releases"
 	CauseVersionInactive     Cause = "version_inactive"
 	CauseSharedHost          Cause = "shared_host"
 	CauseLinkFrozen          Cause = "link_frozen"

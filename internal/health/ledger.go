@@ -132,6 +132,7 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	return cmp.Or(
 		outage,
 		partition,
+		d.diagnoseMixedReleases(members),
 		recovery,
 		newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
 			setRemedy("wait for the election; if it does not end, check the replicas' disks, CPU and logs"),

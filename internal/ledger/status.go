@@ -27,6 +27,8 @@ const (
 	// WaitOperator is for a forced recovery, because a majority of the disks are empty.
 	WaitOperator RecoveryWait = "operator"
 	WaitLeader   RecoveryWait = "leader"
+	// WaitComparison is for a leader to compare the logs, which one of an earlier release never does.
+	WaitComparison RecoveryWait = "comparison"
 	// WaitLog is for the leader's entries or snapshot.
 	WaitLog RecoveryWait = "log"
 )
@@ -135,6 +137,8 @@ func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
 			return WaitOperator, r.getSilentMembers()
 		}
 		return WaitMembers, r.getSilentMembers()
+	case r.comparison.heldMessage != nil:
+		return WaitComparison, nil
 	case r.node != nil && r.leader == nil:
 		return WaitLeader, nil
 	}

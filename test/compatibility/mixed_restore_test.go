@@ -1,0 +1,64 @@
+package compatibility
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+// The backups of the replicas that still run ea271bc are the newer ones, so one of them leads.
+func TestRestoreDuringARollingUpgradeEndsWithTheUpgrade(t *testing.T) {
+	previous := os.Getenv("HOPGATE_RULES_V2_BINARY")
+	if previous == "" {
+		t.Skip("HOPGATE_RULES_V2_BINARY is not set")
+	}
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	send := func(payload string) {
+		network.MustRun("send", "--from", "b", "--to", "a", "--payload", payload, "--wait")
+	}
+	for _, name := range []string{"b-r1", "b-r2", "b-r3", "b-r4"} {
+		send(name)
+		network.MustRun("chaos", "snapshot", name)
+	}
+	send("lost")
+	network.MustRun("down", "b")
+	for _, name := range []string{"b-r1", "b-r2", "b-r3", "b-r4"} {
+		network.MustRun("chaos", "rollback", name)
+	}
+	network.Executable = current
+	network.MustRun("ledger", "restore", "b")
+	network.Executable = previous
+	network.MustRun("up", "b-r3", "b-r4")
+	network.Executable = current
+	network.Run("up", "b-r1", "b-r2", "--timeout", "1s") // The replicas start, and cannot become ready.
+
+	testnet.WaitUntil(t, "health names the replicas to upgrade", func() bool {
+		return slices.ContainsFunc(strings.Split(network.Run("--json", "health").Stdout, "\n"), func(line string) bool {
+			return strings.Contains(line, string(health.CauseMixedReleases)) && strings.Contains(line, "down b-r3 b-r4")
+		})
+	})
+	network.MustRun("down", "b-r3", "b-r4")
+	network.MustRun("up", "b-r3", "b-r4")
+	testnet.WaitUntil(t, "the ledger is restored", func() bool {
+		return network.Run("ledger", "losses", "b").ExitCode == 0
+	})
+	send("after")
+	network.MustRun("status", "b/a/inbox/10000000000001", "--wait")
+}
+
+// startEarlierPair starts the ledgers a and b with the binary at previous, and returns the path of this release's.
+func startEarlierPair(t *testing.T, previous string) (_ *testnet.Network, current string) {
+	basePort := testnet.ReservePorts(t, 64)
+	network := testnet.New(t, "")
+	current, network.Executable = network.Executable, previous
+	network.MustRun("up", "--base-port", fmt.Sprint(basePort), "--topology", testnet.WriteFile(t, "topology.yaml", `
+ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]
+links: [{between: [a, b], protocol: light_client}]`))
+	return network, current
+}
