@@ -62,7 +62,7 @@ func (p *Producer) getMaxBatchLength() int {
 
 // getFullBatchLength keeps a link's rate limit from refusing single sends that share a transaction.
 func (p *Producer) getFullBatchLength() int {
-	if !p.options.keepsChannelOrder && len(p.queue) >= ir.MinLinkBurst && p.getMaxLinkRate() > 0 {
+	if !p.options.keepsChannelOrder && len(p.queue) >= ir.MinLinkBurst && p.client.getMaxLinkRate() > 0 {
 		return ir.MinLinkBurst
 	}
 	return ir.MaxOperations
@@ -76,8 +76,8 @@ func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
 }
 
 // getMaxLinkRate returns the highest rate limit of any link, or 0.
-func (p *Producer) getMaxLinkRate() (rate int) {
-	for _, link := range p.client.Registry().Records().Links {
+func (c *Client) getMaxLinkRate() (rate int) {
+	for _, link := range c.Registry().Records().Links {
 		rate = max(rate, int(link.RateLimit))
 	}
 	return rate
@@ -90,7 +90,7 @@ func (p *Producer) adjustSendRate(isRefused bool) {
 		time.Since(t.adjustedAt) < p.client.Registry().GetLedger(p.ledger).FinalityDelay.Std()+time.Second) {
 		return
 	}
-	maxRate := cmp.Or(p.getRateLimit(), p.getMaxLinkRate(), ir.MaxOperations)
+	maxRate := cmp.Or(p.getRateLimit(), p.client.getMaxLinkRate(), ir.MaxOperations)
 	if t.adjustedAt = time.Now(); isRefused {
 		t.rate = (cmp.Or(t.rate, maxRate) + 1) / 2
 	} else if t.rate *= 2; t.rate > 2*maxRate {

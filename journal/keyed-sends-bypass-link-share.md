@@ -26,5 +26,5 @@ Below 4 packets/s, 32 sends cost more than the largest debt. `TestKnownIssueUnre
 **Tests.** `TestKeyedSendsLeaveARateLimitedLinkToAnotherClient`, `TestSharedTransactionLeavesARateLimitedLinkToAnotherClient`, `TestConcurrentSendsAreDelayedToTheRateOfTheirLink`,
 `TestNewLeaderCountsPendingSendsAndAdmitsTheirRepeats`, `TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst`, `TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout`.
 
-**Cost.** A program with more keyed sends in flight than its share carries within its request timeout gets `rate_limited` for the rest. A delayed transaction delays the other unkeyed writes of its `Client` on that ledger.
+**Cost.** A program with more keyed sends in flight than its share carries within its request timeout gets `rate_limited` for the rest. A delayed transaction [delays its producer's later ones](link-rate-limit-fails-unrelated-writes.md).
 The producer of ea271bc can get `rate_limited` for unordered messages, as today's does: 338 of 6,000 at 500/s. Its 6,000 ordered ones were all saved.

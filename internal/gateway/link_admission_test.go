@@ -127,3 +127,37 @@ func TestInvalidSendsPassTheAdmissionOfLinkShares(t *testing.T) {
 		expectEqual(t, "whether the block refuses the send", f.alpha.Execute(&send)[0].Err != nil, true)
 	}
 }
+
+func TestLinkShareRefusesNoSendOfAHandler(t *testing.T) {
+	const sendCount = 30
+	commands := strings.Repeat("send:gamma: ", sendCount)
+	call := &ir.Call{Application: "script", Input: []byte(commands)}
+	for name, operation := range map[string]ir.Operation{
+		"OnCall": call, "OnMessage": newHubSend(commands), "OnOutcome": newHubSend("callback/ " + commands),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLimitedFixture(t, 2)
+			f.submitHeavy(ir.ClientTransaction{
+				Producer: ir.ProducerID{}.MarkResending(), Sequence: 1,
+				Operations: []ir.Operation{operation, operation},
+			})
+			expected := uint64(2 * sendCount)
+			if name == "OnOutcome" { // OnMessage runs those commands too.
+				expected *= 2
+			}
+			f.Run(5 * ir.Second)
+			saved := f.alpha.GetOverview(f.Now).Totals.Saved + f.hub.GetOverview(f.Now).Totals.Saved
+			expectEqual(t, "the count of messages to gamma", saved-f.hub.GetOverview(f.Now).Totals.Executed, expected)
+		})
+	}
+}
+
+func TestFanOutDelaysTheNextSendByLessThanARequestTimeout(t *testing.T) {
+	f := newLimitedFixture(t, 2)
+	_, refusal := f.executeHeavy(&ir.Call{Application: "script", Input: []byte(strings.Repeat("send:gamma: ", 100))})
+	expectCode(t, refusal, "")
+	signed := f.signHeavy(f.alpha.NewProducer(), 1, repeatSend(1, newSizedSend(gamma, 0)))
+	expectCode(t, f.alpha.Submit(signed, nil), ir.CodeRateLimited)
+	f.Run(11 * ir.Second)
+	expectCode(t, f.alpha.Submit(signed, nil), "")
+}

@@ -57,8 +57,10 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
-	if err := g.checkLinkShares(stream, group.Route, plan.owner); err != nil {
-		return ir.MessageID{}, err
+	if sender != "" { // Nothing would repeat a handler's send.
+		if err := g.checkLinkShares(stream, group.Route, plan.owner); err != nil {
+			return ir.MessageID{}, err
+		}
 	}
 	header := ir.Header{
 		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.messages.Next()}, Sender: sender, Channel: send.Channel,

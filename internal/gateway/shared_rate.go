@@ -12,7 +12,7 @@ const rateOwnerTimeout = 5 * ir.Second
 // rateLimit is the parameters of a sharedRate.
 type rateLimit struct {
 	perSecond, burst int64
-	// maxDebt bounds the debt of an owner that takes tokens although it has none.
+	// maxDebt, unless 0, bounds an owner's debt, which then also grows while the owner has no tokens.
 	maxDebt int64
 }
 
@@ -60,10 +60,11 @@ func (r *sharedRate) takeTokens(owner string, tokens int64, now ir.Time, limit r
 		r.Owners = map[string]tokenBucket{}
 	}
 	guarantee, cost := r.Owners[owner], tokens*r.countOwners(owner)
-	if balance := guarantee.refill(now, limit.perSecond, limit.burst); balance > 0 {
+	balance := guarantee.refill(now, limit.perSecond, limit.burst)
+	if limit.maxDebt > 0 && (balance > 0 || !hasSpareTokens) {
+		guarantee.add(-min(cost, balance+limit.maxDebt))
+	} else if balance > 0 {
 		guarantee.add(-cost)
-	} else if !hasSpareTokens {
-		guarantee.add(-min(cost, max(balance+limit.maxDebt, 0)))
 	}
 	r.Owners[owner] = guarantee
 }

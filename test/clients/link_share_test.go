@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,8 +14,8 @@ import (
 
 func startLimitedNetwork(t *testing.T, rateLimit int) *testnet.Network {
 	return testnet.Start(t, testnet.Options{Topology: fmt.Sprintf(`
-ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4, finality_delay_ms: 50}]
-links: [{between: [a, b], protocol: light_client, rate_limit: %d}]
+ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}, {name: b, replicas: 4}, {name: c, replicas: 4}]
+links: [{between: [a, b], protocol: light_client, rate_limit: %d}, {between: [a, c], protocol: light_client}]
 clients: [{name: shop}]
 `, rateLimit)})
 }
@@ -48,5 +49,41 @@ func TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst(t *testing.T) {
 	}
 	if senders.Wait(); failureCount.Load() > 0 {
 		t.Errorf("%d calls of Send failed, expected 0", failureCount.Load())
+	}
+}
+
+func TestDelayedSendHoldsBackNoWriteThatAvoidsItsLink(t *testing.T) {
+	network := startLimitedNetwork(t, 1)
+	sdk, err := client.Open(string(network.Directory), client.Options{})
+	network.RequireNoError(err)
+	defer sdk.Close()
+	// These keyed sends are ahead of any later send to b for longer than its request timeout.
+	ctx, cancel := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer cancel()
+	var savedCount atomic.Int64
+	sendToB := func(key string) {
+		if _, err := sdk.Send(ctx, "a", client.Message{Destination: "b", IdempotencyKey: key}); err == nil {
+			savedCount.Add(1)
+		}
+	}
+	for index := range 64 {
+		senders.Go(func() { sendToB(fmt.Sprint(index)) })
+	}
+	testnet.WaitUntil(t, "the burst is used", func() bool { return savedCount.Load() > 5 })
+	var isFinished atomic.Bool
+	senders.Go(func() {
+		sendToB("")
+		isFinished.Store(true)
+	})
+	for end := savedCount.Load() + 2; savedCount.Load() < end; {
+		_, err = sdk.Send(ctx, "a", client.Message{Destination: "c"})
+		network.RequireNoError(err)
+		_, err = sdk.Call(ctx, "a", client.Call{Application: "lending", Input: []byte(`{"method":"fund","amount":1}`)})
+		network.RequireNoError(err)
+		if isFinished.Load() {
+			t.Fatal("the other writes waited for the send to b")
+		}
 	}
 }
