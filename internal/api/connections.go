@@ -40,17 +40,25 @@ const (
 // Server serves the API.
 type Server struct {
 	*http.Server
-	limiter *limiter
+	limiter   *limiter
+	tlsConfig *tls.Config
 }
 
 // NewServer returns the API's server. tlsConfig must require a client certificate.
 func NewServer(config Config, tlsConfig *tls.Config) Server {
 	s := newServer(config)
 	s.limiter.reserveMinimumShares(func() int { return len(s.GetNewestRegistry().Records().Clients) })
-	return Server{limiter: s.limiter, Server: &http.Server{
-		Handler: s.newHandler(), TLSConfig: tlsConfig, ConnState: s.countConnection,
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // plaintextStream does the encryption.
+	return Server{limiter: s.limiter, tlsConfig: tlsConfig, Server: &http.Server{
+		Handler: addStreamState(s.newHandler()), ConnState: s.countConnection,
+		Protocols: &protocols, DisableGeneralOptionsHandler: true,
 		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, stream.(*tls.Conn).NetConn())
+			ctx = context.WithValue(ctx, plaintextStreamKey{}, stream)
+			return context.WithValue(ctx, connectionKey{}, stream.(*plaintextStream).socket)
 		},
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
@@ -64,14 +72,15 @@ func NewServer(config Config, tlsConfig *tls.Config) Server {
 
 // Serve accepts connections from a TCP listener until Shutdown or Close.
 func (s Server) Serve(listener net.Listener) error {
-	return s.ServeTLS(pacedListener{
-		Listener: listener, anonymous: s.limiter.getQuota(keys.Identity{}),
+	return s.Server.Serve(pacedListener{
+		Listener: listener, tlsConfig: s.tlsConfig, anonymous: s.limiter.getQuota(keys.Identity{}),
 		handshakes: transport.NewHandshakeLimiter(transport.ScaleConnectionLimit(maxPendingHandshakes)),
-	}, "", "")
+	})
 }
 
 type pacedListener struct {
 	net.Listener
+	tlsConfig *tls.Config
 	// anonymous is shared by all connections that have not finished their handshake.
 	anonymous  *quota
 	handshakes *transport.HandshakeLimiter
@@ -84,7 +93,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	}
 	accepted := &connection{PendingConnection: l.handshakes.AddConnection(socket)}
 	accepted.owner.Store(l.anonymous)
-	return accepted, nil
+	return newPlaintextStream(accepted, l.tlsConfig), nil
 }
 
 type connectionKey struct{}
@@ -123,14 +132,14 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // countConnection counts a connection against its client from its first byte after the handshake,
 // and marks it as surplus if the client has too many.
 func (s *server) countConnection(stream net.Conn, state http.ConnState) {
-	counted := stream.(*tls.Conn).NetConn().(*connection)
+	counted := stream.(*plaintextStream).socket
 	if state == http.StateClosed && counted.slot != nil {
 		counted.slot.close()
 	}
 	if state != http.StateActive || counted.slot != nil {
 		return
 	}
-	if identity, err := keys.GetPeerIdentity(stream.(*tls.Conn).ConnectionState()); err == nil {
+	if identity, err := keys.GetPeerIdentity(*stream.(*plaintextStream).getTLSState()); err == nil {
 		owner := s.limiter.getQuota(identity)
 		if CheckRevocation(identity, s.GetNewestRegistry()) != nil {
 			owner = counted.owner.Load() // All revoked certificates have one share, in which they get their error.

@@ -52,6 +52,8 @@ type limiter struct {
 	socketReadPool pool
 	// refusalPool counts the refusals at admission that are being written. Those requests hold nothing else.
 	refusalPool pool
+	// unadmittedPool counts the HTTP/2 streams of open connections that have not reached the handler.
+	unadmittedPool pool
 }
 
 type quota struct {
@@ -63,7 +65,7 @@ type quota struct {
 
 	requestBytes, responseBytes, answerBytes                     account
 	decoders, certifications, handlers, connections, socketReads account
-	refusals, longQueries                                        account
+	refusals, longQueries, unadmittedStreams                     account
 }
 
 func newLimiter(limits Limits) *limiter {
@@ -84,13 +86,16 @@ func newLimiter(limits Limits) *limiter {
 		connectionPool:    pool{unit: "connections", capacity: maxConnections, share: maxConnections / 2},
 		socketReadPool:    pool{capacity: 1, share: 1},
 		refusalPool:       pool{capacity: 8192, share: 4096},
+		unadmittedPool:    pool{unit: "requests with invalid headers", capacity: 8192, share: 4096},
 	}
 }
 
 // reserveMinimumShares gives a reserve to each pool in which a client cannot wait for its turn, or holds its part
 // for as long as it reads. It must precede their use.
 func (l *limiter) reserveMinimumShares(getClientCount func() int) {
-	for _, reserved := range []*pool{&l.requestPool, &l.responsePool, &l.answerPool, &l.connectionPool, &l.refusalPool} {
+	for _, reserved := range []*pool{
+		&l.requestPool, &l.responsePool, &l.answerPool, &l.connectionPool, &l.refusalPool, &l.unadmittedPool,
+	} {
 		reserved.getClientCount = getClientCount
 	}
 }
@@ -99,19 +104,20 @@ func (l *limiter) getQuota(identity keys.Identity) *quota {
 	found, ok := l.quotas.Load(identity)
 	if !ok {
 		found, _ = l.quotas.LoadOrStore(identity, &quota{
-			limits:         &l.limits,
-			rate:           rate.NewLimiter(rate.Limit(l.limits.RequestsPerSecond), l.limits.RequestsPerSecond),
-			requestBytes:   account{pool: &l.requestPool},
-			responseBytes:  account{pool: &l.responsePool},
-			answerBytes:    account{pool: &l.answerPool},
-			decoders:       account{pool: &l.decoderPool},
-			longQueries:    account{pool: &l.longQueryPool},
-			certifications: account{pool: &l.certificationPool},
-			handlers:       account{pool: &l.handlerPool},
-			connections:    account{pool: &l.connectionPool},
-			socketReads:    account{pool: &l.socketReadPool},
-			refusals:       account{pool: &l.refusalPool},
-			unpacedRate:    rate.NewLimiter(unpacedBytesPerSecond, unpacedBurstBytes),
+			limits:            &l.limits,
+			rate:              rate.NewLimiter(rate.Limit(l.limits.RequestsPerSecond), l.limits.RequestsPerSecond),
+			requestBytes:      account{pool: &l.requestPool},
+			responseBytes:     account{pool: &l.responsePool},
+			answerBytes:       account{pool: &l.answerPool},
+			decoders:          account{pool: &l.decoderPool},
+			longQueries:       account{pool: &l.longQueryPool},
+			certifications:    account{pool: &l.certificationPool},
+			handlers:          account{pool: &l.handlerPool},
+			connections:       account{pool: &l.connectionPool},
+			socketReads:       account{pool: &l.socketReadPool},
+			refusals:          account{pool: &l.refusalPool},
+			unadmittedStreams: account{pool: &l.unadmittedPool},
+			unpacedRate:       rate.NewLimiter(unpacedBytesPerSecond, unpacedBurstBytes),
 		})
 	}
 	return found.(*quota)

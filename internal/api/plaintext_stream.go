@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+)
+
+const (
+	http2Preface          = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	http2FrameHeaderSize  = 9
+	http2HeadersFrameType = 1
+)
+
+// plaintextStream is a client's connection, above TLS. It counts each HTTP/2 stream against the client until the
+// stream reaches the handler: net/http answers a request with invalid headers itself, and has no hook for that.
+//
+// It hides the TLS state, because net/http serves HTTP/2 with TLS only on a *tls.Conn.
+type plaintextStream struct {
+	net.Conn
+	session *tls.Conn
+	socket  *connection
+	// getTLSState may be called once a Read has succeeded.
+	getTLSState func() *tls.ConnectionState
+	scanner     streamScanner
+
+	mutex sync.Mutex
+	// unadmitted has a part of quota.unadmittedStreams for each stream that has not reached the handler.
+	unadmitted []*reservation
+	isClosed   bool
+}
+
+type plaintextStreamKey struct{}
+
+func newPlaintextStream(socket *connection, config *tls.Config) *plaintextStream {
+	session := tls.Server(socket, config)
+	return &plaintextStream{
+		Conn: session, session: session, socket: socket,
+		getTLSState: sync.OnceValue(func() *tls.ConnectionState { return new(session.ConnectionState()) }),
+	}
+}
+
+// Read waits for the client's share before it passes on a new stream, and fails after poolTimeout.
+func (s *plaintextStream) Read(buffer []byte) (int, error) {
+	count, err := s.session.Read(buffer)
+	if invalid, ok := errors.AsType[tls.RecordHeaderError](err); ok && invalid.Conn != nil {
+		_, _ = io.WriteString(s.socket, "HTTP/1.0 400 Bad Request\r\n\r\nthe API needs mutual TLS\n") // err is returned.
+		s.socket.Close()
+	}
+	for range s.scanner.countNewStreams(buffer[:count]) {
+		slot, refusal := s.socket.owner.Load().unadmittedStreams.acquire(context.Background(), 1)
+		if refusal != nil {
+			return 0, refusal
+		}
+		s.mutex.Lock()
+		if s.isClosed {
+			slot.close()
+		} else {
+			s.unadmitted = append(s.unadmitted, slot)
+		}
+		s.mutex.Unlock()
+	}
+	return count, err
+}
+
+// CloseWrite lets an HTTP/1 client read the response to a request whose body was not read.
+func (s *plaintextStream) CloseWrite() error { return s.session.CloseWrite() }
+
+// Close also releases the streams that never reached the handler.
+func (s *plaintextStream) Close() error {
+	s.mutex.Lock()
+	for _, slot := range s.unadmitted {
+		slot.close()
+	}
+	s.unadmitted, s.isClosed = nil, true
+	s.mutex.Unlock()
+	return s.session.Close()
+}
+
+func (s *plaintextStream) releaseStream() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.unadmitted) - 1; last >= 0 {
+		s.unadmitted[last].close()
+		s.unadmitted = s.unadmitted[:last]
+	}
+}
+
+// addStreamState returns a handler that sets a request's TLS state, and leaves its accounting to next.
+func addStreamState(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		stream := request.Context().Value(plaintextStreamKey{}).(*plaintextStream)
+		stream.releaseStream()
+		request.TLS = stream.getTLSState()
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// streamScanner follows the frame headers in the bytes from a client.
+type streamScanner struct {
+	prefaceSize int
+	isHTTP1     bool
+	// header is the received part of a frame header, and payloadSize what remains of the frame before it.
+	header      []byte
+	payloadSize int
+}
+
+// countNewStreams returns how many HTTP/2 streams start in data, the connection's next bytes. Request trailers
+// count too: no procedure has them, and a malformed frame with a high stream ID could disguise new streams as such.
+func (s *streamScanner) countNewStreams(data []byte) (count int) {
+	for len(data) > 0 && !s.isHTTP1 {
+		size := 1
+		switch {
+		case s.prefaceSize < len(http2Preface):
+			s.isHTTP1 = data[0] != http2Preface[s.prefaceSize]
+			s.prefaceSize++
+		case s.payloadSize > 0:
+			size = min(s.payloadSize, len(data))
+			s.payloadSize -= size
+		default:
+			s.header = append(s.header, data[0])
+		}
+		if data = data[size:]; len(s.header) < http2FrameHeaderSize {
+			continue
+		}
+		if s.header[3] == http2HeadersFrameType {
+			count++
+		}
+		s.payloadSize, s.header = int(binary.BigEndian.Uint32(s.header)>>8), s.header[:0]
+	}
+	return count
+}
