@@ -131,6 +131,13 @@ func (h *Host) Receive(from string, frame []byte) {
 	}
 }
 
+// ReceivePartialFrame handles the transport's report that a further part of a large frame has arrived.
+func (h *Host) ReceivePartialFrame(from string) {
+	if ledger := h.ledgersByReplica[from]; ledger != nil {
+		ledger.connection.ReceivePartialFrame(from)
+	}
+}
+
 // Disconnect implements actor.Actor.
 func (h *Host) Disconnect(peer string) {
 	if ledger := h.ledgersByReplica[peer]; ledger != nil {

@@ -31,7 +31,7 @@ func listModules() map[string]agent.Module {
 }
 
 // New returns the agent that the registry's record of the process env.Name() describes.
-func New(env actor.Environment, config Config) (actor.Actor, error) {
+func New(env actor.Environment, config Config) (*agent.Host, error) {
 	process := config.Registry.GetProcess(env.Name())
 	if process == nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "registry revision %d has no process %q", config.Registry.Revision(), env.Name())

@@ -12,6 +12,11 @@ func (r *Replica) ReceivePartialFrame(from string) {
 			r.recordLeaderContact()
 			r.env.Send(from, wire.AppendUint(r.startPeerFrame(leader, frameReceiving, 0), r.hardState.Term))
 		}
+		for _, agent := range r.subscribers {
+			if agent.name == from { // Its renewals wait behind the frame.
+				agent.expiresAt = r.env.Elapsed() + subscriptionLease
+			}
+		}
 	})
 }
 

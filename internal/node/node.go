@@ -15,6 +15,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/agents"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/metrics"
@@ -189,21 +190,25 @@ func (n *node) runRole(ctx context.Context) error {
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
 	}
-	if err := n.startTransport(n.newAgent, nil); err != nil {
+	var host *agent.Host
+	if err := n.startTransport(func(env actor.Environment) actor.Actor {
+		host = n.newAgent(env)
+		return host
+	}, func(from string) { host.ReceivePartialFrame(from) }); err != nil {
 		return err
 	}
 	return errors.Join(n.serve(ctx), n.runtime.Close())
 }
 
-func (n *node) newAgent(env actor.Environment) actor.Actor {
-	agent, err := agents.New(env, agents.Config{
+func (n *node) newAgent(env actor.Environment) *agent.Host {
+	host, err := agents.New(env, agents.Config{
 		Registry: n.newest.Load(), Protocols: n.Protocols, Keyring: n.Directory.GetProcessKeyring(n.Name),
 		Signatures: n.signatures, OnRegistry: n.observeRegistry,
 	})
 	if err != nil {
 		env.Fail(fmt.Errorf("create the agent: %w", err))
 	}
-	return agent
+	return host
 }
 
 func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPartialFrame func(string)) (err error) {

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	requestTimeout  = 3 * time.Second
-	maxRequestCount = 1 << 14
-	maxQueuedBytes  = 64 << 20
+	requestTimeout = 3 * time.Second
+	// While a large frame of the leader arrives, a request waits up to maxTransferDelay longer. A repeat would
+	// only queue a second reply behind the first.
+	maxTransferDelay = time.Minute
+	maxRequestCount  = 1 << 14
+	maxQueuedBytes   = 64 << 20
 	// maxPayloadSize leaves room for the frame's header.
 	maxPayloadSize = clientwire.MaxFrameSize - 64
 )
@@ -55,6 +58,8 @@ type Client struct {
 	watchers       []func()
 	malformedCount uint64
 	clock          ledgerClock
+	// transferDeadline is requestTimeout after the last progress of a large frame.
+	transferDeadline time.Duration
 
 	leaderSearch
 }
@@ -133,6 +138,13 @@ func (c *Client) Receive(from string, frame []byte) {
 		c.handleFrame(envelope.ReplicaIndex, from, envelope.Frame)
 	} else {
 		c.malformedCount++
+	}
+}
+
+// ReceivePartialFrame handles the transport's report that a further part of a large frame has arrived.
+func (c *Client) ReceivePartialFrame(from string) {
+	if c.hasLeader && from == c.getNextHop() {
+		c.silentTickCount, c.transferDeadline = 0, c.env.Elapsed()+requestTimeout
 	}
 }
 
@@ -243,6 +255,9 @@ func (c *Client) handleReply(reply clientwire.Reply) {
 
 func (c *Client) expireRequests() {
 	now := c.env.Elapsed()
+	if now < c.transferDeadline {
+		now -= maxTransferDelay
+	}
 	for len(c.requests) > 0 && c.requests[0].deadline <= now {
 		expired := c.requests[0]
 		c.requests[0], c.requests = nil, c.requests[1:]
