@@ -19,3 +19,25 @@ This covers k13-three-of-four-stay-recovering and k3-restart-with-minority-down.
 | A counter outside the data directory | A machine's snapshot takes it back too, and it misses a stand-in that ran on another machine |
 
 `up --force-recovery` is the operator's statement that the disks are not old. It ends the wait after 2 s, and a member that returns with other blocks is now set aside.
+
+## Counterexamples
+
+A rule sees only the disks and answers of the running members. In each history below a majority commits a block while the others are cut off. All of that majority but the silent member
+then return to copies from before the block. The running members are now exactly as in the scripts, where nothing was lost, so a rule that serves there loses a final block here.
+
+| Members | The block is on | Old disks | Is that a fault which must lose nothing? |
+|---|---|---|---|
+| 5, as in k3 | The silent member and the two that restarted | 2 | Yes, a minority. No safe rule exists |
+| 7 | The silent member and three that restarted | 3 | Yes, a minority. No safe rule exists |
+| 4, as in k13 | The silent member and two others | 2 | It is no minority, but step 1 of a restore promises that nothing is lost if one disk has every block. No rule keeps both |
+
+`TestSilentMemberMayHaveTheOnlyCopyOfAFinalBlock` runs all three: waiting keeps the block, and proceeding loses it. The model agrees for four members:
+
+| Rule | Damaged disks | Restarts | Result |
+|---|---|---|---|
+| Proceed without one member | 1 | 3 | Safe, 18.7 million states |
+| Proceed without one member | 2 | 2 | Unsafe after 56,241 states |
+| Wait for all | 2 | 2 | Safe, 1.2 million states |
+
+Six members have no such history in k3, because every majority includes one of the three that kept running. The model refutes only the plain partial poll there. A rule that first moves those three to a higher
+term might be safe, and was neither modelled nor built. `TestKnownIssueAllMembersButOneWaitOnIntactDisks` shows the wait for every size.

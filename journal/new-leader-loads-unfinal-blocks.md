@@ -11,7 +11,7 @@ membership.
 has no change of the membership.
 
 **Not fixed.** Writes are refused with `overloaded` until the scan ends, which still takes time in proportion to those blocks. Keeping the admission
-state on followers would remove that, but makes every replica decode every transaction twice.
+state on followers would remove that, but makes every replica decode every transaction twice. `TestKnownIssueNewLeaderRefusesWritesWhileItReadsPendingBlocks` shows it.
 
 **Test.** `TestFailoverReadsPendingBlocksInBoundedEvents`, after a crash and after a handover.
 

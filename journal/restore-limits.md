@@ -11,7 +11,7 @@ That costs up to one row per destination and application. Test: `TestLossesInclu
 still has it is refused. Tests: `TestRestoreOfARunningSequencerNeedsEveryOtherLedger`, `TestRevisionThatTheRestoredSequencerLostReachesNoLedger`.
 
 **A lost end of the log passes as an old disk.** It is one, and it cannot be told from an append that a power cut tore. Every start treats its disk as possibly old, so nothing confirmed is lost.
-Test: `TestReplicaWithoutTheEndOfItsLogLosesNoConfirmedSend`.
+Tests: `TestReplicaWithoutTheEndOfItsLogLosesNoConfirmedSend`, `TestLogWithoutItsNewestSegmentIsAPrefixOrCorrupt`.
 
 ## Open
 

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -198,10 +199,24 @@ func (r *Replica) sendRaftMessage(message *pb.Message) {
 		if r.isRedundant(peer, message) {
 			return
 		}
+		r.stripRepeatedProbe(peer, message)
 		peer.follower.sentAt, peer.follower.sentCommit = r.env.Elapsed(), message.GetCommit()
 		r.consensus.readContext = max(r.consensus.readContext, getReadContext(message))
 	}
 	r.env.Send(peer.name, appendRaftMessage(r.startPeerFrame(peer, frameRaft, getRaftMessageSize(message)), message))
+}
+
+// stripRepeatedProbe removes the entries of a probe that was sent before. Raft repeats it after each heartbeat, and so
+// after each read, until the follower has written it. If the first was lost, the answer to an empty one has it resent.
+func (r *Replica) stripRepeatedProbe(peer *member, message *pb.Message) {
+	if len(message.GetEntries()) == 0 {
+		return
+	}
+	if firstIndex := message.GetIndex() + 1; firstIndex != peer.follower.sentFirstIndex {
+		peer.follower.sentFirstIndex = firstIndex
+	} else if r.node.Status().Progress[peer.getRaftID()].State == tracker.StateProbe {
+		message.Entries = nil
+	}
 }
 
 // isRedundant reports whether a leader's message can be dropped. A follower needs the commit index

@@ -132,3 +132,35 @@ func TestStalledLeaderDoesNotHandOverToAStalledFollower(t *testing.T) {
 		g.commitNext()
 	})
 }
+
+// stalledDiskEnvironment never runs offloaded work.
+type stalledDiskEnvironment struct{ actor.Environment }
+
+func (stalledDiskEnvironment) Offload(time.Duration, func(), func()) {}
+
+func TestReadsDoNotRepeatTheEntriesOfAnUnansweredProbe(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 5, nil)
+	g.checkConvergence()
+	stalled := g.waitForLeader()
+	stalled.env = stalledDiskEnvironment{stalled.env}
+	g.submitNext(stalled)
+	g.waitUntil("handover", 5*time.Second, func() bool { return g.findLeader() != nil && g.findLeader() != stalled })
+	const transactionSize = 100 << 10
+	g.expectCode(g.submit(g.findLeader(), strings.Repeat("x", transactionSize)), "")
+	sentBytes := 0
+	g.world.Filter = func(_, to string, frame []byte) bool {
+		if to == stalled.name {
+			sentBytes += len(frame)
+		}
+		return true
+	}
+	for range 50 {
+		g.expectCode(g.read(g.findLeader()), "")
+	}
+	if sentBytes > 2*transactionSize {
+		t.Fatalf("50 reads sent %d bytes to the stalled follower", sentBytes)
+	}
+	g.start(stalled)
+	g.checkConvergence()
+}

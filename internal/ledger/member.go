@@ -70,6 +70,8 @@ type followerState struct {
 	sentCommit      uint64
 	silentTickCount int
 	hasResponded    bool
+	// sentFirstIndex is the first entry of the last append that had any.
+	sentFirstIndex uint64
 	// confirmedAt is a monotonic time at which the follower had not voted in a later term, or 0.
 	confirmedAt time.Duration
 	// isUnconfirmed is set from the monotonic time startSeenAt, at which the follower's incarnation was first seen,

@@ -112,3 +112,37 @@ func TestGroupWithoutCurrentMajorityWaitsForAllMembers(t *testing.T) {
 		g.checkConvergence()
 	})
 }
+
+// A majority commits a block, and all of it but the silent member returns to backups. The running members then have
+// the same state as if that block had never existed. A forced recovery stands for any rule that lets them proceed.
+func TestSilentMemberMayHaveTheOnlyCopyOfAFinalBlock(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 5, 7} {
+		for _, isForced := range []bool{false, true} {
+			g := newTestGroup(t, 1, size, nil)
+			backup := g.backUp()
+			holders := g.replicas[:size/2+1]
+			g.checkConvergence()
+			backup.blockCount, backup.confirmedCount = len(g.blocks), len(g.confirmed)
+			g.world.Partition(getNames(holders...), getNames(g.getOthers(holders...)...))
+			g.waitUntil("leader of the majority", 5*time.Second, func() bool {
+				return slices.Contains(holders, g.findLeader())
+			})
+			g.expectCode(g.submit(g.findLeader(), "final"), "")
+			g.world.PowerOff(holders[0].name)
+			g.rollBack(backup, holders[1:]...)
+			for _, replica := range g.replicas[1:] {
+				replica.isForced = isForced
+				g.start(replica)
+			}
+			g.world.Heal()
+			if g.world.RunFor(time.Minute); !isForced {
+				g.start(holders[0])
+			}
+			g.checkConvergence()
+			if _, err := g.findLeader().Peek().Query([]byte("final")); (err != nil) != isForced {
+				t.Errorf("with %d members and isForced=%t, the query for the final block gives %v", size, isForced, err)
+			}
+		}
+	}
+}

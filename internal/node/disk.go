@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -25,7 +27,7 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 		Identity:   storage.Identity{Network: current.Network(), Ledger: id, Replica: n.Name},
 		Logger:     n.logger,
 		CheckUnnamed: func(log storage.Log, state storage.State) (bool, error) {
-			return checkUnnamedDisk(open, log, state)
+			return checkUnnamedDisk(open, log, state, current.Revisions())
 		},
 	}
 	disk, err := storage.Open(path, options)
@@ -50,8 +52,11 @@ func (n *node) openDisk(id ir.LedgerID, limits resources) (storage.Disk, error) 
 // A committed state names its network and ledger. Without one the log starts at the first block, and a leader
 // has admitted each of its transactions. Their signatures bind the network and the ledger, so no other ledger
 // admits any. A log without such a transaction proves nothing. It is discarded if its blocks are empty, and
-// refused if it has refusal reports, which an operator may need.
-func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.State) (keepsLog bool, err error) {
+// refused if it has refusal reports, which an operator may need. A log of rules version 1 with only knownRevisions is
+// discarded too, because the leader installs them again.
+func checkUnnamedDisk(
+	open statemachine.Open, log storage.Log, state storage.State, knownRevisions [][]byte,
+) (keepsLog bool, err error) {
 	if state.GetPosition().Index > 0 {
 		_, err := open(state)
 		return true, err
@@ -60,11 +65,12 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 	if err != nil {
 		return false, err
 	}
-	var isProved, hasTransaction bool
+	var isProved, hasTransaction, hasOwnData bool
 	var refusal *ir.Error
 	err = ledger.ScanBlocks(log, func(block statemachine.Block) bool {
 		for _, encoded := range block.Transactions {
 			hasTransaction = true
+			hasOwnData = hasOwnData || !block.HasRulesV1 || !isKnownRevision(encoded, knownRevisions)
 			bindsNetwork, bindsLedger := classifyTransaction(encoded)
 			if !bindsNetwork {
 				continue
@@ -87,8 +93,16 @@ func checkUnnamedDisk(open statemachine.Open, log storage.Log, state storage.Sta
 		err = fmt.Errorf("%w: this ledger refuses the transactions in its log: %w", storage.ErrForeign, refusal)
 	case hasTransaction && !keepsLog:
 		err = errUnknownOwner
+	case !hasOwnData:
+		keepsLog = false
 	}
 	return keepsLog, err
+}
+
+func isKnownRevision(encoded []byte, knownRevisions [][]byte) bool {
+	return slices.ContainsFunc(knownRevisions, func(signed []byte) bool {
+		return bytes.Equal(encoded, (&ir.RevisionTransaction{Revision: signed}).Encode())
+	})
 }
 
 // classifyTransaction reports whether only one network, and only one of its ledgers, admits a transaction.

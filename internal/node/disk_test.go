@@ -11,7 +11,9 @@ import (
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/internal/virtualnet"
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // Ledger a has a client's transaction in its log, b has a delivery, and c has neither.
@@ -33,7 +35,7 @@ func TestUnnamedDiskIsCheckedByItsContents(t *testing.T) {
 		n, disk := &node{Config: config, signatures: network.Signatures}, own.Disks[replica].Clone()
 		return checkUnnamedDisk(func(store statemachine.Store) (statemachine.Machine, error) {
 			return n.openGateway(id, network.Registry, store)
-		}, disk.Log(), disk.State())
+		}, disk.Log(), disk.State(), nil)
 	}
 	own.Submit(1, own.SignOperations(1, &ir.Send{Destination: 2, Application: inbox.Name}), func(ir.Response) {})
 	own.World.RunFor(3 * time.Second)
@@ -67,5 +69,36 @@ func TestUnnamedDiskIsCheckedByItsContents(t *testing.T) {
 			}
 		}
 		own.World.RunFor(time.Minute)
+	}
+}
+
+func TestUnnamedLogIsDiscardedIfItHasOnlyKnownRevisions(t *testing.T) {
+	applications := []app.Application{inbox.Application{}}
+	network, err := virtualnet.New(&topology.Topology{
+		Ledgers: []topology.Ledger{{Name: "a", Replicas: 4}, {Name: "b", Replicas: 4}},
+		Links:   []topology.Link{{Between: []string{"a", "b"}, Protocol: "light_client"}},
+	}, virtualnet.Options{Seed: 1, Applications: applications})
+	if err != nil {
+		t.Fatal(err)
+	}
+	paused := *network.Registry.GetLedger(2)
+	paused.Paused = true
+	changes := registry.Records{Ledgers: []registry.Ledger{paused}}
+	signed, err := network.Registry.SignRevision("pause", changes, network.OperatorKeys)
+	const formatVersion, blockTime, transactionCount = 1, 1, 1
+	transaction := (&ir.RevisionTransaction{Revision: signed}).Encode()
+	block := wire.AppendBytes([]byte{formatVersion, blockTime, transactionCount}, transaction)
+	disk, entries := storage.NewMemoryDisk(false), []storage.Entry{{Index: 1, Term: 2, Data: block}}
+	if err := errors.Join(err, disk.Log().Append(storage.HardState{Term: 2}, entries, true)); err != nil {
+		t.Fatal(err)
+	}
+	n := &node{Config: Config{Protocols: network.Protocols, Applications: applications}, signatures: network.Signatures}
+	for _, known := range [][][]byte{nil, {signed}} {
+		keepsLog, err := checkUnnamedDisk(func(store statemachine.Store) (statemachine.Machine, error) {
+			return n.openGateway(1, network.Registry, store)
+		}, disk.Log(), disk.State(), known)
+		if err != nil || keepsLog != (known == nil) {
+			t.Errorf("with %d known revisions, keepsLog is %t and the error %v", len(known), keepsLog, err)
+		}
 	}
 }

@@ -138,3 +138,33 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 		requireNoError(t, disk.Close())
 	}
 }
+
+// The recovery rule treats every disk as possibly old, so a prefix of the log is as safe as a report of corruption.
+func TestLogWithoutItsNewestSegmentIsAPrefixOrCorrupt(t *testing.T) {
+	t.Parallel()
+	prefixCount := 0
+	for entryCount := uint64(1); entryCount <= 20; entryCount++ {
+		fs := vfs.NewMem()
+		disk := openSmallDisk(t, fs)
+		descriptions := []string{describeDisk(disk)}
+		for index := uint64(1); index <= entryCount; index++ {
+			entries := []Entry{{Index: index, Term: index, Data: makeBytes(newRandom(index), 3000)}}
+			requireNoError(t, disk.Log().Append(HardState{Term: index, Commit: index - 1}, entries, true))
+			descriptions = append(descriptions, describeDisk(disk))
+		}
+		generation := disk.(*fileDisk).generations.getPath(disk.(*fileDisk).manifest.generation)
+		requireNoError(t, disk.Close())
+		segments := readFiles(t, fs, filepath.Join(generation, "log"), map[string][]byte{})
+		segments = slices.DeleteFunc(segments, func(path string) bool { return filepath.Ext(path) != ".log" })
+		requireNoError(t, fs.Remove(segments[len(segments)-1]))
+		disk, err := Open(testDirectory, makeSmallOptions(fs))
+		if errors.Is(err, ErrCorrupt) {
+			continue
+		}
+		requireNoError(t, err)
+		requireEqual(t, "disk", describeDisk(disk), descriptions[disk.Log().GetLastIndex()])
+		requireNoError(t, disk.Close())
+		prefixCount++
+	}
+	requireEqual(t, "some logs open as a prefix", prefixCount > 0, true)
+}

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/testnet"
@@ -38,4 +39,32 @@ links: [{between: [a, b], protocol: light_client}, {between: [b, idle], protocol
 	own.MustRun("up")
 	own.MustRun("status", "a/b/inbox/1", "--wait")
 	own.MustRun("send", "--from", "a", "--to", "idle", "--payload", "after", "--wait")
+}
+
+// The other ledger's log has only a revision, which names no ledger, and it has the highest term.
+func TestUnnamedLogWithOnlyRevisionsOverwritesNoLedger(t *testing.T) {
+	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
+	if previous == "" {
+		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
+	}
+	network, current := startEarlierPair(t, previous)
+	network.MustRun("profile", "rotate", "--ledger", "a")
+	network.MustRun("call", "--ledger", "a", "--app", "lending",
+		"--input", `{"method":"mint","account":"admin","amount":1234}`)
+	network.MustRun("chaos", "kill", "--all")
+	network.MustRun("up", "b")
+	network.MustRun("chaos", "kill", "--all")
+	network.Executable = current
+	replaced := network.Directory.GetDataDirectory("a-r1")
+	network.RequireNoError(os.RemoveAll(replaced))
+	network.RequireNoError(os.CopyFS(replaced, os.DirFS(network.Directory.GetDataDirectory("b-r1"))))
+	if network.Run("up").ExitCode != 0 { // On a slow machine b has committed its state, so the directory is refused.
+		network.WipeReplica("a-r1")
+		network.MustRun("up")
+	}
+	account := network.MustRun("query", "--ledger", "a", "--app", "lending",
+		"--input", `{"method":"balance","account":"admin"}`)
+	if !strings.Contains(account, "1234") {
+		t.Fatalf("the account lacks the confirmed amount 1234: %s", account)
+	}
 }
