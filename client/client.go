@@ -32,10 +32,8 @@ type Options struct {
 	// which message latency depends, and adds a round trip to the leader to each read. Set it for
 	// periodic polling; see journal/reads.md. Responses tell the client who leads.
 	PreferFollowers bool
-	// ClockReads lets any replica of a busy ledger confirm a read by its clock instead of by a Raft
-	// round, which shortens the latency tail of a pending status. It is off because a read can then be
-	// stale if the replica's monotonic clock stopped (a suspended virtual machine), by as much as the
-	// client's clock is behind the ledger's. Set it where hosts are not suspended; see journal/reads.md.
+	// ClockReads sends the client's time with each read, and hedges all reads of a status. It saves no
+	// Raft round, so it is off; see journal/kj13-clock-read-is-stale.md.
 	ClockReads bool
 }
 

@@ -55,11 +55,7 @@ func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish f
 // startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
 // One event ends the barriers of many requests, so done must be short.
 func (s *server) startRead(c *caller, done func(inspect.Gateway, *ir.Error)) {
-	if c.clientTime > 0 {
-		s.Replica.ReadByClock(c.clientTime, c.addAuthorization(done))
-	} else {
-		s.Replica.Read(c.addAuthorization(done))
-	}
+	s.Replica.Read(c.addAuthorization(done))
 }
 
 // addAuthorization returns the callback of a read that calls done with the result of authorize.

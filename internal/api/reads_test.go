@@ -150,12 +150,13 @@ func TestLaggingReplicaServesNoOutcomeToRevokedClient(t *testing.T) {
 	}
 }
 
-func TestClientTimeSelectsReadByClock(t *testing.T) {
+// A replica whose monotonic clock has stopped would confirm a stale value by its clock.
+func TestClientTimeDoesNotOmitTheBarrier(t *testing.T) {
 	for _, clientTime := range []ir.Time{0, 1234} {
 		f, c := newReadFixture(t), getCaller(newClientContext(t, "admin"))
 		c.clientTime = clientTime
 		_, err := f.ListArrivals(context.WithValue(t.Context(), callerKey{}, c), connect.NewRequest(&hopgatev1.ListArrivalsRequest{Link: f.arrivals[0].Link}))
-		if err != nil || f.replica.callerTime != clientTime || (f.replica.barrierCount == 1) != (clientTime == 0) {
+		if err != nil || f.replica.barrierCount != 1 {
 			t.Errorf("clientTime %d: callerTime is %d and barrierCount is %d, with the error %v", clientTime, f.replica.callerTime, f.replica.barrierCount, err)
 		}
 	}

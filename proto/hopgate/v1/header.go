@@ -4,6 +4,6 @@ package hopgatev1
 // LeaderHeader is the response header in which a read may name its ledger's leader.
 const LeaderHeader = "Hopgate-Leader"
 
-// ClientTimeHeader is the request header with the client's Unix time in milliseconds. It permits a
-// replica to confirm a read by its clock instead of by a Raft round.
+// ClientTimeHeader is the request header with the client's Unix time in milliseconds. A replica whose
+// time is behind it uses a Raft round even for a value that no later block changes.
 const ClientTimeHeader = "Hopgate-Client-Time"
