@@ -65,6 +65,9 @@ type Client struct {
 	discovery     discovery
 	// confirmedUntil is the time.Duration after createdAt until which checkConfirmation passes.
 	confirmedUntil atomic.Int64
+	clocks         ledgerClocks
+	// lastKeyTimeMs is the last result of GetKeyTime.
+	lastKeyTimeMs atomic.Int64
 
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]

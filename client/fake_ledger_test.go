@@ -44,6 +44,8 @@ type fakeLedger struct {
 	// decidedCount messages have executed at the destination. The source learns no outcome.
 	decidedCount      atomic.Uint64
 	isDestinationDown atomic.Bool
+	// timeMs is the time in a stream's first heartbeat.
+	timeMs atomic.Uint64
 
 	mutex     sync.Mutex
 	responses map[ir.ProducerID][][]byte
@@ -101,7 +103,7 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 		}
 	}()
 	heartbeats := time.Tick(10 * time.Millisecond)
-	for response := (&hopgatev1.SubmitStreamResponse{}); stream.Send(response) == nil; {
+	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); stream.Send(response) == nil; {
 		select {
 		case <-ctx.Done():
 			return nil

@@ -56,7 +56,7 @@ func (c *Client) recordKeyedResult(
 		return err
 	case isUnknown:
 		return newUnknownFateError(err)
-	case !keyCreatedAt.Before(c.createdAt):
+	case !keyCreatedAt.Before(c.createdAt) || keyCreatedAt.UnixMilli() == c.lastKeyTimeMs.Load():
 		return err // No earlier process has used the key.
 	}
 	return fmt.Errorf("%w (an earlier write with its idempotency key, if there was one, may have been saved)", err)

@@ -38,6 +38,7 @@ type Message struct {
 	IdempotencyKey string
 	// KeyCreatedAt is optional: a time before which IdempotencyKey was never used. Store it with the key.
 	// A ledger that was restored in the last 25 hours needs it to tell a new key from one of its lost blocks.
+	// A ledger accepts a new key only from that time on, so take it from Client.GetKeyTime.
 	KeyCreatedAt time.Time
 }
 

@@ -88,6 +88,7 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool)
 				if err != nil {
 					return nil, err
 				}
+				c.clocks.recordTime(ledger, response.Msg.TimeMs)
 				return response.Msg, nil
 			})
 		}()

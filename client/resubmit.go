@@ -34,7 +34,8 @@ func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction)
 	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
 		for c.lifetime.Err() == nil {
-			if isFateFinal(c.resubmitTransactions(ledger, abandoned[:count]), abandoned[count-1].ValidUntil) {
+			err := c.resubmitTransactions(ledger, abandoned[:count])
+			if isFateFinal(err, abandoned[count-1].ValidUntil, c.clocks.estimateTime(ledger)) {
 				release()
 				return
 			}
@@ -45,7 +46,7 @@ func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction)
 
 // isFateFinal reports whether err, the result of a resubmission, excludes that an earlier transmission is applied
 // after a transaction that is signed from now on.
-func isFateFinal(err error, validUntil ir.Time) bool {
+func isFateFinal(err error, validUntil, now ir.Time) bool {
 	if !errors.Is(err, ErrUnknownFate) {
 		return true
 	}
@@ -56,7 +57,7 @@ func isFateFinal(err error, validUntil ir.Time) bool {
 		// A restored ledger refuses the producer for longer than its transactions are valid.
 		return true
 	}
-	return !isUnreachable(err) && time.Since(time.UnixMilli(int64(validUntil))) > maxKeyClockSkew
+	return !isUnreachable(err) && now.Sub(validUntil).Std() > maxKeyClockSkew
 }
 
 // resubmitTransactions submits signed transactions with consecutive sequences, and returns the last operation's error.

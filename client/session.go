@@ -89,6 +89,7 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	}
 	if err == nil {
 		onLeader()
+		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
 	isEndedByClient := false

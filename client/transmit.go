@@ -29,9 +29,13 @@ func (p *Producer) hasFullBatch() bool {
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	maxCount := min(len(p.queue), p.getMaxBatchLength())
+	signedAt := ir.Time(now.UnixMilli())
+	if p.window.lastSequence == 0 {
+		signedAt = p.client.clocks.estimateTime(p.ledger)
+	}
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
-		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: ir.Time(now.UnixMilli()).Add(ir.DefaultValidity),
-		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, ir.Time(now.UnixMilli())),
+		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: signedAt.Add(ir.DefaultValidity),
+		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, signedAt),
 		Operations:   make([]ir.Operation, 0, maxCount),
 	}}
 	for _, queued := range p.queue[:cap(batch.Operations)] {

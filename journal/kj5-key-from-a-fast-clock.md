@@ -1,17 +1,27 @@
-# Open: a key from a clock that is ahead is new after a restore
+# A key from a clock that was ahead was new after a restore
 
 **Found by** a model's review of the journal, on ea271bc.
 
-**Symptom.** If a key's creation time is later than the restore, its repeat is saved, although a lost block may have saved the first try. That takes a clock
-that is ahead by more than the time from the first try to the restore.
+**Symptom.** If a key's creation time was later than the restore, its repeat was saved, although a lost block had saved the first try. That took a clock
+that was ahead by more than the time from the first try to the restore. A producer's first transaction without a key had the same fault.
 
-**Cause.** The restored ledger has the same state and gets the same bytes for a lost key as for a new one. The same holds for a true and a false reconciliation.
-Only a refusal of the first try can separate the two.
+**Cause.** The restored ledger has the same state and gets the same bytes for a lost key as for a new one. Only a refusal of the first try can separate the two.
 
 **Failed attempt.** The ledger refused a first transaction dated more than a minute ahead, and after a restore any that was dated less than a minute after it.
-That closed the case. But the first `call` after a restore then failed, in the script of `kj6-loan-paid-twice`. And the SDKs date every transaction, so by reading a
-client whose clock is a minute ahead could not write at all, where today up to 23 hours work. A smaller tolerance trades the first effect for the second.
+The first `call` after a restore then failed, in the script of `kj6-loan-paid-twice`. And the SDKs dated every transaction, so by reading a
+client whose clock was a minute ahead could not write at all.
 
-**Not tried.** Dating keys by the ledger's clock. Applications store the time with the key, so that needs a new API.
+**Fix.** There is no tolerance: a leader admits a new producer's first transaction only once the ledger's time has reached its date. Every lost key is then dated
+before the restore, whose check stays as it was. Up to 10 s ahead the refusal is `rate_limited`, which the SDKs of ea271bc retry too. No block computes anything else, so it needs no rules version.
 
-**Test.** `TestKnownIssueKeyFromAClockThatIsAheadIsNewAfterARestore`, an expected failure.
+The SDKs date a first transaction by the earlier of their own time and the ledger's, which the revision poll and a stream's heartbeat now report.
+`GetKeyTime` gives that time to applications and to the keys that `send` and `call` generate. The argument does not depend on that estimate: a wrong one causes only a refusal.
+
+**Rejected by argument.** Subtracting the measured skew from a caller's own date: a repeat from another machine, or after the clock is corrected, would subtract less.
+
+**Tests.** `TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore`, `TestNewKeyIsRefusedUntilItsCreationTime`, `TestClientWhoseClockIsAheadUsesTheLedgerTime`, and on real processes `TestClientWithAClockThatIsAhead`.
+
+**Cost.** A key that its caller dates by a clock that is ahead waits for the difference, or fails with `invalid_argument` above 10 s. So does a `send` or `call` on such a machine
+if the ledger did not answer when the command started.
+
+**Limits.** A leader of ea271bc does not check the date. The ledger's own time at the restore must not be before that of its lost blocks.

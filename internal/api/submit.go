@@ -40,6 +40,8 @@ type submission struct {
 	registry *registry.Registry
 	// reservedBytes is the part of caller.answers that response holds.
 	reservedBytes int
+	// time is the ledger's time, in a heartbeat.
+	time ir.Time
 }
 
 // submit runs on the actor.
@@ -251,7 +253,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	c := getCaller(ctx)
 	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
-		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName}, err)
+		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName, time: s.getLedgerTime()}, err)
 	})
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr
@@ -259,7 +261,8 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	if err != nil {
 		return toRedirectingError(err, answer.leader)
 	}
-	return stream.Send(&hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision()})
+	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
+	return stream.Send(heartbeat)
 }
 
 // receiveTransactions submits the stream's transactions in order. After the client's last one, or one

@@ -10,6 +10,8 @@ func TestClientAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "restore.js") }
 
 func TestStatusAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "status.js") }
 
+func TestClientWithAClockThatIsAhead(t *testing.T) { runOnTwoLedgers(t, "clock.js") }
+
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
 
 func runOnTwoLedgers(t *testing.T, scriptName string) {

@@ -259,6 +259,9 @@ func (g *Gateway) admitClientTransaction(
 		return err
 	}
 	if transaction.Sequence > last {
+		if err := checkKeyTime(transaction, now); err != nil && !isInLog {
+			return err
+		}
 		sendCounts := g.predictLinkSends(transaction)
 		if len(sendCounts) > 0 && !isInLog {
 			if err := g.checkLinkAdmission(transaction, sendCounts, now); err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -78,17 +77,6 @@ func TestRestoredLedgerRefusesAFirstTransactionThatALostBlockCouldHaveApplied(t 
 	}
 	f.alpha.Execute(&ir.Reconcile{Sender: "user", Keys: true})
 	expectEqual(t, "a reconciled client's transaction", f.submitFirstTransaction(signedBefore, call), nil)
-}
-
-// The fixture's ledger lacks the key, as one does that has lost the block with the first try.
-func TestKnownIssueKeyFromAClockThatIsAheadIsNewAfterARestore(t *testing.T) {
-	f, call := newFixture(t), &ir.Call{Application: "script"}
-	keyed := ir.ClientTransaction{Sender: "user", KeyCreatedAt: f.Now.Add(10 * ir.Minute)}
-	keyed.ValidUntil = keyed.KeyCreatedAt.Add(ir.DefaultValidity + ir.Second)
-	isAcceptedBefore := f.submitFirstTransaction(keyed, call) == nil
-	f.restoreAlpha()
-	isAcceptedAfter := f.submitFirstTransaction(keyed, call) == nil
-	knownissue.Expect(t, isAcceptedBefore && isAcceptedAfter, "a lost block's key is saved again")
 }
 
 func TestRestoreMovesEveryLogAboveTheCursorsOfLostBlocks(t *testing.T) {

@@ -111,7 +111,9 @@ func newCallCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ensureIdempotencyKey(key, &keyCreatedAt)
+		if err := ensureIdempotencyKey(ctx, network, *flags.ledger, key, &keyCreatedAt); err != nil {
+			return err
+		}
 		result, err := network.Call(ctx, *flags.ledger, client.Call{
 			Application: *flags.application, Input: input, IdempotencyKey: *key, KeyCreatedAt: keyCreatedAt,
 		})

@@ -111,10 +111,14 @@ func explainOutputError(err error, effect string) error {
 
 // ensureIdempotencyKey generates a key unless the user gave one. Only a repeat under its key tells whether a write with
 // an unknown fate is saved: a read shows neither a block that is not final nor a transaction in the network.
-func ensureIdempotencyKey(key *string, createdAt *time.Time) {
+func ensureIdempotencyKey(
+	ctx context.Context, network *client.Client, ledgerName string, key *string, createdAt *time.Time,
+) (err error) {
 	if *key == "" && createdAt.IsZero() {
-		*key, *createdAt = rand.Text(), time.Now()
+		*key = rand.Text()
+		*createdAt, err = network.GetKeyTime(ctx, ledgerName)
 	}
+	return err
 }
 
 // explainUnknownFate adds the remedy to the error of a write with key.

@@ -55,7 +55,10 @@ func newSendCommand(c *command.Context) *cobra.Command {
 		if message.Payload, err = readInput(c, *payload, *payloadPath); err != nil {
 			return err
 		}
-		ensureIdempotencyKey(&message.IdempotencyKey, &message.KeyCreatedAt)
+		err = ensureIdempotencyKey(ctx, network, *from, &message.IdempotencyKey, &message.KeyCreatedAt)
+		if err != nil {
+			return err
+		}
 		id, err := network.Send(ctx, *from, message)
 		if err != nil {
 			return explainUnknownFate(err, message.IdempotencyKey, message.KeyCreatedAt)

@@ -225,7 +225,9 @@ type SubmitStreamResponse struct {
 	// means that this submission has no effect.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// In a heartbeat: the ledger's registry revision.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In a heartbeat: as in ListRevisionsResponse.
+	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *SubmitStreamResponse) GetError() *Error {
 func (x *SubmitStreamResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -2425,7 +2434,9 @@ type ListRevisionsResponse struct {
 	// The revisions from number after + 1 on, up to about 512 KiB.
 	Revisions [][]byte `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// The number of the revision in force.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A lower bound of the ledger's time in Unix milliseconds, for the key_created_at of a new producer.
+	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2470,6 +2481,13 @@ func (x *ListRevisionsResponse) GetRevisions() [][]byte {
 func (x *ListRevisionsResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *ListRevisionsResponse) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -2602,12 +2620,13 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\x89\x01\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xa2\x01\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"(\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
@@ -2755,10 +2774,11 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\",\n" +
 	"\x14ListRevisionsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"Q\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"j\n" +
 	"\x15ListRevisionsResponse\x12\x1c\n" +
 	"\trevisions\x18\x01 \x03(\fR\trevisions\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x19\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xa9\x01\n" +
 	"\x18GetReplicaStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1b\n" +

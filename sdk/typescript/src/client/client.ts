@@ -12,6 +12,7 @@ import { type Credentials, loadCredentials, loadRegistry } from "./directory.js"
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
 import { checkKeys, convertCursor, convertToBytes } from "./input.js";
+import { LedgerClocks } from "./ledger-time.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
 import {
   type CallResult,
@@ -33,6 +34,7 @@ import {
   type Producer,
   type Reconciliation,
   signTransaction,
+  VALIDITY_MS,
 } from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
 import { listOrderedChannels, UnknownFates } from "./unknown-fates.js";
@@ -46,6 +48,8 @@ const REVISION_POLL_INTERVAL_MS = 30_000;
 const MAX_POLL_AGE_MS = REVISION_POLL_INTERVAL_MS + 5000;
 const DISCOVERY_INTERVAL_MS = 1000;
 const DISCOVERY_BATCH_SIZE = 5;
+/** The refusals of a transaction whose time of signing is far ahead of the ledger's time, or far behind it. */
+const CLOCK_REFUSAL_CODES = ["invalid_argument", "transaction_expired"];
 
 export interface ClientOptions extends Partial<Timeouts> {
   /** The client whose keys are used. The default is `admin`. */
@@ -57,7 +61,7 @@ export interface WriteOptions {
   idempotencyKey?: string;
   /**
    * A time before which `idempotencyKey` was never used. Store it with the key. A ledger that was restored in the last
-   * 25 hours needs it to tell a new key from one of its lost blocks.
+   * 25 hours needs it to tell a new key from one of its lost blocks. A ledger accepts a new key only from that time on, so take it from `getKeyTime`.
    */
   keyCreatedAt?: Date;
 }
@@ -77,6 +81,7 @@ export class Client {
   readonly #idleProducers = new Map<number, Producer[]>();
   readonly #unknownFates = new Map<number, UnknownFates>();
   readonly #sentDigests = new SentDigests();
+  readonly #clocks = new LedgerClocks();
 
   private constructor(
     registry: Registry,
@@ -151,7 +156,7 @@ export class Client {
   }
 
   #pollReplicas(ledger: Ledger): Promise<PollResult> {
-    return this.#getReplicas(ledger).poll((read) => this.#fetchRevisions((request) => read("ListRevisions", request)));
+    return this.#getReplicas(ledger).poll((read) => this.#fetchRevisions(ledger.name, (request) => read("ListRevisions", request)));
   }
 
   /** Returns the replicas after a recent poll for revisions, and starts a poll if one is due. A revoked replica thus cannot hide its revocation. */
@@ -182,14 +187,15 @@ export class Client {
 
   /** Fetches and verifies the revisions that a ledger has and the client lacks. */
   async refreshRegistry(ledgerName: string): Promise<void> {
-    await this.#fetchRevisions((request) => this.#read(ledgerName, "ListRevisions", request));
+    await this.#fetchRevisions(ledgerName, (request) => this.#read(ledgerName, "ListRevisions", request));
   }
 
   /** Applies the revisions of `fetchPage`, and closes the connection to each replica whose certificate they revoke. */
-  async #fetchRevisions(fetchPage: (request: object) => Promise<unknown>): Promise<void> {
+  async #fetchRevisions(ledgerName: string, fetchPage: (request: object) => Promise<unknown>): Promise<void> {
     for (;;) {
       const after = this.#registry.revision;
-      const { revisions = [] } = (await fetchPage({ after: String(after) })) as Responses["ListRevisions"];
+      const { revisions = [], timeMs } = (await fetchPage({ after: String(after) })) as Responses["ListRevisions"];
+      this.#clocks.recordTime(this.#registry.resolveLedger(ledgerName).id, timeMs);
       if (revisions.length === 0) return;
       const before = this.#registry;
       this.#registry = revisions.slice(before.revision - after).reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
@@ -218,6 +224,16 @@ export class Client {
     }
   }
 
+  async #estimateTime(ledger: Ledger): Promise<number> {
+    await this.#pollRevisions(ledger);
+    return this.#clocks.estimateTime(ledger.id);
+  }
+
+  /** Returns the `keyCreatedAt` for a new idempotency key. Unlike the local time, it is not ahead of the ledger, if that answers. */
+  async getKeyTime(ledgerName: string): Promise<Date> {
+    return new Date(await this.#estimateTime(await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName))));
+  }
+
   async #execute(
     ledgerName: string,
     encode: (registry: Registry) => Uint8Array[],
@@ -238,17 +254,26 @@ export class Client {
     const firstProducer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates();
     this.#unknownFates.set(ledger.id, unknownFates);
+    let signedAtMs = 0;
     const submitAs = async (producer: Producer) => {
-      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations);
+      signedAtMs = producer.sequence === 1n ? await this.#estimateTime(ledger) : Date.now();
+      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations, signedAtMs);
       const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
       const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit);
       // After an error the producer's next sequence is uncertain, so only a success returns it.
       if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
       return response as Responses["Submit"];
     };
-    const { results = [] } = await submitAs(firstProducer).catch((error: unknown) => {
+    const { results = [] } = await submitAs(firstProducer).catch(async (error: unknown) => {
+      if (!(error instanceof HopgateError)) throw error;
+      if (!reused && CLOCK_REFUSAL_CODES.includes(error.code)) {
+        // The estimate is wrong if the last poll failed, or if the machine was suspended since.
+        await this.#pollReplicas(ledger);
+        const nowMs = this.#clocks.estimateTime(ledger.id);
+        if (nowMs < signedAtMs || nowMs > signedAtMs + VALIDITY_MS) return submitAs(firstProducer);
+      }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
-      if (!reused || !(error instanceof HopgateError) || error.code !== "rolled_back") throw error;
+      if (!reused || error.code !== "rolled_back") throw error;
       idle.length = 0;
       return submitAs(createProducer(this.credentials.name));
     });

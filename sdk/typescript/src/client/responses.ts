@@ -58,7 +58,7 @@ export interface Responses {
   GetProof: { proof?: string };
   Query: { response?: string };
   FollowInbox: { entries?: RawInboxEntry[] };
-  ListRevisions: { revisions?: string[] };
+  ListRevisions: { revisions?: string[]; timeMs?: string };
 }
 
 /** What a successful call did. `sent` has the IDs of the messages that it saved. */

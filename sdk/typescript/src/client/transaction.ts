@@ -147,6 +147,7 @@ export function signTransaction(
   ledger: number,
   producer: Producer,
   operations: Uint8Array[],
+  signedAtMs: number,
 ): Uint8Array {
   const body = Buffer.concat([new Writer().writeUint(operations.length).finish(), ...operations]);
   checkRule(
@@ -158,9 +159,9 @@ export function signTransaction(
   writer
     .writeUint(producer.sequence)
     .writeUint(producer.sequence - 1n)
-    .writeUint(Date.now() + VALIDITY_MS);
+    .writeUint(signedAtMs + VALIDITY_MS);
   // A restored ledger needs the time to tell a new producer from one of its lost blocks.
-  const prefix = writer.writeUint(producer.keyCreatedAtMs ?? Date.now()).finish();
+  const prefix = writer.writeUint(producer.keyCreatedAtMs ?? signedAtMs).finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
   return Buffer.concat([Uint8Array.of(0x01, 0x0a), prefix, body, sign(null, digest, credentials.signingKey)]);
 }

@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+func (l *fakeLedger) ListRevisions(
+	context.Context, *connect.Request[hopgatev1.ListRevisionsRequest],
+) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
+	return connect.NewResponse(&hopgatev1.ListRevisionsResponse{TimeMs: l.timeMs.Load()}), nil
+}
+
+func TestClientWhoseClockIsAheadUsesTheLedgerTime(t *testing.T) {
+	startedAt := time.Now()
+	ledgerStart := startedAt.Add(-3 * time.Hour).Truncate(time.Millisecond)
+	expectLedgerTime := func(name string, actual time.Time) {
+		if elapsed := actual.Sub(ledgerStart); elapsed < 0 || elapsed > time.Since(startedAt) {
+			t.Errorf("%s is %v, expected the ledger's time, which started at %v", name, actual, ledgerStart)
+		}
+	}
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		expectLedgerTime("KeyCreatedAt", transaction.KeyCreatedAt.Std())
+		expectLedgerTime("the start of the validity", transaction.ValidUntil.Add(-ir.DefaultValidity).Std())
+		return fault{}
+	})
+	// The poll of A gets no time, so only the heartbeat can correct the clock there.
+	if keyTime, err := sdk.GetKeyTime(t.Context(), "A"); err != nil || keyTime.UnixMilli() < startedAt.UnixMilli() {
+		t.Errorf("GetKeyTime returned %v and %v, expected the local time", keyTime, err)
+	}
+	ledger.timeMs.Store(uint64(ledgerStart.UnixMilli()))
+	if _, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"}); err != nil {
+		t.Error(err)
+	}
+	keyTime, err := sdk.GetKeyTime(t.Context(), "B")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectLedgerTime("the result of GetKeyTime", keyTime)
+}

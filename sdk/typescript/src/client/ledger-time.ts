@@ -1,0 +1,15 @@
+/** Estimates the ledgers' times. A ledger refuses a producer's first transaction that is dated ahead. */
+export class LedgerClocks {
+  /** Each ledger's time minus `performance.now()`, by ledger ID. */
+  readonly #offsetsMs = new Map<number, number>();
+
+  /** A replica of an earlier release reports no `timeMs`. */
+  recordTime(ledger: number, timeMs: string | undefined): void {
+    if (timeMs !== undefined) this.#offsetsMs.set(ledger, Number(timeMs) - performance.now());
+  }
+
+  /** Returns the earlier of the local time and the time of `ledger`, in Unix milliseconds. */
+  estimateTime(ledger: number): number {
+    return Math.min(Date.now(), Math.floor(performance.now() + (this.#offsetsMs.get(ledger) ?? Infinity)));
+  }
+}

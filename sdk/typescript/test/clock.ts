@@ -1,0 +1,34 @@
+// Tests a client whose clock is ahead, on the network of the ledgers a and b that internal/crosscheck starts.
+// Arguments: the network directory and the hopgate binary.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "../src/index.js";
+import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
+
+const CLOCK_LEAD_MS = 3 * 3_600_000;
+
+test("a client whose clock is ahead writes, and saves no lost key again", { timeout: 180_000 }, async (context) => {
+  const getCorrectTime = Date.now.bind(Date);
+  context.mock.method(Date, "now", () => getCorrectTime() + CLOCK_LEAD_MS);
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const message = { destination: "b", payload: "x" };
+  await copyData("a", "data", "backup");
+  assert.ok(+(await client.getKeyTime("a")) > getCorrectTime(), "the poll of a stopped ledger gets no time");
+  const [firstId] = await Promise.all([client.send("a", message), runCommand("up")]);
+  assert.equal(firstId, "a/b/inbox/1");
+
+  const localKey = { idempotencyKey: "local", keyCreatedAt: new Date(Date.now()) };
+  await assert.rejects(client.send("a", message, localKey), { code: "invalid_argument", message: /clock/ });
+  const delayedKey = { idempotencyKey: "delayed", keyCreatedAt: new Date(getCorrectTime() + 1000) };
+  await client.send("a", message, delayedKey);
+  const ledgerKey = { idempotencyKey: "ledger", keyCreatedAt: await client.getKeyTime("a") };
+  await client.send("a", message, ledgerKey);
+
+  await restoreLedger("a", "b");
+  for (const lostKey of [delayedKey, ledgerKey]) await assert.rejects(client.send("a", message, lostKey), { code: "rolled_back" });
+  await client.send("a", message);
+  await client.send("a", message, { idempotencyKey: "new", keyCreatedAt: await client.getKeyTime("a") });
+});
