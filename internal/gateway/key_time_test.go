@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -44,4 +45,16 @@ func TestNewKeyIsRefusedUntilItsCreationTime(t *testing.T) {
 	f.Now = createdAt
 	expectEqual(t, "the refusal at the creation time", f.submitKey(producer, createdAt), nil)
 	expectEqual(t, "the refusal of a known key", f.submitKey(producer, f.Now.Add(ir.Hour)), nil)
+}
+
+// The second fixture is the backup. It is restored at an earlier time than that of the lost block.
+func TestKnownIssueLostKeyIsNewAfterARestoreWithClocksThatAreBehind(t *testing.T) {
+	var producer ir.ProducerID
+	lost := newBudgetFixture(t, 1)
+	lost.Now = lost.Now.Add(ir.Minute)
+	createdAt := lost.Now
+	expectEqual(t, "the refusal of the first try", lost.submitKey(producer, createdAt), nil)
+	restored := newBudgetFixture(t, 1)
+	restored.restoreAlpha()
+	knownissue.Expect(t, restored.submitKey(producer, createdAt) == nil, "a lost block's key is saved again")
 }

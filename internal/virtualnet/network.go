@@ -224,6 +224,9 @@ func (n *Network) SignOperations(id ir.LedgerID, operations ...ir.Operation) *ir
 		Operations: operations,
 	}
 	transaction.KeyCreatedAt = ir.Time(n.World.Now().UnixMilli())
+	if leader := n.GetReplica(n.GetLeader(id)); leader != nil && leader.GetStatus().QuorumTime > 0 {
+		transaction.KeyCreatedAt = min(transaction.KeyCreatedAt, leader.GetStatus().QuorumTime) // as an SDK dates it
+	}
 	binary.LittleEndian.PutUint64(transaction.Producer[:], n.World.Random().Uint64())
 	digest, _ := transaction.Hash(n.Registry.Network())
 	transaction.Signature = n.ClientKeys[topology.AdministratorClient].Sign(digest)
