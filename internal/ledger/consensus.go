@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -116,6 +115,11 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 			}
 			peer.follower.silentTickCount, peer.follower.hasResponded = 0, true
 			peer.follower.confirmedAt = max(peer.follower.confirmedAt, peer.clock.minSentAt)
+			if message.GetType() == pb.MsgAppResp {
+				peer.follower.unansweredSince = 0
+			} else if !r.admitHeartbeatResponse(peer) {
+				return nil
+			}
 			r.consensus.isProbing = message.GetReject() || message.GetType() == pb.MsgHeartbeatResp
 		}
 	case pb.MsgPreVote, pb.MsgVote, pb.MsgTimeoutNow:
@@ -193,30 +197,21 @@ func (r *Replica) sendRaftMessage(message *pb.Message) {
 	peer := r.members[message.GetTo()-1]
 	switch message.GetType() {
 	case pb.MsgSnap:
+		r.expectAppendResponse(peer)
 		r.startUpload(peer)
 		return
 	case pb.MsgHeartbeat, pb.MsgApp:
 		if r.isRedundant(peer, message) {
 			return
 		}
-		r.stripRepeatedProbe(peer, message)
+		if message.GetType() == pb.MsgApp {
+			r.stripRepeatedProbe(peer, message)
+			r.expectAppendResponse(peer)
+		}
 		peer.follower.sentAt, peer.follower.sentCommit = r.env.Elapsed(), message.GetCommit()
 		r.consensus.readContext = max(r.consensus.readContext, getReadContext(message))
 	}
 	r.env.Send(peer.name, appendRaftMessage(r.startPeerFrame(peer, frameRaft, getRaftMessageSize(message)), message))
-}
-
-// stripRepeatedProbe removes the entries of a probe that was sent before. Raft repeats it after each heartbeat, and so
-// after each read, until the follower has written it. If the first was lost, the answer to an empty one has it resent.
-func (r *Replica) stripRepeatedProbe(peer *member, message *pb.Message) {
-	if len(message.GetEntries()) == 0 {
-		return
-	}
-	if firstIndex := message.GetIndex() + 1; firstIndex != peer.follower.sentFirstIndex {
-		peer.follower.sentFirstIndex = firstIndex
-	} else if r.node.Status().Progress[peer.getRaftID()].State == tracker.StateProbe {
-		message.Entries = nil
-	}
 }
 
 // isRedundant reports whether a leader's message can be dropped. A follower needs the commit index

@@ -197,8 +197,7 @@ func (r *Replica) handleHeartbeatTimer() {
 	if r.consensus.isWriting && r.hardState.Commit > r.consensus.writtenIndex {
 		r.election.stalledTickCount++
 		if r.election.stalledTickCount%maxStalledTickCount == 0 {
-			r.env.Logger().Warn("handing over the leadership because a log write is stalled", "ledger", r.config.Ledger)
-			r.handOverLeadership()
+			r.handOverAfterStall("a log write")
 		}
 	}
 	r.checkApplyProgress()
@@ -223,9 +222,13 @@ func (r *Replica) checkApplyProgress() {
 		return
 	}
 	if e.unappliedTickCount++; e.unappliedTickCount%maxStalledTickCount == 0 {
-		r.env.Logger().Warn("handing over the leadership because applying is stalled", "ledger", r.config.Ledger)
-		r.handOverLeadership()
+		r.handOverAfterStall("applying")
 	}
+}
+
+func (r *Replica) handOverAfterStall(operation string) {
+	r.env.Logger().Warn("handing over the leadership because "+operation+" is stalled", "ledger", r.config.Ledger)
+	r.handOverLeadership()
 }
 
 // handOverLeadership proposes the open block and makes the most advanced follower campaign at
@@ -239,19 +242,19 @@ func (r *Replica) handOverLeadership() {
 	}
 	r.replicateBlocks()
 	r.processReady()
-	var successor, bestRank uint64
-	isStalled := r.election.unappliedTickCount >= maxStalledTickCount
+	var successor, bestRank, bestHeight uint64
+	isStalled := max(r.election.unappliedTickCount, r.election.stalledTickCount) >= maxStalledTickCount
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer, rank := r.members[id-1], progress.Match
 		if peer.appliedHeight+maxSuccessorHeightLag >= r.applied.height {
 			rank += r.log.last.index
 		}
-		if isStalled { // Another stalled member has the same log, and about the same height as this one.
-			rank = peer.appliedHeight
+		if isStalled { // Another member may be stalled at about this one's height, or in writing its log.
+			rank = peer.appliedHeight + progress.Match
 		}
 		isResponsive := progress.State == tracker.StateReplicate && peer.follower.silentTickCount < 2
-		if peer != r.self && isResponsive && rank > bestRank {
-			successor, bestRank = id, rank
+		if peer != r.self && isResponsive && (rank > bestRank || rank == bestRank && peer.appliedHeight > bestHeight) {
+			successor, bestRank, bestHeight = id, rank, peer.appliedHeight
 		}
 	})
 	if successor != raft.None {

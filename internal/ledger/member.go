@@ -72,6 +72,10 @@ type followerState struct {
 	hasResponded    bool
 	// sentFirstIndex is the first entry of the last append that had any.
 	sentFirstIndex uint64
+	// unansweredSince is the monotonic time of the first append or snapshot after the last append response, or 0.
+	unansweredSince time.Duration
+	// retransmissionTick is the election.tickCount at which Raft last got a heartbeat response.
+	retransmissionTick uint64
 	// confirmedAt is a monotonic time at which the follower had not voted in a later term, or 0.
 	confirmedAt time.Duration
 	// isUnconfirmed is set from the monotonic time startSeenAt, at which the follower's incarnation was first seen,

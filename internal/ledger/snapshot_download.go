@@ -31,8 +31,13 @@ func (r *Replica) receiveSnapshotChunk(peer *member, reader *wire.Reader) error 
 		return nil
 	}
 	if r.download == nil || r.download.transferID != chunk.transferID {
-		if chunk.offset != 0 || r.download != nil && r.download.isWriting {
+		if chunk.offset != 0 {
 			r.sendSnapshotAck(peer, chunk.transferID, 0, snapshotFailed)
+			return nil
+		}
+		if r.download != nil && r.download.isWriting {
+			// The leader repeats the chunk with backoff. After snapshotFailed, it would start another upload at once.
+			r.sendSnapshotAck(peer, chunk.transferID, 0, snapshotContinues)
 			return nil
 		}
 		r.abortDownload()

@@ -38,6 +38,7 @@ type snapshotUpload struct {
 	// chunk is the unacknowledged chunk, or while isReading only the offset of the next one.
 	chunk           snapshotChunk
 	isReading       bool
+	readTickCount   int
 	silentTickCount int
 	// The chunk is repeated when sentTickCount, the ticks since it was last sent, reaches retryTickCount. A repeat
 	// delays the next chunk on a slow link, so it doubles retryTickCount until a chunk needs none.
@@ -60,7 +61,7 @@ func (r *Replica) startUpload(peer *member) {
 func (r *Replica) readNextChunk(peer *member) {
 	upload := peer.follower.upload
 	upload.chunk.offset += uint64(len(upload.chunk.data))
-	upload.chunk.data, upload.isReading = nil, true
+	upload.chunk.data, upload.isReading, upload.readTickCount = nil, true, 0
 	data := make([]byte, r.config.SnapshotChunkBytes)
 	isLast := false
 	r.offloadDiskJob(0, func() (err error) {
@@ -129,7 +130,14 @@ func (r *Replica) receiveSnapshotAck(peer *member, reader *wire.Reader) error {
 // checkUpload runs on each heartbeat tick.
 func (r *Replica) checkUpload(peer *member) {
 	upload := peer.follower.upload
-	if upload == nil || upload.isReading {
+	if upload == nil {
+		return
+	}
+	if upload.isReading {
+		// Only a leader sends snapshots, and another upload would read the same disk.
+		if upload.readTickCount++; upload.readTickCount%maxUploadSilentTickCount == 0 {
+			r.handOverAfterStall("the read of a snapshot")
+		}
 		return
 	}
 	upload.silentTickCount++
