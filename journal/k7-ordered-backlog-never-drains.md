@@ -27,6 +27,9 @@ the hub is halted from second 10 to 55. One `status` request per second measures
 | The same, with a CPU profile | Yes | 288,729 | 474,893 | 637,041 | Ended | 5,960 ms |
 | With the fix below | Yes | 100,189 | 21,897 | 14,353 | 14,283 | 178 ms |
 | With the fix below | No | 402,801 | 802,809 | 13,877 | 14,237 | 201 ms |
+| With the fix, reading the destination's refusal log instead | Yes | 113,534 | 22,581 | 14,531 | 13,504 | 103 ms |
+| With the fix and timeouts of 90 s | Yes | 97,824 | 22,612 | 14,255 | Ended | 110 ms |
+| With the fix, and the destination killed instead | Yes | 415,933 | 815,941 | 166,110 | 15,366 | 3,035 ms |
 
 **Cause.** After a failover, new messages took the new path at once and overtook the resend, so every one of them was stored. Reading them back took 65% of
 the destination's event loop. It fell behind, the sources timed out and changed the path again, and that state lasted as long as the load. No quota overflowed.
