@@ -26,12 +26,28 @@ func (r *Reserve) Add(owner string, amount, size, limit uint64) {
 }
 
 // AllowsMember is Allows for a member of owner. The members divide the owner's share as the owners divide limit.
+// A member of several owners gets one share of limit in total, and beyond that 1/16 of the free part at each.
 func (r *Reserve) AllowsMember(owner, member string, amount, size, limit uint64) bool {
 	before, after := getExcess(size, limit), getExcess(size+amount, limit)
 	usedByOwner := min(r.Charges.Used[owner], before)
 	used := min(r.Members[owner].Used[member], usedByOwner)
+	// The owner's share shrinks as other owners add, and another owner can name the member falsely. Neither may
+	// exclude a member that holds little.
+	free, usedInTotal := limit/4-min(after, limit/4), min(r.sumMemberCharges(member), before)
+	isLight := 2*(usedInTotal+after-before) <= free || 16*(used+after-before) <= free
+	if isLight && r.Members[owner].Total > 0 && usedByOwner+after-before <= 15*free {
+		return true
+	}
 	return r.Allows(owner, amount, size, limit) &&
-		(used == 0 || Allows(Get(limit/4, before-usedByOwner), usedByOwner, used, after-before))
+		(used == 0 || Allows(Get(limit/4, before-usedByOwner), usedByOwner, used, after-before) &&
+			Allows(limit/4, before, usedInTotal, after-before))
+}
+
+func (r *Reserve) sumMemberCharges(member string) (sum uint64) {
+	for _, members := range r.Members {
+		sum += members.Used[member]
+	}
+	return sum
 }
 
 // AddMember attributes to member what Add charges to owner for the same arguments.
