@@ -30,7 +30,7 @@ Model reviewers listed these for ea271bc, from the code and from this journal. T
 | KJ28 | One query bisects the history 2,048 times | [Fixed](optimistic-known-limits.md) | `TestOneRequestSearchesTheHistoryForFewHeights` |
 | KJ29 | A replayed block of rules version 1 has no budget for retries | **Open**, see below | `TestKnownIssueRetriesOfRulesVersion1HaveNoBudget` |
 | KJ30 | Heavy clients get a light one refused | [Fixed](heavy-clients-refuse-a-light-one.md) | `TestEveryClientKeepsItsMinimumShare` |
-| KJ30 | The HTTP server's buffers have no share | Refuted for one client's request bodies: its share of connections bounds them. A model tester showed it true of the requests that net/http answers itself, which is a bug of its own | `TestUploadsOnAllConnectionsOfAClientLeaveMemoryToAnother`. With uploads on 1,000 connections the leader peaked at 519 MiB in one run, and served another client |
+| KJ30 | The HTTP server's buffers have no share | Refuted for one client's request bodies: its share of connections bounds them. A model tester showed it true of the requests that net/http answers itself; that is [fixed](http2-errors-bypass-admission.md) | `TestUploadsOnAllConnectionsOfAClientLeaveMemoryToAnother`. With uploads on 1,000 connections the leader peaked at 519 MiB in one run, and served another client |
 | KJ31 | A query holds the event loop | [Fixed](query-holds-event-loop.md) | `TestLongQueryLeavesTheActorToBlocksAndShortQueries` |
 
 ## KJ18: replicas that lie
