@@ -244,8 +244,15 @@ func (r *Replica) handOverLeadership() {
 	r.processReady()
 	var successor, bestRank, bestHeight uint64
 	isStalled := max(r.election.unappliedTickCount, r.election.stalledTickCount) >= maxStalledTickCount
+	isUploadStalled := slices.ContainsFunc(r.peers, func(peer *member) bool {
+		upload := peer.follower.upload
+		return upload != nil && upload.readTickCount >= maxUploadSilentTickCount
+	})
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer, rank := r.members[id-1], progress.Match
+		if isUploadStalled { // No follower reports the same fault, so the members lead in round-robin order.
+			rank = uint64((r.self.index - peer.index + len(r.members)) % len(r.members))
+		}
 		if peer.appliedHeight+maxSuccessorHeightLag >= r.applied.height {
 			rank += r.log.last.index
 		}

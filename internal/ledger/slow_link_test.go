@@ -2,10 +2,26 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/knownissue"
 )
+
+// limitLinks gives the link from sender to each of receivers a rate of bytesPerSecond and an unbounded queue.
+func (g *testGroup) limitLinks(bytesPerSecond int, sender *testReplica, receivers ...*testReplica) {
+	idleAt, receiverNames := map[string]time.Duration{}, getNames(receivers...)
+	g.world.Filter = func(from, to string, frame []byte) bool {
+		if from == sender.name && slices.Contains(receiverNames, to) {
+			transmissionTime := time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond)
+			idleAt[to] = max(idleAt[to], g.world.Elapsed()) + transmissionTime
+			g.world.SetLinkDelay(from, to, idleAt[to]-g.world.Elapsed())
+		}
+		return true
+	}
+}
 
 func TestFollowerCatchesUpFromTheLogOverASlowLink(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
@@ -19,18 +35,30 @@ func TestFollowerCatchesUpFromTheLogOverASlowLink(t *testing.T) {
 		for index := range backlogBytes / transactionSize {
 			g.expectCode(g.submit(leader, fmt.Sprint(index, strings.Repeat("x", transactionSize))), "")
 		}
-		var idleAt time.Duration
-		g.world.Filter = func(from, to string, frame []byte) bool {
-			if from == leader.name && to == follower.name {
-				idleAt = max(idleAt, g.world.Elapsed()) + time.Duration(len(frame))*time.Second/bytesPerSecond
-				g.world.SetLinkDelay(from, to, idleAt-g.world.Elapsed())
-			}
-			return true
-		}
+		g.limitLinks(bytesPerSecond, leader, follower)
 		g.startLoad(100 * time.Millisecond)
 		g.repeat(2*time.Millisecond, func() { g.read(leader) })
 		g.start(follower)
 		timeout := time.Duration(backlogBytes/bytesPerSecond)*time.Second*3/2 + time.Second
 		g.waitUntil("recovery", timeout, func() bool { return follower.Peek() != nil })
 	})
+}
+
+func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 4, nil)
+	g.checkConvergence()
+	leader := g.waitForLeader()
+	followers := g.getOthers(leader)
+	g.limitLinks(128<<10, leader, followers...)
+	g.world.PartitionOneWay(getNames(followers...), getNames(leader))
+	for index := range 26 {
+		g.submit(leader, fmt.Sprint(index, strings.Repeat("x", 16<<10)))
+		g.world.RunFor(50 * time.Millisecond)
+	}
+	g.waitUntil("step-down", time.Second, func() bool { return g.findLeader() == nil })
+	steppedDownAt := g.world.Elapsed()
+	g.waitForSuccessor(leader, 10*time.Second)
+	delay := g.world.Elapsed() - steppedDownAt
+	knownissue.Expect(t, delay > 2*time.Second, fmt.Sprintf("the election ends %s after the step-down", delay))
 }

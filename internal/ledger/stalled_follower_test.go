@@ -56,7 +56,9 @@ func (g *testGroup) stopUntilCompacted(follower *testReplica) {
 	g.world.Crash(follower.name)
 	defer g.startLoad(20 * time.Millisecond)()
 	for _, replica := range g.getOthers(follower) {
-		g.waitUntil("compaction", 10*time.Second, func() bool { return replica.log.baseIndex > follower.log.last.index })
+		g.waitUntil("compaction", 10*time.Second, func() bool {
+			return replica.log.baseIndex > follower.log.last.index
+		})
 	}
 }
 
@@ -129,13 +131,16 @@ func TestStalledDownloadDoesNotRestartTheNextLeadersUpload(t *testing.T) {
 
 func TestLeaderWithStalledSnapshotReadHandsOver(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 4, useSmallLimits)
+		g := newTestGroup(t, seed, 4+3*int(seed%2), useSmallLimits)
 		g.checkConvergence()
 		leader := g.waitForLeader()
-		follower := g.getOthers(leader)[0]
+		follower := g.getOthers(leader)[2]
 		g.stopUntilCompacted(follower)
-		stallTransfers(leader, &leader.findPeer(follower.name).follower.upload)
+		for _, stalled := range append(g.getOthers(leader)[:seed%2], leader) {
+			stallTransfers(stalled, &stalled.findPeer(follower.name).follower.upload)
+		}
 		g.start(follower)
+		g.waitUntil("recovery", 25*time.Second, func() bool { return follower.Peek() != nil })
 		g.checkConvergence()
 	})
 }
@@ -183,7 +188,9 @@ func TestHandoverSkipsAStalledFollower(t *testing.T) {
 
 func TestStalledLeaderSkipsAFollowerThatAppliesButDoesNotWrite(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		g := newTestGroup(t, seed, 5, func(config *Config) { config.CommitBytes, config.FinalityDelay = 256, 8*ir.Second })
+		g := newTestGroup(t, seed, 5, func(config *Config) {
+			config.CommitBytes, config.FinalityDelay = 256, 8*ir.Second
+		})
 		g.checkConvergence()
 		leader := g.waitForLeader()
 		leader.env = stalledCommitEnvironment{leader.env}
