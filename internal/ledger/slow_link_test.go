@@ -50,7 +50,7 @@ func TestKnownIssueQueuedAppendsOfAFormerLeaderDelayTheElection(t *testing.T) {
 	g.checkConvergence()
 	leader := g.waitForLeader()
 	followers := g.getOthers(leader)
-	g.limitLinks(128<<10, leader, followers...)
+	g.limitLinks(96<<10, leader, followers...)
 	g.world.PartitionOneWay(getNames(followers...), getNames(leader))
 	for index := range 26 {
 		g.submit(leader, fmt.Sprint(index, strings.Repeat("x", 16<<10)))
