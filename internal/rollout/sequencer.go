@@ -110,7 +110,8 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 		return o.discardProposal(description, err)
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`", err, next.Revision())
+		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`",
+			err, next.Revision())
 	}
 	return o.saveProposal(next, description)
 }

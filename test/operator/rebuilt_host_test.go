@@ -39,7 +39,7 @@ func TestUpNamesARevokedCertificate(t *testing.T) {
 	requireFailure(t, host.Run("up", "b-r1", "--timeout", "30s"), "the certificate of b-r1 is revoked")
 	requireFailure(t, host.Run("up", "--timeout", "30s"), "is revoked")
 	relayerHost := d.getHost("relayer-1")
-	testnet.WaitUntil(t, "the host has the revocation", func() bool { return relayerHost.LoadRegistry().Revision() > 0 })
+	testnet.WaitUntil(t, "the host has revision 1", func() bool { return relayerHost.LoadRegistry().Revision() > 0 })
 	requireFailure(t, relayerHost.Run("up", "relayer-1"), "the certificate of relayer-1 is revoked")
 	for name := range d.hosts {
 		d.installBundle(name)
