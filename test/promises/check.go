@@ -47,6 +47,9 @@ func Check(record *Record, clockTolerance time.Duration) *Report {
 		Violations: map[string]*Violation{},
 		Errors:     record.Errors,
 	}
+	if record.BufferRefusalCount > 0 {
+		report.Counts["buffer_refusals"] = record.BufferRefusalCount
+	}
 	c := &checker{Record: record, report: report, tolerance: clockTolerance, verdicts: map[Reference]string{}}
 	for _, flow := range record.Flows {
 		c.executions = append(c.executions, make([]*Entry, len(flow.Sends)))

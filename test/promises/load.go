@@ -56,7 +56,7 @@ func computeChecksum(sender, channel string, isOrdered bool, payload []byte) uin
 // generateLoad sends Poisson arrivals on flows, which share their source, and waits for the answers.
 func (r *recorder) generateLoad(ctx context.Context, flows []*flowState, ratePerWeight float64) {
 	producer, err := r.client.NewProducerWithOptions(flows[0].Source,
-		client.ProducerOptions{RefuseWhenFull: true, ContinueAfterRefusal: true})
+		client.ProducerOptions{StallTimeout: r.options.StallTimeout, RefuseWhenFull: true, ContinueAfterRefusal: true})
 	if err != nil {
 		r.addError("open a producer for %s: %v", flows[0].Source, err)
 		return
@@ -163,6 +163,11 @@ func (g *generator) sendMessage(ctx context.Context, flow *flowState, send Send,
 	}
 	if err := g.producer.Send(ctx, message, handleAnswer); err != nil {
 		handleAnswer(ir.MessageID{}, err)
+		if ir.GetCode(err) == ir.CodeOverloaded {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.record.BufferRefusalCount++
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type Record struct {
 	UnsavedAnswers []string
 	// RefusalCounts counts the refused sends by error code.
 	RefusalCounts map[ir.Code]int
+	// BufferRefusalCount counts those of them that a full producer buffer refused, and no ledger.
+	BufferRefusalCount int
 	// Errors lists the reads that failed, each of which leaves the record incomplete.
 	Errors []string
 }

@@ -37,6 +37,8 @@ type Options struct {
 	Duration      time.Duration
 	// DrainTimeout bounds the wait for settlement after the load; 0 is twice the largest floor plus 2 minutes.
 	DrainTimeout time.Duration
+	// StallTimeout is that of the producers; 0 is the SDK's default.
+	StallTimeout time.Duration
 	Seed         uint64
 }
 

@@ -24,6 +24,7 @@ func main() {
 	flag.Float64Var(&options.EntryReadRate, "entry-read-rate", 100, "inbox entries per second whose status and proof are read as soon as they arrive")
 	flag.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the load")
 	flag.DurationVar(&options.DrainTimeout, "drain-timeout", 0, "longest wait after the load; by default twice the largest floor plus 2 minutes")
+	flag.DurationVar(&options.StallTimeout, "stall-timeout", 2*time.Minute, "StallTimeout of the producers")
 	flag.Uint64Var(&options.Seed, "seed", 1, "seed of the load")
 	clockTolerance := flag.Duration("clock-tolerance", 50*time.Millisecond, "greatest difference between the clocks of two machines")
 	flag.Parse()
