@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -8,7 +10,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
 func TestRefusalStopsAnOrderedChannelUntilTheCallerResumesIt(t *testing.T) {
@@ -68,5 +72,66 @@ func TestOrderedProducerPipelinesUnderARateLimit(t *testing.T) {
 		case <-time.After(20 * time.Second):
 			t.Fatal("the producer sent no transaction behind an unanswered one")
 		}
+	}
+}
+
+func TestOutageStopsAnOrderedChannel(t *testing.T) {
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if getFirstPayload(transaction) == "1" {
+			return fault{refusal: ir.CodeNotLeader}
+		}
+		return fault{}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Millisecond})
+	results := make(chan error, 1)
+	recordResult := func(_ ir.MessageID, err error) { results <- err }
+	mustSucceed(t, producer.Send(t.Context(), newOrderedMessage("1", ""), recordResult))
+	if err := <-results; ir.GetCode(err) != ir.CodeUnavailable || errors.Is(err, client.ErrUnknownFate) {
+		t.Fatalf("message 1 has the error %v, expected unavailable without an effect", err)
+	}
+	err := producer.Send(t.Context(), newOrderedMessage("2", ""), recordResult)
+	mustSucceed(t, producer.Flush(t.Context()))
+	if saved := ledger.getPayloads(); ir.GetCode(err) != ir.CodeUnavailable || len(saved) > 0 {
+		t.Errorf("message 2 has the error %v, and the ledger saved %q, expected a stopped channel", err, saved)
+	}
+}
+
+func TestRateLimitOfOneDestinationDoesNotPaceAnother(t *testing.T) {
+	var hasRefused atomic.Bool
+	ledger := &fakeLedger{responses: map[ir.ProducerID][][]byte{}}
+	ledger.chooseFault = func(transaction *ir.ClientTransaction) fault {
+		if len(transaction.Operations) > 1 && !hasRefused.Swap(true) {
+			return fault{acceptedCount: 1}
+		}
+		return fault{}
+	}
+	description := &topology.Topology{
+		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}, {Name: "C", Replicas: 4}},
+		Links: []topology.Link{
+			{Between: []string{"A", "B"}, Protocol: "light_client", RateLimit: 10},
+			{Between: []string{"A", "C"}, Protocol: "light_client"},
+		},
+	}
+	sdk := startFakeNetwork(t, description, client.Options{},
+		func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
+	sdk.Registry().GetLedgerByName("A").FinalityDelay = ir.Hour // The producer keeps its lowered rate for that long.
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	defer sdk.Close()
+	sendMessages := func(destination string, messageCount int) {
+		for range messageCount {
+			message := client.Message{Destination: destination, Ordered: true}
+			mustSucceed(t, producer.Send(ctx, message, func(ir.MessageID, error) {}))
+		}
+		mustSucceed(t, producer.Flush(ctx))
+	}
+	for !hasRefused.Load() {
+		sendMessages("B", 3)
+	}
+	earlierCount := len(ledger.getPayloads())
+	sendMessages("C", 1000) // At the rate for B, these take 200 s.
+	if savedCount := len(ledger.getPayloads()) - earlierCount; savedCount != 1000 {
+		t.Errorf("the ledger saved %d messages to C, expected 1000", savedCount)
 	}
 }

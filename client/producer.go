@@ -35,6 +35,7 @@ type ProducerOptions struct {
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
 	// answers no transaction. It then fails all that it holds, and goes on with later messages. Those of
 	// an ordered channel wait until the ledger has saved or excluded its messages with an unknown fate.
+	// One that has failed without an effect stops its channel, as described at Send.
 	// The default is 2 minutes, and the maximum 30 minutes.
 	StallTimeout time.Duration
 

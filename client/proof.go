@@ -48,7 +48,7 @@ func (c *Client) GetProofByDigest(ctx context.Context, id ir.MessageID, digest i
 			return proof, destinationErr
 		}
 	}
-	if isUnreachable(destinationErr) && source.Verdict == "" {
+	if isUnreachable(destinationErr) && (source.Verdict == "" || source.Resolved) {
 		return nil, destinationErr
 	}
 	return c.readProof(ctx, id.Source, query)

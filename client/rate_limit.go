@@ -19,9 +19,11 @@ type throttle struct {
 	// refused has the ordered messages that return to the queue once the window is empty, and channels their channels.
 	refused  []*operation
 	channels map[channelKey]bool
-	// rate bounds the ordered messages per second after a refusal, unless it is 0. It last changed at adjustedAt.
+	// rate bounds the messages per second to destinations, unless it is 0. It last changed at adjustedAt.
 	rate       int
 	adjustedAt time.Time
+	// destinations has those of the messages that were refused since rate was last 0.
+	destinations map[ir.LedgerID]bool
 	// nextBatchAt is when the rate allows another transaction.
 	nextBatchAt time.Time
 	// isDraining is set from the stop of a channel until the window is empty, because it may hold more refusals.
@@ -33,6 +35,12 @@ func (t *throttle) addRefused(key channelKey, refused *operation) {
 		t.channels = map[channelKey]bool{}
 	}
 	t.refused, t.channels[key] = append(t.refused, refused), true
+}
+
+// limitsOperation reports whether value counts against rate.
+func (t *throttle) limitsOperation(value ir.Operation) bool {
+	send, isSend := value.(*ir.Send)
+	return isSend && t.destinations[send.Destination]
 }
 
 func (t *throttle) takeRefused() []*operation {
@@ -49,15 +57,18 @@ func (p *Producer) getRateLimit() int {
 	return int(p.client.Registry().GetLedger(p.ledger).RateLimit)
 }
 
-// getSendRate returns the ordered messages per second that the producer may send, or 0 without a limit.
-func (p *Producer) getSendRate() int {
-	limit, rate := p.getRateLimit(), p.throttle.rate
-	return min(cmp.Or(limit, rate), cmp.Or(rate, limit))
-}
-
-// getMaxBatchLength leaves half of a ledger's burst of one second to jitter.
+// getMaxBatchLength leaves half of a burst of one second to jitter, at the ledger's limit and at the throttle's rate.
 func (p *Producer) getMaxBatchLength() int {
-	return min(cmp.Or((p.getSendRate()+1)/2, ir.MaxOperations), p.getFullBatchLength())
+	maxLength := min(cmp.Or((p.getRateLimit()+1)/2, ir.MaxOperations), p.getFullBatchLength())
+	limitedCount := 0
+	for index, queued := range p.queue[:min(maxLength, len(p.queue))] {
+		if p.throttle.limitsOperation(queued.value) {
+			if limitedCount++; limitedCount > (p.throttle.rate+1)/2 {
+				return index
+			}
+		}
+	}
+	return maxLength
 }
 
 // getFullBatchLength keeps a link's rate limit from refusing single sends that share a transaction.
@@ -70,8 +81,17 @@ func (p *Producer) getFullBatchLength() int {
 
 // chargeSendRate delays the transaction after batch, which starts at now.
 func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
-	if rate := p.getSendRate(); rate > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
-		p.throttle.nextBatchAt = now.Add(time.Duration(len(batch.Operations)) * time.Second / time.Duration(rate))
+	var delay time.Duration
+	for _, value := range batch.Operations {
+		if p.throttle.limitsOperation(value) {
+			delay += time.Second / time.Duration(p.throttle.rate)
+		}
+	}
+	if limit := p.getRateLimit(); limit > 0 {
+		delay = max(delay, time.Duration(len(batch.Operations))*time.Second/time.Duration(limit))
+	}
+	if delay > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
+		p.throttle.nextBatchAt = now.Add(delay)
 	}
 }
 
@@ -94,7 +114,7 @@ func (p *Producer) adjustSendRate(isRefused bool) {
 	if t.adjustedAt = time.Now(); isRefused {
 		t.rate = (cmp.Or(t.rate, maxRate) + 1) / 2
 	} else if t.rate *= 2; t.rate > 2*maxRate {
-		t.rate = 0
+		t.rate, t.destinations = 0, nil
 	}
 }
 
@@ -128,7 +148,11 @@ func (p *Producer) requeueRateLimited() {
 	}
 	p.adjustSendRate(true)
 	refused := t.takeRefused()
+	if t.destinations == nil {
+		t.destinations = map[ir.LedgerID]bool{}
+	}
 	for _, requeued := range refused {
+		t.destinations[requeued.value.(*ir.Send).Destination] = true
 		p.queueBytes += requeued.size
 	}
 	p.queue = slices.Concat(refused, p.queue)

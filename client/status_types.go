@@ -212,6 +212,9 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 	if source.NeedsResolution {
 		status.NeedsResolution, status.OutcomeUnknown, status.Late = true, true, true
 		status.BlockedBy, status.ExpectedBy = BlockedByOperator, time.Time{}
+		for index := range status.Hops {
+			status.Hops[index].Unknown = true
+		}
 		status.Reason = "the destination cannot tell whether this message executed, and will not execute it now; " +
 			"an administrator checks the application there and runs `hopgate resolve`"
 	}

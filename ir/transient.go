@@ -11,7 +11,7 @@ func (e *Error) IsTransientRefusal() bool {
 		return false
 	}
 	switch e.Code {
-	case CodeRateLimited, CodeBacklogFull, CodePaused, CodeOverloaded:
+	case CodeRateLimited, CodeBacklogFull, CodePaused, CodeOverloaded, CodeUnavailable, CodeTransactionExpired:
 		return true
 	}
 	return e.Code == CodeTooLarge && strings.HasPrefix(e.Detail, NotRunPrefix)

@@ -12,6 +12,9 @@
 
 **Limits.** A stream's fence also refuses that stream's other channels, even a message that would fit. With over 64 further refused streams in flight, healthy streams are still refused.
 
-**Test.** `TestFenceOverflowRefusesNoChannelOfAnotherStream`.
+A record of bounded size cannot tell every set of refused channels from every other, and an error in the other direction would leave a gap. Exact fences need a key each,
+with a share and a budgeted release, for up to 16,384 transactions of 4,096 sends. That was not tried. The refusal is reported, has no effect, and keeps the order.
+
+**Tests.** `TestFenceOverflowRefusesNoChannelOfAnotherStream`; `TestKnownIssueFenceOverflowRefusesOtherChannels`, which is expected to fail.
 
 **Cost.** A producer's record has up to 129 fences instead of 65.

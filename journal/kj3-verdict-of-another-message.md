@@ -11,6 +11,6 @@
 **Fix.** Under rules version 3 a stream records the first sequence after each of its last 16 restarts of a majority, and the source reports how long ago it can have saved a message at most.
 Both SDKs answer `outcome_unknown` if their send was confirmed before that. They compare durations, so the client's wall clock does not matter.
 
-**Tests.** `TestSourceTellsThatItSavedAReusedIDAfterItsRestart`, `TestSendDoesNotGetTheVerdictOfALaterMessageWithItsID`. The TypeScript comparison has no test of its own.
+**Tests.** `TestSourceTellsThatItSavedAReusedIDAfterItsRestart`, `TestSendDoesNotGetTheVerdictOfALaterMessageWithItsID`, and for TypeScript `TestStatusAcrossRestores`.
 
 **Limits.** A request by ID alone is about the source's current message. A message that is older than the stream's last 16 restarts has no bound.

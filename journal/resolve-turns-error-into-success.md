@@ -12,6 +12,8 @@ verdict with the decision in the destination's history.
 contradicts it, and supplies its result. It does not replace a verdict silently.
 
 **Not fixed.** The source cannot make this check, so a `Resolve` operation that is submitted without the SDK is taken at its word. The status then shows both verdicts.
+The source has the same state whether or not the destination's history retains the decision, so a check needs new evidence that the destination certifies, and a new operation to carry it.
+Only an administrator can submit one, and the programs of ea271bc submit it without evidence.
 
 **Test.** `TestResolutionAgreesWithTheDecisionOfTheDestination`.
 

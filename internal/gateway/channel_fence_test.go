@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -104,4 +105,23 @@ func TestFenceOverflowRefusesNoChannelOfAnotherStream(t *testing.T) {
 	for index, expected := range []ir.Code{ir.CodeBacklogFull, ir.CodeBacklogFull, ""} {
 		expectCode(t, results[channelCount-1+index].Err, expected)
 	}
+}
+
+func TestKnownIssueFenceOverflowRefusesOtherChannels(t *testing.T) {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.BacklogBytes = 256 << 10 })
+	sendAfterRefusals := func(channelCount int) *ir.Error {
+		var operations []ir.Operation
+		for index := range channelCount {
+			operations = append(operations, newSizedOrderedSend(strconv.Itoa(index), 16<<10))
+		}
+		operations = append(operations, newSizedOrderedSend("small", 0))
+		transaction := ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, Operations: operations}
+		results := f.submitHeavy(transaction).Results
+		expectCode(t, results[channelCount-1].Err, ir.CodeBacklogFull)
+		return results[channelCount].Err
+	}
+	expectCode(t, sendAfterRefusals(64), "")
+	knownissue.Expect(t, sendAfterRefusals(100) != nil, "a message that fits is refused for other channels' refusals")
 }

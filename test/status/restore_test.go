@@ -77,6 +77,12 @@ func TestResolutionAgreesWithTheDecisionOfTheDestination(t *testing.T) {
 	f.restoreLedger("a", "b")
 	f.waitForOutput("messages --ledger a --unknown", id)
 
+	f.runCommand("down b")
+	if hops := f.readMessage(id).Hops; len(hops) != 1 || !hops[0].Unknown {
+		t.Errorf("the hops are %+v, expected one unknown hop", hops)
+	}
+	f.runCommand("up")
+
 	statusCommands := []string{"status " + id, "status " + id + " --digest " + f.readMessage(id).Digest}
 	for _, line := range statusCommands {
 		f.expectOutput(line, 0, "hopgate resolve")
@@ -90,4 +96,6 @@ func TestResolutionAgreesWithTheDecisionOfTheDestination(t *testing.T) {
 	for _, line := range statusCommands {
 		f.expectOutput(line, 0, "resolved by an administrator")
 	}
+	f.runCommand("down b")
+	f.expectOutput("proof "+id, 1, "ledger b does not answer")
 }

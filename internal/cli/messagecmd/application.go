@@ -111,6 +111,7 @@ func newCallCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer catchBrokenPipe()()
 		if err := ensureIdempotencyKey(ctx, network, *flags.ledger, key, &keyCreatedAt); err != nil {
 			return err
 		}

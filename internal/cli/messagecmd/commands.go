@@ -6,7 +6,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -107,6 +110,14 @@ func explainOutputError(err error, effect string) error {
 		return nil
 	}
 	return fmt.Errorf("%s, but the output failed: %w", effect, err)
+}
+
+// catchBrokenPipe makes output to a closed pipe fail with an error until stop is called. By default SIGPIPE would end
+// the process before it reports what it has saved.
+func catchBrokenPipe() (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	return func() { signal.Stop(signals) }
 }
 
 // ensureIdempotencyKey generates a key unless the user gave one. Only a repeat under its key tells whether a write with

@@ -47,6 +47,7 @@ func newSendCommand(c *command.Context) *cobra.Command {
 	batchPath := flags.String("batch", "", "send the messages in this JSON Lines file; - is standard input")
 	send.PreRunE = func(*cobra.Command, []string) error { return checkSendFlags(send) }
 	return runWithClient(c, send, func(ctx context.Context, network *client.Client, _ []string) (err error) {
+		defer catchBrokenPipe()()
 		if flags.Changed("batch") {
 			stallTimeout, _ := flags.GetDuration("request-timeout") // runWithClient adds the flag.
 			return sendBatch(ctx, c, network, *batchPath, stallTimeout)

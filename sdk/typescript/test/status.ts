@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Endpoint } from "../src/client/endpoint.js";
 import { Client } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
@@ -45,4 +46,30 @@ test("an execution that a restore has lost has an unknown outcome", { timeout: 1
   await waitForOutput(`status ${id}`, "cannot tell", signal);
   const status = await client.getStatus(id);
   assert.ok(status.state === "pending" && status.outcomeUnknown && status.late, JSON.stringify(status));
+});
+
+test("a send does not get the verdict of a later message with its ID", { timeout: 120_000 }, async (context) => {
+  const id = await client.send("a", { destination: "b", payload: "lost" });
+  await sleep(10); // The send must be older than the lower `maxAgeMs` below.
+  // Both ends have pruned the digest.
+  const status = { verdict: "executed", maxAgeMs: "3600000" };
+  context.mock.method(Endpoint.prototype, "call", (method: string) => Promise.resolve(method === "GetSourceStatus" ? { status } : {}));
+  assert.equal((await client.getStatus(id)).state, "executed");
+  status.maxAgeMs = "1";
+  await assert.rejects(client.getStatus(id), { code: "outcome_unknown", message: /after this client's send was confirmed/ });
+});
+
+test("an execution that only the source reports has an unknown result", { timeout: 120_000 }, async (context) => {
+  await runCommand("chaos heal");
+  const reader = await Client.open(directory, { requestTimeoutMs: 1000 });
+  context.after(() => {
+    reader.close();
+  });
+  const id = await client.send("a", { destination: "b", payload: "x" });
+  assert.equal((await client.waitForOutcome(id)).resultUnknown, undefined);
+  while ((await runCommand("messages --ledger a")).stdout.includes(id)) await sleep(100, undefined, { signal: context.signal });
+  await runCommand("down b");
+  assert.equal((await reader.waitForOutcome(id)).resultUnknown, true);
+  // The first test has resolved this message, and only b can prove it.
+  await assert.rejects(reader.getProof("a/b/lending/1"), { code: "unavailable" });
 });

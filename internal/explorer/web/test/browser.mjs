@@ -462,6 +462,9 @@ test("a rolled-back ledger, an unknown outcome and its resolution are named", as
   runCommand("resolve --as failed", id);
   await waitForText("an administrator settled the message as failed");
   await waitForText("so it has no proof");
+  runCommand("down gamma");
+  await waitForText("Unavailable:", findCard("Proof"));
+  runCommand("up gamma");
 });
 
 test("a dead replica, a dead ledger and a dead server are reported", async () => {

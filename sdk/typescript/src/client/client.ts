@@ -379,7 +379,7 @@ export class Client {
     const isMatched = query.digest !== undefined || (arrival?.verdict === status?.verdict && !status?.resolved);
     if (isMatched && arrival?.verdict && arrival.verdict !== "outcome_unknown") {
       if (arrival.released) status ??= await this.#limitStatusRead(this.#readSource(query).catch(() => undefined));
-      const outcome = convertOutcome(arrival.verdict, arrival.result);
+      const outcome = convertOutcome(arrival.verdict, arrival);
       if (status?.needsResolution) return { ...outcome, needsResolution: true };
       return status?.resolved ? { ...outcome, resolved: true, resolvedVerdict: status.verdict } : outcome;
     }
@@ -449,7 +449,7 @@ export class Client {
         if (!(error instanceof HopgateError) || error.code !== "pruned") {
           ignoreOutage(error);
           status ??= await this.#readSource(query).catch(() => undefined);
-          if (!status?.verdict) throw error;
+          if (!status?.verdict || status.resolved) throw error;
         }
       }
     }

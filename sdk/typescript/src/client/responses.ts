@@ -50,6 +50,7 @@ export interface Responses {
     verdict?: Verdict | "outcome_unknown";
     digest?: string;
     result?: string;
+    header?: object;
     waitsFor?: string;
     blockerSequence?: string;
     deferralReason?: string;
@@ -77,11 +78,13 @@ export interface InboxEntry {
   payload: Uint8Array;
 }
 
-/** A decided message. `result` is empty if only the source answered. */
+/** A decided message. */
 export interface Outcome {
   state: "executed" | "failed";
   verdict: Verdict;
   result: Uint8Array;
+  /** Set for the verdict `executed` if the destination does not answer or no longer has the result. `result` is then empty. */
+  resultUnknown?: boolean;
   /** Set while the source cannot learn this outcome, and its callback waits for `hopgate resolve`. */
   needsResolution?: boolean;
   /** Set once an administrator has settled the message. `verdict` is then the administrator's, unless `resolvedVerdict` is set. */
@@ -138,6 +141,8 @@ export function convertInboxEntry({ cursor, id, sender = "", channel = "", order
   return { cursor: BigInt(cursor), id, sender, channel, ordered, payload: decodeBytes(payload) };
 }
 
-export function convertOutcome(verdict: Verdict, result?: string): Outcome {
-  return { state: getVerdictStatus(verdict), verdict, result: decodeBytes(result) };
+/** `decision` is the destination's. It has the application's result, even an empty one, as long as it has the header. */
+export function convertOutcome(verdict: Verdict, decision: Responses["GetDestinationStatus"] = {}): Outcome {
+  const outcome = { state: getVerdictStatus(verdict), verdict, result: decodeBytes(decision.result) };
+  return verdict === "executed" && !decision.header && !decision.result ? { ...outcome, resultUnknown: true } : outcome;
 }

@@ -41,9 +41,9 @@ const BLOCKER_TITLES: Record<string, string> = {
   deadline: "The deadline has passed",
 };
 
-/** Whether the verdict is only an administrator's, which no ledger can prove. */
-function isUnprovable({ resolved, resolved_verdict: resolvedVerdict }: Status): boolean {
-  return resolved === true && resolvedVerdict === undefined;
+/** Whether the verdict is only an administrator's, which no ledger can prove. An unreachable one may have a decision. */
+function isUnprovable({ resolved, resolved_verdict: resolvedVerdict, unreachable = [] }: Status): boolean {
+  return resolved === true && resolvedVerdict === undefined && unreachable.length === 0;
 }
 
 export function showMessage({ root, signal }: Page, id: string): void {
