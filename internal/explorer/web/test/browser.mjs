@@ -463,6 +463,7 @@ test("a rolled-back ledger, an unknown outcome and its resolution are named", as
   await waitForText("an administrator settled the message as failed");
   await waitForText("so it has no proof");
   runCommand("down gamma");
+  await page.reload();
   await waitForText("Unavailable:", findCard("Proof"));
   runCommand("up gamma");
 });
