@@ -243,3 +243,32 @@ func TestStepAfterSuspensionShortensNoWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestLateFrameOfTheLeadersPreviousIncarnationKeepsTheTime(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4, nil)
+		g.commitNext()
+		leader := g.waitForLeader()
+		follower := g.getOthers(leader)[0]
+		var lateFrame []byte
+		g.world.Filter = func(from, to string, frame []byte) bool {
+			if lateFrame == nil && from == leader.name && to == follower.name {
+				lateFrame = frame
+			}
+			return from == leader.name || to == leader.name // No successor is elected.
+		}
+		g.world.RunFor(time.Second)
+		g.corruptDisk(leader)
+		g.waitUntil("frame of the new incarnation", time.Second, func() bool {
+			return follower.members[leader.self.index].incarnation == leader.self.incarnation
+		})
+		g.world.Post(follower.name, func() { follower.Receive(leader.name, lateFrame) })
+		g.world.RunFor(time.Millisecond)
+		g.setClocks(-4*time.Second, g.replicas...) // The successor then has only the time that it inherits.
+		if bounds, _ := follower.GetTimeBounds(); bounds.High-bounds.Low > maxWindowShortening {
+			t.Fatalf("the follower knows the time only to within %s", bounds.High-bounds.Low)
+		}
+		g.world.Filter = nil
+		g.checkOffsets(0, -4*time.Second)
+	})
+}

@@ -49,6 +49,9 @@ type member struct {
 	// servingIncarnation is what incarnation was when a leader was last known to serve.
 	servingIncarnation uint64
 	clock              memberClock
+	// previousClock is kept for a late frame of previousIncarnation, which alone would bound the time only by its delay.
+	previousIncarnation uint64
+	previousClock       memberClock
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
@@ -209,7 +212,13 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 // handleNewIncarnation forgets what peer acknowledged, because its disk may have lost it.
 func (r *Replica) handleNewIncarnation(peer *member, incarnation uint64) {
 	isRestart := peer.incarnation != 0
-	peer.incarnation, peer.clock = incarnation, memberClock{wall: peer.clock.wall}
+	var clock memberClock
+	if incarnation == peer.previousIncarnation {
+		clock = peer.previousClock
+	}
+	clock.wall = peer.clock.wall
+	peer.previousIncarnation, peer.previousClock = peer.incarnation, peer.clock
+	peer.incarnation, peer.clock = incarnation, clock
 	if !isRestart {
 		return
 	}
