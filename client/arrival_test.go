@@ -85,8 +85,12 @@ func TestHopsAreThoseOfTheLatestAttempt(t *testing.T) {
 	sdk := startPendingMessage(t, "", func(m *pendingMessage) {
 		cancellation := &hopgatev1.Attempt{Number: 2, Kind: "cancel", Height: 1000, Path: m.source.Attempts[0].Path}
 		m.source.Attempts = append(m.source.Attempts, cancellation)
+		m.blockedReason = "the link is paused"
 	})
 	status := getStatus(t, sdk, "A/C/inbox/2")
+	if !status.Hops[0].Blocked {
+		t.Errorf("hop 1 is %+v, expected the trace of the cancellation to end at the paused link", status.Hops[0])
+	}
 	if status.Hops[0].Passed || status.Hops[0].Receipt != "" || status.BlockerID != "A/C/inbox/1" || status.At != "C" {
 		t.Errorf("the status is %+v, expected a cancellation before hop 1 and the message at C", status)
 	}

@@ -42,3 +42,18 @@ func TestRecordsThatARestoredLedgerPrunedAreAGapUnlessTheyAreTheBackups(t *testi
 		})
 	}
 }
+
+func TestCopierReportsNoGapForTheRecordsOfASavedTail(t *testing.T) {
+	root, ledger := t.TempDir(), &registry.Ledger{ID: 1, Name: "a"}
+	directory := getLedgerDirectory(root, ledger, 0)
+	requireNoError(t, os.MkdirAll(directory, 0o700))
+	appendUpTo(t, directory, defaultSegmentSize, 1, 5)
+	replaceInFile(t, segment{directory, 1}.getPath(segmentSuffix), "history 2", "history 0")
+	c := &copier{Options: Options{Logf: t.Logf}, archive: &Archive{directory: netdir.Directory(root)}, ledger: ledger}
+	requireNoError(t, c.resumeWriter(client.LogBounds{First: 1, Next: 10}, 0))
+	defer c.writer.Close()
+	requireNoError(t, c.resumeWriter(client.LogBounds{First: 8, Next: 10}, 0))
+	if expected := []Gap{{First: 2, Last: 2}, {First: 6, Last: 7}}; !slices.Equal(c.result.Gaps, expected) {
+		t.Errorf("the gaps are %v, expected %v", c.result.Gaps, expected)
+	}
+}

@@ -269,3 +269,11 @@ func TestRecordsAfterADamagedFrameHeaderAreSalvaged(t *testing.T) {
 		}
 	}
 }
+
+func TestOffsetOfARestoreIsNoDefect(t *testing.T) {
+	directory := t.TempDir()
+	appendUpTo(t, directory, defaultSegmentSize, ir.IncarnationSpan+1, ir.IncarnationSpan+3)
+	if found, defects, err := findRecord(directory, newID(1, 9)); found != nil || len(defects) > 0 || err != nil {
+		t.Errorf("the lookup of an absent message returned %v, %q, %v; expected no defect", found, defects, err)
+	}
+}

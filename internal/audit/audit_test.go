@@ -51,6 +51,11 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			_, second := s.repeatClaim(2, 1001)
 			second.Claim.Root[0]++
 		},
+		"later batch with the same checkpoint time": func(s *scenario) {
+			_, claimed := s.repeatClaim(130, 1002)
+			claimed.Claim.Height++
+			s.repeatAcceptance(130, claimed.Claim).time += 1002
+		},
 		"application error is no gap": func(s *scenario) { s.setVerdict(1, ir.VerdictApplicationError) },
 		"unanswered send was saved":   func(s *scenario) { s.sends[1].Result, s.sends[1].ID.Sequence = audit.SendUnknown, 0 },
 		"refused send was not saved": func(s *scenario) {
@@ -65,6 +70,15 @@ func TestValidHistoriesAreClean(t *testing.T) {
 			}
 		}
 	}
+}
+
+// repeatAcceptance inserts and returns an Accepted event for claim, after that of sequence.
+func (s *scenario) repeatAcceptance(sequence uint64, claim *event.Claim) *entry {
+	first := s.findEntry(event.Accepted, rollup, sequence)
+	second := *first
+	second.Claim = claim
+	s.entries = slices.Insert(s.entries, slices.Index(s.entries, first)+1, &second)
+	return &second
 }
 
 func TestConflictWithAnotherMessageIsNoFalseOutcome(t *testing.T) {
@@ -183,10 +197,7 @@ func TestEachViolationIsDetectedInEveryInterleaving(t *testing.T) {
 			// The next checkpoint has the same time, and its batch is accepted 2 ms early.
 			_, claimed := s.repeatClaim(3, 1002)
 			claimed.Claim.Height++
-			first := s.findEntry(event.Accepted, rollup, 3)
-			second := *first
-			second.Claim = claimed.Claim
-			s.entries = slices.Insert(s.entries, slices.Index(s.entries, first)+1, &second)
+			s.repeatAcceptance(3, claimed.Claim)
 		}},
 		{audit.RuleExecutedByOtherKind, func(s *scenario) { s.retryMessage(2, ir.KindCancel, mainPath) }},
 	} {

@@ -212,6 +212,13 @@ func TestDiagnose(t *testing.T) {
 			"degraded link " + current.FormatLink(2) + ": disk_stalled",
 			"degraded link " + current.FormatLink(3) + ": disk_stalled",
 		}},
+		{"a leader that applies nothing stops it", func(o observation) {
+			o.Ledgers["A"].Replicas[0].ApplyLag = time.Minute
+		}, []string{
+			"degraded process A-r1: apply_lag", "stuck ledger A: apply_lag",
+			"degraded link " + current.FormatLink(2) + ": apply_lag",
+			"degraded link " + current.FormatLink(3) + ": apply_lag",
+		}},
 		{"a revoked certificate is no partition", func(o observation) {
 			revise(o, func(p *registry.Process) { p.Generation++ }, "relayer-1")
 			o.editProcess("relayer-1", func(p *health.ProcessObservation) {

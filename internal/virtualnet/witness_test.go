@@ -116,7 +116,10 @@ func TestEvidenceOutlastsASkippedWitness(t *testing.T) {
 		n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
 		n.skipWitness(alpha, beta)
 		for range 10 {
-			n.submitTransaction(alpha, n.SignOperations(alpha, &ir.Reconcile{}))
+			response := n.submitTransaction(alpha, n.SignOperations(alpha, &ir.Reconcile{}))
+			if err := response.Err; err != nil && (!isWitnessRunning || err.Code != ir.CodeRolledBack) {
+				t.Fatalf("a transaction after the skip has the error %v", err)
+			}
 			n.World.RunFor(5 * time.Second)
 		}
 		if !isWitnessRunning {
