@@ -24,6 +24,8 @@ If the wait ends instead, the leader's first block proves the earlier ones. No b
 the ledger is restored or serves. In 200 seeds with a rollback it had exempted 41 such repeats; after the fix the restores dropped 48, and two stayed because the operator had skipped the witness.
 
 On real processes, the script of kj1 with a start before the restore granted the refunded loan before the fix and not after it, whether the stopped ledger was restored while running or after `down`.
-That needs a wait of 3 s before the rollback. Without it one run of two still granted the loan, probably because no witness had a checkpoint of the lost blocks yet, so that the ledger served.
+
+**Limit.** The fix needs the rollback to be detected before the ledger serves. Those runs waited 3 s before the rollback. Without that wait, 4 of 12 runs granted the loan. In the two that were traced,
+the ledger had restarted within 1 s of its lost blocks, before the relayers gave the witness their checkpoint, and had served.
 
 **Cost.** One empty block per election. A restore of a waiting ledger with an unproven block repeats the recovery, so it needs the same members as the start did. Until then that ledger stores no state and compacts no log.
