@@ -294,23 +294,39 @@ test("forgeries stay one step away under a storm of repeats, with readable detai
   for (const exited = once(storm, "exit"); !(await Promise.race([exited, page.waitForTimeout(100)]));) {
     sendMessage("--from alpha --to hub --payload text");
   }
-  const refusals = runCommand("refusals --json --ledger hub")
-    .trim()
-    .split("\n")
-    .map((line) => JSON.parse(line));
+  const listRefusals = () =>
+    runCommand("refusals --json --ledger hub")
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line));
+  // The leader logs the end of the storm up to 1 s later, so each comparison reads the total again.
+  const waitForRowCount = async (offset) => {
+    for (const deadline = Date.now() + 60_000; ; await page.waitForTimeout(200)) {
+      const total = listRefusals().length;
+      const expectedText = `${Math.min(total - offset, 50)} of ${total},`;
+      if (await findCard("At hub").getByText(expectedText).first().isVisible()) return;
+      assert.ok(Date.now() < deadline, `the list does not show "${expectedText}"`);
+    }
+  };
   await page.goto("/problems");
   await clickLink("List the refusals", findProblem("forgery"));
-  await waitForText(`50 of ${refusals.length},`, findCard("At hub"));
+  await waitForRowCount(0);
   await clickLink("Next page");
-  await waitForText(`${Math.min(refusals.length - 50, 50)} of ${refusals.length},`, findCard("At hub"));
+  await waitForRowCount(50);
   await clickLink(/^forgeries/);
   await waitForText("invalid signature", page.locator("tbody"));
   assert.equal(await page.locator("tbody").getByText("duplicate batch").count(), 0);
   await saveScreenshot("refusals");
-  const { detail } = refusals.find(({ code }) => code === "below_threshold");
+  const { detail } = listRefusals().find(({ code }) => code === "below_threshold");
   await page.getByLabel("Text").fill(detail);
   await page.keyboard.press("Enter");
   await waitForText(detail, findCard("At hub"));
+  await page.getByLabel("Text").fill("text of no refusal");
+  await page.keyboard.press("Enter");
+  await waitForText("Nothing matches the filter.");
+  await page.getByLabel("Text").fill("invalid_signature");
+  await page.keyboard.press("Enter");
+  await waitForText("invalid signature", page.locator("tbody"));
 
   runCommand("chaos false-claim --from gamma --to rollup");
   const rawValue = /[0-9a-f]{16}|\d{13}/;
@@ -337,6 +353,13 @@ test("a blocked hop has no countdown, and a channel's name stays as it is", asyn
     await page.goto(path);
     await waitForText(`waits for ${firstId} of the ordered channel "${channel}"`);
   }
+
+  runCommand("link pause 10");
+  context.after(() => runCommand("link resume 10"));
+  runCommand("cancel", secondId);
+  await page.goto(`/message/${secondId}`);
+  await waitForText("Blocked: the link accepts nothing");
+  assert.equal(await page.getByText("Accepted by").count(), 0);
 });
 
 test("what only a stopped ledger knows is unknown", async (context) => {
@@ -359,6 +382,7 @@ test("what only a stopped ledger knows is unknown", async (context) => {
   await saveScreenshot("unknown-outcome");
   await page.goto("/channels?ledger=rollup");
   await waitForText("No answer from bypass.");
+  await waitForText("No match on the ledgers that answer.");
   assert.equal(await page.getByText("No channel is stalled or closed.").count(), 0);
 });
 
