@@ -26,10 +26,10 @@ func (p *Producer) recordResults(operations []*operation, results []ir.Operation
 		answered.result, answered.err = selectResult(results, index, err)
 		key, isOrdered := getChannelKey(p.ledger, answered.value)
 		switch refusal := answered.result.Err; {
-		case !isOrdered:
-		case refusal != nil && refusal.Code == ir.CodeRateLimited:
+		case refusal.IsLinkShareRefusal(), isOrdered && refusal != nil && refusal.Code == ir.CodeRateLimited:
 			p.throttle.addRefused(key, answered)
 			continue
+		case !isOrdered:
 		case answered.err != nil:
 			p.stopChannel(key, answered.err)
 		case p.throttle.channels[key]:

@@ -81,7 +81,7 @@ type Client struct {
 	mutex       sync.Mutex
 	endpoints   map[string]*endpoint      // by process name
 	preferred   map[ir.LedgerID]*ranking  // which replica to try first
-	producers   map[producerKey]*Producer // shared by the synchronous writes
+	producers   map[ir.LedgerID]*Producer // shared by the synchronous writes
 	keyedLimits map[ir.LedgerID]*keyedLimit
 	polls       map[ir.LedgerID]revisionPoll
 }
@@ -106,7 +106,7 @@ func New(config Config) *Client {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 20*time.Second)
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
-		preferred: map[ir.LedgerID]*ranking{}, producers: map[producerKey]*Producer{},
+		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
 		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions), createdAt: time.Now(),
 		keyedLimits: map[ir.LedgerID]*keyedLimit{},
 	}

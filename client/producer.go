@@ -110,7 +110,12 @@ func (c *Client) NewProducerWithOptions(ledgerName string, options ProducerOptio
 		return nil, err
 	}
 	options.keepsChannelOrder = true
-	return c.startProducer(ledger, newProducerID().MarkResending(), options), nil
+	id := newProducerID()
+	// With either option, waiting for a link's share would make Send fail.
+	if !options.RefuseWhenFull && !options.RefuseWhenOverloaded {
+		id = id.MarkResending()
+	}
+	return c.startProducer(ledger, id, options), nil
 }
 
 func newProducerID() (id ir.ProducerID) {

@@ -9,14 +9,15 @@ import (
 )
 
 // A rate limit refuses single messages of an applied transaction. The ledger then also refuses the messages of their
-// ordered channels that are in flight. The producer waits for those answers, and sends all of them again.
+// ordered channels that are in flight, or for a link's limit those of their streams. The producer waits for those
+// answers, and sends all of them again.
 // The functions of this file need Producer.mutex.
 
 const rateLimitedResendDelay = 100 * time.Millisecond
 
 // throttle is a producer's state under a rate limit.
 type throttle struct {
-	// refused has the ordered messages that return to the queue once the window is empty, and channels their channels.
+	// refused has the messages that return to the queue once the window is empty, and channels their channels.
 	refused  []*operation
 	channels map[channelKey]bool
 	// rate bounds the messages per second to destinations, unless it is 0. It last changed at adjustedAt.
@@ -59,7 +60,7 @@ func (p *Producer) getRateLimit() int {
 
 // getMaxBatchLength leaves half of a burst of one second to jitter, at the ledger's limit and at the throttle's rate.
 func (p *Producer) getMaxBatchLength() int {
-	maxLength := min(cmp.Or((p.getRateLimit()+1)/2, ir.MaxOperations), p.getFullBatchLength())
+	maxLength := min(cmp.Or((p.getRateLimit()+1)/2, ir.MaxOperations), ir.MaxOperations)
 	limitedCount := 0
 	for index, queued := range p.queue[:min(maxLength, len(p.queue))] {
 		if p.throttle.limitsOperation(queued.value) {
@@ -71,14 +72,6 @@ func (p *Producer) getMaxBatchLength() int {
 	return maxLength
 }
 
-// getFullBatchLength keeps a link's rate limit from refusing single sends that share a transaction.
-func (p *Producer) getFullBatchLength() int {
-	if !p.options.keepsChannelOrder && len(p.queue) >= ir.MinLinkBurst && p.client.getMaxLinkRate() > 0 {
-		return ir.MinLinkBurst
-	}
-	return ir.MaxOperations
-}
-
 // chargeSendRate delays the transaction after batch, which starts at now.
 func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
 	var delay time.Duration
@@ -87,10 +80,10 @@ func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
 			delay += time.Second / time.Duration(p.throttle.rate)
 		}
 	}
-	if limit := p.getRateLimit(); limit > 0 {
+	if limit := p.getRateLimit(); limit > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
 		delay = max(delay, time.Duration(len(batch.Operations))*time.Second/time.Duration(limit))
 	}
-	if delay > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
+	if delay > 0 {
 		p.throttle.nextBatchAt = now.Add(delay)
 	}
 }

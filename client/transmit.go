@@ -23,7 +23,7 @@ type session struct {
 }
 
 func (p *Producer) hasFullBatch() bool {
-	return len(p.queue) >= p.getFullBatchLength() || p.queueBytes >= min(maxBatchBytes, p.options.BufferBytes/2)
+	return len(p.queue) >= ir.MaxOperations || p.queueBytes >= min(maxBatchBytes, p.options.BufferBytes/2)
 }
 
 // takeBatch moves operations from the queue into a new transaction.

@@ -133,25 +133,13 @@ func (c *Client) executeWithKey(
 		defer producer.cancel()
 		return producer.awaitResult(ctx, value)
 	}
-	key := c.getProducerKey(ledger, value)
 	c.mutex.Lock()
-	if c.producers[key] == nil {
-		c.producers[key] = c.startProducer(ledger, newProducerID(), options)
+	if c.producers[ledger] == nil {
+		c.producers[ledger] = c.startProducer(ledger, newProducerID(), options)
 	}
-	producer := c.producers[key]
+	producer := c.producers[ledger]
 	c.mutex.Unlock()
 	return producer.awaitResult(ctx, value)
-}
-
-// producerKey identifies a shared producer. destination is 0 unless it has only the sends to that ledger.
-type producerKey struct{ ledger, destination ir.LedgerID }
-
-// getProducerKey separates the sends that a link's rate limit can delay from the other writes.
-func (c *Client) getProducerKey(ledger ir.LedgerID, value ir.Operation) producerKey {
-	if send, isSend := value.(*ir.Send); isSend && c.getMaxLinkRate() > 0 {
-		return producerKey{ledger: ledger, destination: send.Destination}
-	}
-	return producerKey{ledger: ledger}
 }
 
 // awaitResult enqueues value and waits for its result or the end of ctx.

@@ -22,9 +22,6 @@ const (
 	UnknownKeyTime Time = 1
 	// MaxUnacknowledged bounds Sequence minus Acknowledged.
 	MaxUnacknowledged = 1 << 14
-	// MinLinkBurst is how many sends of one transaction a link's rate limit delays together instead of refusing some,
-	// unless ProducerID.IsResending.
-	MinLinkBurst = 32
 	// MaxCallOutputSize bounds the output of an application call.
 	MaxCallOutputSize = 64 << 10
 	// ResponseBudget bounds a transaction's response. Once the results so far exceed it, the
@@ -39,7 +36,7 @@ type ProducerID [16]byte
 // resendingPrefix is long enough that no random ID has it. A ledger below rules version 3 ignores it.
 const resendingPrefix = "resend"
 
-// MarkResending returns id for a producer that sends ordered messages again after CodeRateLimited.
+// MarkResending returns id for a producer that repeats each send whose error satisfies Error.IsLinkShareRefusal.
 func (id ProducerID) MarkResending() ProducerID {
 	copy(id[:], resendingPrefix)
 	return id

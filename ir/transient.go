@@ -5,6 +5,14 @@ import "strings"
 // NotRunPrefix starts the detail of an operation that was refused only because of the operations before it.
 const NotRunPrefix = "not run: "
 
+// LinkSharePrefix starts the detail of a send that was refused for its client's share of a rate-limited link.
+const LinkSharePrefix = "link share: "
+
+// IsLinkShareRefusal reports whether e, which may be nil, is a refusal with LinkSharePrefix.
+func (e *Error) IsLinkShareRefusal() bool {
+	return e != nil && e.Code == CodeRateLimited && strings.HasPrefix(e.Detail, LinkSharePrefix)
+}
+
 // IsTransientRefusal reports whether a send that was refused with e, which may be nil, can succeed later unchanged.
 func (e *Error) IsTransientRefusal() bool {
 	if e == nil {

@@ -12,7 +12,7 @@ that may write, or if a path that is at most 5 s slower avoids the link: a backl
 Serving the clients in turn would refuse nothing, but a saved message would have no first attempt yet, on which statuses and retries depend. Commit e47890b has that design, and `congestion-review.md` its defects.
 
 **Not fixed.** Sources do not know of each other, so several can together exceed a hub's limited link. A message that is pinned to an avoidable link still waits behind its backlog.
-Concurrent sends needed [a further fix](keyed-sends-bypass-link-share.md).
+[Keyed and concurrent sends](keyed-sends-bypass-link-share.md) can exceed the share, which [only delays producers](link-share-only-for-producers.md).
 
 **Failed attempt for several sources.** The hub applied the link's shares to transit attempts too, and dropped the excess for the sources to resend. A second version exempted packets whose last hop was
 older than 5 s. Each case ran once in virtual time, on a link of 50/s:
@@ -29,4 +29,4 @@ Refusing before the save needs [a signal from the hub](k7-overload-not-refused.m
 
 **Tests.** `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient`; `TestKnownIssueSeveralSourcesExceedARateLimitedLink`, which is expected to fail.
 
-**Cost.** A bulk sender gets `rate_limited` for sends that were saved before, and at most 15/16 of the link's rate.
+**Cost.** A producer waits for sends that were saved at once before, and gets at most 15/16 of the link's rate.

@@ -7,7 +7,7 @@
 **Cause.** Admission checked a single send against the applied state, so all that were in flight passed together. A shared transaction was not checked at all.
 An owner's guarantee was charged only while it was positive, so the excess was never paid.
 
-**Fix.** Under rules version 3 the leader predicts the route of each send, charges a rate of its own at admission, and delays whole transactions, which stores nothing and leaves no gap.
+**Attempt (705951d), since [removed](link-share-only-for-producers.md).** Under rules version 3 the leader predicts the route of each send, charges a rate of its own at admission, and delays whole transactions, which stores nothing and leaves no gap.
 A block charges an excess up to a debt of 10 s, so that the next transaction passes before the SDKs' timeout of 20 s. It refuses the unordered sends of one transaction beyond the sender's burst,
 or beyond 32 if that is more. If any link has a limit, the Go SDK puts at most 32 concurrent calls into a transaction, so they are only delayed.
 
@@ -20,11 +20,9 @@ or beyond 32 if that is more. If any link has a limit, the Go SDK puts at most 3
 
 **Failed attempt.** Charging the whole excess, and nothing else, passed the script. But over a link of 2/s, 136 lines of such a batch failed with `rate_limited` within 75 s.
 
-**Not fixed.** Some sends can be neither refused in a block nor delayed for long enough. A refused ordered send leaves a gap if its producer does not resend, and the leader cannot tell whether a call will send.
-Below 4 packets/s, 32 sends cost more than the largest debt. `TestKnownIssueUnrefusableSendsExceedARateLimitedLink` shows the first two.
+**Not fixed.** The attempt passed the script, but failed sends of programs that work on ea271bc, which is worse than the bug. A sender with a timeout can be neither refused nor delayed without that risk.
 
-**Tests.** `TestKeyedSendsLeaveARateLimitedLinkToAnotherClient`, `TestSharedTransactionLeavesARateLimitedLinkToAnotherClient`, `TestConcurrentSendsAreDelayedToTheRateOfTheirLink`,
-`TestNewLeaderCountsPendingSendsAndAdmitsTheirRepeats`, `TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst`, `TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout`.
+**Tests.** `TestKnownIssueKeyedSendsExceedARateLimitedLink`, `TestKnownIssueSharedTransactionExceedsARateLimitedLink` and `TestKnownIssueUnrefusableSendsExceedARateLimitedLink` are expected to fail.
 
-**Cost.** A program with more keyed sends in flight than its share carries within its request timeout gets `rate_limited` for the rest. A delayed transaction [delays its producer's later ones](link-rate-limit-fails-unrelated-writes.md).
+**Cost of the attempt.** A program with more keyed sends in flight than its share carries within its request timeout gets `rate_limited` for the rest. A delayed transaction [delays its producer's later ones](link-rate-limit-fails-unrelated-writes.md).
 The producer of ea271bc can get `rate_limited` for unordered messages, as today's does: 338 of 6,000 at 500/s. Its 6,000 ordered ones were all saved.

@@ -6,12 +6,10 @@
 
 **Cause.** The new refusal was an operation's result, and a key keeps its first result.
 
-**Fix.** A block never refuses the only operation of a transaction for a link's limit. The leader refuses such a send at admission instead, which stores nothing, and both SDKs repeat it.
+**Fix.** A link's limit refuses no keyed write. At first the leader delayed it at admission instead, which is [removed](link-share-only-for-producers.md).
 
 **Failed attempt.** Refusing the whole transaction in its block passed the script. The simulator rejected it (seed 21783): a valid transaction in a block must get its results.
 
-**Not fixed.** A Go producer's unordered message that shares its transaction with others still fails with `rate_limited`. Sending it again would save it after the producer's later messages.
-
 **Test.** `TestLinkRateLimitIsNotStoredUnderAKey`.
 
-**Cost.** Single sends that were admitted for one block could [exceed the share](keyed-sends-bypass-link-share.md). A single call is not delayed, so such calls can still build a backlog.
+**Cost.** Keyed sends can [exceed the share](keyed-sends-bypass-link-share.md).

@@ -12,4 +12,4 @@
 
 **Tests.** `TestLinkRefusesNoUnorderedSendOfASharedTransaction`. `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now uses a resending producer's ID.
 
-**Cost.** This undid a part of [an earlier fix](backlog-expires-other-client.md), until the leader [delayed such transactions](keyed-sends-bypass-link-share.md).
+**Cost.** This undid a part of [an earlier fix](backlog-expires-other-client.md). [Delaying such transactions](keyed-sends-bypass-link-share.md) failed too.

@@ -6,10 +6,8 @@
 
 **Cause.** All writes without a key shared one producer, whose transactions wait for the delayed one. The fan-out's debt exceeded the request timeout.
 
-**Fix.** If any link has a limit, the Go SDK has one such producer for each destination, and one for the other writes. A client's debt at a link is at most 10 s of its limit.
+**Fix.** The delay of single sends is [removed](link-share-only-for-producers.md).
 
-**Limit.** With the SDK of ea271bc the other writes still wait for the send, about 11 s after any fan-out. They can fail if the client's own keyed sends are ahead of it.
+**Failed attempt.** One producer for each destination, and a debt of at most 10 s (b282024). With the SDK of ea271bc the other writes still waited, about 11 s after any fan-out.
 
-**Tests.** `TestDelayedSendHoldsBackNoWriteThatAvoidsItsLink`, `TestFanOutDelaysTheNextSendByLessThanARequestTimeout`.
-
-**Cost.** On such a network, one stream per destination in use, and concurrent sends to different ledgers share no transaction.
+**Test.** `TestLinkRateLimitFailsNoSingleWrite`.

@@ -31,8 +31,6 @@ type admission struct {
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
 	clients   clientAdmission
-	// linkShares is keyed by links on the paths of this ledger's messages.
-	linkShares map[ir.LinkID]*linkShareAdmission
 	// witness has the neighbours' admitted checkpoints.
 	witness witnessState
 	// registry has the admitted revisions, or is nil.
@@ -243,7 +241,7 @@ func (a *admission) finishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
 	}
 }
 
-// admitClientTransaction adds transaction to the view. It cannot delay one that isInLog.
+// admitClientTransaction adds transaction to the view. It skips the check of the key's time if it isInLog.
 func (g *Gateway) admitClientTransaction(
 	transaction *ir.ClientTransaction, work int, now ir.Time, isInLog bool,
 ) *ir.Error {
@@ -262,13 +260,6 @@ func (g *Gateway) admitClientTransaction(
 		if err := checkKeyTime(transaction, now); err != nil && !isInLog {
 			return err
 		}
-		sendCounts := g.predictLinkSends(transaction)
-		if len(sendCounts) > 0 && !isInLog {
-			if err := g.checkLinkAdmission(transaction, sendCounts, now); err != nil {
-				return err
-			}
-		}
-		g.chargeLinkAdmission(transaction, sendCounts, now)
 	}
 	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
 	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)

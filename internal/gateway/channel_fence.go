@@ -8,11 +8,19 @@ import (
 )
 
 // A producer's first maxChannelFences fences each cover a channel, and the next maxStreamFences each a stream. One
-// more fence covers all of its channels.
+// more fence covers all of its channels, and one with linkShareFenceCode all of its sends.
 const (
 	maxChannelFences = 64
 	maxStreamFences  = 64
+	maxFences        = maxChannelFences + maxStreamFences + 2
 )
+
+// linkShareFenceCode marks the fence of a refusal by a link's share. It covers the whole stream, including unordered
+// sends, so that the producer's repeats get their IDs in the original order.
+const linkShareFenceCode ir.Code = "link_share"
+
+var errLinkShareFence = ir.Errorf(ir.CodeRateLimited,
+	ir.LinkSharePrefix+"an earlier message was refused; send that one again first")
 
 // channelFence keeps a producer's ordered messages from skipping one that got a transient refusal. It refuses those
 // that were signed before the producer had that refusal: it lasts until a transaction acknowledges sequence.
@@ -40,15 +48,19 @@ func (f *channelFences) removeAcknowledged(acknowledged uint64) {
 	*f = slices.DeleteFunc(*f, func(fence channelFence) bool { return fence.sequence <= acknowledged })
 }
 
-// checkOperation refuses an ordered send of a fenced channel, with the code of the first refusal.
+// checkOperation refuses a send that a fence covers, with the code of the first refusal.
 func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
 	send, isSend := operation.(*ir.Send)
-	if len(*f) == 0 || !isSend || !send.Ordered {
+	if len(*f) == 0 || !isSend {
 		return nil
 	}
 	channel, stream := encodeFencedChannel(send), encodeFencedStream(send)
 	for _, fence := range *f {
-		if fence.channel == channel || fence.channel == stream || fence.channel == "" {
+		switch {
+		case fence.channel != channel && fence.channel != stream && fence.channel != "":
+		case fence.code == linkShareFenceCode:
+			return errLinkShareFence
+		case send.Ordered:
 			return ir.Errorf(fence.code,
 				ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
 		}
@@ -56,14 +68,18 @@ func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
 	return nil
 }
 
-// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal is transient.
+// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal is transient,
+// or if a link's share refused it.
 func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, refusal *ir.Error) {
 	send, isSend := operation.(*ir.Send)
-	if !isSend || !send.Ordered || !refusal.IsTransientRefusal() {
+	if !isSend || !refusal.IsTransientRefusal() || !send.Ordered && !refusal.IsLinkShareRefusal() {
 		return
 	}
 	fence := channelFence{sequence: sequence, code: refusal.Code}
-	if len(*f) < maxChannelFences {
+	if refusal.IsLinkShareRefusal() {
+		fence.code = linkShareFenceCode
+	}
+	if len(*f) < maxChannelFences && fence.code != linkShareFenceCode {
 		fence.channel = encodeFencedChannel(send)
 	} else if len(*f) < maxChannelFences+maxStreamFences {
 		fence.channel = encodeFencedStream(send)
@@ -80,7 +96,7 @@ func appendChannelFences(buffer []byte, fences channelFences) []byte {
 
 // readChannelFences reads the rest of a producer's record.
 func readChannelFences(reader *wire.Reader) (fences channelFences) {
-	for reader.Remaining() > 0 && len(fences) <= maxChannelFences+maxStreamFences {
+	for reader.Remaining() > 0 && len(fences) < maxFences {
 		fences = append(fences, channelFence{
 			channel: string(reader.Blob()), sequence: reader.Uint(), code: ir.Code(ir.ReadName(reader)),
 		})

@@ -55,15 +55,15 @@ func TestLinkRateLimitIsNotStoredUnderAKey(t *testing.T) {
 	f, send := newBudgetFixture(t, 1), newSizedSend(hub, 0)
 	f.reviseLink("hub", "beta", func(link *registry.Link) { link.Removed = true })
 	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 1 })
-	var keyed ir.ClientTransaction
-	var refusal *ir.Error
-	for count := 0; refusal == nil && count < 50; count++ {
-		keyed = ir.ClientTransaction{Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(1, send)}
-		refusal = f.submitHeavy(keyed).Err
+	for _, sendCount := range []int{100, 1, 100} {
+		response := f.submitHeavy(ir.ClientTransaction{
+			Producer: f.alpha.NewProducer(), Sequence: 1, Operations: repeatSend(sendCount, send),
+		})
+		expectCode(t, response.Err, "")
+		for _, result := range response.Results[:sendCount] {
+			expectCode(t, result.Err, "")
+		}
 	}
-	expectCode(t, refusal, ir.CodeRateLimited)
-	f.Run(10 * ir.Second)
-	expectCode(t, f.submitHeavy(keyed).Results[0].Err, "")
 }
 
 func TestLinkRefusesOrderedSendsOnlyOfAProducerThatResendsThem(t *testing.T) {

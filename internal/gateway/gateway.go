@@ -67,8 +67,8 @@ type Gateway struct {
 	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
-	// linkExemption belongs to the running client transaction.
-	linkExemption linkExemption
+	// isProducerResending is ir.ProducerID.IsResending for the running client transaction.
+	isProducerResending bool
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of

@@ -13,33 +13,10 @@ import (
 const maxLinkBacklog = 5 * ir.Second
 
 // getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
-// to acknowledgements and resends. The debt delays a client by about half of the SDKs' default request timeout.
+// to acknowledgements and resends.
 func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
 	limit := int64(g.registry.GetProfile(link).Link.RateLimit)
-	burst := limit * int64(maxLinkBacklog/ir.Second)
-	return rateLimit{perSecond: limit - limit/16, burst: burst, maxDebt: 2 * burst}
-}
-
-// isDelayedAtAdmission reports whether the leader delays transaction for a link's limit, so that its block need not
-// refuse its operations. The refusal of an only operation would be final for an idempotency key. A producer that does
-// not resend would leave a gap in an ordered channel, or fail single sends that share a transaction.
-func isDelayedAtAdmission(transaction *ir.ClientTransaction) bool {
-	return len(transaction.Operations) == 1 || !transaction.Producer.IsResending()
-}
-
-// linkExemption says which sends of the running transaction a block does not check against a link's shares.
-type linkExemption struct {
-	isDelayedAtAdmission bool
-	// isUnorderedSend describes the running operation.
-	isUnorderedSend bool
-	sendCounts      map[ir.LinkID]*int64
-}
-
-// coversSend reports whether the next send over link is exempt. Unordered sends are only up to guaranteedBurst.
-func (e *linkExemption) coversSend(link ir.LinkID, guaranteedBurst int64) bool {
-	count := e.sendCounts[link]
-	return e.isDelayedAtAdmission &&
-		(!e.isUnorderedSend || count == nil || *count < max(guaranteedBurst, ir.MinLinkBurst))
+	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
 // checkLinkShares says whether owner may send a message of stream over route.
@@ -47,22 +24,14 @@ func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner 
 	for _, link := range route.Path.Links() {
 		rate := g.state.Shares.Links[link]
 		// The route of a group without a path can have a removed link.
-		if rate == nil || g.registry.GetProfile(link) == nil || !g.isBottleneck(stream, route, link) {
-			continue
-		}
-		limit := g.getLinkRate(link)
-		isExempt := g.linkExemption.coversSend(link, limit.burst/rate.countOwners(owner))
-		if !isExempt && !rate.hasTokens(owner, g.state.Time, limit) {
-			return g.newLinkShareError(link, owner)
+		if rate != nil && g.registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
+			!rate.hasTokens(owner, g.state.Time, g.getLinkRate(link)) {
+			return ir.Errorf(ir.CodeRateLimited,
+				ir.LinkSharePrefix+"%s accepts %d packets per second, and %q has used its share of the next %d ms",
+				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
 		}
 	}
 	return nil
-}
-
-func (g *Gateway) newLinkShareError(link ir.LinkID, owner string) *ir.Error {
-	return ir.Errorf(ir.CodeRateLimited,
-		"%s accepts %d packets per second, and %q has used its share of the next %d ms; retry later",
-		g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
 }
 
 // chargeLinkShares counts the sends of plan in one step per link, as chargePlan does.
@@ -78,9 +47,6 @@ func (g *Gateway) chargeLinkShares(plan *sendPlan) {
 	}
 	for link, count := range counts {
 		openEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
-		if g.linkExemption.isDelayedAtAdmission {
-			*openEntry(&g.linkExemption.sendCounts, link) += *count
-		}
 	}
 }
 
@@ -93,20 +59,7 @@ type bottleneckKey struct {
 // bottleneckCache has the results of isBottleneck for registry. They depend on nothing else, and count no work.
 type bottleneckCache struct {
 	registry *registry.Registry
-	// hasLinkShares is false if no link can be a bottleneck.
-	hasLinkShares bool
-	results       map[bottleneckKey]bool
-}
-
-func (g *Gateway) getBottleneckCache() *bottleneckCache {
-	if g.bottlenecks.registry != g.registry {
-		isLimited := func(link registry.Link) bool { return link.RateLimit > 0 }
-		g.bottlenecks = bottleneckCache{
-			registry: g.registry, results: map[bottleneckKey]bool{},
-			hasLinkShares: countWriters(g.registry) > 1 && slices.ContainsFunc(g.registry.Records().Links, isLimited),
-		}
-	}
-	return &g.bottlenecks
+	results  map[bottleneckKey]bool
 }
 
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
@@ -115,12 +68,14 @@ func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.L
 	if !g.hasRulesV3() || g.getLinkRate(link).burst == 0 {
 		return false
 	}
-	cache := g.getBottleneckCache()
+	if g.bottlenecks.registry != g.registry {
+		g.bottlenecks = bottleneckCache{registry: g.registry, results: map[bottleneckKey]bool{}}
+	}
 	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
-	result, isKnown := cache.results[key]
+	result, isKnown := g.bottlenecks.results[key]
 	if !isKnown {
-		result = cache.hasLinkShares && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
-		cache.results[key] = result
+		result = countWriters(g.registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
+		g.bottlenecks.results[key] = result
 	}
 	return result
 }

@@ -26,8 +26,8 @@ func (g *Gateway) applyOperations(
 	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
-	g.linkExemption.isDelayedAtAdmission = isDelayedAtAdmission(transaction)
-	defer func() { g.linkExemption = linkExemption{} }()
+	g.isProducerResending = transaction.Producer.IsResending()
+	defer func() { g.isProducerResending = false }()
 	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
@@ -41,8 +41,6 @@ func (g *Gateway) applyOperations(
 			result.Err = errTransactionWork
 		default:
 			g.work.addWork(operationWork)
-			send, isSend := operation.(*ir.Send)
-			g.linkExemption.isUnorderedSend = isSend && !send.Ordered
 			*result = g.applyOperation(client, operation, payloadHashes[index])
 			size += getResultSize(result)
 		}

@@ -82,14 +82,6 @@ func (k *groupKey) hasSameOwner(other *groupKey) bool {
 	return k.Owner == other.Owner && k.Sender == other.Sender
 }
 
-// matchesKey reports whether a group with k takes the new messages of key.
-func (k *groupKey) matchesKey(key *groupKey) bool {
-	a, b := &k.Policy, &key.Policy
-	return k.hasSameOwner(key) && k.TimeoutClass == key.TimeoutClass && k.Channel == key.Channel &&
-		slices.Equal(k.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
-		slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers)
-}
-
 // getPolicySize returns the approximate number of bytes in the lists of policy.
 func getPolicySize(policy *ir.Policy) int {
 	size := 2 * len(policy.ExcludedLedgers)
@@ -107,8 +99,11 @@ func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, o
 			continue
 		}
 		ownedCount++
-		g.work.addWork(2 * len(key.Policy.Protocols))
-		if group.matchesKey(key) {
+		a, b := &group.Policy, &key.Policy
+		g.work.addWork(2 * len(b.Protocols))
+		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
+			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
+			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
 			if group.IsRouteStale {
 				g.refreshRoute(stream, group)
 			}

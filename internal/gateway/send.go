@@ -57,7 +57,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
-	if sender != "" { // Nothing would repeat a handler's send.
+	if sender != "" && g.isProducerResending { // Nothing would repeat the send of a handler or of another producer.
 		if err := g.checkLinkShares(stream, group.Route, plan.owner); err != nil {
 			return ir.MessageID{}, err
 		}

@@ -10,11 +10,7 @@ import (
 const rateOwnerTimeout = 5 * ir.Second
 
 // rateLimit is the parameters of a sharedRate.
-type rateLimit struct {
-	perSecond, burst int64
-	// maxDebt, unless 0, bounds an owner's debt, which then also grows while the owner has no tokens.
-	maxDebt int64
-}
+type rateLimit struct{ perSecond, burst int64 }
 
 // sharedRate divides a rate among its owners. Each of n current owners is guaranteed 1/n of it, and
 // may also take what the others leave unused.
@@ -27,22 +23,11 @@ type sharedRate struct {
 
 // hasTokens reports whether owner may take tokens at now. It does not modify r.
 func (r *sharedRate) hasTokens(owner string, now ir.Time, limit rateLimit) bool {
-	return r.getTokens(owner, now, limit) > 0
-}
-
-// getTokens returns how many tokens owner may take one by one at now, or at most 0. It does not modify r.
-func (r *sharedRate) getTokens(owner string, now ir.Time, limit rateLimit) int64 {
-	total, guarantee, ownerCount := r.Total, r.Owners[owner], r.countOwners(owner)
-	guaranteed := (guarantee.refill(now, limit.perSecond, limit.burst) + ownerCount - 1) / ownerCount
-	return max(total.refill(now, limit.perSecond, limit.burst), guaranteed)
-}
-
-// countOwners returns the number of current owners, including owner.
-func (r *sharedRate) countOwners(owner string) int64 {
-	if _, isKnown := r.Owners[owner]; isKnown {
-		return int64(len(r.Owners))
+	if total := r.Total; total.refill(now, limit.perSecond, limit.burst) > 0 {
+		return true
 	}
-	return int64(len(r.Owners)) + 1
+	guarantee := r.Owners[owner]
+	return guarantee.refill(now, limit.perSecond, limit.burst) > 0
 }
 
 // takeTokens charges owner. As in a tokenBucket, an excess is paid for afterwards.
@@ -54,17 +39,18 @@ func (r *sharedRate) takeTokens(owner string, tokens int64, now ir.Time, limit r
 				guarantee.refill(now, limit.perSecond, limit.burst) == limit.burst
 		})
 	}
-	hasSpareTokens := r.Total.refill(now, limit.perSecond, limit.burst) > 0
+	r.Total.refill(now, limit.perSecond, limit.burst)
 	r.Total.add(-tokens)
 	if r.Owners == nil {
 		r.Owners = map[string]tokenBucket{}
 	}
-	guarantee, cost := r.Owners[owner], tokens*r.countOwners(owner)
-	balance := guarantee.refill(now, limit.perSecond, limit.burst)
-	if limit.maxDebt > 0 && (balance > 0 || !hasSpareTokens) {
-		guarantee.add(-min(cost, balance+limit.maxDebt))
-	} else if balance > 0 {
-		guarantee.add(-cost)
+	guarantee, isKnown := r.Owners[owner]
+	ownerCount := int64(len(r.Owners))
+	if !isKnown {
+		ownerCount++
+	}
+	if guarantee.refill(now, limit.perSecond, limit.burst) > 0 {
+		guarantee.add(-tokens * ownerCount)
 	}
 	r.Owners[owner] = guarantee
 }

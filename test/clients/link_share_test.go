@@ -1,7 +1,6 @@
 package clients
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func startLimitedNetwork(t *testing.T, rateLimit int) *testnet.Network {
@@ -20,7 +20,6 @@ clients: [{name: shop}]
 `, rateLimit)})
 }
 
-// With all its lines in flight, the last one would wait for 15 s.
 func TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout(t *testing.T) {
 	network := startLimitedNetwork(t, 2)
 	var input strings.Builder
@@ -33,16 +32,21 @@ func TestKeyedBatchOverASlowLinkOutlastsItsRequestTimeout(t *testing.T) {
 	}
 }
 
-func TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst(t *testing.T) {
-	network := startLimitedNetwork(t, 100)
-	sdk, err := client.Open(string(network.Directory), client.Options{Name: "shop"})
+// The link needs minutes for these sends, so delaying them at the source would exceed their request timeout.
+func TestLinkRateLimitFailsNoSingleWrite(t *testing.T) {
+	network := startLimitedNetwork(t, 1)
+	sdk, err := client.Open(string(network.Directory), client.Options{})
 	network.RequireNoError(err)
 	defer sdk.Close()
 	var senders sync.WaitGroup
 	var failureCount atomic.Int64
-	for range 900 {
+	for index := range 900 {
+		message := client.Message{Destination: "b"}
+		if index < 64 {
+			message.IdempotencyKey = fmt.Sprint(index)
+		}
 		senders.Go(func() {
-			if _, err := sdk.Send(t.Context(), "a", client.Message{Destination: "b"}); err != nil {
+			if _, err := sdk.Send(t.Context(), "a", message); err != nil {
 				failureCount.Add(1)
 			}
 		})
@@ -50,40 +54,32 @@ func TestLinkRateLimitOnlyDelaysConcurrentSendsBeyondItsBurst(t *testing.T) {
 	if senders.Wait(); failureCount.Load() > 0 {
 		t.Errorf("%d calls of Send failed, expected 0", failureCount.Load())
 	}
+	_, err = sdk.Send(t.Context(), "a", client.Message{Destination: "c"})
+	network.RequireNoError(err)
+	call := client.Call{Application: "lending", Input: []byte(`{"method":"fund","amount":1}`)}
+	_, err = sdk.Call(t.Context(), "a", call)
+	network.RequireNoError(err)
 }
 
-func TestDelayedSendHoldsBackNoWriteThatAvoidsItsLink(t *testing.T) {
-	network := startLimitedNetwork(t, 1)
+func TestProducerSavesUnorderedMessagesInOrderOverARateLimitedLink(t *testing.T) {
+	network := startLimitedNetwork(t, 100)
 	sdk, err := client.Open(string(network.Directory), client.Options{})
 	network.RequireNoError(err)
 	defer sdk.Close()
-	// These keyed sends are ahead of any later send to b for longer than its request timeout.
-	ctx, cancel := context.WithCancel(t.Context())
-	var senders sync.WaitGroup
-	defer senders.Wait()
-	defer cancel()
-	var savedCount atomic.Int64
-	sendToB := func(key string) {
-		if _, err := sdk.Send(ctx, "a", client.Message{Destination: "b", IdempotencyKey: key}); err == nil {
-			savedCount.Add(1)
+	var lastSequence uint64
+	checkResult := func(id ir.MessageID, err error) {
+		if lastSequence++; id.Sequence != lastSequence && !t.Failed() {
+			t.Errorf("message %d has the sequence %d and the error %v", lastSequence, id.Sequence, err)
 		}
 	}
-	for index := range 64 {
-		senders.Go(func() { sendToB(fmt.Sprint(index)) })
-	}
-	testnet.WaitUntil(t, "the burst is used", func() bool { return savedCount.Load() > 5 })
-	var isFinished atomic.Bool
-	senders.Go(func() {
-		sendToB("")
-		isFinished.Store(true)
-	})
-	for end := savedCount.Load() + 2; savedCount.Load() < end; {
-		_, err = sdk.Send(ctx, "a", client.Message{Destination: "c"})
+	for _, options := range []client.ProducerOptions{{}, {RefuseWhenOverloaded: true}} {
+		options.BufferBytes = 16 << 10 // The producer then has several transactions in flight.
+		producer, err := sdk.NewProducerWithOptions("a", options)
 		network.RequireNoError(err)
-		_, err = sdk.Call(ctx, "a", client.Call{Application: "lending", Input: []byte(`{"method":"fund","amount":1}`)})
-		network.RequireNoError(err)
-		if isFinished.Load() {
-			t.Fatal("the other writes waited for the send to b")
+		for index := range 800 {
+			message := client.Message{Destination: "b", Ordered: index%10 == 0}
+			network.RequireNoError(producer.Send(t.Context(), message, checkResult))
 		}
+		network.RequireNoError(producer.Close(t.Context()))
 	}
 }

@@ -8,15 +8,11 @@ import (
 	"sync"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // maxKeyedSends bounds the unordered lines with an idempotency key that are in flight.
 const maxKeyedSends = 64
-
-// maxKeyedSeconds bounds them in seconds of a link's rate limit, so that none waits until its request times out.
-const maxKeyedSeconds = 4
 
 type channelKey struct{ source, destination, application, channel string }
 
@@ -29,8 +25,6 @@ func newChannelKey(source string, message *client.Message) channelKey {
 type keyedSender struct {
 	network   *client.Client
 	semaphore chan struct{}
-	// slotCounts has the results of countSlots, by source and destination.
-	slotCounts map[[2]string]int
 	// mutex guards the fields below, which the callbacks of producers set too.
 	mutex sync.Mutex
 	// failedLines maps an ordered channel to the number of its first line with an error.
@@ -44,7 +38,7 @@ type keyedSender struct {
 func newKeyedSender(network *client.Client) *keyedSender {
 	return &keyedSender{
 		network: network, semaphore: make(chan struct{}, maxKeyedSends), failedLines: map[channelKey]int{},
-		refusals: map[channelKey]error{}, slotCounts: map[[2]string]int{},
+		refusals: map[channelKey]error{},
 	}
 }
 
@@ -60,17 +54,12 @@ func (s *keyedSender) sendMessage(ctx context.Context, source string, message cl
 		return err
 	}
 	if !message.Ordered {
-		slotCount := s.countSlots(source, message.Destination)
-		for range slotCount {
-			s.semaphore <- struct{}{}
-		}
+		s.semaphore <- struct{}{}
 		go func() {
 			if err := send(); err != nil {
 				line.finish(ir.MessageID{}, err)
 			}
-			for range slotCount {
-				<-s.semaphore
-			}
+			<-s.semaphore
 		}()
 		return nil
 	}
@@ -78,24 +67,6 @@ func (s *keyedSender) sendMessage(ctx context.Context, source string, message cl
 		return err
 	}
 	return send()
-}
-
-// countSlots returns the part of maxKeyedSends that a line from source to destination takes.
-func (s *keyedSender) countSlots(source, destination string) int {
-	key, current := [2]string{source, destination}, s.network.Registry()
-	ledgers, err := current.ResolveLedgers(key[:])
-	if err == nil && s.slotCounts[key] == 0 {
-		s.slotCounts[key] = 1
-		// After an error the path is empty, and the send reports it.
-		route, _ := routing.FindPreferred(current, routing.Request{Source: ledgers[0], Destination: ledgers[1]})
-		seconds := maxKeyedSeconds + int(current.GetLedger(ledgers[0]).FinalityDelay/ir.Second)
-		for _, link := range route.Path.Links() {
-			if limit := int(current.GetProfile(link).Link.RateLimit); limit > 0 {
-				s.slotCounts[key] = max(s.slotCounts[key], maxKeyedSends/seconds/limit)
-			}
-		}
-	}
-	return max(s.slotCounts[key], 1)
 }
 
 func (s *keyedSender) checkChannel(channel channelKey) error {

@@ -1,0 +1,81 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// newLimitedFixture limits the only link to gamma.
+func newLimitedFixture(t *testing.T, rateLimit uint32) *fixture {
+	t.Parallel()
+	f := newBudgetFixture(t, 1)
+	f.reviseLink("beta", "gamma", func(link *registry.Link) { link.RateLimit = rateLimit })
+	return f
+}
+
+func TestLinkShareRefusalFencesItsStreamUntilItIsAcknowledged(t *testing.T) {
+	f := newLimitedFixture(t, 1)
+	ordered := newSizedSend(gamma, 0)
+	ordered.Ordered = true
+	submitSends := func(sequence, acknowledged uint64, operations ...ir.Operation) []ir.OperationResult {
+		return f.submitHeavy(ir.ClientTransaction{
+			Producer: ir.ProducerID{}.MarkResending(), Sequence: sequence, Acknowledged: acknowledged,
+			Operations: operations,
+		}).Results
+	}
+	results := submitSends(1, 0, repeatSend(6, newSizedSend(gamma, 0))...)
+	expectEqual(t, "whether the share refuses send 6", results[5].Err.IsLinkShareRefusal(), true)
+	f.Run(10 * ir.Second)
+	operations := []ir.Operation{newSizedSend(gamma, 0), ordered, newSizedSend(beta, 0)}
+	results = submitSends(2, 0, operations...)
+	for index, expected := range []bool{true, true, false} {
+		expectEqual(t, "whether the fence refuses the send", results[index].Err.IsLinkShareRefusal(), expected)
+	}
+	for _, result := range submitSends(3, 2, operations...)[:len(operations)] {
+		expectCode(t, result.Err, "")
+	}
+}
+
+func TestKnownIssueUnrefusableSendsExceedARateLimitedLink(t *testing.T) {
+	ordered := newSizedSend(gamma, 0)
+	ordered.Ordered = true
+	for name, operations := range map[string][]ir.Operation{
+		"ordered sends": repeatSend(1500, ordered),
+		"call":          {&ir.Call{Application: "script", Input: []byte(strings.Repeat("send:gamma: ", 1500))}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLimitedFixture(t, 50)
+			f.submitHeavy(ir.ClientTransaction{Sequence: 1, Operations: operations})
+			verdict := f.sendWithTimeout(*newSizedSend(gamma, 0), 10*ir.Second)
+			knownissue.Expect(t, verdict == ir.VerdictExpired, "one transaction expires another client's message")
+		})
+	}
+}
+
+func TestLinkShareRefusesNoSendOfAHandler(t *testing.T) {
+	const sendCount = 30
+	commands := strings.Repeat("send:gamma: ", sendCount)
+	call := &ir.Call{Application: "script", Input: []byte(commands)}
+	for name, operation := range map[string]ir.Operation{
+		"OnCall": call, "OnMessage": newHubSend(commands), "OnOutcome": newHubSend("callback/ " + commands),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLimitedFixture(t, 2)
+			f.submitHeavy(ir.ClientTransaction{
+				Producer: ir.ProducerID{}.MarkResending(), Sequence: 1,
+				Operations: []ir.Operation{operation, operation},
+			})
+			expected := uint64(2 * sendCount)
+			if name == "OnOutcome" { // OnMessage runs those commands too.
+				expected *= 2
+			}
+			f.Run(5 * ir.Second)
+			saved := f.alpha.GetOverview(f.Now).Totals.Saved + f.hub.GetOverview(f.Now).Totals.Saved
+			expectEqual(t, "the count of messages to gamma", saved-f.hub.GetOverview(f.Now).Totals.Executed, expected)
+		})
+	}
+}
