@@ -25,8 +25,10 @@ func (p *Producer) recordResults(operations []*operation, results []ir.Operation
 	for index, answered := range operations {
 		answered.result, answered.err = selectResult(results, index, err)
 		key, isOrdered := getChannelKey(p.ledger, answered.value)
-		switch refusal := answered.result.Err; {
-		case refusal.IsLinkShareRefusal(), isOrdered && refusal != nil && refusal.Code == ir.CodeRateLimited:
+		refusal := answered.result.Err
+		p.throttle.hasLinkShareRefusal = p.throttle.hasLinkShareRefusal || refusal.IsLinkShareRefusal()
+		switch {
+		case refusal != nil && refusal.Code == ir.CodeRateLimited && (isOrdered || p.throttle.hasLinkShareRefusal):
 			p.throttle.addRefused(key, answered)
 			continue
 		case !isOrdered:

@@ -34,6 +34,8 @@ type fault struct {
 	omitsAnswer bool
 	// acceptedCount, unless 0, is the number of operations after which the rate limit refuses the others.
 	acceptedCount int
+	// detailPrefix starts the details of those refusals.
+	detailPrefix string
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -79,7 +81,7 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 				if !isFenced {
 					l.fenceSequence = transaction.Sequence
 				}
-				refusal := ir.Errorf(ir.CodeRateLimited, "no tokens")
+				refusal := ir.Errorf(ir.CodeRateLimited, "%sno tokens", chosen.detailPrefix)
 				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
 				continue
 			}

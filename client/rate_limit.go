@@ -29,6 +29,9 @@ type throttle struct {
 	nextBatchAt time.Time
 	// isDraining is set from the stop of a channel until the window is empty, because it may hold more refusals.
 	isDraining bool
+	// hasLinkShareRefusal is set from the first such refusal on. The messages that queue behind one can exceed the
+	// ledger's limit although the calls of Send did not, so the producer then paces and repeats unordered ones too.
+	hasLinkShareRefusal bool
 }
 
 func (t *throttle) addRefused(key channelKey, refused *operation) {
@@ -80,7 +83,8 @@ func (p *Producer) chargeSendRate(batch *transaction, now time.Time) {
 			delay += time.Second / time.Duration(p.throttle.rate)
 		}
 	}
-	if limit := p.getRateLimit(); limit > 0 && slices.ContainsFunc(batch.Operations, isOrderedSend) {
+	limit := p.getRateLimit()
+	if limit > 0 && (p.throttle.hasLinkShareRefusal || slices.ContainsFunc(batch.Operations, isOrderedSend)) {
 		delay = max(delay, time.Duration(len(batch.Operations))*time.Second/time.Duration(limit))
 	}
 	if delay > 0 {

@@ -20,7 +20,8 @@ or beyond 32 if that is more. If any link has a limit, the Go SDK puts at most 3
 
 **Failed attempt.** Charging the whole excess, and nothing else, passed the script. But over a link of 2/s, 136 lines of such a batch failed with `rate_limited` within 75 s.
 
-**Not fixed.** The attempt passed the script, but failed sends of programs that work on ea271bc, which is worse than the bug. A sender with a timeout can be neither refused nor delayed without that risk.
+**Not fixed.** The attempt passed the script, but failed sends of programs that work on ea271bc, which is worse than the bug. Eight clients also exceeded a link of 10/s 2.5-fold, because each had its own bounded debt.
+A sender with a timeout can be neither refused nor delayed without that risk.
 
 **Tests.** `TestKnownIssueKeyedSendsExceedARateLimitedLink`, `TestKnownIssueSharedTransactionExceedsARateLimitedLink` and `TestKnownIssueUnrefusableSendsExceedARateLimitedLink` are expected to fail.
 
