@@ -50,4 +50,4 @@ The test now also waits for the response to a send that began after the backup.
 ## Later changes
 
 A second model reviewer found the reviewer's own edits and the moved removal `unsigned_revision` as strict as before, and narrowed [one exemption](simulator-exemptions.md).
-`TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now covers only producers that resend; the other case is a known issue. That change has had no second reader.
+`TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now covers only producers that resend; the other case is a known issue. [A third reviewer](tests-without-their-fix.md) has read that change, and added tests on real processes for the last two scripts.

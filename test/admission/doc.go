@@ -1,0 +1,2 @@
+// Package admission tests that refused requests do not stall a leader, on real processes.
+package admission
