@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 )
 
@@ -75,13 +78,30 @@ func TestOrderedProducerPipelinesUnderARateLimit(t *testing.T) {
 	}
 }
 
+// stoppableLedger fails the client's first poll while isDown is set, so that no transaction is transmitted.
+type stoppableLedger struct {
+	fakeLedger
+	isDown atomic.Bool
+}
+
+func (l *stoppableLedger) ListRevisions(
+	context.Context, *connect.Request[hopgatev1.ListRevisionsRequest],
+) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
+	if l.isDown.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the ledger is down"))
+	}
+	return connect.NewResponse(&hopgatev1.ListRevisionsResponse{}), nil
+}
+
 func TestOutageStopsAnOrderedChannel(t *testing.T) {
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if getFirstPayload(transaction) == "1" {
-			return fault{refusal: ir.CodeNotLeader}
-		}
-		return fault{}
-	})
+	ledger := &stoppableLedger{fakeLedger: fakeLedger{
+		chooseFault: func(*ir.ClientTransaction) fault { return fault{} }, responses: map[ir.ProducerID][][]byte{},
+	}}
+	ledger.isDown.Store(true)
+	sdk := startFakeNetwork(t, &topology.Topology{
+		Ledgers: []topology.Ledger{{Name: "A", Replicas: 4}, {Name: "B", Replicas: 4}},
+		Links:   []topology.Link{{Between: []string{"A", "B"}, Protocol: "light_client"}},
+	}, client.Options{}, func(string) hopgatev1connect.LedgerServiceHandler { return ledger })
 	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: time.Millisecond})
 	results := make(chan error, 1)
 	recordResult := func(_ ir.MessageID, err error) { results <- err }
@@ -89,6 +109,7 @@ func TestOutageStopsAnOrderedChannel(t *testing.T) {
 	if err := <-results; ir.GetCode(err) != ir.CodeUnavailable || errors.Is(err, client.ErrUnknownFate) {
 		t.Fatalf("message 1 has the error %v, expected unavailable without an effect", err)
 	}
+	ledger.isDown.Store(false)
 	err := producer.Send(t.Context(), newOrderedMessage("2", ""), recordResult)
 	mustSucceed(t, producer.Flush(t.Context()))
 	if saved := ledger.getPayloads(); ir.GetCode(err) != ir.CodeUnavailable || len(saved) > 0 {
