@@ -6,8 +6,8 @@
 
 **Cause.** A lookup scans a segment before a gap, in case a backup has restored its end, and returned that scan's error at once.
 
-**Fix.** The lookup falls back on the segment's index, and continues. The error is reported only if no segment has the message.
+**Fix.** The lookup falls back on the segment's index, and continues. The error is reported only if no segment has the message. The first fix stopped at the end of an incarnation's directory, as a second model tester showed.
 
-**Tests.** `TestUnreadableSegmentDoesNotHideLaterOnes`.
+**Tests.** `TestUnreadableSegmentDoesNotHideLaterOnes`, `TestUnreadableSegmentDoesNotHideALaterIncarnation`.
 
 **Cost.** None.

@@ -7,8 +7,8 @@ blamed the firewall. With a revoked client it also said `stuck`.
 
 **Cause.** Every error of a read counted as an outage.
 
-**Fix.** Such a ledger and its links have the status `unknown`, with the cause `overloaded` or `unauthorized`. The exit status stays 1. A ledger most
-of whose replicas are silent is still `stuck`.
+**Fix.** Such a ledger and its links have the status `unknown`, with the cause `overloaded` or `unauthorized`. The exit status stays 1. For an overloaded client,
+a ledger most of whose replicas are silent is still `stuck`.
 
 **Test.** `TestHealthOfAClientAtItsConnectionLimitIsUnknown`, on real processes.
 

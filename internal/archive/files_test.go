@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func newID(source ir.LedgerID, sequence uint64) ir.MessageID {
@@ -275,5 +276,22 @@ func TestOffsetOfARestoreIsNoDefect(t *testing.T) {
 	appendUpTo(t, directory, defaultSegmentSize, ir.IncarnationSpan+1, ir.IncarnationSpan+3)
 	if found, defects, err := findRecord(directory, newID(1, 9)); found != nil || len(defects) > 0 || err != nil {
 		t.Errorf("the lookup of an absent message returned %v, %q, %v; expected no defect", found, defects, err)
+	}
+}
+
+func TestUnreadableSegmentDoesNotHideALaterIncarnation(t *testing.T) {
+	reader, ledger := Reader{directory: t.TempDir()}, &registry.Ledger{ID: 99, Name: "b", Incarnation: 1}
+	for incarnation := range ledger.Incarnation + 1 {
+		directory := getLedgerDirectory(reader.directory, ledger, incarnation)
+		requireNoError(t, os.MkdirAll(directory, 0o700))
+		appendUpTo(t, directory, 1, 1, 1+4*uint64(incarnation))
+	}
+	path := segment{getLedgerDirectory(reader.directory, ledger, 0), 1}.getPath(segmentSuffix)
+	requireNoError(t, os.WriteFile(path, []byte("X"), fileMode))
+	if found, _, err := reader.findFirstRecord(ledger, newID(1, 3)); found == nil || err != nil {
+		t.Errorf("got %+v, %v; expected record 3", found, err)
+	}
+	if _, _, err := reader.findFirstRecord(ledger, newID(1, 9)); ir.GetCode(err) != ir.CodeMalformed {
+		t.Errorf("an absent message has the error %v, expected the damage", err)
 	}
 }

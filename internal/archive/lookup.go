@@ -101,11 +101,13 @@ func (r *Reader) buildRecordProof(found *record, id ir.MessageID, protocols prot
 // findFirstRecord is findRecord over the directories of all of the ledger's incarnations, oldest first.
 func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*record, []string, error) {
 	var allDefects []string
+	var firstErr error
 	for incarnation := range ledger.Incarnation + 1 {
 		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), id)
-		if found != nil || err != nil {
+		if found != nil {
 			return found, nil, err
 		}
+		firstErr = cmp.Or(firstErr, err)
 		for _, defect := range defects {
 			if incarnation > 0 {
 				defect += fmt.Sprint(" in the directory of incarnation ", incarnation)
@@ -113,7 +115,7 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 			allDefects = append(allDefects, defect)
 		}
 	}
-	return nil, allDefects, nil
+	return nil, allDefects, firstErr
 }
 
 // findRecord returns the record in directory that holds id. If there is none, it describes the
