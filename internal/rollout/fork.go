@@ -88,20 +88,3 @@ func (o *Operator) checkNumberUnused(ctx context.Context, next *registry.Registr
 		return nil
 	})
 }
-
-// proposeToEarlierLedgers has the first reachable ledger before sequencer commit the last revision of next, and
-// reports whether one did. Directories that reach the same ledgers thus use the same log, whichever they name.
-func (o *Operator) proposeToEarlierLedgers(
-	ctx context.Context, next *registry.Registry, sequencer *LedgerState,
-) (isCommitted bool, err error) {
-	states := o.GetStatus().Ledgers
-	for _, state := range states[:slices.Index(states, sequencer)] {
-		if !state.isReachable() || slices.Contains(o.RestoredLedgers, state.Ledger) {
-			continue
-		}
-		if err := o.proposeRevision(ctx, next, state); err != nil || state.isReachable() {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}

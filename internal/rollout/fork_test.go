@@ -1,7 +1,10 @@
 package rollout
 
 import (
+	"bytes"
 	"context"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
@@ -30,15 +33,69 @@ func (n *fakeNetwork) FetchStatus(
 	return status, nil
 }
 
-func TestSubstituteSequencerDefersToAReachableLedger(t *testing.T) {
-	n := newFakeNetwork(t, 0)
-	n.sequencer = "b"
-	requireNoError(t, n.addClient("first")) // SubmitRevision checks that a gets the proposal.
+// proposeWithoutFinality adds a client while ledger a confirms nothing. The result makes a install that revision,
+// unless it has another by then.
+func (n *fakeNetwork) proposeWithoutFinality() (finalizeProposal func()) {
 	n.isReadOnly["a"] = true
+	requireCode(n.t, n.addClient("first"), ir.CodeUnavailable)
+	signed, err := os.ReadFile(n.directory.GetProposalPath())
+	requireNoError(n.t, err)
+	return func() {
+		if next, err := n.registries["a"].Apply(signed); err == nil {
+			n.registries["a"] = next
+		}
+	}
+}
+
+func TestNamedSequencerAloneGetsTheProposal(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.sequencer, n.isReadOnly["b"] = "b", true
+	requireCode(t, n.addClient("first"), ir.CodeUnavailable)
+	n.requireAgreement(0)
+	n.isReadOnly = map[string]bool{"a": true}
 	requireNoError(t, n.addClient("second"))
 	n.isReadOnly = nil
 	n.resume(false)
 	n.requireAgreement(2)
+}
+
+func TestProposalThatALedgerMayInstallIsNotReportedAsDiscarded(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		n := newFakeNetwork(t, 0)
+		other := n.openCopy()
+		n.proposeWithoutFinality()
+		n.sequencer, other.Sequencer, n.isDown["a"] = "b", "b", isDown
+		requireNoError(t, other.AddClient(t.Context(), "second", registry.ClientWriter))
+		err := n.addClient("third")
+		requireCode(t, err, ir.CodeInvalidRevision)
+		if text := err.Error(); strings.Contains(text, "is discarded") || !strings.Contains(text, "a may still install") {
+			t.Errorf("the error is %q, expected an unknown outcome on ledger a", text)
+		}
+		requireNoError(t, n.addClient("third"))
+	}
+}
+
+func TestProposalWhoseRecipientHasAnotherRevisionIsReportedAsDiscarded(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	other := n.openCopy()
+	n.proposeWithoutFinality()
+	n.isReadOnly = nil
+	requireNoError(t, other.AddClient(t.Context(), "second", registry.ClientWriter))
+	if err := n.addClient("third"); err == nil || !strings.Contains(err.Error(), "is discarded") {
+		t.Errorf("the error is %v, expected a discarded change", err)
+	}
+}
+
+// No ledger reports a revision that waits for finality.
+func TestKnownIssueTwoSequencersForkTheRegistryBeforeFinality(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	other := n.openCopy()
+	finalizeProposal := n.proposeWithoutFinality()
+	n.sequencer, other.Sequencer = "b", "b"
+	err := other.AddClient(t.Context(), "second", registry.ClientWriter)
+	finalizeProposal()
+	isForked := err == nil && !bytes.Equal(n.registries["a"].Revisions()[0], n.registries["b"].Revisions()[0])
+	knownissue.Expect(t, isForked, "concurrent changes with different sequencers commit different revisions 1")
 }
 
 func TestRevisionOfASubstituteSequencerAfterTheSurveyIsNotForked(t *testing.T) {

@@ -28,8 +28,8 @@ type Config struct {
 	Protocols protocol.Set
 	// Ledgers reaches the network. Nil is the replicas' API.
 	Ledgers Ledgers
-	// Sequencer names the ledger that orders revisions if no earlier one does. The default is the manifest's first
-	// ledger. With another, copies of the directory that reach different ledgers can fork the registry.
+	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
+	// Copies of the directory that use different sequencers can fork the registry.
 	Sequencer string
 	// RestoredLedgers names the ledgers that the change restores. They stay down until it is committed.
 	RestoredLedgers []string

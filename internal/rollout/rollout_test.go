@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -100,7 +101,7 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, dialed *registry.Registr
 	}
 	if !slices.ContainsFunc(append([]netdir.Directory{n.directory}, n.copies...), func(directory netdir.Directory) bool {
 		if proposal, _ := os.ReadFile(directory.GetProposalPath()); bytes.Equal(proposal, signed) {
-			return name == "a" || name == n.sequencer && (n.isDown["a"] || n.isReadOnly["a"])
+			return name == cmp.Or(n.sequencer, "a")
 		}
 		saved, err := directory.LoadRegistry()
 		return err == nil && saved.Revision() >= next.Revision()

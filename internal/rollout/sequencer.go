@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
@@ -107,7 +109,7 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	}
 	err := o.submitProposal(ctx, next)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
-		return o.discardProposal(description, err)
+		return o.discardProposal(ctx, Summary{Number: next.Revision(), Description: description}, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`",
@@ -116,16 +118,13 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	return o.saveProposal(next, description)
 }
 
-// submitProposal returns nil once a ledger has committed the last revision of next.
+// submitProposal returns nil once the sequencer has committed the last revision of next.
 func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry) error {
 	sequencer, err := o.getSequencer()
 	if err != nil {
 		return err
 	}
 	if err := o.checkNumberUnused(ctx, next); err != nil {
-		return err
-	}
-	if isCommitted, err := o.proposeToEarlierLedgers(ctx, next, sequencer); err != nil || isCommitted {
 		return err
 	}
 	startedAt := time.Now()
@@ -136,15 +135,16 @@ func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry) 
 	if err == nil {
 		_, err = o.getSequencer() // installRevisions records a timeout in the state.
 	}
+	if ir.GetCode(err) == ir.CodeInvalidRevision {
+		return errors.Join(err, os.Remove(o.getRecipientPath(sequencer.Ledger)))
+	}
 	return err
 }
 
 // proposeRevision sends the last revision of next to a ledger, and records in state if that is unreachable.
 func (o *Operator) proposeRevision(ctx context.Context, next *registry.Registry, state *LedgerState) error {
-	if o.Sequencer != "" {
-		if err := atomicfile.Write(o.getRecipientPath(state.Ledger), nil, 0o600); err != nil {
-			return err
-		}
+	if err := atomicfile.Write(o.getRecipientPath(state.Ledger), nil, 0o600); err != nil {
+		return err
 	}
 	if err := installRevisions(ctx, o.Ledgers, o.current, state); err != nil || !state.isReachable() {
 		return err
@@ -163,9 +163,42 @@ func (o *Operator) saveProposal(next *registry.Registry, description string) err
 	return o.removeProposal()
 }
 
-func (o *Operator) discardProposal(description string, cause error) error {
-	return errors.Join(fmt.Errorf("%w\nThe change %q is discarded; check `hopgate registry show` and repeat it", cause, description),
-		o.removeProposal())
+// discardProposal removes the proposal file, so that it blocks no later change, and returns cause with the outcome.
+func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause error) error {
+	signed, err := os.ReadFile(o.Directory.GetProposalPath())
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	outcome := "is discarded; check `hopgate registry show` and repeat it"
+	if names := o.listUndecidedRecipients(ctx, proposal.Number, signed); len(names) > 0 {
+		outcome = fmt.Sprintf("will not be sent again, but %s may still install it as revision %d; check "+
+			"`hopgate registry status` and `hopgate registry show` before you repeat it",
+			strings.Join(names, ", "), proposal.Number)
+	}
+	return errors.Join(fmt.Errorf("%w\nThe change %q %s", cause, proposal.Description, outcome), o.removeProposal())
+}
+
+// listUndecidedRecipients returns the ledgers that were sent the proposal signed, and have neither refused it nor
+// shown another revision with its number.
+func (o *Operator) listUndecidedRecipients(ctx context.Context, number uint64, signed []byte) (names []string) {
+	for _, state := range o.GetStatus().Ledgers {
+		if !o.isRecipient(state.Ledger) {
+			continue
+		}
+		if state.isReachable() {
+			_, page, err := o.Ledgers.ListRevisions(ctx, o.current, state.Ledger, number-1)
+			if err == nil && len(page) > 0 && !bytes.Equal(page[0], signed) {
+				continue
+			}
+		}
+		names = append(names, state.Ledger)
+	}
+	return names
+}
+
+func (o *Operator) isRecipient(name string) bool {
+	_, err := os.Stat(o.getRecipientPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // resumeProposal commits or discards the proposal of an interrupted command, if there is one.
@@ -185,15 +218,16 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	proposal := Summary{Number: revision.Number, Description: revision.Description}
 	next, err := o.current.Apply(signed)
 	if err != nil {
-		return o.discardProposal(revision.Description, err)
+		return o.discardProposal(ctx, proposal, err)
 	}
 	if o.isProposalUncommitted() {
 		for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
 			err := o.checkReplaceable(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
 			if err != nil && ctx.Err() == nil {
-				return o.discardProposal(revision.Description, err)
+				return o.discardProposal(ctx, proposal, err)
 			}
 		}
 	}
@@ -201,7 +235,7 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 }
 
 // getRecipientPath returns the path of an empty file that says that the proposal was sent to the ledger called name,
-// in place of the default sequencer.
+// which has not refused it. Earlier releases wrote none for the default sequencer.
 func (o *Operator) getRecipientPath(name string) string {
 	return filepath.Join(o.Directory.GetOperatorDirectory(), "proposal-recipients", name)
 }
@@ -210,8 +244,7 @@ func (o *Operator) getRecipientPath(name string) string {
 // Otherwise another revision with its number could fork the registry.
 func (o *Operator) isProposalUncommitted() bool {
 	for index, state := range o.GetStatus().Ledgers {
-		_, err := os.Stat(o.getRecipientPath(state.Ledger))
-		if isRecipient := index == 0 || !errors.Is(err, fs.ErrNotExist); isRecipient && !state.isReachable() {
+		if (index == 0 || o.isRecipient(state.Ledger)) && !state.isReachable() {
 			return false
 		}
 	}

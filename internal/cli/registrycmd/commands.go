@@ -51,8 +51,8 @@ type changeFunc func(ctx context.Context, operator *rollout.Operator, arguments 
 func newChangeCommand(c *command.Context, use, summary string, checkArguments cobra.PositionalArgs, change changeFunc) *cobra.Command {
 	changeCommand := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
 	timeout := addTimeoutFlag(changeCommand)
-	sequencer := changeCommand.Flags().String("sequencer", "", "ledger that orders revisions if no earlier one "+
-		"answers (default the first); another is safe only with one copy of the operator's directory")
+	sequencer := changeCommand.Flags().String("sequencer", "", "ledger that orders revisions "+
+		"(default the first); another is safe only with one copy of the operator's directory")
 	changeCommand.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := checkTimeout(*timeout); err != nil {
 			return err
