@@ -56,6 +56,14 @@ type Transaction interface {
 	Execute(link *Link) *ir.Error
 }
 
+// Claim is a Transaction that may state checkpoints of the link's sender. The receiver retains the highest, so that
+// a sender that has lost that block does not serve.
+type Claim interface {
+	Transaction
+	// ListClaimedCheckpoints returns the checkpoints that the transaction's signers state to be final.
+	ListClaimedCheckpoints() []ir.Checkpoint
+}
+
 // Link is the receiving ledger's side of one direction of a link.
 type Link struct {
 	Network ir.Hash

@@ -33,6 +33,10 @@ type admission struct {
 	clients   clientAdmission
 	// witness has the neighbours' admitted checkpoints.
 	witness witnessState
+	// statements has those of the admitted link transactions. It lacks one of the pending block at undecodedHeight,
+	// which needs a revision that a replay had not reached.
+	statements      acceptedStatements
+	undecodedHeight uint64
 	// registry has the admitted revisions, or is nil.
 	registry     *registry.Registry
 	reports      map[reportKey]*reportLimit
@@ -98,12 +102,18 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time, true)
 			case *ir.Delivery:
 				g.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
+				prepared.checkpoint, _ = transaction.ComputeCheckpoint()
 			case *ir.ProtocolTransaction:
 				g.getLinkAdmission(transaction.Link).addChange(prepared.linkChange, block.Time)
 			case *ir.RevisionTransaction:
 				_ = g.admitRevision(transaction.Revision)
 			case *ir.CheckpointTransaction:
 				_ = g.admission.witness.retainCheckpoint(transaction)
+			}
+			if err := prepared.check.Err; err == nil {
+				g.retainStatement(&g.admission.statements, &prepared, block.Time)
+			} else if err.Code == ir.CodeUnknownLink || err.Code == ir.CodeUnknownEpoch {
+				g.admission.undecodedHeight = block.Height
 			}
 		}
 	}
@@ -125,7 +135,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 				err = g.admitClientTransaction(transaction, work, now, false)
 			}
 		case *ir.Delivery:
-			if err = g.checkDelivery(batch, transaction, now); err == nil {
+			if err = g.checkDelivery(batch, &prepared, transaction, now); err == nil {
 				dueAt, work = g.admitDelivery(transaction, now)
 			}
 		case *ir.CursorTransaction:
@@ -150,6 +160,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		}
 	}
 	if err == nil {
+		g.retainStatement(&g.admission.statements, &prepared, now)
 		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
 	}
 	report := g.reportRefusal(prepared.decoded, err, now)
@@ -181,7 +192,10 @@ func (g *Gateway) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir
 }
 
 // checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
-func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, now ir.Time) *ir.Error {
+// It sets prepared.checkpoint.
+func (g *Gateway) checkDelivery(
+	batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time,
+) *ir.Error {
 	link := g.getLinkAdmission(delivery.Link)
 	record := g.registry.GetProfile(delivery.Link).Link
 	if link.delayErr != nil && link.delayedSequence == link.cursor+1 && delivery.Sequence > link.delayedSequence {
@@ -198,6 +212,7 @@ func (g *Gateway) checkDelivery(batch *verifier.Batch, delivery *ir.Delivery, no
 	if err != nil {
 		return ir.AsError(err, ir.CodeMalformed)
 	}
+	prepared.checkpoint = checkpoint
 	result := batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
 	batch.Verify()
 	if result.Err != nil {

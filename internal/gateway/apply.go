@@ -125,6 +125,9 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		g.logRefusal(transaction.Refusal)
 	}
 	if err == nil {
+		if g.hasRulesV3() {
+			g.retainStatement(&g.state.Statements, prepared, g.state.Time)
+		}
 		return response
 	}
 	if isLogged(prepared.decoded, err) {

@@ -131,15 +131,19 @@ func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
 	}
 }
 
+// getStreamEnd returns the sequence of the next message of application to destination.
+func (g *Gateway) getStreamEnd(destination ir.LedgerID, application string) uint64 {
+	id := ir.Stream{Source: g.config.Ledger, Destination: destination, Application: application}
+	if stream := g.outStreams[id]; stream != nil {
+		return stream.messages.Next()
+	}
+	return g.ledger.Incarnation.GetOffset() + 1
+}
+
 func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incarnation) {
 	recorded := ir.StreamEnds{Source: g.config.Ledger, Destination: destination, Incarnation: incarnation}
 	for _, record := range g.registry.Records().Applications {
-		next := g.ledger.Incarnation.GetOffset() + 1
-		id := ir.Stream{Source: g.config.Ledger, Destination: destination, Application: record.Name}
-		if stream := g.outStreams[id]; stream != nil {
-			next = stream.messages.Next()
-		}
-		if next > 1 {
+		if next := g.getStreamEnd(destination, record.Name); next > 1 {
 			recorded.Ends = append(recorded.Ends, ir.StreamEnd{Application: record.Name, Next: next})
 		}
 	}

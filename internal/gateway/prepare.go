@@ -28,6 +28,7 @@ type preparedTransaction struct {
 	estimatedWork  int                  // of a client transaction
 	payloadHashes  []ir.Hash            // one per operation of a client transaction
 	linkChange     protocol.Transaction // of a protocol transaction
+	checkpoint     ir.Checkpoint        // of a delivery
 	arrival        ir.Arrival           // of a delivery
 	packets        []preparedPacket     // one per packet of arrival
 	// forgedSignatureCount is the number of signatures in the hops of arrival that have an invalid one.
@@ -188,6 +189,7 @@ func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransact
 		prepared.check.Err = ir.AsError(err, ir.CodeMalformed)
 		return
 	}
+	prepared.checkpoint = arrival.Hop.Checkpoint
 	prepared.arrival, prepared.check, prepared.packets = arrival, batch.AddHop(arrival.Hop), make([]preparedPacket, len(arrival.Packets))
 	for index, packet := range arrival.Packets {
 		checked := &prepared.packets[index]

@@ -64,6 +64,15 @@ func (g *Gateway) contradictsRestart(checkpoint ir.Checkpoint) bool {
 	})
 }
 
+// contradictsChain reports whether the applied blocks are known to lack checkpoint.
+func (g *Gateway) contradictsChain(checkpoint ir.Checkpoint) bool {
+	own, err := g.GetCheckpoint(checkpoint.Height)
+	if err != nil && err.Code == ir.CodePruned {
+		return g.contradictsRestart(checkpoint)
+	}
+	return err != nil || own != checkpoint
+}
+
 // checkRollbackEvidence refuses a checkpoint of this ledger unless it proves a rollback anew. Validators
 // sign only applied blocks, so a transaction enters a later block than its checkpoint. In Apply the log is
 // therefore the read barrier, and a ledger that lost nothing has the checkpoint.
@@ -79,8 +88,7 @@ func (g *Gateway) checkRollbackEvidence(certified *ir.CheckpointTransaction) *ir
 	}) {
 		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.ledger.Name)
 	}
-	own, err := g.GetCheckpoint(checkpoint.Height)
-	if err == nil && own == checkpoint || err != nil && err.Code == ir.CodePruned && !g.contradictsRestart(checkpoint) {
+	if !g.contradictsChain(checkpoint) {
 		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one",
 			checkpoint.Height)
 	}

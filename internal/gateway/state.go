@@ -54,6 +54,7 @@ type state struct {
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
 	Witness     witnessState
+	Statements  acceptedStatements `json:",omitzero"`
 	// Rollbacks is empty unless the ledger is stopped.
 	Rollbacks []rollbackEvidence
 	Restarts  []restartPoint `json:",omitzero"`

@@ -186,6 +186,7 @@ func (r *Replica) processReady() {
 		}
 		for _, state := range ready.ReadStates {
 			r.confirmRead(state)
+			r.proposer.witnesses.confirmQueries(state.RequestCtx)
 		}
 	}
 }

@@ -29,6 +29,10 @@ func (witnessedMachine) EncodeWitnessQuery() []byte             { return nil }
 func (witnessedMachine) CheckWitnessQuery([]byte) (bool, error) { return true, nil }
 func (witnessedMachine) IsStopped() bool                        { return false }
 
+func (witnessedMachine) CanAnswerWitnessQuery() bool                 { return true }
+func (witnessedMachine) ListWitnessedStatements([]byte) [][]byte     { return nil }
+func (witnessedMachine) CheckWitnessedStatements([][]byte) *ir.Error { return nil }
+
 func (m witnessedMachine) AnswerWitnessQuery([]byte) [][]byte {
 	if applied, _ := m.GetIncarnations(); applied == 0 && m.hasRestore {
 		return [][]byte{[]byte(restoreTransaction)}

@@ -119,6 +119,11 @@ func (r *Replica) finishReads(queue *[]*readBatch, now time.Duration) {
 	}
 }
 
+func (r *Replica) newReadContext() []byte {
+	context := binary.LittleEndian.AppendUint64(nil, r.self.incarnation)
+	return binary.LittleEndian.AppendUint64(context, r.env.Random().Uint64())
+}
+
 func (r *Replica) advanceReads() {
 	b := &r.reads
 	if len(b.batches)+len(b.clockBatches) == 0 {
@@ -137,7 +142,7 @@ func (r *Replica) advanceReads() {
 			continue
 		}
 		if batch.context == nil {
-			batch.context = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, r.self.incarnation), r.env.Random().Uint64())
+			batch.context = r.newReadContext()
 			b.retryAt = now
 		}
 		if now >= b.retryAt {

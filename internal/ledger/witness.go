@@ -44,6 +44,7 @@ type witnessPoll struct {
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
+	queries               witnessQueries
 	// nextLargeAnswerAt maps the names of asking processes to monotonic times.
 	nextLargeAnswerAt map[string]time.Duration
 }
@@ -240,13 +241,23 @@ func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][
 	if witness.pendingCount > 0 {
 		witness.refusal = nil // A transaction may be refused only because a pending one is not final yet.
 	} else if witness.refusal == nil {
-		witness.refusal = p.machine.CheckWitnessAnswer(transactions)
+		witness.refusal = cmp.Or(p.machine.CheckWitnessAnswer(transactions), p.checkStatements(witness.report))
 		if witness == p.witnesses[0] {
 			witness.refusal = cmp.Or(witness.refusal, p.replica.checkTermIncarnation())
 		}
 	}
 	// A stopped machine takes its evidence for a duplicate, and a revocation may end the stop.
 	witness.isConfirmed = witness.pendingCount == 0 && witness.refusal == nil && !p.machine.IsStopped()
+}
+
+// checkStatements reports a missing block only once the blocks of earlier terms are applied.
+func (p *witnessPoll) checkStatements(report *witnessReport) *ir.Error {
+	r, err := p.replica, p.machine.CheckWitnessedStatements(report.statements)
+	if err != nil && r.applied.index < r.proof.termStartIndex {
+		return ir.Errorf(ir.CodeUnavailable, "the log is applied up to index %d of %d",
+			r.applied.index, r.proof.termStartIndex)
+	}
+	return err
 }
 
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
@@ -287,24 +298,23 @@ func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame)
 	return nil
 }
 
-// answerQuery answers without a read barrier, because the asking ledger verifies the answer. A waiting leader
-// answers too, or ledgers that restart together would wait for each other.
-func (p *witnessPoll) answerQuery(from string, query []byte) error {
-	acceptsReport, err := p.machine.CheckWitnessQuery(query)
+// answerQuery is called on a waiting leader too, or ledgers that restart together would wait for each other.
+func (p *witnessPoll) answerQuery(from string, query []byte, acceptsReport bool) {
 	now := p.replica.env.Elapsed()
-	if err != nil || now < p.nextLargeAnswerAt[from] {
-		return err
+	if now < p.nextLargeAnswerAt[from] {
+		return
 	}
 	answer := clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: p.machine.AnswerWitnessQuery(query)}
 	if acceptsReport {
-		answer.Kind, answer.Items = clientwire.KindWitnessReport, slices.Insert(answer.Items, 0, p.newReport().encode())
+		report := p.newReport()
+		report.statements = p.machine.ListWitnessedStatements(query)
+		answer.Kind, answer.Items = clientwire.KindWitnessReport, slices.Insert(answer.Items, 0, report.encode())
 	}
 	frame := answer.Encode()
 	if len(frame) > maxSmallAnswerSize {
 		p.nextLargeAnswerAt[from] = now + longWitnessInterval
 	}
 	p.replica.env.Send(from, frame)
-	return nil
 }
 
 func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
@@ -312,7 +322,7 @@ func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
 	case p == nil || err != nil:
 		return err
 	case received.Kind == clientwire.KindWitnessQuery:
-		return p.answerQuery(from, received.Items[0])
+		return p.receiveQuery(from, received.Items[0])
 	default:
 		return p.receiveAnswer(from, received)
 	}

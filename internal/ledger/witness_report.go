@@ -57,17 +57,23 @@ func (t progressTable) listBelow(stage waitStage, ids, ignored []ir.LedgerID) (b
 	return below
 }
 
-// witnessReport is what a witness says about itself.
+// witnessReport is the part of an answer that the asking ledger cannot verify.
 type witnessReport struct {
 	// time is its ledger's time, or 0 if it is unknown.
 	time time.Duration
 	// isStopped is set if it has lost blocks itself, and possibly the evidence with them.
 	isStopped bool
 	progress  progressTable
+	// statements is the result of statemachine.Witnessed.ListWitnessedStatements.
+	statements [][]byte
 }
 
 func (r *witnessReport) encode() []byte {
 	encoded := wire.AppendBool(wire.AppendUint(nil, r.time), r.isStopped)
+	encoded = wire.AppendUint(encoded, len(r.statements))
+	for _, statement := range r.statements {
+		encoded = wire.AppendBytes(encoded, statement)
+	}
 	for _, id := range slices.Sorted(maps.Keys(r.progress)) {
 		progress := r.progress[id]
 		encoded = wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, id), progress.stage), len(progress.witnesses))
@@ -82,6 +88,9 @@ func decodeWitnessReport(encoded []byte) (*witnessReport, error) {
 	reader := wire.NewReader(encoded)
 	report := &witnessReport{
 		time: time.Duration(reader.Bounded(uint64(maxClockValue))), isStopped: reader.Bool(), progress: progressTable{},
+	}
+	for range reader.Count(1) {
+		report.statements = append(report.statements, reader.Blob())
 	}
 	for reader.Remaining() > 0 && reader.Err() == nil {
 		id, progress := ir.ReadLedgerID(reader), waitProgress{stage: waitStage(reader.Bounded(uint64(stageServing)))}

@@ -88,9 +88,16 @@ func (s *simulation) submitForgery(name string, genuine, forged *ir.Delivery) {
 	if !genuine.Link.IsSettlement() && (forged.Checkpoint.Time != genuine.Checkpoint.Time || s.plan.hasBursts) {
 		s.adversary.conflictingLinks = append(s.adversary.conflictingLinks, genuine.Link&^1)
 	}
+	s.markForgedPosition(genuine.Checkpoint, forged.Checkpoint)
 	s.count("attack/" + name)
 	s.logger.Info("submitted a forgery", "attack", name, "link", genuine.Link, "sequence", genuine.Sequence)
 	s.submitOnLink(genuine.Link, forged.Encode())
+}
+
+func (s *simulation) markForgedPosition(genuine, forged ir.Checkpoint) {
+	if forged.Height != genuine.Height || forged.Time != genuine.Time {
+		s.getLedger(genuine.Ledger).hasForgedPosition = true
+	}
 }
 
 func (s *simulation) submitOnLink(link ir.LinkID, encoded []byte) {

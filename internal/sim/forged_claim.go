@@ -23,6 +23,7 @@ func (s *simulation) runForgedClaim() bool {
 	}
 	sender, receiver := s.getLedger(profile.From.ID), s.getLedger(profile.To.ID)
 	forged := s.newClaimedDelivery(profile)
+	sender.hasForgedPosition = true
 	claims := []ir.Checkpoint{forged.Checkpoint}
 	outage := profile.Link.ChallengeWindow.Std() + s.drawDuration(maxFaultDuration)
 	trigger := drawElement(s, "greatest_time", "sender_outage", "receiver_outage")

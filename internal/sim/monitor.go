@@ -27,9 +27,10 @@ type chainState struct {
 // blockRecord is a block as its first application showed it.
 type blockRecord struct {
 	chainState
-	height uint64
-	time   ir.Time
-	digest ir.Hash
+	height     uint64
+	time       ir.Time
+	digest     ir.Hash
+	checkpoint ir.Checkpoint
 	// admittedAt is the true time by which each of the block's transactions had been admitted.
 	admittedAt  time.Time
 	events      event.Block
@@ -62,6 +63,8 @@ type ledgerState struct {
 	decisions map[ir.MessageID]decision
 	decided   []decision
 	clock     ledgerClock
+	// hasForgedPosition is set once its keys or those of a link have signed a height, time or sequence that it lacks.
+	hasForgedPosition bool
 
 	// backups are earlier copies of the replicas' disks.
 	backups map[string]*storage.MemoryDisk
@@ -118,7 +121,7 @@ func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statema
 	}
 	m.simulation.effects = blockEffects{}
 	result := m.Gateway.Apply(block, prepared)
-	m.simulation.checkBlock(m, block, result.Digest)
+	m.simulation.checkBlock(m, block, result)
 	return result
 }
 
@@ -175,8 +178,8 @@ func (s *simulation) isServing(name string) bool {
 }
 
 // checkBlock compares a block with its first application, or as the first records and checks its effects.
-func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Block, digest ir.Hash) {
-	l := machine.ledger
+func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Block, result statemachine.Result) {
+	l, digest := machine.ledger, result.Digest
 	if block.Height < uint64(len(l.blocks)) {
 		if digest == l.blocks[block.Height].digest {
 			return
@@ -193,6 +196,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 		chainState: l.getLastBlock().chainState, height: block.Height, time: block.Time, digest: digest,
 		writtenKeys: s.effects.writtenKeys, precedesService: block.PrecedesService,
 	}
+	record.checkpoint, _ = machine.GetCheckpoint(result.HeightOffset + block.Height)
 	s.checkBlockTime(machine, block, record)
 	l.blocks = append(l.blocks, record)
 	offset := machine.LocateLog(inspect.LogEvents, math.MaxUint64, 0).GetOffset()
@@ -217,6 +221,7 @@ func (s *simulation) checkBlock(machine *monitoredMachine, block statemachine.Bl
 	s.checkStop(machine)
 	s.checkUnprovenBlocks(l)
 	s.rollback.recordWitnessed(block.Transactions)
+	s.recordAcceptedHeight(l, block, result.Responses)
 }
 
 func (s *simulation) countUnsettled() (count int) {

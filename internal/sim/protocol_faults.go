@@ -39,8 +39,10 @@ func (s *simulation) postFalseClaim() bool {
 	}
 	packet := s.decodePackets(genuine)[0]
 	altered := ir.NewPacket(s.Registry.Network(), packet.Header, []byte("false claim"), packet.Attempt)
+	original := genuine.Checkpoint
 	genuine.Checkpoint.Height += drawElement[uint64](s, 0, 0, 3, 1000)
 	forged := s.signReplacement(genuine, altered)
+	s.markForgedPosition(original, forged.Checkpoint)
 	key := s.submitAsMember(forged.Link, optimistic.RoleProposer, optimistic.NewClaim(0, []ir.Checkpoint{forged.Checkpoint}))
 	forged.Evidence = requireValue(forge.Forge{
 		Registry: s.operator.registry,
@@ -90,12 +92,14 @@ func (s *simulation) forgeLinkPosition() bool {
 	profile := s.operator.registry.GetProfile(genuine.Link)
 	sequence := genuine.Sequence + drawElement[uint64](s, 0, 3, 1<<40)
 	if s.drawChance(50) {
+		s.getLedger(profile.To.ID).hasForgedPosition = true
 		cursor := ir.Cursor{Link: genuine.Link, Sequence: sequence}
 		s.submitOnLink(genuine.Link.Reverse(), (&ir.CursorTransaction{
 			Cursor:      cursor,
 			Certificate: requireValue(s.getForge().Certify(profile.To.ID, cursor)),
 		}).Encode())
 	} else {
+		s.getLedger(profile.From.ID).hasForgedPosition = true
 		start := ir.OutboxStart{Link: genuine.Link, Sequence: sequence + 1}
 		s.submitOnLink(genuine.Link, (&ir.SkipTransaction{
 			Start:       start,

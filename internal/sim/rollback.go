@@ -40,6 +40,9 @@ type rollback struct {
 	affectedKeys []string
 	// witnessed lists the ledger's certified checkpoints that were in a final block of a witness at the rollback.
 	witnessed []*ir.CheckpointTransaction
+	// acceptedHeight is the greatest height of a delivery or a true claim that a witness had admitted at the rollback,
+	// and has applied.
+	acceptedHeight uint64
 	// restoreRevision is 0 until the operator signs the restore, which isRestoredFirst puts before the replicas' start.
 	restoreRevision uint64
 	isRestoredFirst bool
@@ -163,7 +166,7 @@ func (s *simulation) isolateFromWitnesses(l *ledgerState) {
 func (s *simulation) restoreWhenStopped() {
 	switch state := s.findGateway(s.rollback.ledger); {
 	case s.rollback.restoreRevision > 0:
-	case state != nil && state.CheckRollback() != nil:
+	case state != nil && state.CheckRollback() != nil || s.isContradicted(s.rollback.ledger):
 		s.count("rollback/detected")
 		s.World.After(s.drawDuration(maxFaultDuration), s.restoreLedger)
 	default:

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -60,6 +61,32 @@ func (r *rollback) recordWitnessed(transactions [][]byte) {
 			r.witnessed = append(r.witnessed, certified)
 		}
 	}
+}
+
+// recordAcceptedHeight is called for the last block of l.
+func (s *simulation) recordAcceptedHeight(l *ledgerState, block statemachine.Block, responses [][]byte) {
+	r, record := s.rollback, l.getLastBlock()
+	if r == nil || r.time != 0 && record.admittedAt.UnixMilli() >= int64(r.time) ||
+		!slices.Contains(s.operator.registry.ListNeighbours(r.ledger.id), l.id) {
+		return
+	}
+	for index, encoded := range block.Transactions {
+		decoded, _ := ir.DecodeTransaction(encoded)
+		delivery, ok := decoded.(*ir.Delivery)
+		if ok && responses[index] == nil && delivery.Checkpoint.Ledger == r.ledger.id {
+			r.acceptedHeight = max(r.acceptedHeight, delivery.Checkpoint.Height)
+		}
+	}
+	for _, e := range record.events.Events {
+		if e.Kind == event.Claimed && r.ledger.hasClaimedBlock(e.Claim) {
+			r.acceptedHeight = max(r.acceptedHeight, e.Claim.Height)
+		}
+	}
+}
+
+func (l *ledgerState) hasClaimedBlock(claim *event.Claim) bool {
+	height := claim.Height % ir.IncarnationSpan
+	return height < uint64(len(l.blocks)) && *claim == *event.NewClaim(claim.Link, l.blocks[height].checkpoint)
 }
 
 // isFromBeforeRollback reports whether a leader can have proposed block before the rollback.
@@ -130,11 +157,11 @@ func (s *simulation) isProvable() bool {
 	})
 }
 
-// isWitnessed reports whether a witness had a checkpoint at or above height at the rollback, with keys of any epoch.
+// isWitnessed reports whether a witness had a checkpoint, a delivery or a claim at or above height at the rollback,
+// with keys of any epoch.
 func (r *rollback) isWitnessed(height uint64) bool {
-	return slices.ContainsFunc(r.witnessed, func(certified *ir.CheckpointTransaction) bool {
-		return certified.Checkpoint.Height >= height
-	})
+	isAtHeight := func(certified *ir.CheckpointTransaction) bool { return certified.Checkpoint.Height >= height }
+	return r.acceptedHeight >= height || slices.ContainsFunc(r.witnessed, isAtHeight)
 }
 
 // mayServeWithout reports whether l may answer a read from a state without block.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
@@ -51,10 +52,24 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():
 		return "with_slow_time"
 	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped,
-		s.theft.hasValidatorKeys(l) && blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack:
+		s.theft.hasValidatorKeys(l) && isContradiction(blocker):
 		return "after_theft"
+	case l.hasForgedPosition && isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
+		return "after_forgery"
 	}
 	return ""
+}
+
+func isContradiction(blocker ledger.Blocker) bool {
+	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
+}
+
+// isContradicted reports whether l waits because a witness has accepted a block that l lacks.
+func (s *simulation) isContradicted(l *ledgerState) bool {
+	return slices.ContainsFunc(l.replicas, func(name string) bool {
+		replica := s.GetReplica(name)
+		return replica != nil && slices.ContainsFunc(replica.ListBlockers(), isContradiction)
+	})
 }
 
 // describeWaits lists the ledgers that wait for their witnesses, for the text of a failure.

@@ -16,11 +16,18 @@ type Witnessed interface {
 	EncodeWitnessQuery() []byte
 	// CheckWitnessQuery fails if query is malformed. acceptsReport is false for the query of an earlier release.
 	CheckWitnessQuery(query []byte) (acceptsReport bool, err error)
+	// CanAnswerWitnessQuery is false while an answer would not cover a pending block.
+	CanAnswerWitnessQuery() bool
 	// AnswerWitnessQuery returns the transactions that the asking ledger should offer to its machine,
 	// which verifies them. A leader also passes it its own query.
 	AnswerWitnessQuery(query []byte) (transactions [][]byte)
 	// CheckWitnessAnswer fails unless the applied state agrees with an answer of which nothing was admitted.
 	CheckWitnessAnswer(transactions [][]byte) *ir.Error
+	// ListWitnessedStatements returns what the machine has accepted about the asking ledger and cannot prove by a
+	// transaction. Such a statement can keep a restarted ledger waiting, but cannot stop one.
+	ListWitnessedStatements(query []byte) (statements [][]byte)
+	// CheckWitnessedStatements fails if one of statements needs a block that is not applied.
+	CheckWitnessedStatements(statements [][]byte) *ir.Error
 	// IsStopped reports whether the machine has found that the ledger lost final blocks.
 	IsStopped() bool
 }

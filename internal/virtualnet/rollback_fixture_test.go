@@ -195,7 +195,12 @@ func (n *pair) restoreAlpha() {
 // replaceKeys activates a second epoch of alpha's validators.
 func (n *pair) replaceKeys(editFirst func(*registry.Epoch)) {
 	n.t.Helper()
-	keySet := *n.Registry.GetValidators(alpha)
+	keySet := n.addSecondEpoch(*n.Registry.GetValidators(alpha), editFirst)
+	n.installRevision(alpha, registry.Records{KeySets: []registry.KeySet{keySet}})
+}
+
+// addSecondEpoch gives the members of keySet new keys, and returns the record that activates them.
+func (n *pair) addSecondEpoch(keySet registry.KeySet, editFirst func(*registry.Epoch)) registry.KeySet {
 	first, second := keySet.Epochs[0], registry.Epoch{Threshold: keySet.Epochs[0].Threshold}
 	editFirst(&first)
 	for index, member := range keySet.Members {
@@ -203,7 +208,7 @@ func (n *pair) replaceKeys(editFirst func(*registry.Epoch)) {
 		second.Keys = append(second.Keys, n.ProcessKeys[member].Add(key))
 	}
 	keySet.Epochs, keySet.Active = []registry.Epoch{first, second}, 2
-	n.installRevision(alpha, registry.Records{KeySets: []registry.KeySet{keySet}})
+	return keySet
 }
 
 // forgeCertificate signs statement with the first keys of the validators of signer.

@@ -144,6 +144,13 @@ func (t *transaction) Attestations() []protocol.Attestation {
 	return []protocol.Attestation{t.attestation}
 }
 
+func (t *transaction) ListClaimedCheckpoints() []ir.Checkpoint {
+	if t.kind != kindClaim && t.kind != kindCertificate {
+		return nil
+	}
+	return t.checkpoints
+}
+
 func (t *transaction) Execute(link *protocol.Link) (err *ir.Error) {
 	current := loadState(link)
 	signerIndex := bits.TrailingZeros32(t.attestation.Quorum.Signers)

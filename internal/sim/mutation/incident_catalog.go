@@ -53,7 +53,7 @@ func listIncidentBugs() []Mutation {
 			editGateway("advance.go", "g.skipTo(stream, advance.Next)",
 				"g.skipTo(stream, 0)")),
 		newMutation("own_checkpoint_stops_ledger", sim.CheckFalseStop,
-			editGateway("rollback.go", "err == nil && own == checkpoint", "err == nil && own == checkpoint && false")),
+			editGateway("rollback.go", "own != checkpoint", "own != checkpoint || true")),
 		newMutation("stop_outlives_revocation", sim.CheckFalseStop,
 			editGateway("rollback.go", "validators.GetEpoch(known.Epoch).Revoked", "validators == nil")),
 		newMutation("no_wait_for_witnesses", sim.CheckRollback,

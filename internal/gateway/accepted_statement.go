@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// Relayers give a witness one checkpoint per witnessInterval. For the blocks after it, the witness retains the
+// statements that came with the other ledger's link transactions. One proposer can forge a claim, so a statement only
+// keeps a restarted ledger waiting: it never stops one that serves.
+
+// maxStatementDisorder is how long a retained checkpoint is not replaced by a lower one. Claims can arrive out of
+// order, but a forged height must not stay.
+const maxStatementDisorder = 5 * ir.Second
+
+// statementOrigin is the kind of transaction that had a statement. Its values are a disk format.
+type statementOrigin uint8
+
+const (
+	originDelivery statementOrigin = 1 + iota
+	originProtocol
+	originCursor
+	originSkip
+	originStreamEnds
+)
+
+// acceptedStatement is a statement about Ledger that this ledger has accepted.
+type acceptedStatement struct {
+	Ledger ir.LedgerID
+	Link   ir.LinkID
+	Origin statementOrigin
+	// Statement is encoded. Height is 0 unless it is a checkpoint.
+	Statement []byte
+	Height    uint64 `json:",omitzero"`
+	Signers   []signerEpoch
+	// Incarnation is that of Ledger in the registry at AcceptedAt.
+	Incarnation ir.Incarnation `json:",omitzero"`
+	AcceptedAt  ir.Time
+}
+
+type signerEpoch struct {
+	KeySet string
+	Epoch  uint32
+}
+
+// acceptedStatements has the newest statement for each Ledger, Link and Origin.
+type acceptedStatements []acceptedStatement
+
+// retainStatement adds the statement of a verified transaction, if it has one, to retained.
+func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *preparedTransaction, now ir.Time) {
+	added, statement, attestations := g.extractStatement(prepared)
+	if len(attestations) == 0 {
+		return
+	}
+	added.Statement, added.AcceptedAt = statement.Encode(), now
+	added.Incarnation = g.registry.GetLedger(added.Ledger).Incarnation
+	for _, signed := range attestations {
+		added.Signers = append(added.Signers, signerEpoch{KeySet: signed.KeySet.Name, Epoch: signed.Quorum.Epoch})
+	}
+	if checkpoint, ok := statement.(ir.Checkpoint); ok {
+		added.Height = checkpoint.Height
+	}
+	index := slices.IndexFunc(*retained, func(other acceptedStatement) bool {
+		return other.Ledger == added.Ledger && other.Link == added.Link && other.Origin == added.Origin
+	})
+	if index < 0 {
+		*retained = append(*retained, added)
+	} else if previous := &(*retained)[index]; added.Height >= previous.Height ||
+		now.Sub(previous.AcceptedAt) > maxStatementDisorder {
+		*previous = added
+	}
+}
+
+// extractStatement returns no attestations if the transaction has no statement. key has Ledger, Link and Origin.
+func (g *Gateway) extractStatement(
+	prepared *preparedTransaction,
+) (key acceptedStatement, statement ir.Statement, attestations []protocol.Attestation) {
+	var certificate ir.Quorum
+	switch transaction := prepared.decoded.(type) {
+	case *ir.Delivery:
+		profile := g.registry.GetProfile(transaction.Link)
+		attestations, _ = g.config.Protocols[profile.Link.Protocol].DecodeEvidence(
+			profile, prepared.checkpoint.Hash(g.network), transaction.Evidence)
+		key = acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}
+		return key, prepared.checkpoint, attestations
+	case *ir.ProtocolTransaction:
+		claim, ok := prepared.linkChange.(protocol.Claim)
+		if !ok || len(claim.ListClaimedCheckpoints()) == 0 {
+			return key, nil, nil
+		}
+		highest := slices.MaxFunc(claim.ListClaimedCheckpoints(), func(a, b ir.Checkpoint) int {
+			return cmp.Compare(a.Height, b.Height)
+		})
+		sender := g.registry.GetProfile(transaction.Link).From.ID
+		key = acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}
+		return key, highest, claim.Attestations()
+	case *ir.CursorTransaction:
+		link := transaction.Cursor.Link
+		key = acceptedStatement{Ledger: g.registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
+		statement, certificate = transaction.Cursor, transaction.Certificate
+	case *ir.SkipTransaction:
+		link := transaction.Start.Link
+		key = acceptedStatement{Ledger: g.registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
+		statement, certificate = transaction.Start, transaction.Certificate
+	case *ir.StreamEndsTransaction:
+		key = acceptedStatement{Ledger: transaction.StreamEnds.Source, Origin: originStreamEnds}
+		statement, certificate = transaction.StreamEnds, transaction.Certificate
+	default:
+		return key, nil, nil
+	}
+	signed := verifier.NewCertificate(g.registry, key.Ledger, statement, certificate)
+	return key, statement, []protocol.Attestation{signed}
+}
+
+// isStatementObsolete reports whether accepted is of an earlier incarnation, of revoked keys, or a checkpoint that a
+// retained certified one covers.
+func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
+	return accepted.Incarnation < g.registry.GetLedger(accepted.Ledger).Incarnation ||
+		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height ||
+		slices.ContainsFunc(accepted.Signers, func(signer signerEpoch) bool {
+			epoch := g.registry.GetKeySet(signer.KeySet).GetEpoch(signer.Epoch) // It is nil until a replay reaches it.
+			return epoch != nil && epoch.Revoked
+		})
+}
+
+// CanAnswerWitnessQuery implements statemachine.Witnessed.
+func (g *Gateway) CanAnswerWitnessQuery() bool {
+	return g.state.Height%ir.IncarnationSpan >= g.admission.undecodedHeight
+}
+
+// ListWitnessedStatements implements statemachine.Witnessed.
+func (g *Gateway) ListWitnessedStatements(encodedQuery []byte) (statements [][]byte) {
+	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
+	for _, accepted := range slices.Concat(g.admission.statements, g.state.Statements) {
+		if accepted.Ledger == query.ledger && !g.isStatementObsolete(accepted) {
+			statements = append(statements, accepted.Statement)
+		}
+	}
+	return statements
+}
+
+// CheckWitnessedStatements implements statemachine.Witnessed.
+func (g *Gateway) CheckWitnessedStatements(statements [][]byte) *ir.Error {
+	for _, encoded := range statements {
+		statement, err := ir.DecodeStatement(encoded)
+		if err != nil {
+			return ir.AsError(err, ir.CodeMalformed)
+		}
+		if missing := g.describeMissingBlock(statement); missing != "" {
+			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", g.ledger.Name, missing)
+		}
+	}
+	return nil
+}
+
+// describeMissingBlock returns "" unless statement needs a block that this ledger has not applied.
+func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
+	switch stated := statement.(type) {
+	case ir.Checkpoint:
+		// The height and the time identify a block, so another root for them is a forgery and no loss.
+		own, _ := g.GetCheckpoint(stated.Height)
+		if stated.GetIncarnation() >= g.ledger.Incarnation && own.Time != stated.Time && g.contradictsChain(stated) {
+			return fmt.Sprintf("at height %d, which the signers of a link have stated", stated.Height)
+		}
+	case ir.Cursor:
+		// Until a restored ledger accepts a batch, the cursor may be a late one of its previous incarnation.
+		var acceptedAt ir.Time
+		if link := g.inbound[stated.Link]; link != nil {
+			acceptedAt = link.AcceptedAt
+		}
+		if stated.Sequence > g.getCursor(stated.Link) && acceptedAt >= g.state.Restore.Time {
+			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.registry.FormatLink(stated.Link))
+		}
+	case ir.OutboxStart:
+		firstSequence := g.ledger.Incarnation.GetOffset() + 1
+		if link := g.outbound[stated.Link]; link != nil {
+			firstSequence = link.batches.First()
+		}
+		if stated.Sequence > firstSequence {
+			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, g.registry.FormatLink(stated.Link))
+		}
+	case ir.StreamEnds:
+		for _, end := range stated.Ends {
+			if end.Next > g.getStreamEnd(stated.Destination, end.Application) {
+				return fmt.Sprintf("that saved sequence %d of application %q", end.Next-1, end.Application)
+			}
+		}
+	}
+	return ""
+}

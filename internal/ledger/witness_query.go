@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+// An answer must cover every transaction that the witness had committed when the query arrived. So a leader answers
+// only after its admissionScan, and once a majority has confirmed that it still leads. It waits for no finality.
+
+// witnessQueries has the queries that a leader has not answered yet, by the names of the asking processes.
+type witnessQueries struct {
+	// confirming waits for the read state with context. queued has those that arrived after its request.
+	confirming, queued map[string]receivedQuery
+	context            []byte
+}
+
+type receivedQuery struct {
+	encoded       []byte
+	acceptsReport bool
+}
+
+// receiveQuery drops a query whose answer would be incomplete. The asking leader repeats it.
+func (p *witnessPoll) receiveQuery(from string, query []byte) error {
+	acceptsReport, err := p.machine.CheckWitnessQuery(query)
+	if err != nil || p.replica.proposer.scan.isRunning() || !p.machine.CanAnswerWitnessQuery() {
+		return err
+	}
+	if p.queries.queued == nil {
+		p.queries.queued = map[string]receivedQuery{}
+	}
+	p.queries.queued[from] = receivedQuery{encoded: bytes.Clone(query), acceptsReport: acceptsReport}
+	p.requestConfirmation()
+	return nil
+}
+
+func (p *witnessPoll) requestConfirmation() {
+	if q := &p.queries; q.confirming == nil && q.queued != nil {
+		q.confirming, q.queued = q.queued, nil
+		q.context = p.replica.newReadContext()
+		p.replica.node.ReadIndex(q.context)
+	}
+}
+
+// confirmQueries is called with the context of each read state.
+func (p *witnessPoll) confirmQueries(context []byte) {
+	if p == nil || !bytes.Equal(context, p.queries.context) {
+		return
+	}
+	for _, from := range slices.Sorted(maps.Keys(p.queries.confirming)) {
+		query := p.queries.confirming[from]
+		p.answerQuery(from, query.encoded, query.acceptsReport)
+	}
+	p.queries.confirming = nil
+	p.requestConfirmation()
+}
