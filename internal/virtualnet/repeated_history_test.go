@@ -2,6 +2,7 @@ package virtualnet_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -36,7 +37,14 @@ func TestOneOfTwoHistoriesWithTheSameTermsIsSetAside(t *testing.T) {
 				n.restartFrom(disks)
 				n.requireStop()
 				if returnsBeforeRestore {
+					n.World.Filter = func(from, to string, _ []byte) bool { // No other replica can win the election.
+						return !slices.Contains(replicas[1:], from) || !slices.Contains(replicas[1:], to)
+					}
 					n.restartFrom(returning)
+					n.waitUntil("the returned replica leads", func() bool {
+						return n.GetReplica(replicas[0]) != nil && n.GetReplica(replicas[0]).GetStatus().Leader
+					})
+					n.World.Filter = nil
 					n.World.RunFor(10 * time.Second)
 				}
 				n.signRestore(beta)
@@ -52,7 +60,7 @@ func TestOneOfTwoHistoriesWithTheSameTermsIsSetAside(t *testing.T) {
 					return n.GetReplica(replicas[0]) != nil && !n.GetReplica(replicas[0]).GetStatus().Recovering
 				})
 				abandoned := replicas[0]
-				if returnsBeforeRestore { // It has the highest term, so the ledger continues from it.
+				if returnsBeforeRestore { // It has won the election, so the ledger continues from it.
 					abandoned = replicas[1]
 				}
 				if _, count := n.Disks[abandoned].CountSetAside(); count != 1 {
