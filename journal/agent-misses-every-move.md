@@ -8,7 +8,7 @@
 is enough.
 
 **Fix.** Once no replica has its address of the manifest, each leader pushes the revisions through [the status protocol](status-protocol.md). It skips an agent that is known to have a current address.
-The agent verifies them like those that it pulls.
+The agent verifies them like those that it pulls. [One move is now enough](dead-replica-disables-revision-push.md).
 
 **Test.** `TestAgentLearnsOfTheMoveOfEveryReplica`.
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -142,10 +143,11 @@ func (p *prober) checkHealth(ctx context.Context, process *registry.Process) err
 	config.GetClientCertificate = nil
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: probeTimeout}, Config: config}
 	connection, err := dialer.DialContext(ctx, "tcp", process.Address)
-	if err == nil {
-		_ = connection.Close() // The agent may have closed it first.
+	if err != nil {
+		return err
 	}
-	return err
+	defer connection.Close()
+	return probe.CheckServerGeneration(connection.(*tls.Conn), process)
 }
 
 // CheckListening fails unless the address of process accepts connections.

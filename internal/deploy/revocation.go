@@ -21,8 +21,8 @@ func (l *launcher) checkCertificate(name string) error {
 	return cmp.Or(l.checkNotMoved(name), newRevocationError(process))
 }
 
-// checkCertificateWithPeers fails if a replica of ledger refuses the certificate of its member called name. Such a
-// member cannot fetch the revision that revokes it.
+// checkCertificateWithPeers fails if a replica of ledger refuses the certificate of the process called name. Such a
+// process cannot fetch the revision that revokes it.
 func (l *launcher) checkCertificateWithPeers(ctx context.Context, name string, ledger *registry.Ledger) error {
 	credentials, err := l.directory.LoadProcessCredentials(name)
 	if err != nil {

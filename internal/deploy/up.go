@@ -119,7 +119,11 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		checkRunning := func() error { return cmp.Or(stored.(func() error)(), l.checkCertificate(process.Name)) }
 		ledger := ledgers[process.Name]
 		if ledger == nil {
-			return checkRunning()
+			if err := checkRunning(); err != nil || !isPartial {
+				return err
+			}
+			// The first ledger is the default sequencer, so it has a revocation before the others.
+			return l.checkCertificateWithPeers(ctx, process.Name, &l.current.Records().Ledgers[0])
 		}
 		if isPartial && l.hasRunningMajority(ctx, ledger) {
 			err := l.waitUntilHealthy(quorumCtx, process.Name, checkRunning)

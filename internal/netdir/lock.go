@@ -134,12 +134,10 @@ func (d Directory) LockRestarts(ctx context.Context) (io.Closer, error) {
 	return file, nil
 }
 
-func (d Directory) getPendingRestartPath(name string) string { return d.join("run", name+".restart") }
-
 // AnnounceRestart makes IsRestartPending true for the process called name, until the result is closed or the caller
-// exits.
+// exits. It locks the directory of the process's keys: a new file would have the caller's owner and umask.
 func (d Directory) AnnounceRestart(ctx context.Context, name string) (io.Closer, error) {
-	file, err := os.OpenFile(d.getPendingRestartPath(name), os.O_RDWR|os.O_CREATE, publicFileMode)
+	file, err := os.Open(d.GetProcessDirectory(name))
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +149,7 @@ func (d Directory) AnnounceRestart(ctx context.Context, name string) (io.Closer,
 
 // IsRestartPending reports whether a rolling restart is about to stop the process called name, or waits for it.
 func (d Directory) IsRestartPending(name string) bool {
-	file, err := os.Open(d.getPendingRestartPath(name))
+	file, err := os.Open(d.GetProcessDirectory(name))
 	if err != nil {
 		return false
 	}

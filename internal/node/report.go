@@ -35,6 +35,8 @@ type reporter struct {
 	// the limit holds while the actor is blocked too.
 	mutex         sync.Mutex
 	runningCounts map[string]int
+	// restartLeases maps a process's name to the time.Time at which its rolling restart last renewed its lease.
+	restartLeases sync.Map
 }
 
 // createActor returns the actor of create, monitored.

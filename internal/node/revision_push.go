@@ -19,13 +19,13 @@ const (
 	maxPushConcurrency = 8
 )
 
-// keepAgentsUpdated makes a leader push the revisions to the agents, once no replica has its address of the manifest.
-// Until then every revision names a current address, from which an agent pulls them.
+// keepAgentsUpdated makes a leader push the revisions to the agents, once a replica has moved. An agent that lacks
+// the move cannot pull them if the other replicas that it knows are down.
 func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 	var confirmed sync.Map // It maps an agent's name to a *registry.Registry that the agent has.
 	for timeutil.Sleep(ctx, pushInterval) {
 		current, isLeader := n.newest.Load(), false
-		if hasCurrentAddress(current.Genesis(), current) ||
+		if hasSameAddresses(current.Genesis(), current) ||
 			n.runEvent(ctx, func() { isLeader = replica.GetStatus().Leader }) != nil || !isLeader {
 			continue
 		}
@@ -33,7 +33,7 @@ func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 		group.SetLimit(maxPushConcurrency)
 		for _, process := range current.Records().Processes {
 			known, ok := confirmed.Load(process.Name)
-			if process.Role == registry.RoleReplica || ok && hasCurrentAddress(known.(*registry.Registry), current) {
+			if process.Role == registry.RoleReplica || ok && hasSameAddresses(known.(*registry.Registry), current) {
 				continue
 			}
 			group.Go(func() error {
@@ -47,10 +47,10 @@ func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 	}
 }
 
-// hasCurrentAddress reports whether a replica has the same address in known and in current.
-func hasCurrentAddress(known, current *registry.Registry) bool {
-	return slices.ContainsFunc(known.Records().Processes, func(process registry.Process) bool {
-		return process.Role == registry.RoleReplica && process.Address == current.GetProcess(process.Name).Address
+// hasSameAddresses reports whether every replica has the same address in known and in current.
+func hasSameAddresses(known, current *registry.Registry) bool {
+	return !slices.ContainsFunc(known.Records().Processes, func(process registry.Process) bool {
+		return process.Role == registry.RoleReplica && process.Address != current.GetProcess(process.Name).Address
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/api"
@@ -37,12 +38,28 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 	status := probe.Status{
 		Revision: current.Revision(), SigningKeys: n.Directory.ListSigningKeys(n.Name),
 		IsRestartPending: n.Directory.IsRestartPending(n.Name),
+		RestartingPeers:  r.updateRestartLeases(caller.Name, request.IsRestarting),
 	}
 	if number := request.RequestedNumber; number > 0 && number <= current.Revision() {
 		status.RequestedRevision = current.Revisions()[number-1]
 	}
 	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
 	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.
+}
+
+// updateRestartLeases applies the probe.StatusRequest.IsRestarting of caller, and returns the processes with a lease.
+func (r *reporter) updateRestartLeases(caller string, isRestarting *bool) (names []string) {
+	if isRestarting != nil && *isRestarting {
+		r.restartLeases.Store(caller, time.Now())
+	} else if isRestarting != nil {
+		r.restartLeases.Delete(caller)
+	}
+	for name, renewedAt := range r.restartLeases.Range {
+		if time.Since(renewedAt.(time.Time)) < probe.RestartLeaseDuration {
+			names = append(names, name.(string))
+		}
+	}
+	return names
 }
 
 // installRevision passes signed to an agent if it is the next revision. An invalid one costs the actor no time.

@@ -19,6 +19,8 @@ const (
 	StatusProtocol = "hopgate-status/1"
 	// MaxStatusSize bounds both encodings.
 	MaxStatusSize = 2 * ir.MaxRevisionSize
+	// RestartLeaseDuration is the time for which one request keeps its caller in Status.RestartingPeers.
+	RestartLeaseDuration = 5 * time.Second
 
 	statusTimeout = 2 * time.Second
 )
@@ -32,6 +34,8 @@ type StatusRequest struct {
 	RequestedNumber uint64 `json:"requested_number,omitempty"`
 	// OfferedRevision is a signed revision, which an agent installs if it is valid as its next one.
 	OfferedRevision []byte `json:"offered_revision,omitempty"`
+	// IsRestarting, unless nil, adds the calling process to Status.RestartingPeers or removes it.
+	IsRestarting *bool `json:"restarting,omitempty"`
 }
 
 // Status is what any process reports to another host, without contacting its peers.
@@ -44,6 +48,8 @@ type Status struct {
 	SigningKeys []ir.PublicKey `json:"signing_keys"`
 	// IsRestartPending is netdir.Directory.IsRestartPending.
 	IsRestartPending bool `json:"restart_pending,omitempty"`
+	// RestartingPeers names the processes that a rolling restart may have stopped.
+	RestartingPeers []string `json:"restarting_peers,omitempty"`
 }
 
 // FetchStatus sends request to process.
@@ -63,8 +69,25 @@ func FetchStatus(
 	if stream.(*tls.Conn).ConnectionState().NegotiatedProtocol != StatusProtocol {
 		return status, ErrStatusUnsupported
 	}
+	if request.OfferedRevision != nil {
+		if err := CheckServerGeneration(stream.(*tls.Conn), process); err != nil {
+			return status, err
+		}
+	}
 	if err = json.NewEncoder(stream).Encode(request); err == nil {
 		err = json.NewDecoder(io.LimitReader(stream, MaxStatusSize)).Decode(&status)
 	}
 	return status, err
+}
+
+// CheckServerGeneration fails if the record process revokes the certificate of the server of connection.
+func CheckServerGeneration(connection *tls.Conn, process *registry.Process) error {
+	identity, err := keys.GetPeerIdentity(connection.ConnectionState())
+	if err != nil {
+		return err
+	}
+	if err := identity.CheckGeneration(process.Generation); err != nil {
+		return err
+	}
+	return nil
 }

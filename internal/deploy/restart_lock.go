@@ -1,0 +1,216 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const (
+	// quorumTimeout lets a stopped member start again before a restart is refused.
+	quorumTimeout = 3 * time.Second
+	// maxRestartBackoff bounds the random delay after a failed check of the other members.
+	maxRestartBackoff    = time.Second
+	leaseRenewalInterval = probe.RestartLeaseDuration / 5
+)
+
+var (
+	errRestartPending = errors.New("another command has not finished its rolling restart")
+	errMembersStopped = errors.New("start them first with `hopgate up`")
+)
+
+// checkMember fails unless the process called name is healthy and can sign, and knows of no restart of one of peers.
+// The order matters: a restart that has ended before the status request may have left the member unhealthy.
+func (l *launcher) checkMember(ctx context.Context, name string, peers []string) error {
+	current := l.refreshRegistry()
+	member := current.GetProcess(name)
+	status, err := probe.FetchStatus(ctx, l.probe.credentials, member, probe.StatusRequest{})
+	for _, peer := range peers {
+		if peer == name && status.IsRestartPending || slices.Contains(status.RestartingPeers, peer) {
+			return fmt.Errorf("%w of %s", errRestartPending, peer)
+		}
+	}
+	switch {
+	case errors.Is(err, probe.ErrStatusUnsupported):
+	case err != nil:
+		return err
+	case netdir.LacksActiveKey(current, name, status.SigningKeys):
+		return errKeyMissing
+	}
+	return l.probe.checkHealth(ctx, member)
+}
+
+// checkMembers runs checkMember for names concurrently, and adds the errors to failures. It ends with the first
+// errRestartPending, so that conflicting announcements do not last for the timeout of a member that hangs.
+func (l *launcher) checkMembers(ctx context.Context, names, peers []string, failures map[string]error) error {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for _, name := range names {
+		group.Go(func() error {
+			err := l.checkMember(ctx, name, peers)
+			if errors.Is(err, errRestartPending) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			failures[name] = err
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// checkQuorumWithout fails unless enough other members of groups are healthy, and returns those. A group that
+// tolerates no failure needs all of them, and pauses during the restart.
+func (l *launcher) checkQuorumWithout(
+	ctx context.Context, name string, groups []topology.QuorumGroup,
+) ([]string, error) {
+	var peers []string
+	for _, group := range groups {
+		peers = append(peers, group.Members...)
+	}
+	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), func(peer string) bool { return peer == name })
+	failures := map[string]error{}
+	listHealthy := func() []string {
+		return slices.DeleteFunc(slices.Clone(peers), func(peer string) bool { return failures[peer] != nil })
+	}
+	err := l.checkMembers(ctx, peers, peers, failures)
+	if healthy := listHealthy(); err == nil && len(healthy) < len(peers) {
+		// If a restart has stopped a member, then the others had its lease before that member's probe failed.
+		err = l.checkMembers(ctx, append(healthy, name), peers, failures)
+		delete(failures, name)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s was not restarted, because %w", name, err)
+	}
+	for _, group := range groups {
+		if err := checkTolerance(name, group, failures); err != nil {
+			return nil, err
+		}
+	}
+	return listHealthy(), nil
+}
+
+// checkTolerance fails if group needs the process called name, given the failures of its other members. The error
+// wraps errMembersStopped if too few of them can recover without the operator.
+func checkTolerance(name string, group topology.QuorumGroup, failures map[string]error) error {
+	var unhealthy []string
+	stoppedCount, limit := 0, max(1, group.Tolerance)
+	for _, member := range group.Members {
+		err := failures[member]
+		if err != nil {
+			unhealthy = append(unhealthy, fmt.Sprintf("%s (%v)", member, err))
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errKeyMissing) ||
+			ir.GetCode(err) == ir.CodeUnauthorized {
+			stoppedCount++
+		}
+	}
+	if len(unhealthy) < limit {
+		return nil
+	}
+	err := ir.Errorf(ir.CodeUnavailable, "restarting %s would stop %s, because these members are not ready: %s",
+		name, group.Name, strings.Join(unhealthy, ", "))
+	if stoppedCount >= limit {
+		return fmt.Errorf("%w; %w", err, errMembersStopped)
+	}
+	return err
+}
+
+// lockGroups returns once groups can spare the process called name, and keeps the rolling restarts of all hosts from
+// stopping another member until unlock is called. It waits for other restarts and for members that are slow or
+// recovering for up to Timeout, and for stopped members only for quorumTimeout. It announces nothing while it waits,
+// because another restart may repair a member.
+func (l *launcher) lockGroups(
+	ctx context.Context, name string, groups []topology.QuorumGroup,
+) (unlock func(), err error) {
+	credentials, err := l.directory.LoadProcessCredentials(name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	unlock, err = l.tryLockGroups(ctx, name, credentials, groups)
+	for stoppedAt := time.Now(); err != nil && timeutil.Sleep(ctx, rand.N(maxRestartBackoff)); {
+		lastErr := err
+		if _, err = l.checkQuorumWithout(ctx, name, groups); err == nil {
+			unlock, err = l.tryLockGroups(ctx, name, credentials, groups)
+		}
+		// A dial can notice the deadline before ctx does.
+		if deadline, _ := ctx.Deadline(); err != nil && (ctx.Err() != nil || time.Until(deadline) <= 0) {
+			return nil, lastErr // The probes of healthy members have failed too.
+		}
+		if !errors.Is(lastErr, errMembersStopped) {
+			stoppedAt = time.Now()
+		} else if errors.Is(err, errMembersStopped) && time.Since(stoppedAt) > quorumTimeout {
+			break
+		}
+	}
+	return unlock, err
+}
+
+// tryLockGroups is one attempt of lockGroups. Each restart announces itself before it asks the other members, so at
+// least one of two concurrent restarts sees the other.
+func (l *launcher) tryLockGroups(
+	ctx context.Context, name string, credentials *keys.Credentials, groups []topology.QuorumGroup,
+) (unlock func(), err error) {
+	announcement, err := l.directory.AnnounceRestart(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	healthy, err := l.checkQuorumWithout(ctx, name, groups)
+	if err != nil {
+		return nil, errors.Join(err, announcement.Close())
+	}
+	releaseLeases := l.acquireLeases(ctx, credentials, healthy)
+	return func() {
+		releaseLeases()
+		_ = announcement.Close() // Nothing was written.
+	}, nil
+}
+
+// acquireLeases makes peers report the restart of the process with credentials, which cannot do so while it is down.
+// It renews their leases until release is called, also after the end of ctx.
+func (l *launcher) acquireLeases(ctx context.Context, credentials *keys.Credentials, peers []string) (release func()) {
+	ctx = context.WithoutCancel(ctx)
+	renewalCtx, cancel := context.WithCancel(ctx)
+	current := l.refreshRegistry()
+	var acquisitions, renewals sync.WaitGroup
+	acquisitions.Add(len(peers))
+	for _, peer := range peers {
+		setLease := func(isRestarting bool) {
+			// One peer with the lease is enough, and the next renewal repeats a failed request.
+			request := probe.StatusRequest{IsRestarting: &isRestarting}
+			_, _ = probe.FetchStatus(ctx, credentials, current.GetProcess(peer), request)
+		}
+		renewals.Go(func() {
+			setLease(true)
+			acquisitions.Done()
+			for timeutil.Sleep(renewalCtx, leaseRenewalInterval) {
+				setLease(true)
+			}
+			setLease(false)
+		})
+	}
+	acquisitions.Wait()
+	return func() {
+		cancel()
+		renewals.Wait()
+	}
+}
