@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/forge"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -260,5 +262,44 @@ func TestForgedCheckpointWithoutCertificateOnlyDelaysARestart(t *testing.T) {
 				n.callAlpha()
 			})
 		}
+	}
+}
+
+// When beta answers, no ledger has anything of the lost block.
+func TestKnownIssueLostBatchThatArrivesAfterTheWitnessAnswerReusesAnID(t *testing.T) {
+	n, disks := startWithoutCheckpoints(t, "light_client")
+	var delayed *ir.Delivery
+	n.World.Filter = func(from, to string, frame []byte) bool {
+		request, _ := clientwire.DecodeRequest(frame)
+		if delivery, err := ir.DecodeDelivery(slices.Clone(request.Payload)); err == nil {
+			delayed = delivery
+			return false
+		}
+		return dropCheckpoints(from, to, frame)
+	}
+	lost := n.saveMessage(alpha, "lost")
+	n.waitUntil("a relayer submits the batch", func() bool { return delayed != nil })
+	n.powerOff(n.listRelayers())
+	n.restartFrom(disks)
+	n.waitForLeader(alpha)
+	isAccepted := n.submitTransaction(beta, delayed).Err == nil
+	n.World.RunFor(time.Second)
+	knownissue.Expect(t, isAccepted && n.saveMessage(alpha, "other") == lost,
+		"a ledger serves although its neighbour has since accepted a batch of a lost block")
+}
+
+func TestRelayerThatHeldALostBatchStopsTheLedger(t *testing.T) {
+	for _, protocol := range []string{"light_client", "committee"} {
+		n, disks := startWithoutCheckpoints(t, protocol)
+		n.World.Filter = nil
+		n.World.Partition(n.listRelayers(), n.listReplicas(beta))
+		n.saveMessage(alpha, "lost")
+		n.World.RunFor(time.Second)
+		n.World.Partition(n.listRelayers(), n.listReplicas(alpha))
+		n.restartFrom(disks)
+		n.callAlpha()
+		n.World.RunFor(10 * time.Second)
+		n.World.Heal()
+		n.waitForStop(alpha)
 	}
 }
