@@ -51,3 +51,14 @@ The test now also waits for the response to a send that began after the backup.
 
 A second model reviewer found the reviewer's own edits and the moved removal `unsigned_revision` as strict as before, and narrowed [one exemption](simulator-exemptions.md).
 `TestBacklogOnARateLimitedLinkLeavesTimeForAnotherClient` now covers only producers that resend; the other case is a known issue. [A third reviewer](tests-without-their-fix.md) has read that change, and added tests on real processes for the last two scripts.
+
+## Unproven blocks, reads and mixed releases
+
+A third model reader, who wrote none of these changes, compared them by reading.
+
+| Replaced | Verdict |
+|---|---|
+| `TestKnownIssueStartBeforeTheRestoreAppliesAnUncommittedBlock` | Its successors assert the same absence, with more faults, sizes and real gateways, but only after a detection and a restore. Its own scenario, a start that no witness contradicts, still applies the block. The known issues of [undetected rollbacks](undetectable-faults.md) show a reused ID, and not that block |
+| The exemption `in_block_from_before_rollback` | Stricter: each repeat that is exempt now was exempt before, and the others must be dropped. `mayTruncate` newly accepts a second fork, but only above the backup, before the restore is in force, and if no block in service follows |
+| `TestClientTimeSelectsReadByClock` | Stricter for safety: it requires the barrier in both cases. It no longer checks that the client's time reaches the replica |
+| The script restore-hangs-during-rolling-upgrade | **Weaker.** It required service with mixed releases, which is still not given. Its successor requires the diagnosis and service after the upgrade, on one host instead of four |

@@ -26,6 +26,6 @@ the ledger is restored or serves. In 200 seeds with a rollback it had exempted 4
 On real processes, the script of kj1 with a start before the restore granted the refunded loan before the fix and not after it, whether the stopped ledger was restored while running or after `down`.
 
 **Limit.** The fix needs the rollback to be detected before the ledger serves. Those runs waited 3 s before the rollback. Without that wait, 4 of 12 runs granted the loan. In the two that were traced,
-the ledger had restarted within 1 s of its lost blocks, before the relayers gave the witness their checkpoint, and had served.
+the ledger had restarted within 1 s of its lost blocks, before the relayers gave the witness their checkpoint, and had served. That is [fixed](restart-before-the-witness-has-a-checkpoint.md).
 
 **Cost.** One empty block per election. A restore of a waiting ledger with an unproven block repeats the recovery, so it needs the same members as the start did. Until then that ledger stores no state and compacts no log.

@@ -2,7 +2,7 @@
 
 **Found by** the analysis of [k1](k1-undetected-rollback.md) and [reboot-expires-early](reboot-expires-early.md). **Both are open**.
 
-**Symptoms.** A ledger that starts from old disks without `ledger restore` reuses IDs and can execute a message again, if no witness has a checkpoint of a lost block.
+**Symptoms.** A ledger that starts from old disks without `ledger restore` reuses IDs and can execute a message again, if no witness has [accepted anything](restart-before-the-witness-has-a-checkpoint.md) of a lost block.
 A ledger whose machines all reboot with clocks that are ahead expires messages early, if the same holds for every ledger that it can ask.
 
 **Why no fix exists.** Each run has a twin without a fault, in which every disk, clock and frame is the same: a power cut at the time of the backup, and an outage that lasted as long as the clocks say.

@@ -101,7 +101,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 	case isContradiction(first):
 		return newProblem(CauseWitnessMissing, "%s has restarted, and %s contradicts it: %s",
 			name, listed, first.Refusal.Detail).
-			setRemedy("run %s or, only if the keys of that epoch were stolen, %s", restore, skip)
+			setRemedy("run %s or, only if stolen keys signed that evidence, %s", restore, skip)
 	case first.Refusal != nil && first.Refusal.Code != ir.CodeUnavailable:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
 			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost, run %s", skip)

@@ -1,0 +1,32 @@
+# A rolled-back ledger served although a neighbour had accepted a lost batch
+
+**Found by** a model developer, on real processes, while checking [the restore after a start](start-before-restore-keeps-uncommitted-block.md).
+
+**Symptom.** A lender restarted from backups within a second of its lost blocks. It served, and granted a loan whose refund its neighbour had made from one of those blocks.
+
+**Causes.** A witness showed only the checkpoints that relayers give it once a second. Its leader also answered without knowing that it still led, and before it had read its pending blocks.
+
+**Fix.** A witness retains the newest statement per link and kind of transaction: the checkpoint of a delivery or a claim, a cursor, an outbox start, and stream ends. The leader does so at admission, and the state under rules version 3.
+A restarted ledger waits while one of them needs a block that it lacks. A leader answers after its scan of the pending blocks and one Raft round, without waiting for finality.
+
+A statement never stops a ledger that serves. A forged one delays a restart until the operator skips the witness or revokes the keys, and the link's later traffic replaces it.
+One with the height and the time of a real block is ignored.
+
+**A failed attempt.** A light client's evidence is a certificate, so the first version made it a proof of the rollback. In the simulator, a hub's rewritten batch then stopped that hub at its next leader change.
+
+**Tests.** Those in `internal/virtualnet/accepted_statement_test.go` that require a wait fail without the fix. On real processes, 3 of 12 runs granted the loan before the fix, and 0 of 18 after it, 6 of them with a committee.
+The simulator's exemptions now end at the height of a witness's last delivery or true claim. They do not count cursors.
+
+**Cost.** One Raft round on the witness per answer. One dishonest proposer can make a majority's restart need the operator: its claim above the head looks like that of a lost block.
+The simulated operator has that remedy, and used it 29 times in 300 seeds.
+
+**Still open: a batch that arrives after the answer** (`TestKnownIssueLostBatchThatArrivesAfterTheWitnessAnswerReusesAnID`). No ledger knows the block when the witness answers, so the restarted one serves.
+The relayer's checkpoint stops it afterwards (`TestRelayerThatHeldALostBatchStopsTheLedger`). Neither option was tried:
+
+| Option | Objection |
+|---|---|
+| Wait for the relayers | A dead relayer would keep a ledger down, and a delayed frame outlives its relayer |
+| The witness refuses checkpoints from between the restarted ledger's last block and its restart | This would work. The fence must survive the witness's leader and must not be forgeable, so it needs a new certified statement, and a committed block on every witness at each restart |
+
+**A changed test.** `TestOneOfTwoHistoriesWithTheSameTermsIsSetAside` assumed the winner of an election, and failed in 18 of 60 cases with 30 seeds before this change. It now forces that winner, and passes those seeds with the same assertion.
+That change has had no second reader.
