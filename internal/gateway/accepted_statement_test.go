@@ -18,7 +18,8 @@ func TestAcceptedOutboxStartContradictsItsSenderUntilARestore(t *testing.T) {
 	f.Settle(ir.Minute)
 	expectCode(t, f.checkStatementsAboutAlpha(), "")
 	start := ir.OutboxStart{Link: f.GetLink("alpha", "hub").ID, Sequence: 100}
-	expectCode(t, f.hub.Submit((&ir.SkipTransaction{Start: start, Certificate: f.certify(alpha, start)}).Encode(), nil), "")
+	skip := &ir.SkipTransaction{Start: start, Certificate: f.certify(alpha, start)}
+	expectCode(t, f.hub.Submit(skip.Encode(), nil), "")
 	expectCode(t, f.checkStatementsAboutAlpha(), ir.CodeRolledBack)
 	f.restoreAlpha()
 	expectCode(t, f.checkStatementsAboutAlpha(), "")

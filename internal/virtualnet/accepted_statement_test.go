@@ -300,6 +300,9 @@ func TestRelayerThatHeldALostBatchStopsTheLedger(t *testing.T) {
 		n.callAlpha()
 		n.World.RunFor(10 * time.Second)
 		n.World.Heal()
-		n.waitForStop(alpha)
+		isStopped := func() bool { return n.GetGateway(alpha) != nil && n.GetGateway(alpha).IsStopped() }
+		if !n.World.RunUntil(isStopped, 10*time.Second) {
+			t.Errorf("with %s, alpha serves 10 s of virtual time after the relayers have returned", protocol)
+		}
 	}
 }
