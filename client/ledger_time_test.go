@@ -45,3 +45,24 @@ func TestClientWhoseClockIsAheadUsesTheLedgerTime(t *testing.T) {
 	}
 	expectLedgerTime("the result of GetKeyTime", keyTime)
 }
+
+func TestLaterTransactionsAreValidDespiteClockSkew(t *testing.T) {
+	for name, test := range map[string]struct{ reportedLag, actualLag time.Duration }{
+		"client 30 h ahead":          {30 * time.Hour, 30 * time.Hour},
+		"ledger stepped 2 h forward": {2 * time.Hour, 0},
+	} {
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			validity := time.Until(transaction.ValidUntil.Std()) + test.actualLag
+			if transaction.Sequence > 1 && (validity < 0 || validity > ir.MaxValidity.Std()) {
+				return fault{refusal: ir.CodeInvalidArgument}
+			}
+			return fault{}
+		})
+		ledger.timeMs.Store(uint64(time.Now().Add(-test.reportedLag).UnixMilli()))
+		for index := range 3 {
+			if _, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"}); err != nil {
+				t.Errorf("%s: message %d has the error %v", name, index, err)
+			}
+		}
+	}
+}

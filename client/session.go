@@ -142,6 +142,7 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 // handleResponse returns an error if the session must end.
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
+		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
 		return p.checkProgress(s)

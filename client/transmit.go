@@ -30,8 +30,9 @@ func (p *Producer) hasFullBatch() bool {
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	maxCount := min(len(p.queue), p.getMaxBatchLength())
 	signedAt := ir.Time(now.UnixMilli())
-	if p.window.lastSequence == 0 {
-		signedAt = p.client.clocks.estimateTime(p.ledger)
+	ledgerTime := p.client.clocks.estimateTime(p.ledger)
+	if p.window.lastSequence == 0 || signedAt.Sub(ledgerTime) > maxSigningLead {
+		signedAt = ledgerTime
 	}
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: signedAt.Add(ir.DefaultValidity),

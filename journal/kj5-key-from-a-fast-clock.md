@@ -21,8 +21,7 @@ The SDKs date a first transaction by the earlier of their own time and the ledge
 
 **Tests.** `TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore`, `TestNewKeyIsRefusedUntilItsCreationTime`, `TestClientWhoseClockIsAheadUsesTheLedgerTime`, and on real processes `TestClientWithAClockThatIsAhead`.
 
-**Cost.** A key that its caller dates by a clock that is ahead waits for the difference, or fails with `invalid_argument` above 10 s. So does a `send` or `call` on such a machine
-if the ledger did not answer when the command started.
+**Cost.** A key that its caller dates by a clock that is ahead waits for the difference, or fails with `invalid_argument` above 10 s.
 
 **Limits.** A leader of ea271bc does not check the date.
 If the ledger's own clocks are behind at the restore by more than the outage, the restore precedes the lost blocks in time, and their keys are new, as before.

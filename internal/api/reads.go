@@ -196,7 +196,7 @@ func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.G
 func (s *server) ListRevisions(ctx context.Context, request *connect.Request[hopgatev1.ListRevisionsRequest]) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
 	var now ir.Time
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([][]byte, *ir.Error) {
-		now = s.getLedgerTime()
+		now = s.Replica.GetStatus().MinBlockTime
 		return gateway.GetRegistry().Revisions(), nil
 	}, func(revisions [][]byte, current *registry.Registry) *hopgatev1.ListRevisionsResponse {
 		response := &hopgatev1.ListRevisionsResponse{Revision: current.Revision(), TimeMs: uint64(now)}

@@ -253,7 +253,8 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	c := getCaller(ctx)
 	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
-		finish(submission{registry: current, leader: s.Replica.GetStatus().LeaderName, time: s.getLedgerTime()}, err)
+		status := s.Replica.GetStatus()
+		finish(submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}, err)
 	})
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr

@@ -69,6 +69,9 @@ type Status struct {
 	CommittedHeight uint64
 	// QuorumTime is 0 until the replica has heard from a quorum or a leader.
 	QuorumTime ir.Time
+	// MinBlockTime is a lower bound of the next block's time, or 0 while QuorumTime is 0. After a restart or a
+	// forward step, QuorumTime can be hours behind it for one finality delay.
+	MinBlockTime ir.Time
 	// ApplyLag is how long the oldest block that is not applied has been final, or has waited for a disk.
 	ApplyLag         ir.Duration
 	UncommittedBytes int
@@ -111,6 +114,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	if r.clock.isKnown {
 		status.QuorumTime = ir.Time(r.getQuorumTime().Milliseconds())
+		status.MinBlockTime = ir.Time(r.getLedgerTime().Milliseconds())
 		status.ClockOffset = ir.Duration(r.clock.refusedStep.Round(time.Millisecond).Milliseconds())
 		status.OwnClockOffset = ir.Duration((r.readWallClock() - r.getLedgerTime()).Milliseconds())
 	}

@@ -112,14 +112,16 @@ func newCallCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		defer catchBrokenPipe()()
-		if err := ensureIdempotencyKey(ctx, network, *flags.ledger, key, &keyCreatedAt); err != nil {
+		var result client.CallResult
+		getKeyTime := func() (time.Time, error) { return network.GetKeyTime(ctx, *flags.ledger) }
+		err = writeWithKey(*key, keyCreatedAt, getKeyTime, func(key string, createdAt time.Time) (err error) {
+			result, err = network.Call(ctx, *flags.ledger, client.Call{
+				Application: *flags.application, Input: input, IdempotencyKey: key, KeyCreatedAt: createdAt,
+			})
 			return err
-		}
-		result, err := network.Call(ctx, *flags.ledger, client.Call{
-			Application: *flags.application, Input: input, IdempotencyKey: *key, KeyCreatedAt: keyCreatedAt,
 		})
 		if err != nil {
-			return explainUnknownFate(err, *key, keyCreatedAt)
+			return err
 		}
 		sent := make([]string, len(result.Sent))
 		for index, id := range result.Sent {

@@ -120,14 +120,32 @@ func catchBrokenPipe() (stop func()) {
 	return func() { signal.Stop(signals) }
 }
 
-// ensureIdempotencyKey generates a key unless the user gave one. Only a repeat under its key tells whether a write with
-// an unknown fate is saved: a read shows neither a block that is not final nor a transaction in the network.
-func ensureIdempotencyKey(
-	ctx context.Context, network *client.Client, ledgerName string, key *string, createdAt *time.Time,
-) (err error) {
-	if *key == "" && createdAt.IsZero() {
-		*key = rand.Text()
-		*createdAt, err = network.GetKeyTime(ctx, ledgerName)
+// writeWithKey calls write with key, or with a generated one if the user gave none. Only a repeat under its key tells
+// whether a write with an unknown fate is saved: a read shows neither a block that is not final nor a transaction in
+// the network.
+//
+// A key that is generated during an outage can precede a restore, or be ahead of the ledger's time. It is replaced
+// once if the ledger refuses it without an effect.
+func writeWithKey(
+	key string, createdAt time.Time, getKeyTime func() (time.Time, error), write func(string, time.Time) error,
+) error {
+	tryWrite := func(key string, createdAt time.Time) error {
+		return explainUnknownFate(write(key, createdAt), key, createdAt)
+	}
+	if key != "" || !createdAt.IsZero() {
+		return tryWrite(key, createdAt)
+	}
+	createdAt, err := getKeyTime()
+	if err != nil {
+		return err
+	}
+	err = tryWrite(rand.Text(), createdAt)
+	code := ir.GetCode(err)
+	if errors.Is(err, client.ErrUnknownFate) || code != ir.CodeRolledBack && code != ir.CodeInvalidArgument {
+		return err
+	}
+	if now, timeErr := getKeyTime(); timeErr == nil && (code == ir.CodeRolledBack || now.Before(createdAt)) {
+		return tryWrite(rand.Text(), now)
 	}
 	return err
 }

@@ -56,13 +56,15 @@ func newSendCommand(c *command.Context) *cobra.Command {
 		if message.Payload, err = readInput(c, *payload, *payloadPath); err != nil {
 			return err
 		}
-		err = ensureIdempotencyKey(ctx, network, *from, &message.IdempotencyKey, &message.KeyCreatedAt)
-		if err != nil {
+		var id ir.MessageID
+		getKeyTime := func() (time.Time, error) { return network.GetKeyTime(ctx, *from) }
+		sendMessage := func(key string, createdAt time.Time) (err error) {
+			message.IdempotencyKey, message.KeyCreatedAt = key, createdAt
+			id, err = network.Send(ctx, *from, message)
 			return err
 		}
-		id, err := network.Send(ctx, *from, message)
-		if err != nil {
-			return explainUnknownFate(err, message.IdempotencyKey, message.KeyCreatedAt)
+		if err := writeWithKey(message.IdempotencyKey, message.KeyCreatedAt, getKeyTime, sendMessage); err != nil {
+			return err
 		}
 		if text := network.FormatMessageID(id); !*wait {
 			err := c.Print(idOutput{ID: text, Digest: network.GetSentDigest(id)}, "%s", text)

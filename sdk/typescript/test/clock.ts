@@ -31,4 +31,18 @@ test("a client whose clock is ahead writes, and saves no lost key again", { time
   for (const lostKey of [delayedKey, ledgerKey]) await assert.rejects(client.send("a", message, lostKey), { code: "rolled_back" });
   await client.send("a", message);
   await client.send("a", message, { idempotencyKey: "new", keyCreatedAt: await client.getKeyTime("a") });
+
+  // This lead exceeds the maximum validity of a transaction.
+  context.mock.method(Date, "now", () => getCorrectTime() + 30 * 3_600_000);
+  for (let index = 0; index < 3; index++) await client.send("a", message);
+});
+
+test("a write without a key that starts before a restore is saved", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  await copyData("a", "data", "backup");
+  const [id] = await Promise.all([client.send("a", { destination: "b", payload: "x" }), restoreLedger("a", "b")]);
+  assert.equal((await client.waitForOutcome(id)).verdict, "executed");
 });

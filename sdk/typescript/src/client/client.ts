@@ -256,7 +256,8 @@ export class Client {
     this.#unknownFates.set(ledger.id, unknownFates);
     let signedAtMs = 0;
     const submitAs = async (producer: Producer) => {
-      signedAtMs = producer.sequence === 1n ? await this.#estimateTime(ledger) : Date.now();
+      if (producer.sequence === 1n) await this.#pollRevisions(ledger);
+      signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence);
       const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations, signedAtMs);
       const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
       const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit);
@@ -266,15 +267,16 @@ export class Client {
     };
     const { results = [] } = await submitAs(firstProducer).catch(async (error: unknown) => {
       if (!(error instanceof HopgateError)) throw error;
-      if (!reused && CLOCK_REFUSAL_CODES.includes(error.code)) {
+      if (CLOCK_REFUSAL_CODES.includes(error.code)) {
         // The estimate is wrong if the last poll failed, or if the machine was suspended since.
         await this.#pollReplicas(ledger);
-        const nowMs = this.#clocks.estimateTime(ledger.id);
+        const nowMs = this.#clocks.getSigningTime(ledger.id, firstProducer.sequence);
         if (nowMs < signedAtMs || nowMs > signedAtMs + VALIDITY_MS) return submitAs(firstProducer);
       }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
-      if (!reused || error.code !== "rolled_back") throw error;
+      if (idempotencyKey !== undefined || error.code !== "rolled_back") throw error;
       idle.length = 0;
+      await this.#pollReplicas(ledger);
       return submitAs(createProducer(this.credentials.name));
     });
     for (const { sent = [], digests = [] } of results) {
