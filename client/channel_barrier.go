@@ -25,7 +25,11 @@ func getChannelKey(source ir.LedgerID, value ir.Operation) (key channelKey, isOr
 
 // channelBarrier delays a channel's messages while the source can still save an earlier one whose sender was told
 // ErrUnknownFate. Once inactive, it stays so.
-type channelBarrier struct{ referenceCount atomic.Int64 }
+type channelBarrier struct {
+	referenceCount atomic.Int64
+	// refusal is set while the ledger refuses a resend of that message.
+	refusal atomic.Pointer[ir.Error]
+}
 
 // isActive is false for nil.
 func (b *channelBarrier) isActive() bool { return b != nil && b.referenceCount.Load() > 0 }

@@ -36,6 +36,8 @@ type fault struct {
 	acceptedCount int
 	// detailPrefix starts the details of those refusals.
 	detailPrefix string
+	// operationRefusal, unless empty, is the result of every operation.
+	operationRefusal ir.Code
 }
 
 // fakeLedger applies client transactions under the ledger's rules for producers. Every replica leads.
@@ -77,6 +79,11 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 		var response ir.Response
 		isFenced := transaction.Acknowledged < l.fenceSequence
 		for index, operation := range transaction.Operations {
+			if chosen.operationRefusal != "" {
+				refusal := ir.Errorf(chosen.operationRefusal, "refused")
+				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
+				continue
+			}
 			if isFenced || chosen.acceptedCount > 0 && index >= chosen.acceptedCount {
 				if !isFenced {
 					l.fenceSequence = transaction.Sequence

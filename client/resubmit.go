@@ -16,7 +16,7 @@ const maxConcurrentResubmissions = 64
 // startResubmission blocks the channels of the ordered messages in an abandoned window that ledger can still save.
 // A delayed transmission stays valid, and the ledger orders it only within its producer ID. So the client submits the
 // same transactions in the background, and unblocks the channels once the ledger has applied or excluded them.
-func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction) {
+func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction, resendable map[channelKey]bool) {
 	channels, count := map[channelKey]bool{}, 0
 	for index, candidate := range abandoned {
 		if candidate.unrefusedCount == 0 {
@@ -33,15 +33,28 @@ func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction)
 	}
 	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
-		for c.lifetime.Err() == nil {
-			err := c.resubmitTransactions(ledger, abandoned[:count])
-			if isFateFinal(err, abandoned[count-1].ValidUntil, c.clocks.estimateTime(ledger)) {
-				release()
-				return
+		for key, messages := range selectRefusedMessages(ledger, c.awaitFinalFates(ledger, abandoned[:count])) {
+			if resendable[key] {
+				c.startResend(key, messages)
 			}
-			timeutil.Sleep(c.lifetime, maxResendDelay)
+		}
+		if c.lifetime.Err() == nil {
+			release()
 		}
 	}()
+}
+
+// awaitFinalFates submits transactions until ledger has applied or excluded them, or the client is closed. It returns
+// copies of them, with results if they were answered.
+func (c *Client) awaitFinalFates(ledger ir.LedgerID, transactions []*transaction) []*transaction {
+	validUntil := transactions[len(transactions)-1].ValidUntil
+	for {
+		copies, err := c.resubmitTransactions(ledger, transactions)
+		if isFateFinal(err, validUntil, c.clocks.estimateTime(ledger)) || c.lifetime.Err() != nil {
+			return copies
+		}
+		timeutil.Sleep(c.lifetime, maxResendDelay)
+	}
 }
 
 // isFateFinal reports whether err, the result of a resubmission, excludes that an earlier transmission is applied
@@ -60,8 +73,10 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 	return !isUnreachable(err) && now.Sub(validUntil).Std() > maxKeyClockSkew
 }
 
-// resubmitTransactions submits signed transactions with consecutive sequences, and returns the last operation's error.
-func (c *Client) resubmitTransactions(ledger ir.LedgerID, transactions []*transaction) (lastErr error) {
+// resubmitTransactions submits copies of transactions with consecutive sequences. lastErr is the last operation's.
+func (c *Client) resubmitTransactions(
+	ledger ir.LedgerID, transactions []*transaction,
+) (copies []*transaction, lastErr error) {
 	c.resubmissionSlots <- struct{}{}
 	defer func() { <-c.resubmissionSlots }()
 	p := c.newProducer(ledger, transactions[0].Producer, ProducerOptions{StallTimeout: c.config.RequestTimeout})
@@ -75,7 +90,8 @@ func (c *Client) resubmitTransactions(ledger ir.LedgerID, transactions []*transa
 		})
 		p.acceptedCount += uint64(len(abandoned.Operations))
 	}
+	copies = slices.Clone(p.window.transactions)
 	go p.run()
 	_ = p.Close(c.lifetime) // observer gets the error.
-	return lastErr
+	return copies, lastErr
 }

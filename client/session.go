@@ -145,6 +145,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
+		p.stopBlockedChannel()
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)
@@ -291,10 +292,11 @@ func (p *Producer) finishRefused() {
 // abandonAll fails every unanswered operation with cause, between sessions.
 func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
+	resendable := p.listResendableChannels(p.window.transactions)
 	transactions, queue := p.window.reset(), slices.Concat(p.throttle.takeRefused(), p.queue)
 	p.queue, p.queueBytes = nil, 0
 	if !p.isResubmission {
-		p.client.startResubmission(p.ledger, transactions) // under the mutex, so that enqueue finds the barriers
+		p.client.startResubmission(p.ledger, transactions, resendable) // under the mutex, so enqueue finds the barriers
 	}
 	p.mutex.Unlock()
 	for _, abandoned := range transactions {

@@ -12,6 +12,8 @@ func TestStatusAcrossRestores(t *testing.T) { runOnTwoLedgers(t, "status.js") }
 
 func TestClientWithAClockThatIsAhead(t *testing.T) { runOnTwoLedgers(t, "clock.js") }
 
+func TestClientResendsARefusedResubmission(t *testing.T) { runOnTwoLedgers(t, "resend.js") }
+
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }
 
 func runOnTwoLedgers(t *testing.T, scriptName string) {

@@ -14,6 +14,7 @@ import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failo
 import { checkKeys, convertCursor, convertToBytes } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
+import { createResubmission } from "./resend.js";
 import {
   type CallResult,
   convertInboxEntry,
@@ -255,15 +256,27 @@ export class Client {
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates();
     this.#unknownFates.set(ledger.id, unknownFates);
     let signedAtMs = 0;
+    const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
+      signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence);
+      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, signedAtMs);
+      return async () => (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+    };
+    const convertSubmission = (submit: () => Promise<Responses["Submit"]>) => async () =>
+      ((await submit()).results ?? []).map(convertOperationResult);
     const submitAs = async (producer: Producer) => {
       if (producer.sequence === 1n) await this.#pollRevisions(ledger);
-      signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence);
-      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, operations, signedAtMs);
-      const submit = async () => (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms);
-      const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit);
+      const submit = createSubmission(producer, operations);
+      const getResubmission = () => {
+        if (idempotencyKey !== undefined) return submit; // The caller's repeat gets the stored refusal.
+        const sends = operations.map((encoded, index) => ({ encoded, channel: [...listOrderedChannels(messages.slice(index, index + 1))][0] }));
+        return createResubmission(sends, convertSubmission(submit), (refused) =>
+          convertSubmission(createSubmission(createProducer(this.credentials.name), refused)),
+        );
+      };
+      const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit, getResubmission);
       // After an error the producer's next sequence is uncertain, so only a success returns it.
       if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
-      return response as Responses["Submit"];
+      return response;
     };
     const { results = [] } = await submitAs(firstProducer).catch(async (error: unknown) => {
       if (!(error instanceof HopgateError)) throw error;

@@ -30,7 +30,12 @@ export class UnknownFates {
   readonly #idempotencyKeys = new Set<string>();
 
   /** Runs `submit`, which submits a new transaction of `channels`, once the ledger has applied or excluded their earlier ones. */
-  async submitInOrder<T>(channels: Set<string>, idempotencyKey: string | undefined, submit: () => Promise<T>): Promise<T> {
+  async submitInOrder<T>(
+    channels: Set<string>,
+    idempotencyKey: string | undefined,
+    submit: () => Promise<T>,
+    getResubmission: () => () => Promise<unknown> = () => submit,
+  ): Promise<T> {
     try {
       for (const abandoned of [...this.#transactions]) {
         if (Date.now() > abandoned.expiresAt) this.#transactions.delete(abandoned);
@@ -43,7 +48,7 @@ export class UnknownFates {
       return result;
     } catch (error) {
       if (error instanceof UnknownFateError) {
-        if (channels.size > 0) this.#transactions.add({ channels, expiresAt: Date.now() + TRANSACTION_RETENTION_MS, resubmit: submit });
+        if (channels.size > 0) this.#transactions.add({ channels, expiresAt: Date.now() + TRANSACTION_RETENTION_MS, resubmit: getResubmission() });
         if (idempotencyKey !== undefined) this.#addKey(idempotencyKey);
         throw error;
       }

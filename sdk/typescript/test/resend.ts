@@ -1,0 +1,21 @@
+// Tests an ordered channel across an outage, on the network of the ledgers a and b that internal/crosscheck starts.
+// Arguments: the network directory and the hopgate binary.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "../src/index.js";
+import { directory, runCommand } from "./commands.js";
+
+test("an ordered channel does not skip a message whose resubmission is refused", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 8000 });
+  context.after(() => {
+    client.close();
+  });
+  const sendOrdered = (payload: string) => client.send("a", { destination: "b", channel: "orders", ordered: true, payload });
+  assert.equal(await sendOrdered("1"), "a/b/inbox/1");
+  await runCommand("chaos pause --ledger a");
+  await assert.rejects(sendOrdered("2"), { code: "unknown_fate" });
+  for (const command of ["chaos kill --ledger a", "up a", "ledger pause a"]) await runCommand(command);
+  await assert.rejects(sendOrdered("3"), { code: "paused" });
+  await runCommand("ledger resume a");
+  assert.equal(await sendOrdered("3"), "a/b/inbox/3");
+});
