@@ -22,3 +22,22 @@ func TestKnownIssueEqualPayloadResumesAStoppedChannel(t *testing.T) {
 	}
 	knownissue.Expect(t, len(ledger.getPayloads()) > 0, "a later message with the refused payload resumes its channel")
 }
+
+// The ledger answers as after an outage that is longer than ir.DefaultValidity.
+func TestKnownIssueChannelSkipsAnExpiredUnknownFate(t *testing.T) {
+	var original ir.ProducerID
+	ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+		switch original {
+		case ir.ProducerID{}:
+			original = transaction.Producer
+			return fault{disconnect: true, drop: true}
+		case transaction.Producer:
+			return fault{refusal: ir.CodeTransactionExpired}
+		}
+		return fault{}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+	err := <-startOrderedSend(t, producer, "m2")
+	knownissue.Expect(t, err == nil && ledger.getPayloads()[0] == "m2", "m2 is saved without m1")
+}

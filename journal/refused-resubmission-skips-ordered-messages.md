@@ -18,3 +18,5 @@ While the ledger answers `paused` or `backlog_full`, a producer fails the channe
 **Cost.** A Go client submits up to two transactions per second for each such channel while the refusal lasts.
 
 **Limits.** A channel still continues past an unknown fate whose transaction has expired, after an outage of over an hour, or was excluded by a restore.
+A ledger that has pruned the producer also answers `transaction_expired` for a transaction that it applied, so a resend could save twice. A resend within the producer's retention was not tried.
+`TestKnownIssueChannelSkipsAnExpiredUnknownFate` is an expected failure.

@@ -15,6 +15,6 @@ contradicts it, and supplies its result. It does not replace a verdict silently.
 The source has the same state whether or not the destination's history retains the decision, so a check needs new evidence that the destination certifies, and a new operation to carry it.
 Only an administrator can submit one, and the programs of ea271bc submit it without evidence.
 
-**Test.** `TestResolutionAgreesWithTheDecisionOfTheDestination`.
+**Test.** `TestResolutionAgreesWithTheDecisionOfTheDestination`. `TestKnownIssueRawResolutionContradictsTheDestination` is an expected failure.
 
 **Cost.** Two reads per resolution, and none is possible while the destination does not answer.
