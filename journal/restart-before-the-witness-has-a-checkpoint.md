@@ -15,10 +15,11 @@ One with the height and the time of a real block is ignored.
 **A failed attempt.** A light client's evidence is a certificate, so the first version made it a proof of the rollback. In the simulator, a hub's rewritten batch then stopped that hub at its next leader change.
 
 **Tests.** Those in `internal/virtualnet/accepted_statement_test.go` that require a wait fail without the fix. On real processes, 3 of 12 runs granted the loan before the fix, and 0 of 18 after it, 6 of them with a committee.
-The simulator's exemptions now end at the height of a witness's last delivery or true claim. They do not count cursors.
+The simulator's exemptions now end at the height of a witness's last delivery or true claim. They do not count cursors. 1,000 seeds pass.
+Its rollbacks lose several seconds, so a witness nearly always has a checkpoint: with the statements omitted, five minutes of seeds found no failure.
 
 **Cost.** One Raft round on the witness per answer. One dishonest proposer can make a majority's restart need the operator: its claim above the head looks like that of a lost block.
-The simulated operator has that remedy, and used it 29 times in 300 seeds.
+The simulated operator has that remedy, and used it 109 times in 1,000 seeds.
 
 **Still open: a batch that arrives after the answer** (`TestKnownIssueLostBatchThatArrivesAfterTheWitnessAnswerReusesAnID`). No ledger knows the block when the witness answers, so the restarted one serves.
 The relayer's checkpoint stops it afterwards (`TestRelayerThatHeldALostBatchStopsTheLedger`). Neither option was tried:
