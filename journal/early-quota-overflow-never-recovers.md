@@ -21,3 +21,4 @@ A failover no longer makes messages early at all ([k7](k7-ordered-backlog-never-
 
 **Cost.** A group with dropped deferred messages resends about 15 per second for as long as they are dropped. With more than about 8,000 of them, one turn takes
 longer than the full resend at every 16th probe, which stays. A higher rate would be a steady retry storm against a full inbox.
+`TestKnownIssueManyDroppedDeferredMessagesAreResentLate` shows the delay.

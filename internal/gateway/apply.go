@@ -26,6 +26,8 @@ type block struct {
 	eventCount int
 	// earlyCount is the number of messages that the block has stored for a predecessor.
 	earlyCount int
+	// addedResendWork is the work of resending the messages that the block has added to resends.
+	addedResendWork int
 	// isIncarnationEnded is set by a revision that restores this ledger.
 	isIncarnationEnded, hasClientTransaction bool
 	// effects hashes the responses and the applications' writes.

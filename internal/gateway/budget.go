@@ -62,6 +62,8 @@ type workMeter struct {
 	class workClass
 	// transactionLimit is the work of workClients at which the current transaction ends.
 	transactionLimit int
+	// borrowed is the budget that each class has taken over from one that has ended.
+	borrowed [workClassCount]int
 	// isUnlimited is set under rules version 1, which has no budgets.
 	isUnlimited bool
 }
@@ -83,7 +85,12 @@ func (m *workMeter) getUsed() int { return m.used[m.class] }
 func (m *workMeter) hasReached(limit int) bool { return m.getUsed() >= limit && !m.isUnlimited }
 
 // isSpent reports whether the current class must leave its remaining items to a later block.
-func (m *workMeter) isSpent() bool { return m.hasReached(workLimits[m.class]) }
+func (m *workMeter) isSpent() bool { return m.hasReached(workLimits[m.class] + m.borrowed[m.class]) }
+
+// borrowBudget raises the limit of the current class by up to work, out of what the class lender has left unused.
+func (m *workMeter) borrowBudget(lender workClass, work int) {
+	m.borrowed[m.class] = min(work, max(workLimits[lender]-m.used[lender], 0))
+}
 
 // getHandlerLimit returns the work of the current class at which a handler that starts now fails.
 func (m *workMeter) getHandlerLimit() int {

@@ -25,17 +25,32 @@ func (g *Gateway) startChannelResends(stream *outStream, confirmed *routeGroup, 
 }
 
 // resendPredecessor advances the resend of the group that has the predecessor of message, if that takes the same
-// path. It returns false while that resend has not reached the predecessor. A group with several channels never waits.
+// path. It returns false while that resend has not reached the predecessor.
 func (g *Gateway) resendPredecessor(stream *outStream, group *routeGroup, message *savedMessage) bool {
-	if !g.hasRulesV3() || !group.isChannelGroup() || group.Channel == overflowChannel {
+	if !g.hasRulesV3() || !group.isChannelGroup() {
 		return true
 	}
 	g.work.addWork(stepWork * len(stream.Groups))
 	predecessor := message.decodeHeader().Extension.Predecessor
 	other := stream.findGroup(predecessor)
-	if other == nil || other == group || other.IsRouteStale || other.Retry.Resend == nil ||
-		other.Retry.Resend.Attempt.Path != group.Retry.Resend.Attempt.Path || predecessor > other.Retry.getResendEnd() {
+	if other == nil || other == group || other.IsRouteStale {
+		return true
+	}
+	path := group.Retry.Resend.Attempt.Path
+	g.resumeResend(stream, other, path, predecessor)
+	if other.Retry.Resend == nil || other.Retry.Resend.Attempt.Path != path || predecessor > other.Retry.getResendEnd() {
 		return true
 	}
 	return g.resendThrough(stream, other, predecessor) && g.canRetry(group.Owner)
+}
+
+// resumeResend continues the group's completed resend over path if that ended before sequence, and the destination
+// drops the group's messages. A successor of sequence would be dropped too. The pass repeats no message twice.
+func (g *Gateway) resumeResend(stream *outStream, group *routeGroup, path ir.Path, sequence uint64) {
+	resent := group.Retry.Resent
+	if group.Retry.Resend == nil && resent != nil && resent.Attempt.Path == path && resent.Next <= sequence &&
+		group.Route.Path == path && g.hasRecentDrops(stream, group) {
+		g.startResend(stream, group, path, group.Unsettled.Maximum())
+		group.Retry.Resend.Next = resent.Next
+	}
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -37,4 +38,24 @@ func TestProbeThatWaitsForAnotherGroupCostsNoRoundTrip(t *testing.T) {
 	f.sendAcrossGroups(600, 100)
 	f.Settle(11 * ir.Minute) // 2 minutes until the failover, and 4 each for the probe and the resend
 	expectEqual(t, "the count in flight", f.countInFlight(), 0)
+}
+
+// failOverMixedLoad sends 500 messages per second with mixed timeouts, until 45 s after the hub has failed.
+func (f *fixture) failOverMixedLoad(channelCount int, earlyBytes uint64) {
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = earlyBytes })
+	load := f.newMixedLoad(channelCount)
+	load.sendMessages(5*ir.Second, 500)
+	f.hub.IsDown = true
+	load.sendMessages(45*ir.Second, 500)
+}
+
+func TestChannelsWithMixedTimeoutsRecoverFromAFailover(t *testing.T) {
+	for channelCount, earlyBytes := range map[int]uint64{40: 500_000, 100: 2_000_000, 300: 500_000} {
+		t.Run(fmt.Sprint(channelCount, " channels"), func(t *testing.T) {
+			f := newFixture(t)
+			f.failOverMixedLoad(channelCount, earlyBytes)
+			expectAtMost(t, "the count in flight", f.countInFlight(), 1000)
+			expectAtMost(t, "the retry count", f.countRetries(), 15000)
+		})
+	}
 }

@@ -47,6 +47,9 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 			settlement := g.openSettlementGroup(stream, group)
 			g.retryFromBudget(stream, group, message, g.startAttempt(stream, settlement.Route.Path))
 			g.addToGroup(stream, settlement, message, deadline)
+			if g.hasRulesV3() {
+				group.Failover.ExpiryDueAt = now.Add(g.getRoundTrip(stream, settlement.Route.Path) + maxCongestionDelay)
+			}
 			group.remove(sequence)
 			if group.Unsettled.IsEmpty() {
 				return

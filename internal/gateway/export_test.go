@@ -47,3 +47,10 @@ func (g *Gateway) MeasureCheckpointCopies() (size uint64) {
 	}
 	return size
 }
+
+// SetWorkLimits sets the budgets of workClients and workTimers until the end of t, which must not be parallel.
+func SetWorkLimits(t *testing.T, clientLimit, timerLimit int) {
+	previous := workLimits
+	workLimits[workClients], workLimits[workTimers] = clientLimit, timerLimit
+	t.Cleanup(func() { workLimits = previous })
+}

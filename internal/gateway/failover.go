@@ -33,6 +33,8 @@ type failoverState struct {
 	TestNumber uint64
 	// ExpiredAt is when an expiry last counted as a failure. Messages that were saved before it say nothing new.
 	ExpiredAt ir.Time `json:",omitempty"`
+	// ExpiryDueAt is when the outcome of the last message that left the group at its deadline is overdue.
+	ExpiryDueAt ir.Time `json:",omitempty"`
 	// Candidate is the path that the group tests after that expiry, and takes once it has carried an acknowledgement.
 	// CandidateFailsAt is one round trip after its first test, or 0 before that test.
 	Candidate        *routing.Route `json:",omitempty"`
@@ -262,6 +264,7 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 			attempt := g.startAttempt(stream, path)
 			g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
 			failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
+			g.sharePathTest(stream, group, attempt.Number)
 		}
 		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
 	})

@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // rampUpRoundTrips is how many round trips a resend may need until its earned tokens exceed the rate of new messages.
 const rampUpRoundTrips = 4
@@ -16,6 +20,28 @@ type resendExtension struct {
 	Through    uint64  `json:",omitempty"`
 	// AddedCount counts the new messages since the resend's last block. The next block may resend as many more.
 	AddedCount int `json:",omitempty"`
+	// RampUpEnd is when the resend should have reached its full rate, and MinLag its lowest lag since then, or 0.
+	RampUpEnd ir.Time     `json:",omitempty"`
+	MinLag    ir.Duration `json:",omitempty"`
+}
+
+// checkResendLag stops new messages from following a resend that is slower than they arrive. Its lag is the age of the
+// next message to resend, and may grow by one round trip after the ramp-up.
+func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
+	resend, extension, now := group.Retry.Resend, &group.Retry.Extension, g.state.Time
+	if extension.Through == 0 || extension.FailedPath == (ir.Path{}) {
+		return
+	}
+	roundTrip := g.getRoundTrip(stream, resend.Attempt.Path)
+	extension.RampUpEnd = cmp.Or(extension.RampUpEnd, now.Add(rampUpRoundTrips*roundTrip))
+	next := group.Unsettled.list(resend.Next, 1)
+	if now < extension.RampUpEnd || len(next) == 0 {
+		return
+	}
+	lag := now.Sub(g.loadMessage(stream, next[0]).first.Time)
+	if extension.MinLag = min(cmp.Or(extension.MinLag, lag), lag); lag > extension.MinLag+roundTrip {
+		extension.FailedPath = ir.Path{}
+	}
 }
 
 // extendResendRange returns the path for the first attempt of send, whose group has chosen path.
@@ -30,14 +56,21 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 	case g.hasRecentDrops(send.stream, send.group):
 		extension.AddedCount++
 		pass.Through = sequence
+		g.block.addedResendWork += send.estimateResendWork()
 	case extension.FailedPath != ir.Path{} && extension.FailedPath != path && pass.Attempt.Path == path:
 		extension.AddedCount++
 		if g.canFollowPredecessor(send, extension.FailedPath) {
 			extension.Through = sequence
+			g.block.addedResendWork += send.estimateResendWork()
 			return extension.FailedPath
 		}
 	}
 	return path
+}
+
+// estimateResendWork returns the work of loading and repeating the message, plus half of that to reduce the backlog.
+func (s *plannedSend) estimateResendWork() int {
+	return 3 * (messageWork + packetOverhead + len(s.payload))
 }
 
 // canFollowPredecessor reports whether the predecessor of send still waits on failed for its resend, and send has

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -109,4 +110,28 @@ func TestDroppedDeferredMessageIsResentBeforeItExpires(t *testing.T) {
 	f.callScript(f.beta, "set:room")
 	f.Settle(10 * ir.Minute)
 	f.expectVerdict(ir.VerdictExecuted, id)
+}
+
+// sendInEachBlock posts count ordered messages at each tick for duration.
+func (f *fixture) sendInEachBlock(duration ir.Duration, count int) {
+	for end := f.Now.Add(duration); f.Now < end; f.Step() {
+		f.alpha.Post(repeatSend(count, newOrderedSend("c"))...)
+	}
+}
+
+func TestResendCatchesUpWithALoadAboveTheTimerBudget(t *testing.T) {
+	gateway.SetWorkLimits(t, 40<<20, 32<<10) // about 14 resends per block
+	f := newSeededFixture(t, 1)
+	f.hub.IsDown = true
+	f.sendInEachBlock(30*ir.Second, 25)
+	expectAtMost(t, "the count in flight", f.countInFlight(), 1000)
+}
+
+func TestResendWithAGrowingLagIsNotExtended(t *testing.T) {
+	gateway.SetWorkLimits(t, 56<<10, 16<<10) // The sends leave little of their budget to the resend.
+	f := newSeededFixture(t, 1)
+	f.hub.IsDown = true
+	f.sendInEachBlock(45*ir.Second, 25)
+	id := f.alpha.Send(1, newOrderedSend("c"))[0]
+	expectEqual(t, "the first link", f.getSourceStatus(id).Attempts[0].Path[0], f.GetLink("alpha", "bypass").ID)
 }

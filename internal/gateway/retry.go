@@ -223,6 +223,7 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
 	group.Retry.Probe, group.CheckAt = nil, g.state.Time
 	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
+	group.Retry.Extension.RampUpEnd, group.Retry.Extension.MinLag = 0, 0
 	g.extendResend(stream, group)
 }
 
@@ -235,6 +236,7 @@ func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
 
 func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
 	retry := &group.Retry
+	g.checkResendLag(stream, group)
 	isComplete := g.resendThrough(stream, group, retry.getResendEnd())
 	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
 	if isComplete {
@@ -248,7 +250,8 @@ func (r *retryState) getResendEnd() uint64 { return max(r.Resend.Through, r.Exte
 
 // resendThrough advances the group's resend by a bounded step, and reports whether it has passed sequence through.
 func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through uint64) bool {
-	resend, limit := group.Retry.Resend, maxRetriesPerBlock+group.Retry.Extension.AddedCount
+	resend, addedCount := group.Retry.Resend, group.Retry.Extension.AddedCount
+	limit := addedCount + max(maxRetriesPerBlock, addedCount/2)
 	group.Retry.Extension.AddedCount = 0
 	iterator := group.Unsettled.Iterator()
 	for iterator.AdvanceIfNeeded(resend.Next); limit > 0; limit-- {

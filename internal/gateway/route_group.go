@@ -128,12 +128,12 @@ func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64
 }
 
 // dropIdleGroups drops the stream's empty groups. It keeps free ones that remember a failed path, or
-// while the stream has few.
+// while the stream has few, and those of newRetentionFilter.
 func (g *Gateway) dropIdleGroups(stream *outStream) {
-	hasMany := len(stream.Groups) > freeGroups
+	hasMany, isRetained := len(stream.Groups) > freeGroups, g.newRetentionFilter(stream)
 	stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool {
 		hasFailures := group.Failover.ForgetAt >= g.state.Time && !g.hasRulesV1()
-		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() {
+		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() || isRetained(group) {
 			return false
 		}
 		g.state.Shares.Groups.Release(group.Owner, group.PoolCost)

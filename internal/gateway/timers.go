@@ -39,6 +39,7 @@ func getRotated[T any](elements []T, index int, distance uint64) T {
 // first owner rotates from block to block, and so does each owner's first group, so none is starved.
 func (g *Gateway) serviceGroups() {
 	defer g.work.setClass(g.work.setClass(workTimers))
+	g.work.borrowBudget(workClients, g.block.addedResendWork)
 	now, height := g.state.Time, g.state.Height
 	dueByOwner := map[string][]dueGroup{}
 	for index := range g.state.OutStreams {

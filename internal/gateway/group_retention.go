@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxRetainedGroups is the number of an owner's groups in a stream above which no empty pooled one is retained.
+// It exceeds the limit of openChannelGroup, and leaves capacity for the groups without which a send is refused.
+const maxRetainedGroups = maxGroups * 3 / 4
+
+// needsFailoverState reports whether a replacement of the empty group would start on a path that may have failed.
+func (g *Gateway) needsFailoverState(group *routeGroup) bool {
+	failover, now := &group.Failover, g.state.Time
+	isFailedOver := group.Route != group.Preferred || failover.Candidate != nil
+	return g.hasRulesV3() && (now <= failover.ExpiryDueAt ||
+		isFailedOver && now <= max(failover.ForgetAt, failover.TestAt.Add(failureMemory)))
+}
+
+// newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.
+func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
+	// An idle stream holds no share of the pool, because no block may follow to release it.
+	isActive := slices.ContainsFunc(stream.Groups, func(group *routeGroup) bool { return !group.Unsettled.IsEmpty() })
+	var ownedCounts map[string]int
+	if len(stream.Groups) > maxRetainedGroups {
+		ownedCounts = map[string]int{}
+		for _, group := range stream.Groups {
+			ownedCounts[group.Owner]++
+		}
+	}
+	return func(group *routeGroup) bool {
+		return g.needsFailoverState(group) && (group.PoolCost == 0 ||
+			isActive && ownedCounts[group.Owner] <= maxRetainedGroups &&
+				g.state.Shares.Groups.Allows(group.Owner, group.PoolCost, groupPoolSize/2))
+	}
+}
+
+// sharePathTest lets the test with attemptNumber that tester has made count for its owner's empty groups with the
+// same routes. Each would otherwise repeat its next message, and stay on its alternate path until then.
+func (g *Gateway) sharePathTest(stream *outStream, tester *routeGroup, attemptNumber uint64) {
+	if !g.hasRulesV3() || g.isMuchSlower(stream, tester.Route, tester.Preferred) {
+		return
+	}
+	g.work.addWork(stepWork * len(stream.Groups))
+	for _, group := range stream.Groups {
+		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.hasSameOwner(&tester.groupKey) &&
+			group.Route == tester.Route && group.Preferred == tester.Preferred && failover.Candidate == nil {
+			failover.TestNumber = cmp.Or(failover.TestNumber, attemptNumber)
+			failover.TestAt = max(failover.TestAt, g.state.Time.Add(minTestInterval))
+		}
+	}
+}

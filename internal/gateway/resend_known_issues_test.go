@@ -1,0 +1,48 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestKnownIssuePooledGroupOfAnIdleStreamLosesItsFailover(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.hub.IsDown = true
+	for index := range 9 {
+		send.Timeout = ir.Minute << index
+		f.alpha.Send(1, send)
+	}
+	f.Settle(ir.Minute)
+	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
+	knownissue.Expect(t, link == f.GetLink("alpha", "hub").ID, "the ninth group starts on the failed path again")
+}
+
+func TestKnownIssueShortTimeoutsOvertakeAResend(t *testing.T) {
+	f, send := newFixture(t), newOrderedSend("c")
+	f.hub.IsDown, send.Timeout = true, 12*ir.Second
+	var earlyCount uint64
+	for range 20 {
+		f.runLoad(ir.Second, 100, send)
+		earlyCount = max(earlyCount, f.countEarlyMessages())
+	}
+	knownissue.Expect(t, earlyCount > 0, "new ordered messages arrive before the resend of their predecessors")
+}
+
+func TestKnownIssueManyDroppedDeferredMessagesAreResentLate(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.DeferredBytes = 16 << 10 })
+	for range 3 {
+		f.alpha.Send(4000, newScriptSend("", "await:never"))
+	}
+	id := f.alpha.Send(1, newScriptSend("", "await:room"+strings.Repeat(" ", 2000)))[0]
+	f.Run(ir.Minute)
+	f.callScript(f.beta, "set:room")
+	f.Run(4 * ir.Minute)
+	isLate := f.getVerdict(id) != ir.VerdictExecuted
+	f.RunUntil(10*ir.Minute, "the execution", func() bool { return f.getVerdict(id) == ir.VerdictExecuted })
+	knownissue.Expect(t, isLate, "a dropped message is not resent for 4 minutes after its application became ready")
+}
