@@ -31,3 +31,7 @@ The relayer's checkpoint stops it afterwards (`TestRelayerThatHeldALostBatchStop
 
 **A changed test.** `TestOneOfTwoHistoriesWithTheSameTermsIsSetAside` assumed the winner of an election, and failed in 18 of 60 cases with 30 seeds before this change. It now forces that winner, and passes those seeds with the same assertion.
 That change has had no second reader.
+
+**Also open: a wrong skip** (`TestKnownIssueLostBatchAloneDoesNotStopALedgerAfterASkip`). A skipped witness that returns with statements alone does not stop the ledger, because a proposer could otherwise do so.
+`TestSourceRestoredFromOneBackupReportsNoFalseExecution` timed out once in CI, probably for that reason: it stopped the network within a second of the lost block. That failure was not reproduced.
+The test now first waits until the witness has stored a lost checkpoint, and has the same assertions. That change has had no second reader either.

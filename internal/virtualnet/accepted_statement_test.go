@@ -306,3 +306,18 @@ func TestRelayerThatHeldALostBatchStopsTheLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueLostBatchAloneDoesNotStopALedgerAfterASkip(t *testing.T) {
+	n, disks := startWithoutCheckpoints(t, "committee")
+	n.waitForVerdict(n.saveMessage(alpha, "lost"))
+	others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
+	n.powerOff(others)
+	n.restartFrom(disks)
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+	n.skipWitness(alpha, beta)
+	n.World.Filter = nil
+	n.startAll(others)
+	n.World.RunFor(time.Minute)
+	knownissue.Expect(t, n.GetGateway(alpha) != nil && !n.GetGateway(alpha).IsStopped(),
+		"a ledger serves after the return of a skipped witness that has a lost batch and no lost checkpoint")
+}
