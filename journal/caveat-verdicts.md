@@ -35,7 +35,7 @@ The three new known issues and C15 were run. The other verdicts come from readin
 
 ## The three new known issues
 
-Each is argued, and no fix was built.
+The first two have had [attempts that failed](clock-lag-and-slew.md). The third is only argued.
 
 **A source that is behind sets early deadlines.** [An earlier review](ledger-review.md) held that backward steps shorten nothing. They shorten timeouts: after 59 steps of 200 ms and their correction, a message with a timeout
 of 10 s expired before 10 s had passed. It never executes, and the ledger reports the offset. KJ49 leaves the same state, which the test does not reach by a suspension.

@@ -62,3 +62,22 @@ A third model reader, who wrote none of these changes, compared them by reading.
 | The exemption `in_block_from_before_rollback` | Stricter: each repeat that is exempt now was exempt before, and the others must be dropped. `mayTruncate` newly accepts a second fork, but only above the backup, before the restore is in force, and if no block in service follows |
 | `TestClientTimeSelectsReadByClock` | Stricter for safety: it requires the barrier in both cases. It no longer checks that the client's time reaches the replica |
 | The script restore-hangs-during-rolling-upgrade | **Weaker.** It required service with mixed releases, which is still not given. Its successor requires the diagnosis and service after the upgrade, on one host instead of four |
+
+## Changes since 5f74bca
+
+A further model reviewer, who wrote none of these changes, compared each test with its predecessor by reading. The reviewer's two additions have had no second reader, and were not seen to fail.
+
+| Test | Verdict |
+|---|---|
+| `TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore` | More leads, but it also passed if every key was refused. **Restored**: a key without a lead must be accepted |
+| `TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota` | Stricter than the script in quota, faults and limits, but with one channel, half the rate, and the fault before the load. **Restored** by `TestFourChannelsRecoverFromAFailoverWithASmallEarlyQuota`, in virtual time and for 70 s instead of 150 s |
+| `TestOutageStopsAnOrderedChannel` (1f6d2b3) | The same assertions, and the ledger is up for message 2, so it would save it. The outage now precedes the first transmission; one that answers `not_leader` is no longer a case |
+| `TestLinkRateLimitIsNotStoredUnderAKey` | Stricter for saving: all 201 results are checked. No refusal occurs any more, so it repeats no key |
+| `TestLinkRateLimitFailsNoSingleWrite` | Allows no failure. The tests of the delay at admission were removed with that delay, and were not compared. The two known issues that it had fixed are as in 5f74bca |
+| `TestLongQueryLeavesTheActorToBlocksAndShortQueries` | Stricter: it checks a write, a short query and the state that each query sees. It uses a test application instead of lending's `totals` |
+| `TestSlowQueriesGetHalfOfTheActor` | Only the mock's interface changed |
+| `TestCopyFromBeforeTheFirstBundleWritesNoInitialMarks`, `TestAgentLearnsOfTheMoveOfEveryReplica`, `TestRollingRestartDoesNotCountAnAgentWithoutItsKey` | Stricter: all marks, every revision, and the error's text with a control. The last no longer checks the finding of `health` |
+| `TestKnownIssueTwoSequencersForkThePartitionedRegistry` | The same scenario with one more assertion. The fake `SubmitRevision` is as in 5f74bca again |
+| `TestDroppedDeferredMessageIsResentBeforeItExpires`, `TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints` | Stricter. The first has the original workload and requires the execution. The second has 100 batches and delivers them |
+| virtualnet's `SignOperations` | No assertion changed. Its keys are never ahead of the leader's time, so the gateway's tests have that case |
+| `TestEvidenceOutlastsASkippedWitness`, `TestBrowser` | Added assertions. The storm still requires the exact total |

@@ -27,6 +27,9 @@ func TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore(t *testing.T) {
 			f := newFixture(t)
 			createdAt := f.Now.Add(lead)
 			isAcceptedBefore := f.submitKey(f.alpha.NewProducer(), createdAt) == nil
+			if lead == 0 && !isAcceptedBefore {
+				t.Fatal("a key with lead 0 was refused before the restore")
+			}
 			f.restoreAlpha()
 			f.Now = max(f.Now, createdAt)
 			if isAcceptedBefore && f.submitKey(f.alpha.NewProducer(), createdAt) == nil {
