@@ -16,6 +16,8 @@ sets its data aside instead of overwriting a [proven](start-before-restore-keeps
 
 **Not changed.** A returned replica that follows a stopped leader and has applied other blocks exits with a different digest, or waits for the restore. Its data stays.
 
+**Later.** This fix was [incomplete](returned-disk-splices-two-logs.md).
+
 **Tests.** `TestOneOfTwoHistoriesWithTheSameTermsIsSetAside`, `TestDiskThatReturnsBeforeTheRestoreIsSetAside`.
 
 **Cost.** One round trip per follower and election of a stopped ledger.

@@ -132,7 +132,8 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 		}
 	}
 	isFromLeader := message.GetType() == pb.MsgApp || message.GetType() == pb.MsgHeartbeat
-	if isFromLeader && (r.holdForComparison(peer, message) || r.abandonOnConflict(message)) {
+	if isFromLeader &&
+		(r.holdForComparison(peer, message) || r.holdForPrefixCheck(peer, message) || r.abandonOnConflict(message)) {
 		return nil
 	}
 	if message.GetType() == pb.MsgTimeoutNow {

@@ -86,7 +86,7 @@ func (r *Replica) receiveDigest(peer *member, reader *wire.Reader) error {
 		}
 	}
 	// Until a leader has accepted its log, this replica may be of an abandoned history, which is set aside instead.
-	if own != reported && agreeingCount >= r.majority && r.leader != nil && !r.comparison.isUnverified {
+	if own != reported && agreeingCount >= r.majority && r.isLogAccepted() && !r.comparison.isUnverified {
 		checkError(fmt.Errorf("the state digest at height %d differs from that of %d other members; "+
 			"check that all run the same build, then move this replica's data directory away",
 			own.height, agreeingCount))

@@ -185,7 +185,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	case kind == frameLogQuery:
 		err = r.receiveLogQuery(peer, reader)
 	case kind == frameLogAnswer:
-		err = r.receiveLogAnswer(reader)
+		err = r.receiveLogAnswer(peer, reader)
 	case kind == frameRestore:
 		err = r.receiveRestore(reader)
 	case kind == frameRunning:

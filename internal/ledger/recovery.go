@@ -68,7 +68,7 @@ type pollAnswer struct {
 
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
 func (r *Replica) startIncarnation() {
-	r.self.incarnation = (r.env.Random().Uint64() ^ uint64(r.env.Now().UnixNano())) | 1
+	r.self.incarnation = r.drawIncarnation()
 	r.openSession()
 	if r.config.Disk.IsGenesis() {
 		r.hardState.Term = max(r.hardState.Term, genesisTerm)

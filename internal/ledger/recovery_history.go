@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -21,9 +20,6 @@ import (
 
 const historySpan = 1_000_000_000
 
-// stoppedComparisonTimeout ends the wait for a leader of an earlier release, which compares no logs.
-const stoppedComparisonTimeout = 4 * heartbeatInterval
-
 func getHistory(term uint64) uint64 { return term / historySpan }
 
 // Results of the comparison of a follower's log with the leader's.
@@ -31,6 +27,8 @@ const (
 	logMatches byte = iota
 	// logIsCompacted means that the follower's log ends before the leader's base, so that it needs a snapshot.
 	logIsCompacted
+	// logIsUnverifiable means that the terms match, and that the leader has compacted the block to compare.
+	logIsUnverifiable
 	logDiffers
 )
 
@@ -40,9 +38,6 @@ type logComparison struct {
 	heldMessage *pb.Message
 	// position is the last entry that the query covers.
 	position logPosition
-	// A stopped replica follows the leader of timedTerm without a result from the monotonic time expiresAt on.
-	timedTerm uint64
-	expiresAt time.Duration
 	// acceptedTerm is the term of the leader that this replica may follow.
 	acceptedTerm uint64
 	// isUnverified is set if that leader could not compare the logs, so that its snapshot may replace lost blocks.
@@ -76,20 +71,11 @@ func (r *Replica) isLaterHistory(term uint64) bool {
 	return getHistory(term) > getHistory(applied.GetOffset())
 }
 
-// checkStoppedComparison reports whether a stopped replica must compare its applied entries with the leader of term,
-// and starts the timeout. That leader may have returned with the lost blocks, whose terms the stopped group has reused.
-func (r *Replica) checkStoppedComparison(term uint64) bool {
-	if machine, ok := r.machine.(statemachine.Witnessed); term == r.log.last.term || !ok || !machine.IsStopped() {
-		return false
-	}
-	c, now := &r.comparison, r.env.Elapsed()
-	if c.timedTerm != term {
-		c.timedTerm, c.expiresAt = term, now+stoppedComparisonTimeout
-	}
-	if now >= c.expiresAt {
-		c.heldMessage = nil
-	}
-	return now < c.expiresAt
+// checkStoppedComparison reports whether a stopped replica must compare its applied entries with the leader of term.
+// That leader may have returned with the lost blocks, whose terms the stopped group has reused.
+func (r *Replica) checkStoppedComparison(leader *member, term uint64) bool {
+	machine, ok := r.machine.(statemachine.Witnessed)
+	return ok && term != r.log.last.term && machine.IsStopped() && leader.canCompareLogs()
 }
 
 // holdForComparison reports whether an append or a heartbeat must wait for the comparison of the logs, and asks for it.
@@ -99,24 +85,25 @@ func (r *Replica) holdForComparison(leader *member, message *pb.Message) bool {
 		return false
 	}
 	if !r.isLaterHistory(term) {
-		if !r.checkStoppedComparison(term) {
+		if !r.checkStoppedComparison(leader, term) {
 			return false
 		}
 		last = r.applied.logPosition
 	}
 	r.comparison.position = last
 	r.comparison.heldMessage = message
+	r.sendLogQuery(leader, term, last)
+	return true
+}
+
+// sendLogQuery asks the leader of term, whose message is held, whether it has this replica's log up to last.
+func (r *Replica) sendLogQuery(leader *member, term uint64, last logPosition) {
 	r.recordLeaderContact()
 	// Blocks have times, so two histories that have the same last block have the same log before it.
-	firstIndex := last.index + 1
-	for isBlock := false; !isBlock && firstIndex > r.log.baseIndex+1; {
-		firstIndex--
-		isBlock = len(r.log.readEntry(firstIndex).GetData()) > 0
-	}
+	firstIndex, _ := r.log.findLastBlock(last.index)
 	hash := r.log.hashEntries(firstIndex, last.index)
 	frame := last.append(wire.AppendUint(r.startPeerFrame(leader, frameLogQuery, len(hash)), term))
 	r.env.Send(leader.name, append(wire.AppendUint(frame, firstIndex), hash[:]...))
-	return true
 }
 
 func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
@@ -126,12 +113,18 @@ func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
 		return err
 	}
 	result := logDiffers
-	if last.index < r.log.baseIndex {
+	switch {
+	case last.index < r.log.baseIndex:
 		result = logIsCompacted
-	} else if r.log.contains(last) && firstIndex > r.log.baseIndex && r.log.hashEntries(firstIndex, last.index) == hash {
+	case !r.log.contains(last):
+	case firstIndex <= r.log.baseIndex:
+		if _, hasBlock := r.log.findLastBlock(last.index); !hasBlock { // The follower has none after firstIndex.
+			result = logIsUnverifiable
+		}
+	case r.log.hashEntries(firstIndex, last.index) == hash:
 		result = logMatches
 	}
-	if result != logMatches {
+	if result == logDiffers || result != logMatches && getHistory(last.term) < getHistory(term) {
 		peer.servingIncarnation = 0 // It has kept running, but this leader may lack its entries.
 	}
 	frame := last.append(wire.AppendUint(r.startPeerFrame(peer, frameLogAnswer, 0), term))
@@ -139,20 +132,26 @@ func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
 	return nil
 }
 
-func (r *Replica) receiveLogAnswer(reader *wire.Reader) error {
+func (r *Replica) receiveLogAnswer(peer *member, reader *wire.Reader) error {
 	term, last, result := reader.Uint(), readLogPosition(reader), byte(reader.Bounded(uint64(logDiffers)))
-	held := r.comparison.heldMessage
-	if err := reader.Finish(); err != nil || held == nil || held.GetTerm() != term || term < r.hardState.Term ||
-		last != r.comparison.position || last != r.log.last && r.isLaterHistory(term) {
+	if err := reader.Finish(); err != nil || term < r.hardState.Term {
 		return err
+	}
+	held := r.comparison.heldMessage
+	if held == nil || held.GetTerm() != term {
+		r.finishPrefixCheck(peer, term, last, result)
+		return nil
+	}
+	if last != r.comparison.position || last != r.log.last && r.isLaterHistory(term) {
+		return nil
 	}
 	r.comparison = logComparison{acceptedTerm: term, isUnverified: result == logIsCompacted}
 	if result != logMatches {
 		r.restartRecovery(term)
 	}
-	if result == logDiffers {
+	if result == logDiffers || result == logIsUnverifiable {
 		r.abandonDisk(term)
-	} else if !r.abandonOnConflict(held) {
+	} else if !r.holdForPrefixCheck(peer, held) && !r.abandonOnConflict(held) {
 		r.step(held)
 	}
 	return nil
@@ -199,6 +198,15 @@ func (l *raftLog) readEntry(index uint64) *pb.Entry {
 	entries, err := l.Entries(index, index+1, 0)
 	checkError(err)
 	return entries[0]
+}
+
+// findLastBlock returns the index of the last block in (baseIndex, lastIndex], or the start of that range.
+func (l *raftLog) findLastBlock(lastIndex uint64) (index uint64, isFound bool) {
+	for index = lastIndex + 1; !isFound && index > l.baseIndex+1; {
+		index--
+		isFound = len(l.readEntry(index).GetData()) > 0
+	}
+	return index, isFound
 }
 
 // hashEntries returns the hash of the terms and the data of the entries in [firstIndex, lastIndex].

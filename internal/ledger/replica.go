@@ -66,8 +66,9 @@ type session struct {
 	digests   digestHistory
 	download  *snapshotDownload
 
-	comparison logComparison
-	proof      commitProof
+	comparison  logComparison
+	prefixCheck prefixCheck
+	proof       commitProof
 	// nextServiceCheckAt is the monotonic time before which confirmRunningMembers starts no further read.
 	nextServiceCheckAt time.Duration
 }
