@@ -16,3 +16,6 @@ it cannot know their binaries.
 **Test.** `TestRestoreDuringARollingUpgradeEndsWithTheUpgrade`.
 
 **Cost.** None.
+
+**A second wait.** That test failed 2 of 14 runs. If a replica of ea271bc joins before the others have truncated their logs, it keeps its old term, and they wait for its truncation without a leader.
+`health` now names that wait too (`TestDiagnose`). The test then passed 36 of 36 runs.

@@ -236,6 +236,17 @@ func TestDiagnose(t *testing.T) {
 			o.upgradeBinaries()
 			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.Replica = probe.Replica{} })
 		}, nil},
+		{"a restore waits for logs that the earlier release does not truncate", func(o observation) {
+			observed := o.Ledgers["B"]
+			observed.Overview, observed.Err = nil, ir.Errorf(ir.CodeUnavailable, "no leader")
+			o.Ledgers["B"] = observed
+			o.editProcess("B-r1", func(p *health.ProcessObservation) {
+				p.Replica = probe.Replica{RecoveryWait: "truncation", RulesVersion: registry.RulesVersion}
+			})
+		}, []string{
+			"stuck ledger B: mixed_releases", "degraded link " + current.FormatLink(2) + ": mixed_releases",
+			"degraded link " + current.FormatLink(3) + ": mixed_releases",
+		}},
 		{"an overdue stream gets no invented cause", observation.addOverdueStream,
 			[]string{"stuck stream A/B/inbox: overdue"}},
 	} {

@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/probe"
 )
 
-// diagnoseMixedReleases returns the problem of members that wait for a leader of ea271bc to compare logs, or nil.
+// diagnoseMixedReleases returns the problem of members that wait for ea271bc to compare or truncate logs, or nil.
 func (d *diagnosis) diagnoseMixedReleases(members []string) *Problem {
 	var outdated []string
 	for _, name := range members {
@@ -18,12 +18,13 @@ func (d *diagnosis) diagnoseMixedReleases(members []string) *Problem {
 		}
 	}
 	if len(outdated) == 0 || !slices.ContainsFunc(members, func(name string) bool {
-		return d.Processes[name].Replica.RecoveryWait == string(ledger.WaitComparison)
+		wait := ledger.RecoveryWait(d.Processes[name].Replica.RecoveryWait)
+		return wait == ledger.WaitComparison || wait == ledger.WaitTruncation
 	}) {
 		return nil
 	}
 	names := strings.Join(outdated, " ")
-	return newProblem(CauseMixedReleases, "the earlier release on %s cannot lead the other replicas after a restore "+
+	return newProblem(CauseMixedReleases, "the earlier release on %s cannot join the other replicas after a restore "+
 		"or a forced recovery", formatNames(outdated)).
 		setRemedy("install this release on their hosts, and run %s and %s there", "down "+names, "up "+names)
 }

@@ -29,6 +29,8 @@ const (
 	WaitLeader   RecoveryWait = "leader"
 	// WaitComparison is for a leader to compare the logs, which one of an earlier release never does.
 	WaitComparison RecoveryWait = "comparison"
+	// WaitTruncation is for all members to truncate their logs for a restore, which an earlier release never does.
+	WaitTruncation RecoveryWait = "truncation"
 	// WaitLog is for the leader's entries or snapshot.
 	WaitLog RecoveryWait = "log"
 )
@@ -139,6 +141,9 @@ func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
 	case r.node == nil && r.log != nil && r.recovery.answers != nil:
 		if _, _, _, emptyCount := r.summarizePoll(); emptyCount >= r.majority {
 			return WaitOperator, r.getSilentMembers()
+		}
+		if r.hasTruncated() && len(r.getSilentMembers()) == 0 {
+			return WaitTruncation, nil
 		}
 		return WaitMembers, r.getSilentMembers()
 	case r.comparison.heldMessage != nil:
