@@ -15,7 +15,7 @@ import (
 
 // SkipWitnesses lets the restarted leaders of ledgers serve without witnesses, and returns the sorted names of the
 // ledgers that waited for one of them. Without ledgers, it applies to all but witnesses. directory must be the
-// operator's. With keepsClockCheck, a witness whose time contradicts a leader's is not skipped.
+// operator's. With keepsClockCheck, a witness whose time or answer contradicts a leader is not skipped.
 func SkipWitnesses(
 	ctx context.Context, directory netdir.Directory, witnesses, ledgers []string, keepsClockCheck bool,
 ) ([]string, error) {

@@ -23,6 +23,8 @@ type witnessWait struct {
 	progress      progressTable
 	// skipped lists the ledgers without which the operator lets this one serve.
 	skipped []ir.LedgerID
+	// restored lists those of skipped whose answers must still agree with this ledger. See SkipRestoredWitnesses.
+	restored []ir.LedgerID
 }
 
 // BlockReason says why a ledger keeps a restarted one from serving.
@@ -66,10 +68,20 @@ func (p *witnessPoll) isWaiting() bool {
 	return p.isBlocking() && (p.isCheckingTime() || !p.machine.IsStopped())
 }
 
+// isSkipped reports whether the wait ignores witness. It does not ignore the answer of a restored witness that
+// contradicts this ledger, or that is not checked yet.
+func (p *witnessPoll) isSkipped(witness *polledWitness) bool {
+	if !slices.Contains(p.wait.restored, witness.Ledger) || witness.report == nil || witness.isConfirmed {
+		return slices.Contains(p.wait.skipped, witness.Ledger)
+	}
+	refusal := witness.refusal
+	return refusal != nil && refusal.Code != ir.CodeRolledBack && refusal.Code != ir.CodeUnavailable
+}
+
 // listRequiredWitnesses returns the ledgers of the witnesses that are not skipped.
 func (p *witnessPoll) listRequiredWitnesses() (ids []ir.LedgerID) {
 	for _, witness := range p.witnesses {
-		if !slices.Contains(p.wait.skipped, witness.Ledger) {
+		if !p.isSkipped(witness) {
 			ids = append(ids, witness.Ledger)
 		}
 	}
@@ -176,6 +188,21 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 		for _, blocker := range r.ListBlockers() {
 			if wait := r.proposer.witnesses.wait; slices.Contains(ledgers, blocker.Ledger) {
 				wait.skipped, isSkipped = append(wait.skipped, blocker.Ledger), true
+				wait.restored = slices.DeleteFunc(wait.restored, func(id ir.LedgerID) bool { return id == blocker.Ledger })
+			}
+		}
+	})
+	return isSkipped
+}
+
+// SkipRestoredWitnesses is SkipWitnesses for ledgers that the operator restores. The leader still waits while the
+// answer of one of them shows that it has lost blocks too.
+func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
+	r.runEvent(func() {
+		for _, blocker := range r.ListBlockers() {
+			wait, id := r.proposer.witnesses.wait, blocker.Ledger
+			if slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
+				wait.skipped, wait.restored, isSkipped = append(wait.skipped, id), append(wait.restored, id), true
 			}
 		}
 	})

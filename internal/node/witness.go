@@ -33,7 +33,11 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 					ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool { return id == blocker.Ledger })
 				}
 			}
-			isSkipped = replica.SkipWitnesses(ids)
+			if keepsClockCheck {
+				isSkipped = replica.SkipRestoredWitnesses(ids)
+			} else {
+				isSkipped = replica.SkipWitnesses(ids)
+			}
 		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
