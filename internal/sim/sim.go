@@ -83,6 +83,7 @@ func Run(seed uint64, log io.Writer) (result *Result) {
 	s.endFaults()
 	s.runFinalChecks(s.settleWithLastingFaults())
 	s.runIncident()
+	s.runWindowClockStep()
 	return result
 }
 
