@@ -20,3 +20,6 @@ While the ledger answers `paused` or `backlog_full`, a producer fails the channe
 **Limits.** A channel still continues past an unknown fate whose transaction has expired, after an outage of over an hour, or was excluded by a restore.
 A ledger that has pruned the producer also answers `transaction_expired` for a transaction that it applied, so a resend could save twice. A resend within the producer's retention was not tried.
 `TestKnownIssueChannelSkipsAnExpiredUnknownFate` is an expected failure.
+
+**A regression in TypeScript.** A model tester showed that one refused channel blocked every other ordered channel of its batch. The client now keeps only the refused channels
+(`refused-resend.test.ts`). Each refusal also renews the two hours for which it remembers them, which has no test.

@@ -12,6 +12,16 @@ export interface ChannelOperation {
   encoded: Uint8Array;
 }
 
+/** The refusal of a resend. The transaction's channels other than `channels` may continue. */
+export class ResendRefusedError extends HopgateError {
+  readonly channels: Set<string>;
+
+  constructor({ code, detail }: HopgateError, refused: ChannelOperation[]) {
+    super(code, detail);
+    this.channels = new Set(refused.flatMap(({ channel }) => channel ?? []));
+  }
+}
+
 function isTransientRefusal({ code, detail }: HopgateError): boolean {
   return TRANSIENT_CODES.includes(code) || (code === "too_large" && detail.startsWith("not run: "));
 }
@@ -39,7 +49,7 @@ export function createResubmission(
     for (let isNew = false; ; isNew = true) {
       const refused = selectRefusedOperations(operations, await submit());
       if (!refused[0]) return;
-      if (isNew && refused.length === operations.length) throw refused[0].refusal;
+      if (isNew && refused.length === operations.length) throw new ResendRefusedError(refused[0].refusal, refused);
       [operations, submit] = [refused, createSubmission(refused.map(({ encoded }) => encoded))];
     }
   };

@@ -1,6 +1,7 @@
 // What a client remembers of its writes with an unknown fate.
 import { HopgateError } from "../verifier/errors.js";
 import { UnknownFateError } from "./failover.js";
+import { ResendRefusedError } from "./resend.js";
 import { type Message, VALIDITY_MS } from "./transaction.js";
 
 /** After these refusals of a resubmission, no earlier transmission of it can be applied. */
@@ -39,8 +40,11 @@ export class UnknownFates {
     try {
       for (const abandoned of [...this.#transactions]) {
         if (Date.now() > abandoned.expiresAt) this.#transactions.delete(abandoned);
-        if (this.#transactions.has(abandoned) && [...channels].some((channel) => abandoned.channels.has(channel))) {
-          await (abandoned.running ??= this.#resubmitTransaction(abandoned));
+        const sharesChannel = () => [...channels].some((channel) => abandoned.channels.has(channel));
+        if (this.#transactions.has(abandoned) && sharesChannel()) {
+          await (abandoned.running ??= this.#resubmitTransaction(abandoned)).catch((error: unknown) => {
+            if (sharesChannel()) throw error;
+          });
         }
       }
       const result = await submit();
@@ -67,6 +71,7 @@ export class UnknownFates {
     try {
       await abandoned.resubmit();
     } catch (error) {
+      if (error instanceof ResendRefusedError) [abandoned.channels, abandoned.expiresAt] = [error.channels, Date.now() + TRANSACTION_RETENTION_MS];
       const cause = error instanceof UnknownFateError ? error.cause : error;
       if (!(cause instanceof HopgateError)) throw cause;
       if (!EXCLUDING_CODES.includes(cause.code)) {
