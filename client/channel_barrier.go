@@ -38,6 +38,8 @@ func (b *channelBarrier) isActive() bool { return b != nil && b.referenceCount.L
 type channelBarriers struct {
 	mutex  sync.Mutex
 	active map[channelKey]*channelBarrier
+	// resentAt maps the ir.LedgerID of a source to the time.Time at which a resend last finished a message.
+	resentAt sync.Map
 }
 
 // findBarrier returns the active barrier of value's channel, or nil.

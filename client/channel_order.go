@@ -51,10 +51,18 @@ func (p *Producer) stopChannel(key channelKey, err error) {
 	if p.stops[key] != nil || p.options.ContinueAfterRefusal {
 		return
 	}
-	if refusal, _ := errors.AsType[*ir.Error](err); refusal.IsTransientRefusal() && !errors.Is(err, ErrUnknownFate) {
+	if refusal := findTransientRefusal(err); refusal != nil {
 		p.stops[key] = &channelStop{err: ir.Errorf(refusal.Code,
 			"not sent, because a message of the ordered channel %q was refused: %s", key.name, refusal.Detail)}
 	}
+}
+
+// findTransientRefusal returns the transient refusal in err, or nil if err has none or the write may have an effect.
+func findTransientRefusal(err error) *ir.Error {
+	if refusal, _ := errors.AsType[*ir.Error](err); refusal.IsTransientRefusal() && !errors.Is(err, ErrUnknownFate) {
+		return refusal
+	}
+	return nil
 }
 
 // findStop returns the stop of value's channel, or nil.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,4 +41,44 @@ func TestKnownIssueChannelSkipsAnExpiredUnknownFate(t *testing.T) {
 	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
 	err := <-startOrderedSend(t, producer, "m2")
 	knownissue.Expect(t, err == nil && ledger.getPayloads()[0] == "m2", "m2 is saved without m1")
+}
+
+// Each transaction holds one of 64 streams for a finality delay, so 1,000 channels need at least 16 delays.
+func TestKnownIssueResendsOfChannelsShareNoTransaction(t *testing.T) {
+	channels := []string{"c1", "c2", "c3", "c4"}
+	var messages []client.Message
+	for _, channel := range channels {
+		message := newOrderedMessage("m1", "")
+		message.Channel = channel
+		messages = append(messages, message)
+	}
+	var resendCount atomic.Int64
+	_, sdk := startResends(t, messages, func(transaction *ir.ClientTransaction) fault {
+		if string(transaction.Operations[0].(*ir.Send).Payload) == "m1" {
+			resendCount.Add(1)
+		}
+		return fault{}
+	})
+	for _, message := range messages {
+		message.Payload = []byte("m2")
+		_, err := sdk.Send(t.Context(), "A", message)
+		mustSucceed(t, err)
+	}
+	knownissue.Expect(t, resendCount.Load() >= int64(len(channels)), "each channel is resent in its own transaction")
+}
+
+func TestKnownIssueUnansweredResendReportsAnOutdatedRefusal(t *testing.T) {
+	transactionCount, resumed := 0, make(chan struct{})
+	_, sdk := startResends(t, []client.Message{newOrderedMessage("m1", "")}, func(*ir.ClientTransaction) fault {
+		switch transactionCount++; transactionCount {
+		case 1:
+			return fault{operationRefusal: ir.CodePaused}
+		case 2:
+			close(resumed)
+		}
+		return fault{omitsAnswer: true}
+	})
+	<-resumed
+	err := <-startOrderedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m2")
+	knownissue.Expect(t, ir.GetCode(err) == ir.CodePaused, "m2 fails with paused after the ledger has resumed")
 }

@@ -72,6 +72,9 @@ func (c *Client) startResend(key channelKey, messages []*operation) {
 			refused := selectRefusedMessages(key.Source, final)[key]
 			messages = slices.Concat(refused, messages[len(batch.Operations):])
 			maxCount = max(2*(len(batch.Operations)-len(refused)), 1)
+			if final[0].results != nil && len(refused) < len(batch.Operations) {
+				c.barriers.resentAt.Store(key.Source, time.Now())
+			}
 			switch {
 			case final[0].results == nil:
 				return // The remaining messages would skip those of batch.
@@ -83,6 +86,19 @@ func (c *Client) startResend(key channelKey, messages []*operation) {
 			}
 		}
 	}()
+}
+
+// recordResendProgress advances progressAt to the last progress of the ledger's resends, if p only waits for a
+// barrier. Resends share streams, so that of any channel counts. It needs Producer.mutex.
+func (p *Producer) recordResendProgress() {
+	isBlocked := len(p.window.transactions) == 0 && len(p.queue) > 0 && p.queue[0].barrier.isActive()
+	if !isBlocked || !p.options.keepsChannelOrder { // RequestTimeout bounds the whole of Client.Send.
+		return
+	}
+	stored, _ := p.client.barriers.resentAt.Load(p.ledger)
+	if resentAt, exists := stored.(time.Time); exists && resentAt.After(p.progressAt) {
+		p.progressAt = resentAt
+	}
 }
 
 // stopBlockedChannel stops the channel of the first queued message while the ledger refuses the resend before it for

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -108,4 +110,80 @@ func TestUnknownFateBehindARefusedMessageIsNotResent(t *testing.T) {
 			expectPayloads(t, ledger, "m1")
 		})
 	}
+}
+
+func TestRefusalAfterTheEndOfTheContextSkipsNoOrderedMessage(t *testing.T) {
+	for name, refusal := range map[string]fault{
+		"operation":   {operationRefusal: ir.CodePaused},
+		"transaction": {refusal: ir.CodeBacklogFull},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			returned := make(chan struct{})
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+				if ctx.Err() != nil {
+					return fault{}
+				}
+				cancel()
+				<-returned
+				return refusal
+			})
+			_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", ""))
+			close(returned)
+			expectUnknownFate(t, err)
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "m1", "m2")
+		})
+	}
+}
+
+// startResends gives messages an unknown fate and then a transient refusal. chooseFault gets the later transactions.
+func startResends(
+	t *testing.T, messages []client.Message, chooseFault func(*ir.ClientTransaction) fault,
+) (*fakeLedger, *client.Client) {
+	var original ir.ProducerID
+	operationCount := 0
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if original = cmp.Or(original, transaction.Producer); transaction.Producer != original {
+			return chooseFault(transaction)
+		}
+		chosen := fault{operationRefusal: ir.CodePaused, omitsAnswer: ctx.Err() == nil}
+		if operationCount += len(transaction.Operations); operationCount >= len(messages) {
+			cancel()
+		}
+		return chosen
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	results := make(chan error, len(messages))
+	for _, message := range messages {
+		mustSucceed(t, producer.Send(t.Context(), message, func(_ ir.MessageID, err error) { results <- err }))
+	}
+	_ = producer.Close(ctx) // The callbacks get the error.
+	for range messages {
+		expectUnknownFate(t, <-results)
+	}
+	return ledger, sdk
+}
+
+// The resend saves one message every 500 ms, and takes 6 s in total.
+func TestProducerDoesNotStallBehindAResendThatSavesMessages(t *testing.T) {
+	t.Parallel()
+	const messageCount = 14
+	messages := slices.Repeat([]client.Message{newOrderedMessage("m1", "")}, messageCount)
+	var started atomic.Pointer[fakeLedger]
+	ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
+		if current := started.Load(); current != nil {
+			current.fenceSequence = 0 // The fake ledger would apply the resend's fence to the producer of m2.
+		}
+		return fault{acceptedCount: 1}
+	})
+	started.Store(ledger)
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 4 * time.Second})
+	mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
+	expectPayloads(t, ledger, append(slices.Repeat([]string{"m1"}, messageCount), "m2")...)
 }

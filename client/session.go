@@ -197,6 +197,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 func (p *Producer) checkProgress(s *session) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.recordResendProgress()
 	timeout := p.options.StallTimeout
 	if p.window.overload != nil && len(s.unanswered) > 0 {
 		// The ledger answers, and may have admitted the last transmissions.
