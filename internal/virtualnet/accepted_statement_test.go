@@ -321,3 +321,29 @@ func TestKnownIssueLostBatchAloneDoesNotStopALedgerAfterASkip(t *testing.T) {
 	knownissue.Expect(t, n.GetGateway(alpha) != nil && !n.GetGateway(alpha).IsStopped(),
 		"a ledger serves after the return of a skipped witness that has a lost batch and no lost checkpoint")
 }
+
+func TestKnownIssueForgedClaimMakesARestartWait(t *testing.T) {
+	n := startPair(t, "optimistic")
+	n.exchangeMessages()
+	n.World.RunFor(time.Minute)
+	n.powerOff(n.listReplicas(alpha))
+	n.requireCode("", beta, n.SignOperations(beta, &ir.Reconcile{})) // It advances the block time.
+	n.forgeClaim()
+	n.startAll(n.listReplicas(alpha))
+	n.World.RunFor(time.Minute)
+	knownissue.Expect(t, n.GetLeader(alpha) == "", "a claim beyond a healthy ledger's head keeps it from restarting")
+}
+
+func TestKnownIssueRevocationHidesALostBatch(t *testing.T) {
+	n, disks := startWithoutCheckpoints(t, "committee")
+	lost := n.saveMessage(alpha, "lost")
+	n.waitForVerdict(lost)
+	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha)))
+	signers := n.getAlphaProfile().KeySets[committee.RoleAttestor]
+	revoked := n.addSecondEpoch(*signers, func(first *registry.Epoch) { first.Revoked = true })
+	n.installRevision(beta, registry.Records{KeySets: []registry.KeySet{revoked}})
+	n.restartFrom(disks)
+	n.World.RunFor(time.Minute)
+	knownissue.Expect(t, n.GetLeader(alpha) != "" && n.saveMessage(alpha, "other") == lost,
+		"a rolled-back ledger serves if the only evidence of its lost blocks has revoked keys")
+}
