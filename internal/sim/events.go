@@ -39,7 +39,11 @@ func (s *simulation) recordEvent(machine *monitoredMachine, block *blockRecord, 
 	case event.Settled:
 		block.unsettledCount--
 		s.count("settled/" + e.Verdict.String())
-		s.checkOutcome("a settlement", s.truth.lastSaved[e.ID], e.Verdict)
+		if m := s.truth.lastSaved[e.ID]; m != nil {
+			s.checkOutcome("a settlement", m, e.Verdict)
+		} else {
+			s.fail(CheckFalseOutcome, "%s has settled %s without saving it", l.name, s.Registry.FormatMessageID(e.ID))
+		}
 	case event.Resolved:
 		s.count("run/resolutions")
 	case event.Refused:

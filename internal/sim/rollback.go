@@ -31,6 +31,7 @@ type rollback struct {
 	lastHeight uint64
 	// maxBlockTime bounds the times of the blocks that were proposed before the rollback.
 	maxBlockTime ir.Time
+	survivor     survivingLeader
 	// lostBlocks is empty until another block has replaced the first of them.
 	lostBlocks   []*blockRecord
 	lostForwards map[attemptKey]bool
@@ -134,6 +135,7 @@ func (s *simulation) restoreBackups(restored []string, backups map[string]*stora
 		s.Disks[name], l.backups[name], l.hasLostData[name] = backups[name], backups[name].Clone(), true
 		s.scheduleRestart(name, s.drawDuration(time.Second))
 	}
+	s.trackSurvivingLeader()
 	if r.isIsolated {
 		s.isolateFromWitnesses(l)
 	}

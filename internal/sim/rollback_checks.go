@@ -98,7 +98,7 @@ func (r *rollback) isFromBeforeRollback(block *blockRecord) bool {
 func (r *rollback) mayTruncate(l *ledgerState, height uint64) bool {
 	return r.isRestored(l.id) && !l.hasRevision(r.restoreRevision) && height > r.backupHeight &&
 		!slices.ContainsFunc(l.blocks[height:], func(block *blockRecord) bool {
-			return !block.precedesService && !r.isFromBeforeRollback(block)
+			return !block.precedesService && !r.isFromBeforeRollback(block) && !r.survivor.hasLeftUncommitted(block)
 		})
 }
 
