@@ -5,46 +5,106 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestKnownIssueRestoreDropsTheBlockOfALeaderThatFailedAtItsStart(t *testing.T) {
-	t.Parallel()
-	hasOccurred := false
-	for seed := uint64(1); seed <= 12 && !hasOccurred; seed++ {
-		g := newWitnessedGroup(t, seed, 5)
-		g.restoreAfterBriefService(time.Second + time.Duration(seed)*70*time.Millisecond)
-		_, err := g.findLeader().Peek().Query([]byte("confirmed"))
-		hasOccurred = err != nil
-	}
-	knownissue.Expect(t, hasOccurred, "the restore of a waiting ledger drops a block that its previous leader confirmed")
-}
-
-// restoreAfterBriefService lets a leader confirm one transaction after it has waited for waitDuration. The followers
-// get that block, and learn nothing more from that leader. Its successor is then restored.
-func (g *testGroup) restoreAfterBriefService(waitDuration time.Duration) {
-	g.checkConvergence()
+// startWaitingLeader restarts the group, and returns its leader after that has waited for a duration derived from seed.
+func (g *testGroup) startWaitingLeader(seed uint64) *testReplica {
 	g.witness.hasConflict = true
 	g.start(g.replicas...)
 	leader := g.waitForLeader()
-	g.world.RunFor(waitDuration)
-	hasBlock := map[string]bool{}
-	g.world.Filter = func(from, to string, frame []byte) bool {
-		isDelivered := from != leader.name || !hasBlock[to]
-		hasBlock[to] = hasBlock[to] || bytes.Contains(frame, []byte("confirmed"))
-		return isDelivered
-	}
-	g.witness.hasConflict = false
-	g.waitUntil("service", time.Second, leader.isLeading)
-	g.expectCode(g.submit(leader, "confirmed"), "")
+	g.world.RunFor(time.Second + time.Duration(seed%12+1)*70*time.Millisecond)
+	return leader
+}
+
+// restoreSuccessor powers leader off, restores its waiting successor, and checks every confirmed transaction.
+func (g *testGroup) restoreSuccessor(leader *testReplica, isDiskLost bool) {
 	g.witness.hasConflict = true
 	g.world.PowerOff(leader.name)
-	g.world.Filter = nil
-	g.waitUntil("successor", time.Minute, func() bool { return g.findLeader() != nil && g.findLeader() != leader })
+	if g.world.Filter = nil; isDiskLost {
+		leader.disk = storage.NewMemoryDisk(false)
+	}
+	g.waitUntil("successor", time.Minute, func() bool { return g.findLeader() != nil })
 	g.world.RunFor(time.Second)
 	g.start(leader)
 	g.world.RunFor(time.Second)
 	g.witness.hasRestore = true
-	g.waitUntil("service", time.Minute, func() bool { return g.findLeader() != nil && g.findLeader().isLeading() })
-	g.commitNext()
+	g.waitForService()
+}
+
+// Each follower gets the block and 0, 1, 2 or all further frames of the leader. Its reads, by which it would record the
+// leader's service, are lost.
+func TestRestoreKeepsTheConfirmedBlockOfALeaderThatFailedAtItsStart(t *testing.T) {
+	runSeeds(t, 96, func(t *testing.T, seed uint64) {
+		g := newWitnessedGroup(t, seed, 4+int(seed/8%4))
+		g.checkConvergence()
+		leader := g.startWaitingLeader(seed)
+		frameCounts := map[string]uint64{}
+		g.world.Filter = func(from, to string, frame []byte) bool {
+			if from != leader.name {
+				return !isRaftFrame(frame, pb.MsgReadIndex)
+			}
+			if frameCounts[to] > 0 || bytes.Contains(frame, []byte("confirmed")) {
+				frameCounts[to]++
+			}
+			return seed%4 == 3 || frameCounts[to] <= 1+seed%4
+		}
+		g.witness.hasConflict = false
+		g.waitUntil("service", time.Second, leader.isLeading)
+		result := g.submit(leader, "confirmed")
+		g.waitUntil("result", 20*time.Second, func() bool { return result.isDone })
+		if seed%4 == 3 {
+			g.expectCode(result, "")
+		} else if result.err != nil {
+			g.expectCode(result, ir.CodeUnavailable)
+		}
+		g.restoreSuccessor(leader, seed&4 != 0)
+	})
+}
+
+// The leader has applied a survivor's block during its wait, and fails as soon as a client can read that block.
+func TestRestoreKeepsTheEarlierBlocksThatALeaderHasServed(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newWitnessedGroup(t, seed, 4+int(seed%4))
+		g.rollBackWithUncommittedBlock()
+		leader := g.startWaitingLeader(seed)
+		g.witness.hasConflict = false
+		g.waitUntil("service", time.Second, leader.isLeading)
+		if _, err := leader.Peek().Query([]byte("uncommitted")); err != nil {
+			t.Fatal(err)
+		}
+		g.confirmed = append(g.confirmed, "uncommitted")
+		g.restoreSuccessor(leader, seed&4 != 0)
+	})
+}
+
+// isRaftFrame reports whether frame is a Raft message of messageType between two members.
+func isRaftFrame(frame []byte, messageType pb.MessageType) bool {
+	reader := wire.NewReader(frame)
+	if reader.Byte() != frameRaft {
+		return false
+	}
+	readHeader(reader)
+	message, err := decodeRaftMessage(reader, 1, 2)
+	return err == nil && message.GetType() == messageType
+}
+
+func TestLeaderProposesNoBarrierOnceItsFollowersRun(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newWitnessedGroup(t, seed, 4+int(seed%4))
+		if g.checkConvergence(); seed > 4 {
+			g.world.RunFor(time.Second)
+			g.world.PowerOff(g.findLeader().name)
+		}
+		g.checkConvergence()
+		leader := g.findLeader()
+		expected := leader.log.last.index + 1
+		if g.commitNext(); leader.log.last.index != expected {
+			t.Fatalf("the last index is %d after one block, expected %d", leader.log.last.index, expected)
+		}
+	})
 }

@@ -31,6 +31,8 @@ type consensus struct {
 	writeStartedAt time.Duration
 	// writtenIndex is the last entry that was durable when the last write ended.
 	writtenIndex uint64
+	// unchangedIndex is the last entry before those of the write in progress.
+	unchangedIndex uint64
 	// acceptedState is the hard state of the last queued or finished write.
 	acceptedState storage.HardState
 	// isProbing is set while Raft handles a response to which an empty append is a needed probe.
@@ -80,6 +82,14 @@ func (r *Replica) getLastIssuedIndex() uint64 {
 		return queued[0].Index - 1
 	}
 	return r.log.last.index
+}
+
+// getDurableIndex returns the last entry of the log that a crash would keep.
+func (r *Replica) getDurableIndex() uint64 {
+	if r.consensus.isWriting {
+		return min(r.consensus.unchangedIndex, r.getLastIssuedIndex())
+	}
+	return r.getLastIssuedIndex()
 }
 
 // step ignores Raft's errors, which only say that a message was dropped.
@@ -175,6 +185,7 @@ func (r *Replica) processReady() {
 			r.handleLeaderChange(r.node.BasicStatus().Lead)
 		}
 		r.advanceProvenIndex(ready.Entries)
+		r.answerBarrier(ready.Entries)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case pb.MsgStorageAppend:
@@ -301,6 +312,7 @@ func (r *Replica) startLogWrite() {
 	state := c.acceptedState
 	log := r.log
 	generation := r.generation
+	c.unchangedIndex = r.getLastIssuedIndex()
 	c.queued = logWrite{}
 	if !write.needsSync {
 		r.deliverResponses(write.responses)

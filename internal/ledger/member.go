@@ -34,7 +34,7 @@ const (
 	frameRestore
 	// frameKnownRestore precedes a poll's answer while the sender knows of a restore that it has not applied.
 	frameKnownRestore
-	// frameRunning tells a new leader that its sender has run since a leader served.
+	// frameRunning tells a leader that its sender has run since a leader served.
 	frameRunning
 	// frameProvenIndex tells a follower that catches up the leader's proven index.
 	frameProvenIndex
@@ -85,6 +85,8 @@ type followerState struct {
 	// until confirmFollower succeeds.
 	isUnconfirmed bool
 	startSeenAt   time.Duration
+	// hasReportedRunning is set by a frameRunning.
+	hasReportedRunning bool
 	// fenceIndex is the first entry created after the follower asked to recover, or 0.
 	fenceIndex   uint64
 	isFenceAsked bool
@@ -131,14 +133,18 @@ func readUint64(reader *wire.Reader) uint64 {
 	return binary.LittleEndian.Uint64(value[:])
 }
 
-func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
-	reader := wire.NewReader(frame)
-	kind := reader.Byte()
+func readHeader(reader *wire.Reader) header {
 	reader.Version(peerFrameVersion)
-	received := header{
+	return header{
 		senderIncarnation: readUint64(reader), receiverIncarnation: readUint64(reader), clock: readClockReading(reader),
 		isSignerRequested: reader.Bool(), applied: readHeightDigest(reader),
 	}
+}
+
+func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
+	reader := wire.NewReader(frame)
+	kind := reader.Byte()
+	received := readHeader(reader)
 	if reader.Err() != nil || r.machine == nil {
 		return reader.Err()
 	}
@@ -190,6 +196,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveRestore(reader)
 	case kind == frameRunning:
 		peer.servingIncarnation, err = peer.incarnation, reader.Finish()
+		peer.follower.hasReportedRunning = r.leader == r.self
 	case kind == frameProvenIndex:
 		err = r.receiveProvenIndex(peer, reader)
 	case kind == frameReceiving:

@@ -45,6 +45,8 @@ type pendingBlock struct {
 	waiters    []waiter
 }
 
+func (b *pendingBlock) isServiceBlock() bool { return b.block.Height > 0 && !b.block.PrecedesService }
+
 // pipeline takes committed entries through Prepare to Apply.
 type pipeline struct {
 	blocks       []*pendingBlock
@@ -121,7 +123,8 @@ func (p *pipeline) canStartPrepare() bool {
 }
 
 func (r *Replica) isHeadReady() bool {
-	return r.pipeline.startedCount > 0 && r.pipeline.blocks[0].isPrepared && !r.isCommitBehind()
+	return r.pipeline.startedCount > 0 && r.pipeline.blocks[0].isPrepared && !r.isCommitBehind() &&
+		!r.needsStoredProof(r.pipeline.blocks[0])
 }
 
 func (r *Replica) canApply() bool {

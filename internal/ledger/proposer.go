@@ -85,7 +85,8 @@ type proposer struct {
 	witnesses *witnessPoll
 	scan      admissionScan
 	// truncationTimer is set by checkUnprovenBlocks.
-	truncationTimer deadline
+	truncationTimer  deadline
+	proofReplication proofReplication
 }
 
 // Submit offers a client's transaction, which the caller must not modify afterwards. done gets the
@@ -363,13 +364,15 @@ func (r *Replica) stopProposer() {
 	r.proposer.timer.stop()
 	r.proposer.scan.timer.stop()
 	r.proposer.witnesses.stop()
-	stopped := r.proposer
+	stopped, unproven := r.proposer, r.takeUnprovenWaiters()
 	r.proposer = proposer{}
+	unknownFate := r.newUnavailableError("stopped leading, so the transaction may or may not take effect")
+	failWaiters(unproven, unknownFate)
 	for _, proposed := range stopped.proposals {
 		if proposed.position.index == 0 {
 			failWaiters(proposed.waiters, r.newNotLeaderError())
 		} else {
-			failWaiters(proposed.waiters, r.newUnavailableError("stopped leading, so the transaction may or may not take effect"))
+			failWaiters(proposed.waiters, unknownFate)
 		}
 	}
 	if len(stopped.waiters) > 0 {

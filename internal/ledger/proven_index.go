@@ -57,7 +57,7 @@ func (r *Replica) advanceProvenIndex(accepted []*pb.Entry) {
 
 // proveAppliedEntry moves the proven index over its successor unless that is a service block.
 func (r *Replica) proveAppliedEntry(applied *pendingBlock) {
-	if r.proof.index+1 == applied.position.index && (applied.block.Height == 0 || applied.block.PrecedesService) {
+	if r.proof.index+1 == applied.position.index && !applied.isServiceBlock() {
 		r.proof.index++
 	}
 }

@@ -126,6 +126,7 @@ func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
 	}
 	if result == logDiffers || result != logMatches && getHistory(last.term) < getHistory(term) {
 		peer.servingIncarnation = 0 // It has kept running, but this leader may lack its entries.
+		peer.follower.hasReportedRunning = false
 	}
 	frame := last.append(wire.AppendUint(r.startPeerFrame(peer, frameLogAnswer, 0), term))
 	r.env.Send(peer.name, append(frame, result))

@@ -228,6 +228,7 @@ func (r *Replica) runEvent(handle func()) {
 	for r.node != nil {
 		r.hasNestedEvent = false
 		r.processReady()
+		r.replicateProvenIndex()
 		r.advancePipeline()
 		r.enterIncarnation()
 		r.updateRecovery()

@@ -127,7 +127,9 @@ func (r *Replica) hasRunningMajority() bool {
 }
 
 // isLeading reports whether the replica leads and serves.
-func (r *Replica) isLeading() bool { return r.proposer.isActive && !r.proposer.witnesses.isWaiting() }
+func (r *Replica) isLeading() bool {
+	return r.proposer.isActive && !r.proposer.witnesses.isWaiting() && !r.isProvingEarlierTerms()
+}
 
 func (r *Replica) startWitnessPoll() {
 	machine, ok := r.machine.(statemachine.Witnessed)
