@@ -56,6 +56,17 @@ func (c *Client) Resolve(ctx context.Context, id ir.MessageID, outcome ir.Outcom
 	return err
 }
 
+// CheckResolution fails with ir.CodeInvalidArgument if Resolve would refuse outcome or replace its result. The leader
+// of a source calls it for each resolution, whichever program submits that.
+func (c *Client) CheckResolution(ctx context.Context, id ir.MessageID, outcome ir.Outcome) error {
+	matched, err := c.matchDecision(ctx, id, outcome)
+	if err == nil && !bytes.Equal(matched.Result, outcome.Result) {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has decided %s with the result %.200q, which the resolution lacks",
+			c.Registry().GetLedgerName(id.Destination), c.FormatMessageID(id), matched.Result)
+	}
+	return err
+}
+
 // matchDecision returns outcome with the result of the destination's decision of id, if there is one. It fails if
 // outcome contradicts that decision. The verdicts of messages that did not execute are interchangeable.
 func (c *Client) matchDecision(ctx context.Context, id ir.MessageID, outcome ir.Outcome) (ir.Outcome, error) {

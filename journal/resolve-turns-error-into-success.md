@@ -11,10 +11,8 @@ verdict with the decision in the destination's history.
 **Fix.** `resolve` takes `--as application_error`. `Client.Resolve` reads the destination's decision for the source's digest, refuses a verdict or a result that
 contradicts it, and supplies its result. It does not replace a verdict silently.
 
-**Not fixed.** The source cannot make this check, so a `Resolve` operation that is submitted without the SDK is taken at its word. The status then shows both verdicts.
-The source has the same state whether or not the destination's history retains the decision, so a check needs new evidence that the destination certifies, and a new operation to carry it.
-Only an administrator can submit one, and the programs of ea271bc submit it without evidence.
+The source's leader [repeats the check](raw-resolution-contradicts-destination.md) for other programs.
 
-**Test.** `TestResolutionAgreesWithTheDecisionOfTheDestination`. `TestKnownIssueRawResolutionContradictsTheDestination` is an expected failure.
+**Test.** `TestResolutionAgreesWithTheDecisionOfTheDestination`.
 
 **Cost.** Two reads per resolution, and none is possible while the destination does not answer.

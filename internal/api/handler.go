@@ -49,6 +49,8 @@ type Config struct {
 	Post func(func()) bool
 	// OnRefusal, if set, runs on the actor for each link transaction that the ledger refuses.
 	OnRefusal func(submitter keys.Identity, code ir.Code)
+	// NewResolutionChecker is called for each transaction of an administrator that has a Resolve operation.
+	NewResolutionChecker func() ResolutionChecker
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
 	// also during recovery.
 	GetNewestRegistry func() *registry.Registry

@@ -93,6 +93,9 @@ func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Err
 // awaitAnswer submits the transaction of request and waits until it is final or refused.
 func (s *server) awaitAnswer(ctx context.Context, request *hopgatev1.SubmitRequest) submission {
 	c, answers := getCaller(ctx), make(chan submission, 1)
+	if err := s.checkResolutions(ctx, request.Transaction); err != nil {
+		return submission{err: err}
+	}
 	if _, err := awaitTask(ctx, s, &c.writes, func(finish func(struct{}, *ir.Error)) {
 		s.submit(c, request.Transaction, func(answer submission) { answers <- answer })
 		finish(struct{}{}, nil)
@@ -308,6 +311,9 @@ func (s *server) receiveTransaction(ctx context.Context, stream *submitStream, q
 		return err
 	}
 	refusal := c.checkRate()
+	if refusal == nil {
+		refusal = s.checkResolutions(ctx, request.Transaction)
+	}
 	s.scheduler.enqueue(&c.writes, func() {
 		defer queue.posted.Release(size)
 		defer c.memory.release(bodyBytes)

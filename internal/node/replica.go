@@ -135,7 +135,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	return api.NewServer(api.Config{
 		OnRefusal: n.reports.countRefusal,
 		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
-		Protocols: n.Protocols,
+		Protocols: n.Protocols, NewResolutionChecker: n.newResolutionChecker,
 		RecoveryHandlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),
 			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestExecutionThatARestoreLostHasAnUnknownOutcome(t *testing.T) {
@@ -81,6 +82,7 @@ func TestResolutionAgreesWithTheDecisionOfTheDestination(t *testing.T) {
 	if hops := f.readMessage(id).Hops; len(hops) != 1 || !hops[0].Unknown {
 		t.Errorf("the hops are %+v, expected one unknown hop", hops)
 	}
+	f.expectRawResolutionRefusal(id, ir.Outcome{Verdict: ir.VerdictCancelled}, "cannot compare the resolution")
 	f.runCommand("up")
 
 	statusCommands := []string{"status " + id, "status " + id + " --digest " + f.readMessage(id).Digest}
@@ -89,6 +91,12 @@ func TestResolutionAgreesWithTheDecisionOfTheDestination(t *testing.T) {
 	}
 	for _, flags := range []string{"--as executed", "--as failed", "--as application_error --result other"} {
 		f.expectOutput("resolve "+id+" "+flags, 1, "b has decided")
+	}
+	for _, outcome := range []ir.Outcome{
+		{Verdict: ir.VerdictCancelled}, {Verdict: ir.VerdictExecuted}, {Verdict: ir.VerdictApplicationError},
+		{Verdict: ir.VerdictApplicationError, Result: []byte("other")},
+	} {
+		f.expectRawResolutionRefusal(id, outcome, "b has decided")
 	}
 	f.expectOutput("resolve "+id+" --as application_error", 0, "is resolved as application_error")
 	f.expectOutput(queryPosition, 0, "refunded")
