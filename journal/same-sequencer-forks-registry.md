@@ -13,6 +13,4 @@ cases: keeping it would block a revocation until a dead ledger answers.
 
 **Tests.** `TestNamedSequencerAloneGetsTheProposal`, `TestProposalThatALedgerMayInstallIsNotReportedAsDiscarded`.
 
-**Cost.** As in ea271bc, copies with different sequencers can fork without a partition, while one revision waits for finality:
-`TestKnownIssueTwoSequencersForkTheRegistryBeforeFinality`. Refusing the flag while an earlier ledger answers would narrow that, but a first ledger
-that serves reads and commits nothing would then block every change.
+**Cost.** As in ea271bc, copies with different sequencers could then fork without a partition. That has [its own fix](fork-before-finality.md).

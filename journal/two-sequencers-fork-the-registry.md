@@ -6,7 +6,7 @@
 
 | Cause | Fix | Test |
 |---|---|---|
-| The flag bypassed a sequencer that answered | The proposal went to the first reachable ledger. [This was undone](same-sequencer-forks-registry.md) | `TestKnownIssueTwoSequencersForkTheRegistryBeforeFinality` |
+| The flag bypassed a sequencer that answered | The proposal went to the first reachable ledger. [This was undone](same-sequencer-forks-registry.md), and [replaced](fork-before-finality.md) | `TestTwoSequencersDoNotForkTheRegistryBeforeFinality` |
 | A command asked the ledgers only at its start | It asks again before each proposal | `TestRevisionOfASubstituteSequencerAfterTheSurveyIsNotForked` |
 | A ledger without a quorum, or waiting for a witness, counted as silent | Its replicas hand out their signed revisions through [the status protocol](status-protocol.md) | `TestRevisionOfALedgerWithoutAQuorumIsNotForked`, `TestOneReplicaOfTheSequencerPreventsAFork` |
 | `health` compared only numbers | It compares the last common revision, and reports `registry_forked` | `TestHealthReportsAFork` |

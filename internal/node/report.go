@@ -37,6 +37,7 @@ type reporter struct {
 	runningCounts map[string]int
 	// restartLeases maps a process's name to the time.Time at which its rolling restart last renewed its lease.
 	restartLeases sync.Map
+	proposals     probe.ProposalTable
 }
 
 // createActor returns the actor of create, monitored.

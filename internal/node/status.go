@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 )
 
@@ -42,6 +43,9 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 	}
 	if number := request.RequestedNumber; number > 0 && number <= current.Revision() {
 		status.RequestedRevision = current.Revisions()[number-1]
+	}
+	if request.Proposals != nil && caller.Name == netdir.OperatorTool {
+		status.Proposals, status.RequestedRevision = r.proposals.Update(request.Proposals)
 	}
 	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
 	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.

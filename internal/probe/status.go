@@ -36,6 +36,8 @@ type StatusRequest struct {
 	OfferedRevision []byte `json:"offered_revision,omitempty"`
 	// IsRestarting, unless nil, adds the calling process to Status.RestartingPeers or removes it.
 	IsRestarting *bool `json:"restarting,omitempty"`
+	// Proposals, unless nil, selects Status.Proposals and Status.RequestedRevision. Only the operator's tool may set it.
+	Proposals *ProposalRequest `json:"proposals,omitempty"`
 }
 
 // Status is what any process reports to another host, without contacting its peers.
@@ -50,6 +52,8 @@ type Status struct {
 	IsRestartPending bool `json:"restart_pending,omitempty"`
 	// RestartingPeers names the processes that a rolling restart may have stopped.
 	RestartingPeers []string `json:"restarting_peers,omitempty"`
+	// Proposals lists the process's ProposalTable.
+	Proposals []Proposal `json:"proposals,omitempty"`
 }
 
 // FetchStatus sends request to process.
@@ -69,7 +73,7 @@ func FetchStatus(
 	if stream.(*tls.Conn).ConnectionState().NegotiatedProtocol != StatusProtocol {
 		return status, ErrStatusUnsupported
 	}
-	if request.OfferedRevision != nil {
+	if request.OfferedRevision != nil || request.Proposals != nil {
 		if err := CheckServerGeneration(stream.(*tls.Conn), process); err != nil {
 			return status, err
 		}

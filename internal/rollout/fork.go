@@ -22,7 +22,7 @@ func (o *Operator) fetchFromReplicas(ctx context.Context, current *registry.Regi
 		return nil
 	}
 	members := current.GetValidators(current.GetLedgerByName(name).ID).Members
-	return findRegistry(members, func(member string) *registry.Registry {
+	return findFirstResult(members, func(member string) *registry.Registry {
 		request := probe.StatusRequest{RequestedNumber: current.Revision() + 1}
 		status, err := o.Ledgers.FetchStatus(ctx, current.GetProcess(member), request)
 		if err != nil {
@@ -34,9 +34,9 @@ func (o *Operator) fetchFromReplicas(ctx context.Context, current *registry.Regi
 	})
 }
 
-// findRegistry calls fetch for all sources concurrently, and returns the first result that is not nil, or nil.
-func findRegistry[T any](sources []T, fetch func(T) *registry.Registry) *registry.Registry {
-	results := make([]*registry.Registry, len(sources))
+// findFirstResult calls fetch for all sources concurrently, and returns the first result that is not nil, or nil.
+func findFirstResult[T, Result any](sources []T, fetch func(T) *Result) *Result {
+	results := make([]*Result, len(sources))
 	var group sync.WaitGroup
 	for index, source := range sources {
 		group.Go(func() { results[index] = fetch(source) })
@@ -51,7 +51,7 @@ func (o *Operator) surveyWithReplicas(
 ) (*registry.Registry, []*LedgerState, error) {
 	current, states, err := o.surveyWithSequencer(ctx, saved)
 	for err == nil {
-		next := findRegistry(states, func(state *LedgerState) *registry.Registry {
+		next := findFirstResult(states, func(state *LedgerState) *registry.Registry {
 			if state.isReachable() {
 				return nil
 			}

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"strings"
@@ -24,6 +23,10 @@ func (n *fakeNetwork) FetchStatus(
 		return status, probe.ErrStatusUnsupported
 	}
 	ledger := netdir.MapReplicasToLedgers(n.registries["a"])[process.Name]
+	if request.Proposals != nil && ledger != nil && (!n.isDown[ledger.Name] || n.hasRunningReplica[ledger.Name]) {
+		status.Proposals, status.RequestedRevision = n.getProposalTable(process.Name).Update(request.Proposals)
+		return status, nil
+	}
 	if ledger == nil || !n.hasRunningReplica[ledger.Name] {
 		return status, ir.Errorf(ir.CodeUnavailable, "%s is down", process.Name)
 	}
@@ -64,6 +67,7 @@ func TestProposalThatALedgerMayInstallIsNotReportedAsDiscarded(t *testing.T) {
 		n := newFakeNetwork(t, 0)
 		other := n.openCopy()
 		n.proposeWithoutFinality()
+		n.proposalTables.Clear() // Every replica restarts.
 		n.sequencer, other.Sequencer, n.isDown["a"] = "b", "b", isDown
 		requireNoError(t, other.AddClient(t.Context(), "second", registry.ClientWriter))
 		err := n.addClient("third")
@@ -84,18 +88,6 @@ func TestProposalWhoseRecipientHasAnotherRevisionIsReportedAsDiscarded(t *testin
 	if err := n.addClient("third"); err == nil || !strings.Contains(err.Error(), "is discarded") {
 		t.Errorf("the error is %v, expected a discarded change", err)
 	}
-}
-
-// No ledger reports a revision that waits for finality.
-func TestKnownIssueTwoSequencersForkTheRegistryBeforeFinality(t *testing.T) {
-	n := newFakeNetwork(t, 0)
-	other := n.openCopy()
-	finalizeProposal := n.proposeWithoutFinality()
-	n.sequencer, other.Sequencer = "b", "b"
-	err := other.AddClient(t.Context(), "second", registry.ClientWriter)
-	finalizeProposal()
-	isForked := err == nil && !bytes.Equal(n.registries["a"].Revisions()[0], n.registries["b"].Revisions()[0])
-	knownissue.Expect(t, isForked, "concurrent changes with different sequencers commit different revisions 1")
 }
 
 func TestRevisionOfASubstituteSequencerAfterTheSurveyIsNotForked(t *testing.T) {

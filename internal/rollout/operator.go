@@ -29,7 +29,7 @@ type Config struct {
 	// Ledgers reaches the network. Nil is the replicas' API.
 	Ledgers Ledgers
 	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
-	// Copies of the directory that use different sequencers can fork the registry.
+	// Copies of the directory that use different sequencers can fork the registry if they reach no common replica.
 	Sequencer string
 	// RestoredLedgers names the ledgers that the change restores. They stay down until it is committed.
 	RestoredLedgers []string

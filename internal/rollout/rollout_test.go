@@ -35,6 +35,8 @@ type fakeNetwork struct {
 	isDown, isReadOnly map[string]bool
 	// hasRunningReplica is set for the ledgers that are down, and of which a replica answers FetchStatus.
 	hasRunningReplica map[string]bool
+	// proposalTables maps a replica's name to its *probe.ProposalTable.
+	proposalTables sync.Map
 	// areAgentsOutdated makes FetchStatus fail for agents as it does for an earlier release.
 	areAgentsOutdated bool
 	// stoppedLedger has evidence of a rollback.

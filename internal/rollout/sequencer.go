@@ -127,6 +127,9 @@ func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry) 
 	if err := o.checkNumberUnused(ctx, next); err != nil {
 		return err
 	}
+	if err := o.announceProposal(ctx, next); err != nil {
+		return err
+	}
 	startedAt := time.Now()
 	propose := func(ctx context.Context) error { return o.proposeRevision(ctx, next, sequencer) }
 	if err = propose(ctx); err == nil {
@@ -170,7 +173,8 @@ func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause 
 		return errors.Join(cause, err)
 	}
 	outcome := "is discarded; check `hopgate registry show` and repeat it"
-	if names := o.listUndecidedRecipients(ctx, proposal.Number, signed); len(names) > 0 {
+	names := o.listUndecidedRecipients(ctx, proposal.Number, signed)
+	if o.withdrawProposal(ctx, proposal.Number, signed, names); len(names) > 0 {
 		outcome = fmt.Sprintf("will not be sent again, but %s may still install it as revision %d; check "+
 			"`hopgate registry status` and `hopgate registry show` before you repeat it",
 			strings.Join(names, ", "), proposal.Number)

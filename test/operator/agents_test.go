@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestAgentLearnsOfTheMoveOfEveryReplica(t *testing.T) {
@@ -61,4 +62,21 @@ func TestStatusRefusesRevokedCertificatesAndInvalidRevisions(t *testing.T) {
 		_, err := fetchStatus(credentials)
 		return err != nil
 	})
+}
+
+func TestNoRevisionIsSentToARevokedCertificate(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	credentials, err := network.Directory.LoadProcessCredentials("a-r1")
+	network.RequireNoError(err)
+	for _, request := range []probe.StatusRequest{{OfferedRevision: []byte("x")}, {Proposals: &probe.ProposalRequest{}}} {
+		record := *network.LoadRegistry().GetProcess("relayer-1")
+		_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
+		network.RequireNoError(err)
+		record.Generation++ // A revocation that the process lacks.
+		_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
+		if ir.GetCode(err) != ir.CodeUnauthorized {
+			t.Errorf("the error of %+v is %v, expected %s", request, err, ir.CodeUnauthorized)
+		}
+	}
 }
