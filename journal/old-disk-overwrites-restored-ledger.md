@@ -20,7 +20,8 @@ or led a ledger that could not commit.
 **Rejected.** Setting aside every disk without an entry of the new history would empty the restored majority itself when the first election is interrupted. Comparing only terms and indices
 misses a ledger that ran from its backups before it got the revision.
 
-**A failed attempt.** A member that had been cut off stopped for its state digest before it heard from the leader. The digest now stops only a replica whose log a leader has accepted.
+**A failed attempt.** A member that had been cut off stopped for its state digest before it heard from the leader. The digest now stops only a replica whose log a leader has accepted:
+`TestDifferentDigestStopsOnlyAReplicaWhoseLogIsAccepted`.
 
 **Not fixed.** A ledger that runs from old disks with neither a restore nor a forced recovery is in no new history. Until the restore, a returning disk can still replace what it has done since.
 A ledger that ea271bc restored is protected only once a replica of this release has led it.

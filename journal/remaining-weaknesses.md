@@ -42,7 +42,6 @@ Model testers and developers reported these from reading, or saw them once.
 - Poll answers include entries that are not written yet, which `getProvenIndex` counts as acknowledged.
 - Any revision clears a group's failed path during a resend. A source without rules version 3 may take a drop notice for a deferral. A removed link may retain its checkpoint copies.
 - `startResend` gives up if its whole transaction is refused. A refusal with `rolled_back` stops no ordered channel of a running producer.
-- A client's one long query holds its slot across a Raft round. Concurrent queries of 1,500 keys ran 3.7 times slower than on ea271bc, in one run.
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
 - `health` does not name the disk if the writes of both the data and the log file stall. It prints separate `ledger restore` commands for ledgers that need one together.
 - The archiver exits if the first line of its active segment is damaged.

@@ -130,13 +130,19 @@ func (s *server) runLongQuery(ctx context.Context, application string, request [
 	return response, err
 }
 
-// runQuerySteps runs each step of a query as a task of its own.
+// runQuerySteps runs each step of a query as a task of its own. The request has passed a read barrier, and any
+// state from then on is linearizable.
 func (s *server) runQuerySteps(ctx context.Context, application string, request []byte) ([]byte, *ir.Error) {
 	c := getCaller(ctx)
 	var owner inspect.Gateway
-	query, _, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Query, *ir.Error) {
-		owner = gateway
-		return gateway.OpenQuery(application, request)
+	query, err := awaitWithTimeout(ctx, s, func(finish func(inspect.Query, *ir.Error)) {
+		var opened inspect.Query
+		err := s.peek(c, func(gateway inspect.Gateway) (err *ir.Error) {
+			owner = gateway
+			opened, err = gateway.OpenQuery(application, request)
+			return err
+		})
+		finish(opened, err)
 	})
 	if err != nil {
 		return nil, err

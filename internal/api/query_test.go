@@ -195,3 +195,13 @@ func TestFollowedLongQueryRunsOncePerBlockBetweenHeartbeats(t *testing.T) {
 		t.Errorf("the handler started %d times, expected twice for each of 2 states", startCount)
 	}
 }
+
+func TestLongQueryWaitsForNoBarrierInItsSlot(t *testing.T) {
+	f := newQueryFixture(t)
+	var barrierCount atomic.Int64
+	f.runEvent(func() { f.replica.catchUp = func() { barrierCount.Add(1) } })
+	f.expectAnswer(f.readValue(t.Context(), "long"), "first")
+	if count := barrierCount.Load(); count != 1 {
+		t.Errorf("the query waited for %d read barriers, expected only the one before its first step", count)
+	}
+}

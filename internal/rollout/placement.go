@@ -97,7 +97,8 @@ func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error)
 }
 
 // resolveTarget takes the default address of a host without processes from the hosts file. It fails if
-// target.Address is that of exactly one other host, because placement identifies a machine by its host name.
+// target.Address is only that of other hosts, because placement identifies a machine by its host name. An
+// address on which several hosts have processes is exempt.
 func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Target, error) {
 	hosts, err := o.loadHosts()
 	if err != nil {
@@ -127,10 +128,12 @@ func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Targ
 			hasAddress[host.Name] = true
 		}
 	}
-	owners := slices.Collect(maps.Keys(hasAddress))
-	if len(owners) == 1 && owners[0] != target.Host && !target.AllowsSharedHost {
+	owners := slices.Sorted(maps.Keys(hasAddress))
+	activeOwners := slices.DeleteFunc(slices.Clone(owners), func(name string) bool { return !hasProcesses[name] })
+	if len(owners) > 0 && len(activeOwners) < 2 && !hasAddress[target.Host] && !target.AllowsSharedHost {
+		owner := slices.Concat(activeOwners, owners)[0]
 		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; pass --host %s",
-			address, owners[0], target.Host, owners[0])
+			address, owner, target.Host, owner)
 	}
 	return target, nil
 }

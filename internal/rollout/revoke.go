@@ -55,6 +55,9 @@ func (o *Operator) Revoke(ctx context.Context, keySets []*registry.KeySet, revoc
 		names = append(names, fmt.Sprintf("%s epochs %v", keySet.Name, numbers))
 		if keySet.GetEpoch(keySet.Active).Revoked {
 			change.appendEpoch(o.current, keySet, keySet.Members, threshold)
+			if err := checkThreshold(o.current, keySet); err != nil {
+				return err
+			}
 			activateNewestEpoch(keySet, gracePeriod)
 		} else if threshold != 0 {
 			return ir.Errorf(ir.CodeInvalidArgument, "epoch %d of key set %s is not active, so no new epoch takes "+

@@ -1,0 +1,41 @@
+package rollout
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestRevocationRefusesAThresholdThatLetsAHostStopTheGroup(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	_, err := n.runChange(func(o *Operator) error {
+		links := []topology.Link{{Between: []string{"a", "b"}, Protocol: "committee"}}
+		requireNoError(t, o.Extend(t.Context(), nil, links, Activation{}))
+		keySets := o.Registry().Records().KeySets
+		committee := []*registry.KeySet{&keySets[len(keySets)-1]}
+		err := o.Revoke(t.Context(), committee, Revocation{Threshold: 6})
+		if err == nil || !strings.Contains(err.Error(), "threshold above 5") {
+			t.Fatalf("the error is %v, expected a refusal of the threshold", err)
+		}
+		return o.Revoke(t.Context(), committee, Revocation{Threshold: 5})
+	})
+	requireNoError(t, err)
+}
+
+func TestAddressOfSeveralHostsIsRefusedForAnother(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	hosts := []byte("hosts: [{name: renamed, address: 127.0.0.4, cores: 1}]")
+	requireNoError(t, os.WriteFile(n.directory.GetHostsPath(), hosts, 0o600))
+	_, err := n.runChange(func(o *Operator) error {
+		for host, expected := range map[string]ir.Code{"other": ir.CodeInvalidArgument, "renamed": "", "node3": ""} {
+			_, err := o.resolveTarget(o.Registry().GetProcess("a-r1"), Target{Host: host, Address: "127.0.0.4"})
+			requireCode(t, err, expected)
+		}
+		return nil
+	})
+	requireNoError(t, err)
+}
