@@ -15,7 +15,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | An idle channel keeps a dead alternate path | A model tester (route groups) | `openChannelGroup` reuses a retained group without refreshing its route. [Retaining groups](pooled-groups-forget-dead-hub.md) raised the affected channels from 3 to 20 of 20. It stays, because the bug that it fixes needs only one dead hub. No fix was tried |
 | Waiting groups return to a dead hub | A model tester (route groups), with 300 channels and `early_bytes` of 2 MB | A wait for another group's predecessor counts as a failure of the path. Nothing expired. No fix was tried |
 | A crash after a majority has set its disks aside needs a forced recovery | A model tester (log comparison) | Those disks count as empty until they are current. Nothing was lost. Storing the floor with the reset disk is left to try |
-| A restore does not release a neighbour with an unchecked answer | A model tester (log comparison) | A regression of dc66b78: only the witness's next answer updates what `isSkipped` reads. That fix stays, because it prevents reused IDs. Offering the last answer again is left to try |
 | A stale comparison blocks a follower | The same tester | A regression of f56f538: `comparison.heldMessage` hides the answers of the prefix check. That fix stays, because it prevents spliced logs. Clearing the field is left to try |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 

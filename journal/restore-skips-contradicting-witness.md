@@ -9,9 +9,8 @@
 **Fix.** The command's skip does not cover an answer that contradicts the ledger or is not checked yet, even if it arrives after the skip. The command reports that a has not confirmed
 the revision, and `health` names `ledger restore a`. `ledger skip-witness` still overrides the answer, for forged evidence.
 
-**Still open.** If b is silent and a waits for no other witness, a serves. b is down during a documented restore, and the restore needs its neighbours, so they cannot wait for it.
-One command that names both ledgers is safe.
+A silent b was [fixed later](restore-of-a-silent-witness.md).
 
-**Tests.** `TestRestoreDoesNotSkipAContradictingWitness`, `TestKnownIssueRestoreOfASilentWitnessReleasesARolledBackLedger`.
+**Test.** `TestRestoreDoesNotSkipAContradictingWitness`.
 
 **Cost.** b waits until a is restored too.

@@ -10,6 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -55,7 +56,15 @@ func awaitWithTimeout[T any](ctx context.Context, s *server, start func(finish f
 // startRead calls done with the gateway after a linearizable read barrier. It runs on the actor.
 // One event ends the barriers of many requests, so done must be short.
 func (s *server) startRead(c *caller, done func(inspect.Gateway, *ir.Error)) {
-	s.Replica.Read(c.addAuthorization(done))
+	if c.procedure.readsRevisions && c.isOperator() {
+		s.Replica.ReadRevisions(c.addAuthorization(done))
+	} else {
+		s.Replica.Read(c.addAuthorization(done))
+	}
+}
+
+func (c *caller) isOperator() bool {
+	return c.Kind == keys.KindProcess && c.Name == netdir.OperatorTool
 }
 
 // addAuthorization returns the callback of a read that calls done with the result of authorize.

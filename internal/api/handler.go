@@ -33,6 +33,7 @@ const MetricsPath = "/metrics"
 type Replica interface {
 	Submit(transaction []byte, done func(response []byte, err *ir.Error))
 	Read(done func(machine statemachine.Machine, err *ir.Error))
+	ReadRevisions(done func(machine statemachine.Machine, err *ir.Error))
 	ReadByClock(callerTime ir.Time, done func(machine statemachine.Machine, err *ir.Error))
 	Inspect(visit func(machine statemachine.Machine)) (isComplete bool)
 	WatchBlocks(changed func()) (cancel func())

@@ -27,6 +27,8 @@ type procedure struct {
 	hasTransactions bool
 	// hasPages is set if a response can have about maxPageBytes.
 	hasPages bool
+	// readsRevisions is set if the response has only the registry.
+	readsRevisions bool
 }
 
 // procedures has every path that the API serves. A handler that is not listed cannot be called.
@@ -42,7 +44,7 @@ var procedures = map[string]procedure{
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},
 	rpc.LedgerServiceListRefusalsProcedure:     {role: registry.ClientMonitor},
-	rpc.LedgerServiceListRevisionsProcedure:    {role: registry.ClientMonitor},
+	rpc.LedgerServiceListRevisionsProcedure:    {role: registry.ClientMonitor, readsRevisions: true},
 
 	rpc.LedgerServiceCertifyHistoryProcedure:       {role: registry.ClientReader},
 	rpc.LedgerServiceFindArrivalProcedure:          {role: registry.ClientReader},

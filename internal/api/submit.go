@@ -78,9 +78,10 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 
 // checkLeader fails unless the replica leads and the caller is authorized. It runs on the actor.
 func (s *server) checkLeader(c *caller) (current *registry.Registry, err *ir.Error) {
-	if status := s.Replica.GetStatus(); !status.Leader && status.LeaderName == "" {
+	status := s.Replica.GetStatus()
+	if isLeader := status.Leader || status.AcceptsRevisions && c.isOperator(); !isLeader && status.LeaderName == "" {
 		return nil, ir.Errorf(ir.CodeNotLeader, "the ledger has no leader that this replica knows; retry shortly")
-	} else if !status.Leader {
+	} else if !isLeader {
 		return nil, ir.Errorf(ir.CodeNotLeader, "this replica does not accept transactions; the leader is %s", status.LeaderName)
 	}
 	err = s.peek(c, func(gateway inspect.Gateway) *ir.Error {

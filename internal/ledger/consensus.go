@@ -137,7 +137,7 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 			return nil
 		}
 	case pb.MsgReadIndex:
-		if !r.isLeading() {
+		if !r.mayConfirmRead(message.GetEntries()[0].GetData()) {
 			return nil
 		}
 	}

@@ -162,7 +162,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 		r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
 		r.updateQuorumClock()
 	}
-	r.reads.retryAt = 0
+	r.reads.resetRetries()
 	r.notifyWatchers()
 }
 

@@ -96,7 +96,7 @@ func (r *Replica) Submit(transaction []byte, done func(response []byte, err *ir.
 	var refusal *ir.Error
 	isAdmitted := false
 	r.runEvent(func() {
-		if r.isLeading() {
+		if r.isLeading() || ir.IsRevisionTransaction(transaction) && r.proposer.witnesses.acceptsRevisions() {
 			refusal = r.admitTransaction(transaction, done)
 		} else {
 			refusal = r.newNotLeaderError()

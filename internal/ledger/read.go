@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,6 +27,7 @@ type readBatch struct {
 	expiresAt time.Duration
 	// context is set when the confirmation is requested. Later reads go into another batch.
 	context     []byte
+	retryAt     time.Duration
 	target      applyTarget
 	isConfirmed bool
 }
@@ -34,10 +36,11 @@ type readBarriers struct {
 	// batches holds, oldest first, confirmed batches, at most one that waits for its confirmation,
 	// and at most one that is open.
 	batches []*readBatch
+	// revisionBatches is batches for ReadRevisions.
+	revisionBatches []*readBatch
 	// clockBatches holds the reads of ReadByClock and readByLease, which need no confirmation.
 	clockBatches []*readBatch
 	count        int
-	retryAt      time.Duration
 	timer        deadline
 }
 
@@ -45,6 +48,10 @@ type readBarriers struct {
 // when Read was called. Without a quorum it fails with ir.CodeUnavailable. done must not keep the
 // machine.
 func (r *Replica) Read(done func(machine statemachine.Machine, err *ir.Error)) {
+	r.enqueueRead(&r.reads.batches, done)
+}
+
+func (r *Replica) enqueueRead(queue *[]*readBatch, done func(machine statemachine.Machine, err *ir.Error)) {
 	b := &r.reads
 	switch {
 	case !r.isServing():
@@ -53,10 +60,10 @@ func (r *Replica) Read(done func(machine statemachine.Machine, err *ir.Error)) {
 		done(nil, ir.Errorf(ir.CodeOverloaded, "%d reads wait on replica %s; retry later", b.count, r.self.name))
 	default:
 		r.runEvent(func() {
-			if len(b.batches) == 0 || b.batches[len(b.batches)-1].context != nil {
-				b.batches = append(b.batches, &readBatch{expiresAt: r.env.Elapsed() + readTimeout})
+			if len(*queue) == 0 || (*queue)[len(*queue)-1].context != nil {
+				*queue = append(*queue, &readBatch{expiresAt: r.env.Elapsed() + readTimeout})
 			}
-			batch := b.batches[len(b.batches)-1]
+			batch := (*queue)[len(*queue)-1]
 			batch.callbacks = append(batch.callbacks, done)
 			b.count++
 		})
@@ -97,7 +104,7 @@ func (r *Replica) getReadTime() time.Duration {
 // confirmRead sets a batch's target. A block that any replica has applied was committed and final
 // before the leader's confirmation, so the batch need not wait for blocks that are final later.
 func (r *Replica) confirmRead(state raft.ReadState) {
-	for _, batch := range r.reads.batches {
+	for _, batch := range slices.Concat(r.reads.batches, r.reads.revisionBatches) {
 		if !batch.isConfirmed && bytes.Equal(batch.context, state.RequestCtx) {
 			r.updateQuorumClock()
 			batch.isConfirmed = true
@@ -126,35 +133,44 @@ func (r *Replica) newReadContext() []byte {
 
 func (r *Replica) advanceReads() {
 	b := &r.reads
-	if len(b.batches)+len(b.clockBatches) == 0 {
+	if len(b.batches)+len(b.revisionBatches)+len(b.clockBatches) == 0 {
 		return
 	}
 	now := r.env.Elapsed()
 	r.finishReads(&b.clockBatches, now)
 	r.finishReads(&b.batches, now)
+	r.finishReads(&b.revisionBatches, now)
 	wake := never
 	if len(b.clockBatches) > 0 {
 		wake = b.clockBatches[0].expiresAt
 	}
-	for _, batch := range b.batches {
+	wake = min(wake, r.requestReadIndex(b.batches, now, (*Replica).newReadContext),
+		r.requestReadIndex(b.revisionBatches, now, (*Replica).newRevisionReadContext))
+	r.setDeadline(&b.timer, wake, nil)
+}
+
+// requestReadIndex asks for the confirmation of the first of batches that has none. It returns their next deadline.
+func (r *Replica) requestReadIndex(
+	batches []*readBatch, now time.Duration, newContext func(*Replica) []byte,
+) time.Duration {
+	wake := never
+	for _, batch := range batches {
 		wake = min(wake, batch.expiresAt)
 		if batch.isConfirmed {
 			continue
 		}
 		if batch.context == nil {
-			batch.context = r.newReadContext()
-			b.retryAt = now
+			batch.context, batch.retryAt = newContext(r), now
 		}
-		if now >= b.retryAt {
-			b.retryAt = now + readRetryInterval
-			if r.leader != r.self || r.isLeading() {
+		if now >= batch.retryAt {
+			batch.retryAt = now + readRetryInterval
+			if r.leader != r.self || r.mayConfirmRead(batch.context) {
 				r.node.ReadIndex(batch.context)
 			}
 		}
-		wake = min(wake, b.retryAt)
-		break
+		return min(wake, batch.retryAt)
 	}
-	r.setDeadline(&b.timer, wake, nil)
+	return wake
 }
 
 // finishBatch ends the oldest batch of queue. If a callback meets a storage fault, the others stay in the
@@ -173,8 +189,15 @@ func (b *readBarriers) finishBatch(queue *[]*readBatch, machine statemachine.Mac
 	(*queue)[0], *queue = nil, (*queue)[1:]
 }
 
+// resetRetries makes every request for a confirmation due.
+func (b *readBarriers) resetRetries() {
+	for _, batch := range slices.Concat(b.batches, b.revisionBatches) {
+		batch.retryAt = 0
+	}
+}
+
 func (b *readBarriers) failAll(err *ir.Error) {
-	for _, queue := range []*[]*readBatch{&b.clockBatches, &b.batches} {
+	for _, queue := range []*[]*readBatch{&b.clockBatches, &b.batches, &b.revisionBatches} {
 		for len(*queue) > 0 {
 			b.finishBatch(queue, nil, err)
 		}

@@ -90,6 +90,8 @@ type Status struct {
 	RecoveryWait RecoveryWait
 	// SilentPeers names the members that do not answer this recovering replica's poll.
 	SilentPeers []string
+	// AcceptsRevisions is set on a waiting leader that takes the revisions of another ledger's restore.
+	AcceptsRevisions bool
 	Counters
 }
 
@@ -100,6 +102,7 @@ func (r *Replica) GetStatus() Status {
 		AppliedHeight: r.applied.height, AppliedTime: r.applied.time, CommittedHeight: r.pipeline.deliveredHeight,
 		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
+		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(),
 	}
 	switch {
 	case status.Recovering:

@@ -53,6 +53,9 @@ type polledWitness struct {
 	statemachine.Witness
 	// report is nil until the witness answers.
 	report *witnessReport
+	// transactions came with report. isSmall is false if they are not stored, because that answer may be truncated.
+	transactions [][]byte
+	isSmall      bool
 	// timeOffset is the time of report minus the monotonic time of its arrival.
 	timeOffset time.Duration
 	// pendingCount is the number of the answers' transactions that are admitted and not final.
@@ -197,6 +200,7 @@ func (p *witnessPoll) findWitness(id ir.LedgerID) *polledWitness {
 func (p *witnessPoll) sendQueries() {
 	r, query := p.replica, p.machine.EncodeWitnessQuery()
 	p.updateWitnesses()
+	p.offerStoredAnswers()
 	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
 	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
@@ -282,7 +286,7 @@ func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport
 	}
 }
 
-func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame) (err error) {
+func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame, frameSize int) (err error) {
 	index := slices.IndexFunc(p.witnesses, func(w *polledWitness) bool { return slices.Contains(w.Replicas, from) })
 	if index < 0 {
 		return errors.New("the sender is not a replica of a witness")
@@ -295,6 +299,9 @@ func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame)
 			return err
 		}
 		answer.Items = answer.Items[1:]
+	}
+	if witness.transactions, witness.isSmall = nil, frameSize <= maxSmallAnswerSize; witness.isSmall {
+		witness.transactions = answer.Items
 	}
 	p.handleAnswer(witness, report, answer.Items)
 	return nil
@@ -320,12 +327,12 @@ func (p *witnessPoll) answerQuery(from string, query []byte, acceptsReport bool)
 }
 
 func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
-	switch received, err := clientwire.DecodeWitnessFrame(frame); {
+	switch received, err := clientwire.DecodeWitnessFrame(bytes.Clone(frame)); {
 	case p == nil || err != nil:
 		return err
 	case received.Kind == clientwire.KindWitnessQuery:
 		return p.receiveQuery(from, received.Items[0])
 	default:
-		return p.receiveAnswer(from, received)
+		return p.receiveAnswer(from, received, len(frame))
 	}
 }

@@ -15,6 +15,8 @@ type waitStage uint8
 const (
 	// stageTimeAgreed is reached if the outage was measured, or if no witness's time is behind the ledger's.
 	stageTimeAgreed waitStage = 1 + iota
+	// stageRegistryConfirmed is stageConfirmed, except for restored witnesses that have not contradicted the ledger.
+	stageRegistryConfirmed
 	// stageConfirmed is reached if the answer of every witness agrees with the ledger's state.
 	stageConfirmed
 	stageServing

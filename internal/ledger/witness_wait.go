@@ -25,6 +25,8 @@ type witnessWait struct {
 	skipped []ir.LedgerID
 	// restored lists those of skipped whose answers must still agree with this ledger. See SkipRestoredWitnesses.
 	restored []ir.LedgerID
+	// restoreRequest lists all ledgers that the operator restores, whether or not they have blocked this one.
+	restoreRequest []ir.LedgerID
 }
 
 // BlockReason says why a ledger keeps a restarted one from serving.
@@ -58,6 +60,11 @@ func newWitnessWait(r *Replica) *witnessWait {
 	return &witnessWait{isTimeChecked: isMeasured, progress: progressTable{}}
 }
 
+// isContradicting reports whether the last answer has shown a block that this ledger lacks.
+func (w *polledWitness) isContradicting() bool {
+	return w.refusal != nil && w.refusal.Code == ir.CodeRolledBack
+}
+
 // isBlocking reports whether the wait has not ended.
 func (p *witnessPoll) isBlocking() bool { return p != nil && p.wait != nil }
 
@@ -68,14 +75,17 @@ func (p *witnessPoll) isWaiting() bool {
 	return p.isBlocking() && (p.isCheckingTime() || !p.machine.IsStopped())
 }
 
-// isSkipped reports whether the wait ignores witness. It does not ignore the answer of a restored witness that
-// contradicts this ledger, or that is not checked yet.
+// isSkipped reports whether the wait ignores witness. The disks of a restored witness may have the only evidence of
+// this ledger's rollback, so it must answer too, except for the check of the time.
 func (p *witnessPoll) isSkipped(witness *polledWitness) bool {
-	if !slices.Contains(p.wait.restored, witness.Ledger) || witness.report == nil || witness.isConfirmed {
+	switch {
+	case !slices.Contains(p.wait.restored, witness.Ledger) || witness.isConfirmed:
 		return slices.Contains(p.wait.skipped, witness.Ledger)
+	case witness.report == nil:
+		return p.isCheckingTime()
 	}
-	refusal := witness.refusal
-	return refusal != nil && refusal.Code != ir.CodeRolledBack && refusal.Code != ir.CodeUnavailable
+	blockingCodes := []ir.Code{ir.CodeRolledBack, ir.CodeUnavailable, ir.CodeOverloaded, ir.CodeNotLeader}
+	return witness.refusal != nil && !slices.Contains(blockingCodes, witness.refusal.Code)
 }
 
 // listRequiredWitnesses returns the ledgers of the witnesses that are not skipped.
@@ -93,6 +103,7 @@ func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
 	for _, id := range p.listRequiredWitnesses() {
 		witness := p.findWitness(id)
 		switch lead := p.replica.clock.ledgerOffset - witness.timeOffset; {
+		case stage == stageRegistryConfirmed && slices.Contains(p.wait.restored, id) && !witness.isContradicting():
 		case witness.report == nil:
 			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockSilent})
 		case stage == stageTimeAgreed:
@@ -110,11 +121,18 @@ func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
 
 // listBlockers returns the ledgers that keep the wait from its next step.
 func (p *witnessPoll) listBlockers() []Blocker {
-	stage := stageConfirmed
 	if p.isCheckingTime() {
-		stage = stageTimeAgreed
+		return p.listStageBlockers(stageTimeAgreed)
 	}
+	return p.listStageBlockers(stageConfirmed)
+}
+
+// listStageBlockers returns the ledgers that keep this one, or one on which it depends, from stage.
+func (p *witnessPoll) listStageBlockers(stage waitStage) []Blocker {
 	blockers, ignored := p.listOwnBlockers(stage), append(slices.Clone(p.wait.skipped), p.replica.config.Ledger)
+	if stage == stageRegistryConfirmed {
+		ignored = append(ignored, p.wait.restoreRequest...)
+	}
 	for _, blocker := range blockers {
 		ignored = append(ignored, blocker.Ledger)
 	}
@@ -134,6 +152,8 @@ func (p *witnessPoll) newReport() *witnessReport {
 		switch {
 		case p.wait.isTimeChecked && !report.isStopped && len(p.listOwnBlockers(stageConfirmed)) == 0:
 			own.stage = stageConfirmed
+		case p.wait.isTimeChecked && !report.isStopped && len(p.listOwnBlockers(stageRegistryConfirmed)) == 0:
+			own.stage = stageRegistryConfirmed
 		case p.wait.isTimeChecked || len(p.listOwnBlockers(stageTimeAgreed)) == 0:
 			own.stage = stageTimeAgreed
 		}
@@ -195,12 +215,13 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 	return isSkipped
 }
 
-// SkipRestoredWitnesses is SkipWitnesses for ledgers that the operator restores. The leader still waits while the
-// answer of one of them shows that it has lost blocks too.
+// SkipRestoredWitnesses is SkipWitnesses for ledgers that the operator restores. The leader still needs an agreeing
+// answer of each to serve. Until then it accepts only revisions. See witness_restore.go.
 func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 	r.runEvent(func() {
 		for _, blocker := range r.ListBlockers() {
 			wait, id := r.proposer.witnesses.wait, blocker.Ledger
+			wait.restoreRequest = ledgers
 			if slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
 				wait.skipped, wait.restored, isSkipped = append(wait.skipped, id), append(wait.restored, id), true
 			}

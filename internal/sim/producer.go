@@ -151,7 +151,7 @@ func (s *simulation) handleResponse(p *producer, pending *request, encoded []byt
 func (s *simulation) submitTransaction(l *ledgerState, encoded []byte, done func(response []byte, refusal *ir.Error)) {
 	var leaders []string
 	for _, name := range l.replicas {
-		if status, _ := s.getServingStatus(name); status.Leader {
+		if status, _ := s.getServingStatus(name); status.Leader || status.AcceptsRevisions {
 			leaders = append(leaders, name)
 		}
 	}

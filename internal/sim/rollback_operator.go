@@ -24,6 +24,7 @@ func (s *simulation) skipWitnesses() {
 			if replica == nil {
 				continue
 			}
+			s.announceRestore(l, name)
 			for _, blocker := range replica.ListBlockers() {
 				if reason := s.selectSkip(l, replica, blocker); reason != "" {
 					s.logger.Info("a witness is skipped", "ledger", l.name, "witness", blocker.Ledger, "reason", reason)
@@ -36,6 +37,22 @@ func (s *simulation) skipWitnesses() {
 	s.World.After(skipInterval, s.skipWitnesses)
 }
 
+// announceRestore sends the replica of l called name the request that `ledger restore` repeats until every other
+// ledger has its revision.
+func (s *simulation) announceRestore(l *ledgerState, name string) {
+	r, replica := s.rollback, s.GetReplica(name)
+	blockers := replica.ListBlockers()
+	if r == nil || r.restoreRevision == 0 || l == r.ledger || len(blockers) == 0 {
+		return
+	}
+	lacksRevision := func(other *ledgerState) bool { return other != r.ledger && !other.hasRevision(r.restoreRevision) }
+	isBehind := func(b ledger.Blocker) bool { return b.Ledger == r.ledger.id && b.Reason == ledger.BlockClock }
+	if slices.ContainsFunc(s.ledgers, lacksRevision) && !slices.ContainsFunc(blockers, isBehind) {
+		s.count("run/witness_skipped_by_restore")
+		s.World.Post(name, func() { replica.SkipRestoredWitnesses([]ir.LedgerID{r.ledger.id}) })
+	}
+}
+
 // selectSkip returns why the operator lets the leader of l serve without blocker, or "".
 func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker ledger.Blocker) string {
 	r := s.rollback
@@ -45,9 +62,6 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		r.isSkipped = true
 		return "after_rollback"
 	case isRolledBack:
-	case r.isRestored(blocker.Ledger) && l != r.ledger && blocker.Reason != ledger.BlockClock &&
-		!l.hasRevision(r.restoreRevision): // `ledger restore` does this until it has installed its revision.
-		return "by_restore"
 	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
 		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():
 		return "with_slow_time"

@@ -2,12 +2,13 @@ package virtualnet_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // skipRestoredWitness does on the ledger id what `ledger restore` of witness does.
@@ -53,15 +54,105 @@ links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamm
 	}
 }
 
-func TestKnownIssueRestoreOfASilentWitnessReleasesARolledBackLedger(t *testing.T) {
+// submitToWaitingLeader returns the refusal of transaction, or nil once it is final.
+func (n *pair) submitToWaitingLeader(id ir.LedgerID, transaction ir.Transaction) (refusal *ir.Error) {
+	n.t.Helper()
+	name, _ := n.findWaitingLeader(id)
+	isDone := false
+	n.World.Post(name, func() {
+		n.GetReplica(name).Submit(transaction.Encode(), func(_ []byte, err *ir.Error) { refusal, isDone = err, true })
+	})
+	n.waitUntil("the transaction has a response", func() bool { return isDone })
+	return refusal
+}
+
+func (n *pair) newRestoreRevision(id ir.LedgerID) *ir.RevisionTransaction {
+	record := *n.current.GetLedger(id)
+	record.Incarnation++
+	signed, err := n.current.SignRevision("restore", registry.Records{Ledgers: []registry.Ledger{record}}, n.OperatorKeys)
+	n.requireNoError(err)
+	return &ir.RevisionTransaction{Revision: signed}
+}
+
+func TestRestoreOfASilentWitnessReleasesNoLedgerBeforeItsAnswer(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRolledBack=%t", isRolledBack), func(t *testing.T) {
+			t.Parallel()
+			n, disks := startWithoutCheckpoints(t, "light_client")
+			n.waitForAdmittedBatch()
+			n.powerOff(n.listRelayers())
+			if n.World.RunFor(5 * time.Second); !isRolledBack {
+				disks = n.backUpAlpha()
+			}
+			n.powerOff(n.listReplicas(beta))
+			n.restartFrom(disks)
+			n.skipRestoredWitness(alpha, beta)
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			if n.submitToWaitingLeader(alpha, n.signSend(alpha, "refused")) == nil {
+				t.Fatal("the waiting leader accepts a send")
+			}
+			if err := n.submitToWaitingLeader(alpha, n.newRestoreRevision(beta)); err != nil {
+				t.Fatalf("the waiting leader refuses the restore: %v", err)
+			}
+			if n.startAll(n.listReplicas(beta)); isRolledBack {
+				n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			} else {
+				n.callAlpha()
+				n.waitForLeader(beta)
+			}
+		})
+	}
+}
+
+func TestWaitingLeaderAcceptsARestoreOnlyIfItWaitsForNoOtherLedger(t *testing.T) {
 	t.Parallel()
-	n, disks := startWithoutCheckpoints(t, "light_client")
-	n.waitForAdmittedBatch()
-	n.powerOff(n.listRelayers())
-	n.World.RunFor(5 * time.Second)
-	n.powerOff(n.listReplicas(beta))
-	n.restartFrom(disks)
-	n.skipRestoredWitness(alpha, beta)
-	isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
-	knownissue.Expect(t, isServing, "a rolled-back ledger serves after the restore of a witness that is down")
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	n.powerOff(n.listReplicas(gamma))
+	n.startAll(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta)))
+	for _, notified := range [][]ir.LedgerID{{alpha}, {alpha, beta}} {
+		for range 5 { // The command repeats its request.
+			for _, id := range notified {
+				n.skipRestoredWitness(id, gamma)
+			}
+			n.World.RunFor(time.Second)
+		}
+		if err := n.submitToWaitingLeader(alpha, n.newRestoreRevision(gamma)); (err == nil) != (len(notified) == 2) {
+			t.Fatalf("after a request to the ledgers %v, the restore has the refusal %v", notified, err)
+		}
+	}
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockWaiting})
+	n.startAll(n.listReplicas(gamma))
+	n.exchangeMessages()
+}
+
+func TestRestoreChecksTheLastAnswerOfAWitnessThatHasStoppedSince(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRolledBack=%t", isRolledBack), func(t *testing.T) {
+			t.Parallel()
+			n := startChain(t, 5*ir.Second, 200)
+			n.World.Filter = dropCheckpoints
+			n.callAlpha()
+			disks := n.backUpAlpha()
+			if n.waitForVerdict(n.saveMessage(alpha, "delivered")); !isRolledBack {
+				disks = n.backUpAlpha()
+			}
+			n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha)))
+			n.installRevision(beta, registry.Records{Ledgers: []registry.Ledger{*n.current.GetLedger(gamma)}})
+			n.restartFrom(disks)
+			n.waitUntil("the revision in the answer waits for finality", func() bool {
+				_, blockers := n.findWaitingLeader(alpha)
+				return slices.Contains(blockers, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			})
+			n.powerOff(n.listReplicas(beta))
+			if n.skipRestoredWitness(alpha, beta); !isRolledBack {
+				n.callAlpha()
+				return
+			}
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			if _, blockers := n.findWaitingLeader(alpha); !isContradiction(blockers[0]) {
+				t.Fatalf("alpha waits for %+v, expected a refusal with rolled_back", blockers)
+			}
+		})
+	}
 }
