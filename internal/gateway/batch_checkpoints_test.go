@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 func TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints(t *testing.T) {
@@ -31,5 +32,19 @@ func TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints(t *testing.T) {
 	f.hub.IsDown = false
 	expectEqual(t, "the execution count", f.Finish(5*ir.Minute).Executed, 100)
 	f.runLoad(ir.Minute, 1, newSend(beta))
+	expectEqual(t, "the size of the copies", f.alpha.MeasureCheckpointCopies(), 0)
+}
+
+func TestRemovedLinkReleasesItsCheckpointCopies(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	f.runLoad(ir.Second, 1, newSend(beta))
+	for range 20_000 {
+		f.alpha.Include([]byte("malformed"), nil)
+		f.Step()
+	}
+	expectEqual(t, "whether copies exist", f.alpha.MeasureCheckpointCopies() > 0, true)
+	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.Removed = true })
+	f.runLoad(6*ir.Second, 1, newSend(beta))
 	expectEqual(t, "the size of the copies", f.alpha.MeasureCheckpointCopies(), 0)
 }

@@ -1,12 +1,42 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // An ordered channel whose messages have different send options spans several groups. Their resends over one path
 // start together and keep the channel's order. Otherwise each change of group would cost a round trip.
 
 // isChannelGroup reports whether the group is one of openChannelGroup.
 func (group *routeGroup) isChannelGroup() bool { return group.Channel != "" && !group.isDeferred() }
+
+// hasUnsettledPredecessor reports whether oldest, a channel group's oldest message, follows one of another group.
+func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
+	if !g.hasRulesV3() || !group.isChannelGroup() {
+		return false
+	}
+	g.work.addWork(stepWork * len(stream.Groups))
+	return stream.findGroup(oldest.decodeHeader().Extension.Predecessor) != nil
+}
+
+// isBlockedOnWorkingPath reports whether a channel group's overdue attempt may have waited for a predecessor, and path
+// has answered its owner since the attempt's acknowledgement was expected. Such a timeout is no failure of path.
+// That of a probe without an unsettled predecessor always is, because a hub may drop only some messages.
+func (g *Gateway) isBlockedOnWorkingPath(stream *outStream, group *routeGroup, path ir.Path) bool {
+	probe := group.Retry.Probe
+	if !g.hasRulesV3() || !group.isChannelGroup() || path != group.Route.Path || probe != nil && !probe.IsBlocked {
+		return false
+	}
+	g.work.addWork(stepWork * len(stream.Groups))
+	expectedAt := g.state.Time.Add(-getOverdueSlack(path, group.Route.Floor))
+	return slices.ContainsFunc(stream.Groups, func(other *routeGroup) bool {
+		retry := &other.Retry
+		return other.Route.Path == path && other.hasSameOwner(&group.groupKey) &&
+			(retry.HighestAcknowledged > 0 && retry.AcknowledgedAt > expectedAt || retry.DroppedAt > expectedAt)
+	})
+}
 
 // startChannelResends lets the acknowledged probe of confirmed count for its owner's channel groups that probe path
 // too. Their probes get no answer while they wait for a predecessor.

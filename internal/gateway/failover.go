@@ -25,6 +25,8 @@ const (
 type failoverState struct {
 	Failures []pathFailure
 	ForgetAt ir.Time
+	// SelectedAt is when a failure or a test last changed the group's route. It is 0 before rules version 3.
+	SelectedAt ir.Time `json:",omitempty"`
 	// Count is how often a test has brought the group back to its preferred path.
 	Count int
 	// TestAt is when the next send causes a test of the preferred path. TestNumber is the attempt
@@ -239,10 +241,16 @@ func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routin
 		failover.TestNumber = 0
 	}
 	if route != group.Route {
-		group.Route, group.Retry.HighestAcknowledged, failover.Candidate = route, 0, nil
-		group.Retry.DroppedAt = 0
+		g.changeRoute(group, route)
+		group.Retry.HighestAcknowledged, group.Retry.DroppedAt, failover.Candidate = 0, 0, nil
 	}
 	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
+}
+
+func (g *Gateway) changeRoute(group *routeGroup, route routing.Route) {
+	if group.Route = route; g.hasRulesV3() {
+		group.Failover.SelectedAt = g.state.Time
+	}
 }
 
 // testPreferredPath periodically repeats the oldest message of a group on an alternate path over the preferred
@@ -327,7 +335,7 @@ func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, pat
 	if g.isMuchSlower(stream, group.Route, group.Preferred) && !group.Unsettled.IsEmpty() {
 		g.startResend(stream, group, path, group.Unsettled.Maximum())
 	}
-	group.Route = group.Preferred
+	g.changeRoute(group, group.Preferred)
 	group.Failover.TestNumber = 0
 	group.Failover.Count++
 }

@@ -17,6 +17,13 @@ func (g *Gateway) needsFailoverState(group *routeGroup) bool {
 		isFailedOver && now <= max(failover.ForgetAt, failover.TestAt.Add(failureMemory)))
 }
 
+// hasOutdatedRoute reports whether the group is empty, and shared has selected another route since the group's own
+// was selected or last carried an outcome.
+func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
+	return group.Unsettled.IsEmpty() && group.Route != shared.Route &&
+		shared.Failover.SelectedAt > max(group.Failover.SelectedAt, group.Retry.AcknowledgedAt)
+}
+
 // newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.
 func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
 	// An idle stream holds no share of the pool, because no block may follow to release it.

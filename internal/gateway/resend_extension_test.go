@@ -135,3 +135,25 @@ func TestResendWithAGrowingLagIsNotExtended(t *testing.T) {
 	id := f.alpha.Send(1, newOrderedSend("c"))[0]
 	expectEqual(t, "the first link", f.getSourceStatus(id).Attempts[0].Path[0], f.GetLink("alpha", "bypass").ID)
 }
+
+func TestUnrelatedRevisionLetsNoMessageOvertakeAResend(t *testing.T) {
+	f, send := newFixture(t), newOrderedSend("c")
+	f.hub.IsDown = true
+	for f.countRetries() == 0 {
+		f.runLoad(100, 100, send)
+	}
+	f.reviseLedger(gamma, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 1 << 20 })
+	expectAtMost(t, "the count of early messages", f.measurePeak(15*ir.Second, 1000, f.countEarlyMessages), 0)
+	expectAtMost(t, "the count of duplicates", f.beta.GetOverview(f.Now).Totals.RepeatedAttempts, 0)
+}
+
+func TestNoMessageFollowsItsPredecessorOnAPathThatARevisionForbids(t *testing.T) {
+	f, send := newFixture(t), newOrderedSend("c")
+	f.hub.IsDown = true
+	for f.countRetries() == 0 {
+		f.runLoad(100, 100, send)
+	}
+	f.reviseLedger(hub, func(ledger *registry.Ledger) { ledger.NoTransit = true })
+	id := f.alpha.Send(1, send)[0]
+	expectEqual(t, "the first link", f.getSourceStatus(id).Attempts[0].Path[0], f.GetLink("alpha", "bypass").ID)
+}

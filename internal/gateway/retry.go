@@ -33,6 +33,8 @@ type retryState struct {
 	// FailureCount counts the timeouts since OverdueSince.
 	FailureCount int
 	OverdueSince ir.Time
+	// BlockedProbeCount counts the consecutive probes that timed out while isBlockedOnWorkingPath.
+	BlockedProbeCount int `json:",omitempty"`
 	// HighestAcknowledged is the highest sequence acknowledged over the group's current path,
 	// and AcknowledgedAt the time of the last such acknowledgement.
 	HighestAcknowledged uint64
@@ -51,6 +53,8 @@ type retryPass struct {
 	FailsAt ir.Time `json:",omitempty"`
 	// Oldest is the group's lowest sequence when FailsAt was set.
 	Oldest uint64 `json:",omitempty"`
+	// IsBlocked marks a probe whose first message had an unsettled predecessor at its start.
+	IsBlocked bool `json:",omitempty"`
 }
 
 func (r *retryState) isResending(now ir.Time) bool {
@@ -61,8 +65,12 @@ func (r *retryState) isResending(now ir.Time) bool {
 func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 	floor := routing.GetFloor(g.registry, path)
 	ends := g.ledger.FinalityDelay + g.registry.GetLedger(stream.Stream.Destination).FinalityDelay
-	slack := overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
-	return 2*(floor+g.sumBlockIntervals(path)) - ends + acknowledgementInterval + slack
+	return 2*(floor+g.sumBlockIntervals(path)) - ends + acknowledgementInterval + getOverdueSlack(path, floor)
+}
+
+// getOverdueSlack returns the part of the round trip that follows the expected time of the acknowledgement.
+func getOverdueSlack(path ir.Path, floor ir.Duration) ir.Duration {
+	return overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
 }
 
 // sumBlockIntervals adds up the configured block intervals of the ledgers on path. The slack covers the default ones.
@@ -77,12 +85,12 @@ func (g *Gateway) sumBlockIntervals(path ir.Path) ir.Duration {
 	return sum
 }
 
-// getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures,
-// so a group searches its untried paths without delay.
+// getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures and blocked
+// probes, so a group searches its untried paths without delay.
 func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
 	failureCount := group.Retry.FailureCount
 	if !group.IsSettlement && !group.isDeferred() {
-		failureCount = min(failureCount, group.Failover.getFailureCount(path))
+		failureCount = min(failureCount, group.Failover.getFailureCount(path)+group.Retry.BlockedProbeCount)
 	}
 	if failureCount <= 2 {
 		return 0
@@ -163,7 +171,13 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence ||
 		retry.Probe == nil && g.hasRecentDrops(stream, group)
 	isAnswered := group.isDeferred() && retry.Probe == nil
-	if !isLoss && !isAnswered && !group.IsSettlement {
+	isBlocked := g.isBlockedOnWorkingPath(stream, group, attempt.Path)
+	if isBlocked && retry.Probe != nil {
+		retry.BlockedProbeCount++
+	} else {
+		retry.BlockedProbeCount = 0
+	}
+	if !isLoss && !isAnswered && !isBlocked && !group.IsSettlement {
 		if g.hasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
 			retry.Extension.FailedPath = group.Route.Path
 		}
@@ -173,7 +187,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 			return
 		}
 	}
-	if g.startProbe(stream, group); isAnswered {
+	if g.startProbe(stream, group, oldest); isAnswered {
 		g.resendDropped(stream, group, retry.Probe)
 	}
 }
@@ -187,8 +201,9 @@ func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, oldest *
 	return group.getEarliestDeadline(oldest).Sub(g.state.Time) > needed
 }
 
-func (g *Gateway) startProbe(stream *outStream, group *routeGroup) {
+func (g *Gateway) startProbe(stream *outStream, group *routeGroup, oldest *savedMessage) {
 	probe := &retryPass{Attempt: g.startAttempt(stream, group.Route.Path), Through: group.Unsettled.Maximum()}
+	probe.IsBlocked = g.hasUnsettledPredecessor(stream, group, oldest)
 	size := maxProbeSize
 	if group.Retry.FailureCount != 1 {
 		size = int(min(max(g.getRoundTrip(stream, group.Route.Path)/probeMessageTime, 1), maxProbeSize))
@@ -221,7 +236,7 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
-	group.Retry.Probe, group.CheckAt = nil, g.state.Time
+	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, g.state.Time
 	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
 	group.Retry.Extension.RampUpEnd, group.Retry.Extension.MinLag = 0, 0
 	g.extendResend(stream, group)

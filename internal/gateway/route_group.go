@@ -150,6 +150,9 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 	key.Channel = channel
 	group, ownedCount := g.matchGroup(stream, &key)
 	if group != nil {
+		if group.hasOutdatedRoute(shared) {
+			group.copyRoute(shared)
+		}
 		return group
 	}
 	poolCost := g.getPoolCost(&key, ownedCount)
@@ -162,10 +165,15 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 		return g.openChannelGroup(stream, shared, overflowChannel)
 	}
 	group = newRouteGroup(key)
-	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
-	group.Failover.Failures = slices.Clone(group.Failover.Failures)
+	group.copyRoute(shared)
 	g.addGroup(stream, group, poolCost)
 	return group
+}
+
+// copyRoute sets the group's routes and failover state to those of shared, which has the same send options.
+func (group *routeGroup) copyRoute(shared *routeGroup) {
+	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
+	group.Failover.Failures = slices.Clone(group.Failover.Failures)
 }
 
 // openGroup returns the group with key, which has a path.
@@ -215,7 +223,7 @@ func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.
 
 // refreshRoute adapts a group to the registry in force. It keeps an alternate path that is still allowed.
 func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
-	group.IsRouteStale, group.Retry.Extension.FailedPath = false, ir.Path{}
+	group.IsRouteStale = false
 	if group.IsSettlement || group.NeedsResolution {
 		return
 	}
@@ -224,6 +232,10 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 	group.Preferred, group.NoPath = routing.FindPreferred(g.registry, request)
 	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
 		group.Route = group.Preferred
+	}
+	extension := &group.Retry.Extension
+	if group.Route != before || !routing.IsAllowed(g.registry, request, extension.FailedPath) {
+		extension.FailedPath = ir.Path{}
 	}
 	group.FormerPaths = slices.DeleteFunc(group.FormerPaths, func(former formerPath) bool {
 		return group.Unsettled.IsEmpty() || former.Through < group.Unsettled.Minimum()

@@ -55,6 +55,8 @@ type Config struct {
 	ShadowApplications []app.Application
 	// Versions has the initial version of each application that does not start with its newest.
 	Versions map[string]uint32
+	// RulesVersion, unless 0, is the initial rules version of every ledger.
+	RulesVersion uint32
 }
 
 // New returns the network of a topology file's text, with applications deployed.
@@ -80,6 +82,13 @@ func NewFromConfig(t testing.TB, config Config) *Network {
 	var err error
 	n.built, err = topology.Build(config.Topology, options)
 	n.check(err)
+	if config.RulesVersion != 0 {
+		for index := range n.built.Manifest.Ledgers {
+			n.built.Manifest.Ledgers[index].RulesVersion = config.RulesVersion
+		}
+		n.built.Registry, err = registry.New(n.built.Manifest)
+		n.check(err)
+	}
 	for _, keyring := range n.built.ProcessKeys {
 		maps.Copy(n.keys, keyring)
 	}

@@ -1,0 +1,103 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// addPathOverGamma links alpha to gamma. That path to beta is slower than hub's and faster than bypass's.
+func (f *fixture) addPathOverGamma() {
+	link := *f.Registry.GetProfile(f.GetLink("alpha", "bypass").ID).Link
+	link.ID, link.Between = 100, [2]ir.LedgerID{alpha, gamma}
+	f.Revise(registry.Records{Links: []registry.Link{link}})
+}
+
+func newTimedSend(channel string, timeout ir.Duration) *ir.Send {
+	send := newSend(beta)
+	send.Channel, send.Ordered, send.Timeout = channel, channel != "", timeout
+	return send
+}
+
+// expectChannelToExecute sends ordered messages with timeouts, and requires that they execute without a failover.
+func (f *fixture) expectChannelToExecute(timeouts ...ir.Duration) {
+	f.t.Helper()
+	var sends []ir.Operation
+	for _, timeout := range timeouts {
+		sends = append(sends, newTimedSend("c", timeout))
+	}
+	f.alpha.Execute(sends...)
+	f.Run(2 * ir.Second)
+	expectEqual(f.t, "the count in flight", f.countInFlight(), 0)
+	f.Settle(ir.Minute)
+}
+
+func TestIdleChannelGroupLeavesAPathThatHasFailedSince(t *testing.T) {
+	f := newFixture(t)
+	f.addPathOverGamma()
+	f.expectChannelToExecute(ir.Minute, ir.Hour, ir.Minute)
+	for _, name := range []string{"hub", "gamma"} {
+		f.GetLedger(name).IsDown = true
+		f.alpha.Execute(newTimedSend("", ir.Minute), newTimedSend("", ir.Hour))
+		f.Settle(ir.Minute)
+		f.expectChannelToExecute(ir.Minute, ir.Hour, ir.Minute)
+	}
+}
+
+func TestIdleChannelGroupIgnoresAnOlderFailover(t *testing.T) {
+	f := newFixture(t)
+	f.hub.IsDown = true
+	f.alpha.Execute(newTimedSend("", ir.Minute), newTimedSend("", ir.Hour))
+	f.Settle(ir.Minute)
+	// The shared group with the timeout of an hour gets no further message, and stays on bypass.
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
+	f.alpha.Execute(newTimedSend("c", ir.Minute), newTimedSend("c", ir.Hour))
+	f.Settle(ir.Minute)
+	retryCount := f.countRetries()
+	f.expectChannelToExecute(ir.Minute, ir.Hour)
+	expectEqual(t, "the retry count", f.countRetries(), retryCount)
+}
+
+func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 500_000 })
+	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
+	load.sendMessages(8*ir.Second, 500)
+	f.hub.IsDown = true
+	load.sendMessages(55*ir.Second, 500)
+	*maxLatency = 0
+	load.sendMessages(15*ir.Second, 500)
+	expectAtMost(t, "the latency in ms", uint64(*maxLatency), 2000)
+	expectAtMost(t, "the retry count", f.countRetries(), 15000)
+}
+
+func TestBlockedGroupStaysOnAWorkingPathAndBacksOff(t *testing.T) {
+	f := newFixture(t)
+	pinned := newTimedSend("c", ir.Hour)
+	pinned.Via, f.GetLedger("bypass").IsDown = []ir.LedgerID{alpha, bypass, beta}, true
+	f.alpha.Send(1, pinned)
+	blocked := f.alpha.Send(1, newTimedSend("c", ir.Hour))[0]
+	var probeCount uint64
+	f.alpha.OnEvent = func(e *event.Event) {
+		if e.Kind == event.Attempted && e.ID == blocked {
+			probeCount++
+			expectEqual(t, "the probe's first link", e.Attempt.Path[0], f.GetLink("alpha", "hub").ID)
+		}
+	}
+	f.runLoad(3*ir.Minute, 1, newSend(beta))
+	expectAtMost(t, "the probe count", probeCount, 12)
+	f.GetLedger("bypass").IsDown = false
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExecuted, blocked)
+}
+
+func TestChannelGroupLeavesAHubThatDropsOnlyItsMessages(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool { return readHeader(packet).ChannelSequence < 2 }
+	f.alpha.Send(1, newTimedSend("c", ir.Minute))
+	dropped := f.alpha.Send(1, newTimedSend("c", ir.Hour))[0]
+	f.runLoad(15*ir.Second, 1, newSend(beta))
+	f.expectVerdict(ir.VerdictExecuted, dropped)
+}

@@ -1,0 +1,48 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
+	"github.com/fallowmere/hopgate/internal/topology"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func newRulesV2Fixture(t *testing.T) *fixture {
+	t.Parallel()
+	parsed, err := topology.Parse([]byte(description))
+	expectEqual(t, "the error", err, nil)
+	applications := []app.Application{script{}}
+	n := gatewaytest.NewFromConfig(t, gatewaytest.Config{
+		Seed: 1, Topology: parsed, Applications: applications, ShadowApplications: applications, RulesVersion: 2,
+	})
+	return &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
+}
+
+// Until the source installs the activation of rules version 3, it takes the destination's drop notices for deferrals.
+func TestSourceThatActivatesRulesVersion3LateResendsDroppedMessages(t *testing.T) {
+	for _, activationDelay := range []ir.Duration{3 * ir.Second, 10 * ir.Second} {
+		t.Run(fmt.Sprint(activationDelay, " ms"), func(t *testing.T) {
+			f, send := newRulesV2Fixture(t), newOrderedSend("c")
+			var changes registry.Records
+			for _, record := range f.Registry.Records().Ledgers {
+				record.RulesVersion, record.Limits.EarlyBytes = 3, 16<<10
+				changes.Ledgers = append(changes.Ledgers, record)
+			}
+			revision := f.SignRevision(changes).Encode()
+			expectCode(t, f.beta.Submit(revision, nil), "")
+			f.Run(ir.Second)
+			f.dropFirstAttempts(1)
+			ids := f.alpha.Send(500, send)
+			f.runLoad(activationDelay, 5, send)
+			expectEqual(t, "whether beta dropped messages", f.countRefusals(beta, ir.CodeBacklogFull) > 0, true)
+			expectCode(t, f.alpha.Submit(revision, nil), "")
+			f.runLoad(30*ir.Second-activationDelay, 5, send)
+			f.expectVerdict(ir.VerdictExecuted, ids...)
+			expectAtMost(t, "the count in flight", f.countInFlight(), 50)
+		})
+	}
+}

@@ -1,0 +1,27 @@
+# Groups that waited for a predecessor left the working path
+
+**Found by** a model tester (route groups).
+
+**Symptom.** With 300 ordered channels, three timeouts and `early_bytes` of 2 MB, groups returned to a dead hub in waves. Latencies reached 20 s about 50 s after the failure.
+
+**Cause.** A message that waits for a predecessor in another group gets no acknowledgement, and its timeout counted against the path. The group's new messages then took
+the dead hub, so the groups with their successors timed out too.
+
+**Fix.** Under rules version 3, a channel group stays on its path if that has carried an outcome or a drop notice for the same owner since the group's own acknowledgement was
+expected. It probes there, with backoff. The timeout of a probe that had no unsettled predecessor still counts, so a hub that drops only some messages is still bypassed.
+
+**Options.** Retries in 90 s of virtual time after the first failure, at 500 messages/s:
+
+| Channels, `early_bytes` | Faults | Before | After |
+|---|---|---|---|
+| 300, 500 kB | One hub fails | 37,050 | 12,860 |
+| 100, 2 MB | A second hub fails 30 s later | 32,725 | 14,671 |
+| 300, 500 kB | The first hub returns after 30 s, and the second fails | 35,420 | 37,926 |
+
+Those figures are from before the backoff was added. Exempting every probe on a path that answers gave the same ones in all 27 cases, but would never leave a selective hub.
+Exempting every waiting group [had failed before](mixed-timeout-channels-never-recover.md).
+
+**Tests.** `TestBlockedGroupsDoNotReturnToADeadHub` (a latency of 15 s before, 1 s after) and `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` fail without the fix.
+`TestChannelGroupLeavesAHubThatDropsOnlyItsMessages` checks its limit.
+
+**Cost.** A channel group leaves a selective hub one round trip later. While its owner gets no answer at all over the path, a waiting group still tries the others.
