@@ -12,7 +12,7 @@ its applied entry, only with a leader of another term, and only for 0.8 s.
 show as shared. On a difference the follower sets its data aside. There is no timeout: an even process incarnation marks a release that answers, and a leader of an earlier release is followed
 at once. A different digest ends a replica only after its log is accepted.
 
-**Not covered.** The terms alone decide under a leader of an earlier release, and where either log has no block left to compare at or before that entry. The state digests remain as a check.
+**Not covered.** The terms alone decide under a leader of an earlier release. The state digests remain as a check. Logs without a block to compare [were fixed later](logs-spliced-at-the-base.md).
 
 **Tests.** `TestReturnedLeaderDoesNotExtendOtherEntriesOfItsTerm`, `TestReturnedFollowerWithOtherEntriesOfTheLeadersTermIsSetAside`.
 

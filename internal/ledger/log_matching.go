@@ -13,16 +13,22 @@ type leaderIdentity struct{ term, incarnation uint64 }
 type prefixCheck struct {
 	leader   leaderIdentity
 	position logPosition
-	// heldAppend is nil once the follower accepts the appends of leader.
+	// heldAppend is set while the result is missing. isShared is set if Raft would accept it.
 	heldAppend *pb.Message
+	isShared   bool
+	// hasResult is set by the first result, and isAccepted once the follower accepts the appends of leader.
+	hasResult, isAccepted bool
 }
 
-// drawIncarnation returns an even incarnation other than 0. The releases that answer no log queries draw odd ones.
+// drawIncarnation returns a multiple of 4 other than 0. The builds that answer no log queries draw odd incarnations,
+// and those that lack only the extended frames draw the other even ones.
 func (r *Replica) drawIncarnation() uint64 {
-	return (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^1 | 2
+	return (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^3 | 4
 }
 
 func (m *member) canCompareLogs() bool { return m.incarnation%2 == 0 }
+
+func (m *member) acceptsExtendedFrames() bool { return m.incarnation%4 == 0 }
 
 // isLogAccepted reports whether the leader has accepted this follower's log, or a majority this leader's.
 func (r *Replica) isLogAccepted() bool {
@@ -33,20 +39,22 @@ func (r *Replica) isLogAccepted() bool {
 		return r.hardState.Commit >= r.proof.termStartIndex
 	}
 	return !r.leader.canCompareLogs() ||
-		r.prefixCheck.leader == leaderIdentity{r.hardState.Term, r.leader.incarnation} && r.prefixCheck.heldAppend == nil
+		r.prefixCheck.leader == leaderIdentity{r.hardState.Term, r.leader.incarnation} && r.prefixCheck.isAccepted
 }
 
-// findSharedPosition returns the last entry that Raft would take as shared with the sender of an append. It reports
-// false if Raft rejects the append, so that the leader probes an earlier index.
+// findSharedPosition returns the last entry that Raft would take as shared with the sender of an append, and at least
+// the last one known to be committed. It reports false if Raft rejects the append, so that the leader probes an earlier
+// index or sends a snapshot.
 func (r *Replica) findSharedPosition(message *pb.Message) (position logPosition, isFound bool) {
 	if message.GetTerm() == r.log.last.term {
 		return r.log.last, true
 	}
-	if commit := r.hardState.Commit; message.GetIndex() <= commit {
-		return logPosition{term: r.log.getTerm(commit), index: commit}, true
-	}
+	commit := max(r.hardState.Commit, r.proof.index)
 	position = logPosition{term: message.GetLogTerm(), index: message.GetIndex()}
-	return position, r.log.contains(position)
+	if position.index > commit && r.log.contains(position) {
+		return position, true
+	}
+	return logPosition{term: r.log.getTerm(commit), index: commit}, position.index <= commit
 }
 
 // holdForPrefixCheck reports whether message is an append that must wait for the prefixCheck, and sends its query.
@@ -56,33 +64,43 @@ func (r *Replica) holdForPrefixCheck(leader *member, message *pb.Message) bool {
 	}
 	check, identity := &r.prefixCheck, leaderIdentity{message.GetTerm(), leader.incarnation}
 	if check.leader != identity {
-		position, isFound := r.findSharedPosition(message)
-		if !isFound {
-			return false
-		}
-		if *check = (prefixCheck{leader: identity, position: position}); position.index > 0 {
-			check.heldAppend = message
-		}
+		*check = prefixCheck{leader: identity}
+	}
+	if check.isAccepted {
+		return false
 	}
 	if check.heldAppend == nil {
-		return false
+		check.position, check.isShared = r.findSharedPosition(message)
+		// The first rejection needs a comparison too, because a snapshot may follow and delete the committed entries.
+		if check.position.index == 0 || !check.isShared && check.hasResult {
+			check.isAccepted = check.isShared
+			return false
+		}
+		check.heldAppend = message
 	}
 	r.sendLogQuery(leader, identity.term, check.position)
 	return true
 }
 
-// finishPrefixCheck handles the result of a log query. Where the leader has compacted the entries, the terms decide.
+// finishPrefixCheck handles the result of a log query. A log that the leader cannot compare needs a snapshot.
 func (r *Replica) finishPrefixCheck(leader *member, term uint64, position logPosition, result byte) {
 	check := &r.prefixCheck
 	held := check.heldAppend
 	if held == nil || check.leader != (leaderIdentity{term, leader.incarnation}) || check.position != position {
 		return
 	}
-	check.heldAppend = nil
-	if result == logDiffers {
+	check.heldAppend, check.hasResult = nil, true
+	switch {
+	case result == logDiffers:
 		r.restartRecovery(term)
 		r.abandonDisk(term)
-	} else if !r.abandonOnConflict(held) {
+	case check.isShared && result != logMatches && leader.acceptsExtendedFrames():
+		// A rejection with the hint 0 makes the leader continue before its base.
+		r.sendRaftMessage(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), To: held.From, Term: &term, Index: held.Index, Reject: new(true),
+		})
+	default:
+		check.isAccepted = check.isShared
 		r.step(held)
 	}
 }

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fallowmere/hopgate/internal/storage"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // reuseTerm rolls the group back, and lets it append fences in the term of the lost blocks. It returns a follower, that
@@ -27,15 +30,22 @@ func (g *testGroup) reuseTerm() (returning *testReplica, intact *storage.MemoryD
 	if leader.hardState.Term != lostTerm {
 		g.t.Fatalf("the rolled-back group has term %d, expected %d", leader.hardState.Term, lostTerm)
 	}
-	for range 4 {
+	g.appendFences(4)
+	returning = g.getOthers(leader)[0]
+	return returning, disks[returning], func() { g.blocks, g.confirmed = blocks, confirmed }
+}
+
+// appendFences waits until every replica has count more entries that are not blocks.
+func (g *testGroup) appendFences(count uint64) {
+	leader := g.findLeader()
+	lastIndex := leader.log.last.index + count
+	for range count {
 		g.world.Post(leader.name, func() { leader.runEvent(func() { leader.proposeEntries(newRaftEntry(0, 0, nil)) }) })
 	}
 	g.waitUntil("committed fences", time.Second, func() bool {
-		return leader.hardState.Commit >= leader.proof.termStartIndex+4 &&
+		return leader.hardState.Commit >= lastIndex &&
 			!slices.ContainsFunc(g.replicas, func(r *testReplica) bool { return r.log.last != leader.log.last })
 	})
-	returning = g.getOthers(leader)[0]
-	return returning, disks[returning], func() { g.blocks, g.confirmed = blocks, confirmed }
 }
 
 // With an even seed, the answers to the log queries are lost for 3 s.
@@ -68,6 +78,107 @@ func TestReturnedFollowerWithOtherEntriesOfTheLeadersTermIsSetAside(t *testing.T
 		g.start(returning)
 		g.checkConvergence()
 		if _, count := intact.CountSetAside(); count != 1 {
+			t.Fatalf("the disk has %d abandoned generations, expected 1", count)
+		}
+	})
+}
+
+func TestFollowerAcceptsAppendsAfterItsStoppedComparisonWasLost(t *testing.T) {
+	t.Parallel()
+	g := newWitnessedGroup(t, 1, 5)
+	g.checkConvergence()
+	leader := g.findLeader()
+	follower := g.getOthers(leader)[0]
+	g.submitNext(leader)
+	g.waitUntil("unapplied block", time.Second, func() bool { return leader.hardState.Commit > leader.applied.index })
+	g.witness.isStopped = true
+	g.world.Filter = func(from, _ string, _ []byte) bool { return from != follower.name }
+	g.world.PowerOff(leader.name)
+	g.waitUntil("log query", 10*time.Second, func() bool { return follower.comparison.heldMessage != nil })
+	g.witness.isStopped, g.world.Filter = false, nil
+	g.checkConvergence()
+}
+
+// compactDisk durably moves the base of the log of a stopped replica to baseIndex.
+func compactDisk(disk *storage.MemoryDisk, baseIndex uint64) {
+	checkError(disk.Log().Compact(baseIndex))
+	checkError(disk.Log().Append(disk.Log().GetHardState(), nil, true))
+}
+
+// The followers' logs end at the leader's base, with its term. The seed's bits select whether the leader's state is at
+// that index too, and whether the followers have compacted their logs.
+func TestReturnedLeaderDoesNotExtendOtherEntriesAtItsBase(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed/4%4), nil)
+		returning, intact, restoreRecord := g.reuseTerm()
+		leader := g.findLeader()
+		if seed&1 != 0 {
+			g.appendFences(intact.Log().GetLastIndex() - leader.log.last.index)
+		}
+		baseIndex := leader.log.last.index
+		g.world.RunFor(time.Second)
+		g.closeReplicas(g.replicas...)
+		restoreRecord()
+		returning.disk = intact
+		for _, replica := range g.replicas {
+			if replica == returning || seed&2 != 0 {
+				compactDisk(replica.disk, baseIndex)
+			}
+		}
+		g.world.Filter = func(from, _ string, frame []byte) bool {
+			return from == returning.name || !isRaftFrame(frame, pb.MsgPreVote)
+		}
+		g.start(g.replicas...)
+		g.checkConvergence()
+	})
+}
+
+// With an even seed, the group starts for a restore.
+func TestEqualLogsWithoutABlockNeedNoSnapshot(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.checkConvergence()
+		g.closeReplicas(g.replicas...)
+		for index, replica := range g.replicas {
+			if index%2 == 0 {
+				compactDisk(replica.disk, replica.applied.index)
+			}
+			replica.knownIncarnation = ir.Incarnation(1 - seed%2)
+		}
+		g.start(g.replicas...)
+		g.checkConvergence()
+		for _, replica := range g.replicas {
+			if count := replica.counters.SnapshotsInstalled; count != 0 {
+				t.Fatalf("%s has installed %d snapshots, expected 0", replica.name, count)
+			}
+		}
+	})
+}
+
+// returnDiskToCompactedGroup returns a disk with lost blocks to a rolled-back group, which has served beyond that
+// disk's last index in a later term. The group's base is that index plus baseOffset. The result is the disk's number
+// of abandoned generations.
+func (g *testGroup) returnDiskToCompactedGroup(baseOffset int) int {
+	returning, intact, _ := g.reuseTerm()
+	g.start(g.replicas...)
+	for range 16 {
+		g.checkConvergence()
+	}
+	g.closeReplicas(g.replicas...)
+	for _, replica := range g.replicas {
+		compactDisk(replica.disk, uint64(int(intact.Log().GetLastIndex())+baseOffset))
+	}
+	returning.disk = intact
+	g.start(g.replicas...)
+	g.checkConvergence()
+	_, abandonedCount := intact.CountSetAside()
+	return abandonedCount
+}
+
+func TestSnapshotDoesNotDeleteAReturnedDisk(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		if count := g.returnDiskToCompactedGroup(1 - int(seed)); count != 1 {
 			t.Fatalf("the disk has %d abandoned generations, expected 1", count)
 		}
 	})

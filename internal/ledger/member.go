@@ -38,6 +38,10 @@ const (
 	frameRunning
 	// frameProvenIndex tells a follower that catches up the leader's proven index.
 	frameProvenIndex
+	// frameExtendedLogQuery is a frameLogQuery followed by the time of the last block.
+	frameExtendedLogQuery
+	// frameExtendedPollReply is a framePollReply followed by the durable index, if that is not the last one.
+	frameExtendedPollReply
 )
 
 // member is a replica's view of a member of its ledger.
@@ -161,15 +165,16 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	peer.clock.addReading(received.clock, isForThisIncarnation, now)
 
 	var err error
+	isPollReply := kind == framePollReply || kind == frameExtendedPollReply
 	switch {
 	case kind == framePoll:
 		err = r.receivePoll(peer, reader)
 	case kind == frameRaft:
 		err = r.receiveRaftMessage(peer, reader, isForThisIncarnation)
-	case (kind == framePollReply || kind == frameFence || kind == frameLogAnswer) && !isForThisIncarnation:
+	case (isPollReply || kind == frameFence || kind == frameLogAnswer) && !isForThisIncarnation:
 		// An answer to an earlier incarnation proves nothing about this one.
-	case kind == framePollReply:
-		err = r.receivePollReply(peer, reader)
+	case isPollReply:
+		err = r.receivePollReply(peer, kind, reader)
 	case kind == frameFence:
 		err = r.receiveFence(reader)
 	case kind == frameKnownRestore:
@@ -188,8 +193,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveSnapshotChunk(peer, reader)
 	case kind == frameSnapshotAck:
 		err = r.receiveSnapshotAck(peer, reader)
-	case kind == frameLogQuery:
-		err = r.receiveLogQuery(peer, reader)
+	case kind == frameLogQuery || kind == frameExtendedLogQuery:
+		err = r.receiveLogQuery(peer, kind, reader)
 	case kind == frameLogAnswer:
 		err = r.receiveLogAnswer(peer, reader)
 	case kind == frameRestore:

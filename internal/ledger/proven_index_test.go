@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
@@ -16,6 +17,7 @@ type testWitness struct {
 	hasConflict, hasRestore bool
 	// isTruncated is set once the group's record has dropped the blocks that the restore replaces.
 	isTruncated bool
+	isStopped   bool
 }
 
 // witnessedMachine gets the answer of its witness in reply to the query that a leader passes to its own machine.
@@ -27,7 +29,7 @@ type witnessedMachine struct {
 func (witnessedMachine) ListWitnesses() []statemachine.Witness  { return nil }
 func (witnessedMachine) EncodeWitnessQuery() []byte             { return nil }
 func (witnessedMachine) CheckWitnessQuery([]byte) (bool, error) { return true, nil }
-func (witnessedMachine) IsStopped() bool                        { return false }
+func (m witnessedMachine) IsStopped() bool                      { return m.isStopped }
 
 func (witnessedMachine) CanAnswerWitnessQuery() bool                 { return true }
 func (witnessedMachine) ListWitnessedStatements([]byte) [][]byte     { return nil }
@@ -210,4 +212,34 @@ func TestRunningMemberReloadsItsStateForARestore(t *testing.T) {
 		t.Fatalf("the machine at height %d has a write of a later block", running.applied.height)
 	}
 	g.checkConvergence()
+}
+
+// stalledOffloadEnvironment starts no offloaded work.
+type stalledOffloadEnvironment struct{ actor.Environment }
+
+func (stalledOffloadEnvironment) Offload(time.Duration, func(), func()) {}
+
+// Three of five members have the block only in memory when a fourth polls them. The group is then restored.
+func TestPollProvesNoEntryThatAMajorityHasNotWritten(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t, 1, 5, nil)
+	g.checkConvergence()
+	leader := g.findLeader()
+	polling, stalled := g.getOthers(leader)[0], g.getOthers(leader)[1:]
+	for _, replica := range stalled {
+		replica.env = stalledOffloadEnvironment{replica.env}
+	}
+	committedIndex := leader.log.last.index
+	g.submit(leader, "uncommitted")
+	g.waitUntil("log write", time.Second, func() bool { return polling.consensus.writtenIndex > committedIndex })
+	g.start(polling)
+	g.waitUntil("end of the poll", time.Second, func() bool { return polling.node != nil })
+	for _, replica := range g.replicas {
+		replica.knownIncarnation = 1
+	}
+	g.start(g.replicas...)
+	g.checkConvergence()
+	if _, err := polling.Peek().Query([]byte("uncommitted")); err == nil {
+		t.Fatal("the restored ledger has applied a block that was never committed")
+	}
 }

@@ -62,6 +62,8 @@ type pollAnswer struct {
 	round, incarnation, term uint64
 	last                     logPosition
 	isCurrent                bool
+	// durableIndex is the last entry that the member can have acknowledged.
+	durableIndex uint64
 	// isEmpty is set for a disk that has lost its data, even if it has stored a term or some entries since.
 	isEmpty bool
 }
@@ -185,8 +187,12 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 	if applied, known := r.getIncarnations(); known > applied && r.log.last.index > 0 {
 		r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameKnownRestore, 0), known.GetOffset()))
 	}
-	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, framePollReply, 0), round), r.hardState.Term)
-	r.env.Send(peer.name, wire.AppendBool(r.log.last.append(frame), r.recovery.isCurrent))
+	kind, indexField := framePollReply, []byte(nil)
+	if index := r.getDurableIndex(); index < r.log.last.index && peer.acceptsExtendedFrames() {
+		kind, indexField = frameExtendedPollReply, wire.AppendUint(nil, index)
+	}
+	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, kind, 0), round), r.hardState.Term)
+	r.env.Send(peer.name, append(wire.AppendBool(r.log.last.append(frame), r.recovery.isCurrent), indexField...))
 	if isFenceAsked && r.node != nil && r.leader == r.self {
 		peer.follower.isFenceAsked = true
 		if peer.follower.fenceIndex == 0 {
@@ -196,7 +202,7 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 	return nil
 }
 
-func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
+func (r *Replica) receivePollReply(peer *member, kind byte, reader *wire.Reader) error {
 	state := &r.recovery
 	answer := pollAnswer{
 		round:       reader.Uint(),
@@ -204,6 +210,9 @@ func (r *Replica) receivePollReply(peer *member, reader *wire.Reader) error {
 		term:        reader.Bounded(maxLogValue),
 		last:        readLogPosition(reader),
 		isCurrent:   reader.Bool(),
+	}
+	if answer.durableIndex = answer.last.index; kind == frameExtendedPollReply {
+		answer.durableIndex = reader.Bounded(answer.last.index)
 	}
 	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
 		return err

@@ -27,7 +27,8 @@ const (
 	logMatches byte = iota
 	// logIsCompacted means that the follower's log ends before the leader's base, so that it needs a snapshot.
 	logIsCompacted
-	// logIsUnverifiable means that the terms match, and that the leader has compacted the block to compare.
+	// logIsUnverifiable means that the terms match, and that the leader has compacted the block to compare. Its stored
+	// state has later blocks, so the follower can use a snapshot.
 	logIsUnverifiable
 	logDiffers
 )
@@ -86,6 +87,7 @@ func (r *Replica) holdForComparison(leader *member, message *pb.Message) bool {
 	}
 	if !r.isLaterHistory(term) {
 		if !r.checkStoppedComparison(leader, term) {
+			r.comparison.heldMessage = nil // The stop may have ended, and the next answer is that of the prefixCheck.
 			return false
 		}
 		last = r.applied.logPosition
@@ -102,28 +104,63 @@ func (r *Replica) sendLogQuery(leader *member, term uint64, last logPosition) {
 	// Blocks have times, so two histories that have the same last block have the same log before it.
 	firstIndex, _ := r.log.findLastBlock(last.index)
 	hash := r.log.hashEntries(firstIndex, last.index)
-	frame := last.append(wire.AppendUint(r.startPeerFrame(leader, frameLogQuery, len(hash)), term))
-	r.env.Send(leader.name, append(wire.AppendUint(frame, firstIndex), hash[:]...))
+	kind, timeField := frameLogQuery, []byte(nil)
+	if leader.acceptsExtendedFrames() {
+		blockTime, _ := r.log.findLastBlockTime(last.index) // last is not before the stored state.
+		kind, timeField = frameExtendedLogQuery, wire.AppendUint(nil, blockTime)
+	}
+	frame := last.append(wire.AppendUint(r.startPeerFrame(leader, kind, 0), term))
+	r.env.Send(leader.name, slices.Concat(wire.AppendUint(frame, firstIndex), hash[:], timeField))
 }
 
-func (r *Replica) receiveLogQuery(peer *member, reader *wire.Reader) error {
+// logQuery describes a follower's log up to last.
+type logQuery struct {
+	last logPosition
+	// hash covers the entries from firstIndex on, of which only the first can be a block.
+	firstIndex uint64
+	hash       ir.Hash
+	// blockTime is the time of the last block, even if that is compacted. Only a frameExtendedLogQuery has it.
+	blockTime *ir.Time
+}
+
+// compareLog returns the result of query.
+func (l *raftLog) compareLog(query logQuery) byte {
+	switch last := query.last; {
+	case last.index < l.baseIndex && last.term <= l.getTerm(l.baseIndex):
+		return logIsCompacted
+	case !l.contains(last):
+		return logDiffers
+	case query.firstIndex <= l.baseIndex:
+		if _, hasBlock := l.findLastBlock(last.index); hasBlock {
+			return logDiffers
+		}
+		if query.blockTime == nil {
+			return logIsUnverifiable
+		}
+	case l.hashEntries(query.firstIndex, last.index) != query.hash:
+		return logDiffers
+	case query.blockTime == nil:
+		return logMatches
+	}
+	switch blockTime, isFound := l.findLastBlockTime(query.last.index); {
+	case !isFound:
+		return logIsUnverifiable
+	case blockTime != *query.blockTime:
+		return logDiffers
+	}
+	return logMatches
+}
+
+func (r *Replica) receiveLogQuery(peer *member, kind byte, reader *wire.Reader) error {
 	term, last := reader.Uint(), readLogPosition(reader)
-	firstIndex, hash := reader.Bounded(last.index+1), reader.Hash()
+	query := logQuery{last: last, firstIndex: reader.Bounded(last.index + 1), hash: reader.Hash()}
+	if kind == frameExtendedLogQuery {
+		query.blockTime = new(ir.ReadTime(reader))
+	}
 	if err := reader.Finish(); err != nil || r.leader != r.self || term != r.hardState.Term {
 		return err
 	}
-	result := logDiffers
-	switch {
-	case last.index < r.log.baseIndex:
-		result = logIsCompacted
-	case !r.log.contains(last):
-	case firstIndex <= r.log.baseIndex:
-		if _, hasBlock := r.log.findLastBlock(last.index); !hasBlock { // The follower has none after firstIndex.
-			result = logIsUnverifiable
-		}
-	case r.log.hashEntries(firstIndex, last.index) == hash:
-		result = logMatches
-	}
+	result := r.log.compareLog(query)
 	if result == logDiffers || result != logMatches && getHistory(last.term) < getHistory(term) {
 		peer.servingIncarnation = 0 // It has kept running, but this leader may lack its entries.
 		peer.follower.hasReportedRunning = false
@@ -146,11 +183,11 @@ func (r *Replica) receiveLogAnswer(peer *member, reader *wire.Reader) error {
 	if last != r.comparison.position || last != r.log.last && r.isLaterHistory(term) {
 		return nil
 	}
-	r.comparison = logComparison{acceptedTerm: term, isUnverified: result == logIsCompacted}
+	r.comparison = logComparison{acceptedTerm: term, isUnverified: result != logMatches}
 	if result != logMatches {
 		r.restartRecovery(term)
 	}
-	if result == logDiffers || result == logIsUnverifiable {
+	if result == logDiffers || result == logIsUnverifiable && !peer.acceptsExtendedFrames() {
 		r.abandonDisk(term)
 	} else if !r.holdForPrefixCheck(peer, held) && !r.abandonOnConflict(held) {
 		r.step(held)
@@ -208,6 +245,19 @@ func (l *raftLog) findLastBlock(lastIndex uint64) (index uint64, isFound bool) {
 		isFound = len(l.readEntry(index).GetData()) > 0
 	}
 	return index, isFound
+}
+
+// findLastBlockTime returns the time of the last block up to lastIndex, or 0 if there is none. It reports false if
+// that block is compacted and the stored state has a later one.
+func (l *raftLog) findLastBlockTime(lastIndex uint64) (blockTime ir.Time, isFound bool) {
+	if index, hasBlock := l.findLastBlock(lastIndex); hasBlock {
+		block, _ := decodeBlock(0, l.readEntry(index).GetData())
+		return block.Time, true
+	}
+	stored, err := decodeAppliedState(l.state.GetPosition())
+	checkError(err)
+	_, hasLaterBlock := l.findLastBlock(stored.index)
+	return stored.time, !hasLaterBlock
 }
 
 // hashEntries returns the hash of the terms and the data of the entries in [firstIndex, lastIndex].

@@ -119,14 +119,17 @@ func (r *Replica) getProvenIndex(restoreTerm uint64) uint64 {
 	var indices []uint64
 	for index, answer := range r.recovery.answers {
 		if index == r.self.index {
-			answer = pollAnswer{term: r.hardState.Term, last: last}
+			answer = pollAnswer{term: r.hardState.Term, last: last, durableIndex: r.getDurableIndex()}
 		}
 		if answer.last.term == last.term && (answer.term == last.term || answer.term >= restoreTerm) {
-			indices = append(indices, answer.last.index)
+			indices = append(indices, answer.durableIndex)
 		}
 	}
 	if slices.Sort(indices); len(indices) >= r.majority {
 		index := min(indices[len(indices)-r.majority], last.index)
+		if !r.log.contains(logPosition{term: last.term, index: index}) {
+			return r.proof.index
+		}
 		// A leader that has not served proves no block of an earlier term.
 		if term := r.findUnprovenTerm(index); term == 0 || term == last.term {
 			return max(r.proof.index, index)

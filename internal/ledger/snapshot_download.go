@@ -9,6 +9,7 @@ import (
 
 type snapshotDownload struct {
 	transferID uint64
+	sender     leaderIdentity
 	writer     storage.SnapshotWriter
 	// offset is the number of bytes written.
 	offset    uint64
@@ -43,7 +44,9 @@ func (r *Replica) receiveSnapshotChunk(peer *member, reader *wire.Reader) error 
 		r.abortDownload()
 		writer, err := r.config.Disk.ReceiveSnapshot()
 		checkError(err)
-		r.download = &snapshotDownload{transferID: chunk.transferID, writer: writer}
+		r.download = &snapshotDownload{
+			transferID: chunk.transferID, sender: leaderIdentity{r.hardState.Term, peer.incarnation}, writer: writer,
+		}
 	}
 	r.setDeadline(&r.download.timer, r.env.Elapsed()+downloadTimeout, (*Replica).abortDownload)
 	if download := r.download; download.isWriting || chunk.offset != download.offset {
@@ -116,6 +119,7 @@ func (r *Replica) installSnapshot(peer *member, position logPosition) {
 		checkError(download.writer.Install(state))
 		r.counters.SnapshotsInstalled++
 		r.openSession()
+		r.prefixCheck = prefixCheck{leader: download.sender, isAccepted: true}
 		r.startRaft(state.Term, state.Vote)
 		acknowledge()
 		r.notifyWatchers()
