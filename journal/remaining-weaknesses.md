@@ -15,7 +15,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | An idle channel keeps a dead alternate path | A model tester (route groups) | `openChannelGroup` reuses a retained group without refreshing its route. [Retaining groups](pooled-groups-forget-dead-hub.md) raised the affected channels from 3 to 20 of 20. It stays, because the bug that it fixes needs only one dead hub. No fix was tried |
 | Waiting groups return to a dead hub | A model tester (route groups), with 300 channels and `early_bytes` of 2 MB | A wait for another group's predecessor counts as a failure of the path. Nothing expired. No fix was tried |
 | A crash after a majority has set its disks aside needs a forced recovery | A model tester (log comparison) | Those disks count as empty until they are current. Nothing was lost. Storing the floor with the reset disk is left to try |
-| A stale comparison blocks a follower | The same tester | A regression of f56f538: `comparison.heldMessage` hides the answers of the prefix check. That fix stays, because it prevents spliced logs. Clearing the field is left to try |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
@@ -37,8 +36,7 @@ The README lists the bugs that have been shown. This page has the reasons for th
 
 Model testers and developers reported these from reading, or saw them once.
 
-- Two logs can still be spliced if the compared index is the leader's base. A snapshot may replace a returned disk without setting it aside.
-- Poll answers include entries that are not written yet, which `getProvenIndex` counts as acknowledged.
+- Rolled-back followers accept the blocks of a suspended leader of the lost history. If one restarts before the next election, its poll may prove those blocks.
 - Any revision clears a group's failed path during a resend. A source without rules version 3 may take a drop notice for a deferral. A removed link may retain its checkpoint copies.
 - `startResend` gives up if its whole transaction is refused. A refusal with `rolled_back` stops no ordered channel of a running producer.
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
