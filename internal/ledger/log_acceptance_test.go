@@ -31,9 +31,11 @@ func TestDifferentDigestStopsOnlyAReplicaWhoseLogIsAccepted(t *testing.T) {
 		"no leader":              {changeState: func(r *Replica) { r.leader = nil }},
 		"leader of another term": {changeState: func(r *Replica) { r.hardState.Term++ }},
 		"restarted leader":       {changeState: func(r *Replica) { r.leader.incarnation += 2 }},
-		"unanswered log query":   {changeState: func(r *Replica) { r.prefixCheck.heldAppend = &pb.Message{} }},
-		"leader of ea271bc":      {expectsStop: true, changeState: func(r *Replica) { r.leader.incarnation++ }},
-		"accepted leader":        {isLeader: true, expectsStop: true, changeState: func(*Replica) {}},
+		"unanswered log query": {changeState: func(r *Replica) {
+			r.prefixCheck = prefixCheck{leader: r.prefixCheck.leader, heldAppend: &pb.Message{}}
+		}},
+		"leader of ea271bc": {expectsStop: true, changeState: func(r *Replica) { r.leader.incarnation++ }},
+		"accepted leader":   {isLeader: true, expectsStop: true, changeState: func(*Replica) {}},
 		"leader without a commit": {
 			isLeader: true, changeState: func(r *Replica) { r.proof.termStartIndex = r.hardState.Commit + 1 },
 		},
