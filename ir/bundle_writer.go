@@ -116,11 +116,15 @@ type encodedBundle struct {
 const maxRetainedEncoderSize = 2 * MaxBatchSize
 
 // Encoder encodes bundles into one buffer, which it reuses after Reset. The zero value is ready for use.
-type Encoder struct{ buffer []byte }
+type Encoder struct {
+	buffer []byte
+	// encodedSize is the size of the bundles since Reset. Beyond maxRetainedEncoderSize, each has its own buffer.
+	encodedSize int
+}
 
 // Reset invalidates the Body of every Delivery that the encoder has made.
 func (e *Encoder) Reset() {
-	e.buffer = e.buffer[:0]
+	e.buffer, e.encodedSize = e.buffer[:0], 0
 	if cap(e.buffer) > maxRetainedEncoderSize {
 		e.buffer = nil
 	}
@@ -136,10 +140,13 @@ func (e *Encoder) splitBundles(packets []*Packet) []encodedBundle {
 		payloadSize += len(packet.Payload)
 	}
 	if len(packets) <= MaxBatchPackets && payloadSize <= MaxBatchSize {
+		if e.encodedSize > maxRetainedEncoderSize {
+			e.buffer = nil // Growing it would copy the earlier bundles, which keep the old array in use.
+		}
 		// One packet always fits: its payload, header and hops have limits far below MaxBatchSize.
 		extended := appendBundle(e.buffer, packets)
 		if encoded := slices.Clip(extended[len(e.buffer):]); len(encoded) <= MaxBatchSize {
-			e.buffer = extended
+			e.buffer, e.encodedSize = extended, e.encodedSize+len(encoded)
 			return []encodedBundle{{packets, encoded}}
 		}
 	}

@@ -12,6 +12,15 @@ func (r *Result) isInactive() bool { return r.Err != nil && r.Err.Code == ir.Cod
 // CheckChain refuses in any case. It keeps the checks of a hop that another of packets has, and of each last hop,
 // which authenticates a delivery. packets must be added and not yet verified.
 func (b *Batch) SkipInactivePackets(packets []*ir.Packet) {
+	for hop, needsChecks := range b.FindNeededHops(packets) {
+		if result := b.hops[hop]; !needsChecks {
+			result.checks, result.isSkipped = nil, true
+		}
+	}
+}
+
+// FindNeededHops maps each hop of packets, which must be added, to whether SkipInactivePackets keeps its checks.
+func (b *Batch) FindNeededHops(packets []*ir.Packet) map[*ir.Hop]bool {
 	isNeeded := map[*ir.Hop]bool{}
 	for _, packet := range packets {
 		hops := packet.Hops()
@@ -20,11 +29,7 @@ func (b *Batch) SkipInactivePackets(packets []*ir.Packet) {
 			isNeeded[hop] = isNeeded[hop] || !isInactive || index == len(hops)-1
 		}
 	}
-	for hop, needsChecks := range isNeeded {
-		if result := b.hops[hop]; !needsChecks {
-			result.checks, result.isSkipped = nil, true
-		}
-	}
+	return isNeeded
 }
 
 // checkSkippedHops refuses a packet that relies on a hop whose signatures were not verified.

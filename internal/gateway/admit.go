@@ -18,7 +18,7 @@ const (
 	totalReportsPerSecond, totalReportBurst = 100, 512
 )
 
-// A link's budget of signatures in forged upstream hops, which only a block's verification finds.
+// A link's budget of signatures in forged upstream hops, which admission estimates and their block counts.
 // Beyond it the link's batches wait, so that they cannot take the CPU from the other links.
 const forgedSignaturesPerSecond, forgedSignatureBurst = 2000, 8000
 
@@ -49,6 +49,7 @@ type linkAdmission struct {
 	pendingBatches []uint64
 	packetBudget   tokenBucket
 	forgeryBudget  tokenBucket
+	sampler        hopSampler
 	// delayErr is why the batch with delayedSequence had to wait at its last submission, or nil.
 	delayErr        *ir.Error
 	delayedSequence uint64
@@ -228,12 +229,20 @@ func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Ti
 	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
 	}
+	g.chargeSampledForgeries(delivery, &bundle, now)
 	link.addBatch(delivery.Sequence)
 	return g.getBatchDueTime(delivery, &bundle, now), estimateWork(len(delivery.Body), len(bundle.Packets))
 }
 
-func (a *admission) chargeForgeries(id ir.LinkID, signatureCount int, now ir.Time) {
-	if link := a.links[id]; link != nil && signatureCount > 0 {
+// chargeForgeries replaces the estimate of an applied delivery's forged signatures with signatureCount.
+func (a *admission) chargeForgeries(delivery *ir.Delivery, signatureCount int, now ir.Time) {
+	link := a.links[delivery.Link]
+	if link == nil {
+		return
+	}
+	signatureCount -= link.sampler.estimates[delivery.Sequence]
+	delete(link.sampler.estimates, delivery.Sequence)
+	if signatureCount != 0 {
 		link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst)
 		link.forgeryBudget.add(-int64(signatureCount))
 	}

@@ -98,7 +98,7 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		if err == nil {
 			err = g.applyDelivery(transaction, prepared)
 		}
-		g.admission.chargeForgeries(transaction.Link, prepared.forgedSignatureCount, g.state.Time)
+		g.admission.chargeForgeries(transaction, prepared.forgedSignatureCount, g.state.Time)
 		g.admission.finishDelivery(transaction.Link, g.getCursor(transaction.Link), err)
 	case *ir.CursorTransaction:
 		if err == nil {

@@ -24,6 +24,9 @@ type Config struct {
 	Protocols    protocol.Set
 	Applications []app.Application
 	Signatures   *signature.Verifier
+	// DrawSample returns a number below limit that no neighbour can predict. It selects the upstream hops that a
+	// leader verifies at admission. If it is nil, they have a fixed interval.
+	DrawSample func(limit int) int
 	// ObserveHistory, unless nil, is called with each applied block's decisions, which it must not
 	// keep or modify. It is for local metrics and may differ among replicas.
 	ObserveHistory func(current *registry.Registry, history *ir.History)

@@ -119,7 +119,7 @@ func (t *preparedTransaction) countForgedSignatures(batch *verifier.Batch) {
 		for _, hop := range t.arrival.Packets[index].Hops() {
 			if err := batch.AddHop(hop).Err; err != nil && err.Code == ir.CodeInvalidSignature && !isCounted[hop] {
 				isCounted[hop] = true
-				t.forgedSignatureCount += len(hop.Evidence) / len(ir.Signature{})
+				t.forgedSignatureCount += countSignatures(hop.Evidence)
 			}
 		}
 	}

@@ -74,24 +74,46 @@ func TestOnlySignersThatThePolicyAcceptsCanForgeAWatermark(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBurstOfForgedHopsIsAdmitted(t *testing.T) {
-	const batchCount, hopCount = 16, 1000 // of 2 signatures each, in all 4 times the link's burst
-	f := newFixture(t)
+// A burst has 2 signatures in each hop, in all 4 times what a link may bring at once in forged ones.
+const burstBatchCount, burstHopCount = 16, 1000
+
+// submitHopBurst submits a burst to beta, of whose hops forgedCount in each batch are forged. It returns the number
+// of batches before the first refusal.
+func (f *fixture) submitHopBurst(forgedCount uint64) (admittedCount int) {
 	upstream, link := f.GetLink("alpha", "hub").ID, f.GetLink("hub", "beta").ID
 	packet := f.newWatermarkPacket(0, upstream, link)
 	var packets []*ir.Packet
-	for index := range uint64(hopCount) {
-		packets = append(packets, f.openForgedHop(upstream, packet, packet, index+1))
+	for index := range uint64(burstHopCount) {
+		packets = append(packets, f.openForgedHop(upstream, packet, packet, forgedCount-min(index, forgedCount)))
 	}
-	var refusal *ir.Error
-	for sequence := uint64(1); sequence <= batchCount && refusal == nil; sequence++ {
+	for sequence := uint64(1); sequence <= burstBatchCount; sequence++ {
 		delivery, err := f.Deliver(link, forge.Position{Sequence: sequence, Height: sequence, Time: f.Now}, packets...)
-		expectEqual(t, "the signing error", err, nil)
-		refusal = f.beta.Submit(delivery.Encode(), nil)
+		expectEqual(f.t, "the signing error", err, nil)
+		if refusal := f.beta.Submit(delivery.Encode(), nil); refusal != nil {
+			expectCode(f.t, refusal, ir.CodeRateLimited)
+			break
+		}
+		admittedCount++
+	}
+	return admittedCount
+}
+
+func TestBurstOfForgedHopsIsLimitedBeforeItIsApplied(t *testing.T) {
+	f := newFixture(t)
+	admittedCount := f.submitHopBurst(burstHopCount)
+	if admittedCount > 6 {
+		t.Errorf("%d batches were admitted, expected about 4", admittedCount)
 	}
 	f.Run(ir.Second)
-	knownissue.Expect(t, f.countRefusals(beta, ir.CodeInvalidSignature) == batchCount*hopCount,
-		"the limit on forged signatures misses the batches that are not applied yet")
+	expectEqual(t, "the refusal count", int(f.countRefusals(beta, ir.CodeInvalidSignature)), admittedCount*burstHopCount)
+}
+
+func TestBurstWithFewOrNoForgedHopsIsNotDelayed(t *testing.T) {
+	for name, forgedCount := range map[string]uint64{"none": 0, "few": 10} {
+		t.Run(name, func(t *testing.T) {
+			expectEqual(t, "the admitted batches", newFixture(t).submitHopBurst(forgedCount), burstBatchCount)
+		})
+	}
 }
 
 func TestKnownIssueRetriesOfRulesVersion1HaveNoBudget(t *testing.T) {

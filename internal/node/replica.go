@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -80,7 +81,7 @@ func (n *node) openGateway(
 	id ir.LedgerID, current *registry.Registry, store statemachine.Store,
 ) (*gateway.Gateway, error) {
 	return gateway.Open(gateway.Config{
-		Ledger: id, Genesis: current, Protocols: n.Protocols, Applications: n.Applications,
+		Ledger: id, Genesis: current, Protocols: n.Protocols, Applications: n.Applications, DrawSample: rand.IntN,
 		Signatures: n.signatures, ObserveHistory: n.overhead.ObserveHistory, ObservePanic: newPanicLogger(n.logger),
 	}, store)
 }

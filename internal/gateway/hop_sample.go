@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// meanSampleInterval is the mean number of signatures in a link's upstream hops for each hop that admission verifies.
+const meanSampleInterval = 512
+
+// hopSampler estimates the forged signatures of a link's pending batches, which are verified only near finality.
+type hopSampler struct {
+	// remainingCount is the number of signatures up to and including the next sampled one, or 0 before the first.
+	remainingCount int
+	// estimates maps the sequence of a pending batch to the number of signatures that its link was charged.
+	estimates map[uint64]int
+}
+
+func countSignatures(evidence []byte) int { return len(evidence) / len(ir.Signature{}) }
+
+func (g *Gateway) drawSampleInterval() int {
+	if g.config.DrawSample == nil {
+		return meanSampleInterval
+	}
+	return 1 + g.config.DrawSample(2*meanSampleInterval-1)
+}
+
+// chargeSampledForgeries charges the link of an admitted delivery for an estimate of its forged signatures, which
+// chargeForgeries corrects. A batch without any is never charged.
+func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBundle, now ir.Time) {
+	link, signatureCount := g.getLinkAdmission(delivery.Link), 0
+	sampler := &link.sampler
+	if sampler.remainingCount == 0 {
+		*sampler = hopSampler{remainingCount: g.drawSampleInterval(), estimates: map[uint64]int{}}
+	}
+	for index := range bundle.Hops {
+		signatureCount += countSignatures(bundle.Hops[index].Evidence)
+	}
+	if signatureCount < sampler.remainingCount {
+		sampler.remainingCount -= signatureCount
+	} else if estimate := g.estimateForgeries(sampler, delivery, now); estimate > 0 {
+		sampler.estimates[delivery.Sequence] += estimate
+		link.forgeryBudget.add(-int64(estimate))
+	}
+}
+
+// estimateForgeries returns an unbiased estimate of the delivery's preparedTransaction.forgedSignatureCount.
+func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
+	unverified := g.newBatch(g.registry, now)
+	prepared := preparedTransaction{check: &verifier.Result{}}
+	g.openDelivery(unverified, &prepared, delivery, now)
+	isNeeded := unverified.FindNeededHops(prepared.listTerminalPackets())
+	isCounted := map[*ir.Hop]bool{prepared.arrival.Hop: true}
+	for _, packet := range prepared.arrival.Packets {
+		for _, hop := range packet.Hops() {
+			if isCounted[hop] {
+				continue
+			}
+			isCounted[hop] = true
+			sampler.remainingCount -= countSignatures(hop.Evidence)
+			for ; sampler.remainingCount <= 0; sampler.remainingCount += g.drawSampleInterval() {
+				if isNeeded[hop] && g.isHopForged(hop, now) {
+					estimate += meanSampleInterval
+				}
+			}
+		}
+	}
+	return estimate
+}
+
+func (g *Gateway) isHopForged(hop *ir.Hop, now ir.Time) bool {
+	batch := g.newBatch(g.registry, now)
+	result := batch.AddHop(hop)
+	batch.Verify()
+	return result.Err != nil && result.Err.Code == ir.CodeInvalidSignature
+}
