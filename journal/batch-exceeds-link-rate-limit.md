@@ -6,7 +6,16 @@
 
 **Cause.** A batch has a block's packets for the link, and the receiver accepts all of it or nothing.
 
-**Not fixed.** By reading; nothing was built. Refusing the batch would block the link for good. The sender could split it, but `FindArrival` locates a message by its sender's height, and would report each as past
-the link from the first part on, for minutes. That trades a burst for a wrong answer, unless attempts record their batch, which changes the stored message.
+**Failed attempt.** Under rules version 3, the sender split a block's packets into batches of at most `rate_limit`. With 1,024 messages through a hub, in the gateway's test network:
+
+| | One batch | Split |
+|---|---|---|
+| Executed after 2 s | 1,024 | 15 |
+| `FindArrival` for the last message, at that time | Accepted, which is true | Accepted, minutes before its batch |
+| The hub's outbox | 49,261 bytes | 220,800 bytes: each batch repeats the earlier hop |
+| Repeated attempts | 0 | 74 |
+
+It was undone, because it trades a burst for a wrong status. `FindArrival` locates a message by its sender's height. A right answer needs each hub to record the batch of every forwarded packet, and a
+request that the clients of ea271bc do not send. The receiver cannot refuse the batch, which would block the link for good.
 
 **Tests.** `TestKnownIssueOneBatchExceedsTheRateLimitOfItsLink`, which is expected to fail.

@@ -9,7 +9,7 @@ The three new known issues and C15 were run. The other verdicts come from readin
 | C2, C3 | Uncommitted blocks are applied; witnesses get only 5 s | Fixed: [C2](kj1-uncommitted-block-applied.md), [C3](k1-undetected-rollback.md) |
 | C4, C16 | Forced recovery, or the loss of a majority's disks, loses blocks | No copy is available. It takes an operator's command, and the README's limits name it. `TestForcedRecoveryThatLosesBlocksStops` |
 | C5 | A key lasts 24 hours, and a restore can lose it | **Open**: *KeyIsNewAfterItsRetention*, see below. [Narrowed](kj5-key-from-a-fast-clock.md) for a restore |
-| C6 to C11 | Lying replicas, stolen keys, and what a proof omits | Outside the [trust model](trust-model-verdicts.md). The delay of C9 is *BurstOfForgedHopsIsAdmitted* |
+| C6 to C11 | Lying replicas, stolen keys, and what a proof omits | Outside the [trust model](trust-model-verdicts.md). The delay of C9 is *BurstOfReplayedHopsIsAdmitted* |
 | C12, KJ48 | Steps shorten a window by 370 ms; a slew is followed | The 370 ms are the promised bound. **Open** for a slew: *SlewOfMostClocksAdvancesBlockTime*, see below |
 | C13 | The refusal log has a rate limit | The counters [have the rest](refusals-not-logged.md) |
 | C14 | The registry can fork | [Fixed](restore-limits.md) for a restore. **Open** with `--sequencer`: *TwoSequencersForkThePartitionedRegistry* |
@@ -35,7 +35,7 @@ The three new known issues and C15 were run. The other verdicts come from readin
 
 ## The three new known issues
 
-The first two have had [attempts that failed](clock-lag-and-slew.md). The third is only argued.
+The first two have had [attempts that failed](clock-lag-and-slew.md). So has [the third](key-is-new-after-its-retention.md).
 
 **A source that is behind sets early deadlines.** [An earlier review](ledger-review.md) held that backward steps shorten nothing. They shorten timeouts: after 59 steps of 200 ms and their correction, a message with a timeout
 of 10 s expired before 10 s had passed. It never executes, and the ledger reports the offset. KJ49 leaves the same state, which the test does not reach by a suspension.

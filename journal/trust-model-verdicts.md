@@ -25,7 +25,8 @@ Model reviewers listed these for ea271bc, from the code and from this journal. T
 | KJ24 | No signature covers the manifest's TLS authority | Outside: the operator installs the manifest as a file, and no party of the model delivers it. Whoever can change it can replace the operator keys in it | Of "the operator keys": "They are trusted". `TestDiallerRefusesWrongNameAndWrongAuthority` |
 | KJ25 | A missing revision file hides later revocations | [Fixed](missing-revision-file.md) | `TestReplicaDoesNotIgnoreTheRevisionsAfterAMissingFile`, `TestRevokedReplicaCertificateIsRefused` |
 | KJ26 | An upstream forger slows an honest hub's link | Permitted, and nothing is lost | An intermediate ledger may "Delay or drop a message". `TestForgedTransitPacketsFillABoundedOutboxAndLoseNoMessage` |
-| KJ26 | The limit on forged signatures misses a burst, and replayed hops | **Open**, see below | `TestKnownIssueBurstOfForgedHopsIsAdmitted` |
+| KJ26 | The limit on forged signatures misses a burst | [Fixed](burst-of-forged-hops.md) | `TestBurstOfForgedHopsIsLimitedBeforeItIsApplied` |
+| KJ26 | It misses replayed genuine hops | **[Open](burst-of-forged-hops.md)** | `TestKnownIssueBurstOfReplayedHopsIsAdmitted` |
 | KJ27 | The validator keys of either end of a link can drop its batches | Permitted for an intermediate ledger, and outside for an endpoint | It may "Delay or drop a message". `TestFalseSkipAmongAdmittedBatchesFailsNoMessage`, `TestSenderSkipsToACursorBeyondItsOutbox` |
 | KJ28 | One query bisects the history 2,048 times | [Fixed](optimistic-known-limits.md) | `TestOneRequestSearchesTheHistoryForFewHeights` |
 | KJ29 | A replayed block of rules version 1 has no budget for retries | **Open**, see below | `TestKnownIssueRetriesOfRulesVersion1HaveNoBudget` |
@@ -38,19 +39,11 @@ Model reviewers listed these for ea271bc, from the code and from this journal. T
 The model lets a minority of replicas "lose their keys", after which they cannot "certify anything". It does not list lying, and that commit's README says that replicas that lie are not tolerated.
 A thief with a replica's certificate can send false Raft frames to its peers before any revocation, and to a peer that is cut off until that peer has the revision.
 
-## KJ26: a burst of forged hops
-
-A destination verifies earlier hops shortly before their block is final, and only then charges their link. The test gets 32,000 invalid signatures admitted, four times the burst.
-No forgery executes, but checking them delays the destination's other links. Replayed genuine hops are never charged; no test shows that part. No fix was built:
-
-| Option | Why not |
-|---|---|
-| Charge every hop at admission, and refund the valid ones | An honest hub's hops of a whole finality delay, up to 12 s, count as forged meanwhile. The limit would slow a busy link for good |
-| Verify the hops at admission | That moves the work from the worker threads to the leader's event loop |
-| Verify a sample | It does not find replayed hops, with which the same burst is possible |
-
 ## KJ29: retries under rules version 1
 
 The test's 512 retries of 64 KiB put 32 MiB into the outbox in one block, and a transaction may have 4,096 of 1 MiB. Those batches are the block's signed result, which a neighbour may have accepted,
 so a replay with a budget would fork the ledger. Writing them out during the block would break its atomic commit. Only 2c549c8 wrote such blocks, and it needed the same memory for them.
 No client of a later release can cause one: `TestRepeatedRetriesMakeOneAttempt`.
+
+An attempt to bound the memory only reduced it. The encoder grew one buffer for the whole block, and earlier batches kept each outgrown copy in use. For 100 MiB of payloads it now allocates 111 MB instead of 553 MB:
+`TestEncoderAllocatesALargeBlockOnce`. The outbox holds another copy until the state commit, so the memory still grows with the block's batches.

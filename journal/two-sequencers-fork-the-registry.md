@@ -13,7 +13,12 @@
 
 **What remains.** The two copies commit at different ledgers, and neither reaches a replica that has the other's revision when it proposes. The copy with the flag sees exactly what it would see if the first ledger were dead and
 no other copy existed. In that case the flag must commit, for a revocation or for the restore of that ledger. So no rule keeps both the flag and a single history.
-A majority of ledgers would keep the second: it was not built, because a network of two could then never restore its first ledger. Every change, `registry status` and `health` report the fork as soon as they reach both sides.
+
+**Failed attempt.** A proposal needed answers from a majority of the ledgers. That ended the test's fork, and ten other tests of the package failed, among them the restore of the sequencer and revocations while it is down.
+With two ledgers no other quorums do better: each must commit alone while the other is dead, and those two quorums are disjoint. A majority for three or more ledgers only was not built. Ledgers that are
+down would then block every revocation once they are half of all, and their own restore too.
+
+Every change, `registry status` and `health` report the fork as soon as they reach both sides.
 Test: `TestKnownIssueTwoSequencersForkThePartitionedRegistry`.
 
 **Cost.** One more read per ledger for each revision and for each `health`. While an unreachable ledger's replicas hang, up to 2 s more per command and per revision.

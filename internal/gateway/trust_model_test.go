@@ -108,12 +108,12 @@ func TestBurstOfForgedHopsIsLimitedBeforeItIsApplied(t *testing.T) {
 	expectEqual(t, "the refusal count", int(f.countRefusals(beta, ir.CodeInvalidSignature)), admittedCount*burstHopCount)
 }
 
-func TestBurstWithFewOrNoForgedHopsIsNotDelayed(t *testing.T) {
-	for name, forgedCount := range map[string]uint64{"none": 0, "few": 10} {
-		t.Run(name, func(t *testing.T) {
-			expectEqual(t, "the admitted batches", newFixture(t).submitHopBurst(forgedCount), burstBatchCount)
-		})
-	}
+func TestBurstWithFewForgedHopsIsNotDelayed(t *testing.T) {
+	expectEqual(t, "the admitted batches", newFixture(t).submitHopBurst(10), burstBatchCount)
+}
+
+func TestKnownIssueBurstOfReplayedHopsIsAdmitted(t *testing.T) {
+	knownissue.Expect(t, newFixture(t).submitHopBurst(0) == burstBatchCount, "no limit counts replayed genuine hops")
 }
 
 func TestKnownIssueRetriesOfRulesVersion1HaveNoBudget(t *testing.T) {
