@@ -83,3 +83,50 @@ func TestRetainedGroupsLeaveCapacityForNewOnes(t *testing.T) {
 		f.Settle(ir.Minute)
 	}
 }
+
+// failOverPooledGroup moves nine groups from hub to bypass, and returns a send of the pooled one once all are idle.
+func (f *fixture) failOverPooledGroup() *ir.Send {
+	send := newSend(beta)
+	f.hub.IsDown = true
+	for index := range 9 {
+		send.Timeout = ir.Minute << index
+		f.alpha.Send(1, send)
+	}
+	f.Settle(ir.Minute)
+	return send
+}
+
+// expectFirstLink sends a message, and requires that its first attempt takes the link to neighbour.
+func (f *fixture) expectFirstLink(send *ir.Send, neighbour string) {
+	f.t.Helper()
+	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
+	expectEqual(f.t, "the first link", link, f.GetLink("alpha", neighbour).ID)
+}
+
+func TestPooledGroupOfAnIdleStreamKeepsItsFailover(t *testing.T) {
+	f := newFixture(t)
+	f.expectFirstLink(f.failOverPooledGroup(), "bypass")
+}
+
+func TestPooledGroupInheritsNoPathThatItsPolicyForbids(t *testing.T) {
+	f := newFixture(t)
+	send := f.failOverPooledGroup()
+	send.Policy.ExcludedLedgers = []ir.LedgerID{bypass}
+	f.expectFirstLink(send, "hub")
+	f.expectFirstLink(newPinnedSend(0), "hub")
+}
+
+func TestOutdatedFailoverDelaysNoPooledGroup(t *testing.T) {
+	f := newFixture(t)
+	send := f.failOverPooledGroup()
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
+	f.Run(10 * ir.Second)
+	retryCount := f.countRetries()
+	for range 5 {
+		f.alpha.Send(1, send)
+		f.Run(2 * ir.Second)
+		expectEqual(t, "the count in flight", f.countInFlight(), 0)
+		f.Settle(ir.Minute)
+	}
+	expectAtMost(t, "the retry count", f.countRetries()-retryCount, 1)
+}
