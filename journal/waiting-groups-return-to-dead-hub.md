@@ -18,10 +18,15 @@ expected. It probes there, with backoff. The timeout of a probe that had no unse
 | 100, 2 MB | A second hub fails 30 s later | 32,725 | 14,671 |
 | 300, 500 kB | The first hub returns after 30 s, and the second fails | 35,420 | 37,926 |
 
-Those figures are from before the backoff was added. Exempting every probe on a path that answers gave the same ones in all 27 cases, but would never leave a selective hub.
+Exempting every probe on a path that answers gave the same figures in all 27 cases, but would never leave a selective hub.
 Exempting every waiting group [had failed before](mixed-timeout-channels-never-recover.md).
 
 **Tests.** `TestBlockedGroupsDoNotReturnToADeadHub` (a latency of 15 s before, 1 s after) and `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` fail without the fix.
 `TestChannelGroupLeavesAHubThatDropsOnlyItsMessages` checks its limit.
 
 **Cost.** A channel group leaves a selective hub one round trip later. While its owner gets no answer at all over the path, a waiting group still tries the others.
+
+**Still open.** In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
+In one interval of 5 s, they made about 30 resends per settled message. Probably the resends of a channel's groups are out of phase.
+Restarting a predecessor's completed resend after 2, 3 or 4 timeouts left latencies of 46 to 56 s, and each variant delayed another case's recovery.
+`TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota` shows it.

@@ -34,3 +34,15 @@ func TestKnownIssueManyDroppedDeferredMessagesAreResentLate(t *testing.T) {
 	f.RunUntil(10*ir.Minute, "the execution", func() bool { return f.getVerdict(id) == ir.VerdictExecuted })
 	knownissue.Expect(t, isLate, "a dropped message is not resent for 4 minutes after its application became ready")
 }
+
+func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 500_000 })
+	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
+	load.sendMessages(8*ir.Second, 500)
+	f.hub.IsDown = true
+	load.sendMessages(30*ir.Second, 500)
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
+	load.sendMessages(60*ir.Second, 500)
+	knownissue.Expect(t, *maxLatency > 45*ir.Second, "ordered messages wait over 45 s on a working path")
+}
