@@ -24,4 +24,4 @@ A new pooled group therefore does copy a route, under conditions that answer the
 for the same preferred path. It has carried an outcome, the new policy allows it, and it is not much slower. A test of the preferred path is due within 4 s, and moves both groups back.
 
 `TestPooledGroupOfAnIdleStreamKeepsItsFailover` was an expected failure before. `TestOutdatedFailoverDelaysNoPooledGroup` and
-`TestPooledGroupInheritsNoPathThatItsPolicyForbids` check the conditions. A group that finds no such route detects the failure again.
+`TestPooledGroupInheritsNoPathThatItsPolicyForbids` check the conditions. A group that finds no such route detects the failure again (`TestKnownIssuePooledGroupWithItsOwnAlternateLosesItsFailover`).

@@ -84,7 +84,7 @@ func TestRetainedGroupsLeaveCapacityForNewOnes(t *testing.T) {
 	}
 }
 
-// failOverPooledGroup moves nine groups from hub to bypass, and returns a send of the pooled one once all are idle.
+// failOverPooledGroup moves nine groups away from hub, and returns a send of the pooled one once all are idle.
 func (f *fixture) failOverPooledGroup() *ir.Send {
 	send := newSend(beta)
 	f.hub.IsDown = true

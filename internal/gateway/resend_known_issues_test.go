@@ -46,3 +46,14 @@ func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
 	load.sendMessages(60*ir.Second, 500)
 	knownissue.Expect(t, *maxLatency > 45*ir.Second, "ordered messages wait over 45 s on a working path")
 }
+
+func TestKnownIssuePooledGroupWithItsOwnAlternateLosesItsFailover(t *testing.T) {
+	f := newFixture(t)
+	f.addPathOverGamma()
+	send := f.failOverPooledGroup()
+	send.Policy.ExcludedLedgers = []ir.LedgerID{gamma}
+	f.alpha.Send(1, send)
+	f.Settle(ir.Minute)
+	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
+	knownissue.Expect(t, link == f.GetLink("alpha", "hub").ID, "the ninth group starts on the failed path again")
+}
