@@ -12,8 +12,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
-| An idle channel keeps a dead alternate path | A model tester (route groups) | `openChannelGroup` reuses a retained group without refreshing its route. [Retaining groups](pooled-groups-forget-dead-hub.md) raised the affected channels from 3 to 20 of 20. It stays, because the bug that it fixes needs only one dead hub. No fix was tried |
-| Waiting groups return to a dead hub | A model tester (route groups), with 300 channels and `early_bytes` of 2 MB | A wait for another group's predecessor counts as a failure of the path. Nothing expired. No fix was tried |
 | A crash after a majority has set its disks aside needs a forced recovery | A model tester (log comparison) | Those disks count as empty until they are current. Nothing was lost. Storing the floor with the reset disk is left to try |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
@@ -37,7 +35,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 Model testers and developers reported these from reading, or saw them once.
 
 - Rolled-back followers accept the blocks of a suspended leader of the lost history. If one restarts before the next election, its poll may prove those blocks.
-- Any revision clears a group's failed path during a resend. A source without rules version 3 may take a drop notice for a deferral. A removed link may retain its checkpoint copies.
 - `startResend` gives up if its whole transaction is refused. A refusal with `rolled_back` stops no ordered channel of a running producer.
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
 - `health` does not name the disk if the writes of both the data and the log file stall. It prints separate `ledger restore` commands for ledgers that need one together.
