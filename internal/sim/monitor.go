@@ -100,6 +100,7 @@ type monitoredMachine struct {
 }
 
 func (m *monitoredMachine) Admit(transaction []byte, blockTime ir.Time) statemachine.Admission {
+	m.simulation.recordService(m, 0)
 	admission := m.Gateway.Admit(transaction, blockTime)
 	if admission.Include != nil {
 		m.simulation.recordAdmission(m.ledger, admission.Include, blockTime)
@@ -122,6 +123,7 @@ func (m *monitoredMachine) Apply(block statemachine.Block, prepared any) statema
 	m.simulation.effects = blockEffects{}
 	result := m.Gateway.Apply(block, prepared)
 	m.simulation.checkBlock(m, block, result)
+	m.simulation.recordService(m, block.Height)
 	return result
 }
 

@@ -31,7 +31,7 @@ type rollback struct {
 	lastHeight uint64
 	// maxBlockTime bounds the times of the blocks that were proposed before the rollback.
 	maxBlockTime ir.Time
-	survivor     survivingLeader
+	served       serviceRecord
 	// lostBlocks is empty until another block has replaced the first of them.
 	lostBlocks   []*blockRecord
 	lostForwards map[attemptKey]bool
@@ -53,7 +53,7 @@ type rollback struct {
 // runRollback rolls back a ledger during a phase, restores it, and reports whether it carries traffic again.
 func (s *simulation) runRollback() bool {
 	r := &rollback{ledger: s.drawLedger(), isOnlyFault: s.drawChance(30), isIsolated: s.drawChance(35)}
-	r.lostForwards = map[attemptKey]bool{}
+	r.lostForwards, r.served.terms = map[attemptKey]bool{}, map[uint64]bool{}
 	s.rollback, r.isRestoredFirst = r, s.drawChance(20)
 	r.isSkipPlanned = r.isIsolated && s.result.Seed/incidentSeedInterval%2 == 0
 	backupDelay := drawElement(s, 0, s.drawDuration(lostDuration))
@@ -135,7 +135,6 @@ func (s *simulation) restoreBackups(restored []string, backups map[string]*stora
 		s.Disks[name], l.backups[name], l.hasLostData[name] = backups[name], backups[name].Clone(), true
 		s.scheduleRestart(name, s.drawDuration(time.Second))
 	}
-	s.trackSurvivingLeader()
 	if r.isIsolated {
 		s.isolateFromWitnesses(l)
 	}

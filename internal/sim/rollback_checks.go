@@ -98,7 +98,7 @@ func (r *rollback) isFromBeforeRollback(block *blockRecord) bool {
 func (r *rollback) mayTruncate(l *ledgerState, height uint64) bool {
 	return r.isRestored(l.id) && !l.hasRevision(r.restoreRevision) && height > r.backupHeight &&
 		!slices.ContainsFunc(l.blocks[height:], func(block *blockRecord) bool {
-			return !block.precedesService && !r.isFromBeforeRollback(block) && !r.survivor.hasLeftUncommitted(block)
+			return block.height <= r.served.height && !block.precedesService && !r.isFromBeforeRollback(block)
 		})
 }
 
@@ -130,6 +130,7 @@ func (s *simulation) followFork(l *ledgerState, height uint64) bool {
 	s.logger.Info("final blocks are lost", "ledger", l.name, "first_height", height, "last_height", len(l.blocks)-1)
 	s.count("rollback/with_lost_blocks")
 	dropped := l.blocks[height:]
+	r.served.height = min(r.served.height, height-1)
 	r.lostBlocks, l.blocks = append(r.lostBlocks, dropped...), slices.Clip(l.blocks[:height])
 	for _, block := range dropped {
 		block.isLost, r.affectedKeys = true, append(r.affectedKeys, block.writtenKeys...)

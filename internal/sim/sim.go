@@ -169,8 +169,8 @@ func (s *simulation) waitForSettlement() bool {
 		return s.workload.pendingCount == 0 && s.countUnsettled() == 0
 	}) {
 		s.fail(CheckSettlement,
-			"%s after the last fault, %d transactions have no result and %d messages are unsettled: %s",
-			bound, s.workload.pendingCount, s.countUnsettled(), s.describeUnsettled())
+			"%s after the last fault, %d transactions have no result and %d messages are unsettled%s: %s",
+			bound, s.workload.pendingCount, s.countUnsettled(), s.describeWaits(), s.describeUnsettled())
 		return false
 	}
 	s.result.SettlementTime = max(s.result.SettlementTime, s.World.Elapsed()-start)
