@@ -12,7 +12,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
-| A crash after a majority has set its disks aside needs a forced recovery | A model tester (log comparison) | Those disks count as empty until they are current. Nothing was lost. Storing the floor with the reset disk is left to try |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.

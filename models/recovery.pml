@@ -20,6 +20,19 @@
 #define PARTIAL_POLL 5
 #define PARTIAL_POLL_WITHOUT_FENCE 6
 
+/* With a mode other than NO_MARKS, a disk that loses data is empty and marked, a leader may make a member set its
+   disk aside, and no poll ends while a majority of the answers count as empty. */
+#define NO_MARKS 0
+#define COUNT_ALL_MARKS 1
+#define COUNT_UNCOVERED_MARKS 2 /* a disk that was set aside counts unless the floor has its leader's term */
+#define COUNT_ONLY_WIPES 3
+
+#ifndef MARKS
+#define MARKS NO_MARKS
+#endif
+#ifndef SET_ASIDES
+#define SET_ASIDES 2
+#endif
 #ifndef RULE
 #define RULE FULL_RULE
 #endif
@@ -47,7 +60,7 @@
 
 #define MAJORITY (MEMBERS / 2 + 1)
 #ifndef MAX_DAMAGED
-#define MAX_DAMAGED ((MEMBERS - 1) / 2)
+#define MAX_DAMAGED (MARKS == NO_MARKS -> (MEMBERS - 1) / 2 : MEMBERS)
 #endif
 #define EVERYONE ((1 << MEMBERS) - 1)
 #define BIT(index) (1 << (index))
@@ -61,6 +74,20 @@
 byte term[MEMBERS] = 1;
 byte log[MEMBERS];
 byte has_voted;
+#if MARKS != NO_MARKS
+#define WIPED 1
+byte mark[MEMBERS];          /* 0, WIPED, or the term of the leader for which the disk was set aside */
+short polled_marks[MEMBERS]; /* in memory: two bits per answer */
+byte set_aside_count;
+#define GET_MARK(m) (m == self -> mark[self] : (polled_marks[self] >> 2 * m) & 3)
+#define IS_EMPTY(m) (GET_MARK(m) == WIPED || GET_MARK(m) > WIPED && (MARKS == COUNT_ALL_MARKS || \
+  MARKS == COUNT_UNCOVERED_MARKS && MAX(polled_rank[self], RANK(log[self])) < 4 * GET_MARK(m)))
+#define HAS_ENOUGH_DATA (IS_EMPTY(0) + IS_EMPTY(1) + IS_EMPTY(2) + IS_EMPTY(3) + IS_EMPTY(4) + IS_EMPTY(5) < MAJORITY)
+#define WITH_MARKS(statement) statement
+#else
+#define HAS_ENOUGH_DATA true
+#define WITH_MARKS(statement) skip
+#endif
 
 /* In memory. */
 byte leaders = 1, recovering, needs_fence;
@@ -103,11 +130,12 @@ inline enter_term(new_term) {
 
 /* A member counts as damaged until its log has reached its floor. */
 inline update_damage() {
-  damaged = (RANK(log[self]) >= floor[self] && !HAS(needs_fence, self) -> damaged & ~BIT(self) : damaged)
+  damaged = (RANK(log[self]) >= floor[self] && !HAS(needs_fence, self) -> damaged & ~BIT(self) : damaged);
+  WITH_MARKS(mark[self] = (HAS(damaged, self) -> mark[self] : 0))
 }
 
 inline reset_poll() {
-  answered[self] = 0; polled_term[self] = 0; polled_rank[self] = 0
+  answered[self] = 0; polled_term[self] = 0; polled_rank[self] = 0; WITH_MARKS(polled_marks[self] = 0)
 }
 
 inline join(new_term, new_floor) {
@@ -129,7 +157,8 @@ inline restart() {
      A member that restarts between its two answers makes the poll start again. */
   for (k : 0 .. MEMBERS - 1) {
     if
-    :: RULE == FULL_RULE && !HAS(answered[k], self) -> answered[k] = 0; polled_term[k] = 0; polled_rank[k] = 0
+    :: RULE == FULL_RULE && !HAS(answered[k], self) -> answered[k] = 0; polled_term[k] = 0; polled_rank[k] = 0;
+      WITH_MARKS(polled_marks[k] = 0)
     :: else
     fi
   }
@@ -168,8 +197,10 @@ inline restart() {
   answered[self] = answered[self] | BIT(m); \
   polled_term[self] = MAX(polled_term[self], term[m % MEMBERS]); \
   polled_rank[self] = MAX(polled_rank[self], RANK(log[m % MEMBERS])); \
+  WITH_MARKS(polled_marks[self] = polled_marks[self] | mark[m % MEMBERS] << 2 * m); \
   if \
-  :: RULE == QUORUM_POLL && COUNT(answered[self]) >= MAJORITY || (answered[self] | BIT(self)) == EVERYONE -> \
+  :: RULE == QUORUM_POLL && COUNT(answered[self]) >= MAJORITY || \
+     (answered[self] | BIT(self)) == EVERYONE && HAS_ENOUGH_DATA -> \
     polled_rank[self] = MAX(polled_rank[self], RANK(log[self])); \
     join(polled_term[self], polled_rank[self]) \
   :: else \
@@ -184,6 +215,15 @@ inline restart() {
     floor[self] = MAX(floor[self], RANK(BIT(e))); update_damage() \
   :: else -> join(entry_term[e], RANK(BIT(e))) \
   fi }
+
+/* A member that has accepted no entry of a leader may drop any log for it, even one with committed entries. */
+#define SET_ASIDE(e) d_step { \
+  e < entry_count && IS_ACTIVE && set_aside_count < SET_ASIDES && entry_leader[e] != self && \
+  entry_term[e] >= MAX(term[self], 2) && RANK(log[self]) < 4 * entry_term[e] -> \
+  set_aside_count++; log[self] = 0; votes[self] = 0; damaged = damaged | BIT(self); \
+  mark[self] = (mark[self] == WIPED -> WIPED : entry_term[e]); \
+  floor[self] = MAX(floor[self], 4 * entry_term[e]); \
+  join(entry_term[e], floor[self]) }
 
 active [MEMBERS] proctype member() {
   byte self = _pid;
@@ -219,11 +259,15 @@ end:
      }
   :: d_step { /* restart on the disk of the initial state */
        CAN_LOSE_DATA -> restart(); damaged = damaged | BIT(self);
-       term[self] = 1; log[self] = 0; has_voted = has_voted & ~BIT(self)
+       term[self] = 1; log[self] = 0; has_voted = has_voted & ~BIT(self); WITH_MARKS(mark[self] = WIPED)
      }
   :: d_step { /* restart on a disk that lacks the entries after the first */
-       CAN_LOSE_DATA && log[self] > 1 -> restart(); damaged = damaged | BIT(self); log[self] = log[self] & 1
+       MARKS == NO_MARKS && CAN_LOSE_DATA && log[self] > 1 ->
+       restart(); damaged = damaged | BIT(self); log[self] = log[self] & 1
      }
+#if MARKS != NO_MARKS
+  :: SET_ASIDE(0) :: SET_ASIDE(1) :: SET_ASIDE(2)
+#endif
   :: ACCEPT_ENTRY(0) :: ACCEPT_ENTRY(1) :: ACCEPT_ENTRY(2)
   :: RECEIVE_FENCE(0) :: RECEIVE_FENCE(1) :: RECEIVE_FENCE(2)
   :: GRANT_VOTE(0) :: GRANT_VOTE(1) :: GRANT_VOTE(2) :: GRANT_VOTE(3) :: GRANT_VOTE(4) :: GRANT_VOTE(5)

@@ -183,3 +183,38 @@ func TestSnapshotDoesNotDeleteAReturnedDisk(t *testing.T) {
 		}
 	})
 }
+
+// setMajorityAside returns the leader with the returned disk as soon as a majority has set its disks aside.
+func (g *testGroup) setMajorityAside() *testReplica {
+	returning, intact, restoreRecord := g.reuseTerm()
+	g.closeReplicas(g.replicas...)
+	restoreRecord()
+	returning.disk = intact
+	g.start(g.replicas...)
+	g.waitUntil("majority of empty logs", 10*time.Second, func() bool {
+		isIntact := func(replica *testReplica) bool { return !replica.disk.HasLostData() }
+		return len(slices.DeleteFunc(slices.Clone(g.replicas), isIntact)) >= returning.majority
+	})
+	return returning
+}
+
+// The seed selects whether the leader, its followers or all members crash.
+func TestGroupRecoversFromACrashAfterAMajorityHasSetItsDisksAside(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		leader := g.setMajorityAside()
+		g.start([][]*testReplica{{leader}, g.getOthers(leader), g.replicas}[seed%3]...)
+		g.checkConvergence()
+	})
+}
+
+func TestDisksThatWereSetAsideCountAsEmptyWithoutTheirLeadersLog(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.setMajorityAside().disk = storage.NewMemoryDisk(false)
+		g.start(g.replicas...)
+		if g.world.RunFor(10 * time.Second); g.findLeader() != nil {
+			t.Fatal("the group has a leader without the log that replaced a majority's")
+		}
+	})
+}

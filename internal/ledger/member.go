@@ -42,6 +42,8 @@ const (
 	frameExtendedLogQuery
 	// frameExtendedPollReply is a framePollReply followed by the durable index, if that is not the last one.
 	frameExtendedPollReply
+	// frameExtendedLostData is a frameLostData followed by the disk's GetResetTerm, if that is not 0.
+	frameExtendedLostData
 )
 
 // member is a replica's view of a member of its ledger.
@@ -62,6 +64,8 @@ type member struct {
 	indexBeforeRestart uint64
 	// hasLostData is set from a frameLostData until the member restarts or answers that it is current.
 	hasLostData bool
+	// resetTerm is the term in that frame, or 0.
+	resetTerm uint64
 	// restoreTerm is the first term of the ledger's incarnation in the member's last frameKnownRestore, or 0.
 	restoreTerm uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
@@ -181,7 +185,10 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		peer.restoreTerm = reader.Bounded(maxLogValue)
 		err = reader.Finish()
 	case kind == frameLostData:
-		peer.hasLostData, err = true, reader.Finish()
+		peer.hasLostData, peer.resetTerm, err = true, 0, reader.Finish()
+	case kind == frameExtendedLostData:
+		peer.hasLostData, peer.resetTerm = true, reader.Bounded(maxLogValue)
+		err = reader.Finish()
 	case kind == frameFromAgent || kind == frameToAgent:
 		err = r.receiveAgentFrame(peer, kind, reader)
 	case r.node == nil:

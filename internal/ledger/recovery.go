@@ -66,6 +66,9 @@ type pollAnswer struct {
 	durableIndex uint64
 	// isEmpty is set for a disk that has lost its data, even if it has stored a term or some entries since.
 	isEmpty bool
+	// resetTerm, unless 0, is the term of the leader for which that data was set aside. Any log with an entry of that
+	// term or a later one has its committed entries, so the disk does not count as empty if the floor is such a log.
+	resetTerm uint64
 }
 
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
@@ -181,7 +184,9 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	if r.hardState.Term > 0 && r.config.Disk.HasLostData() {
+	if term := r.config.Disk.GetResetTerm(); term > 0 && peer.acceptsExtendedFrames() {
+		r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameExtendedLostData, 0), term))
+	} else if r.hardState.Term > 0 && r.config.Disk.HasLostData() {
 		r.env.Send(peer.name, r.startPeerFrame(peer, frameLostData, 0))
 	}
 	if applied, known := r.getIncarnations(); known > applied && r.log.last.index > 0 {
@@ -218,7 +223,9 @@ func (r *Replica) receivePollReply(peer *member, kind byte, reader *wire.Reader)
 		return err
 	}
 	peer.hasLostData = peer.hasLostData && !answer.isCurrent
-	answer.isEmpty = answer.term == 0 || peer.hasLostData
+	if answer.isEmpty = answer.term == 0 || peer.hasLostData; peer.hasLostData {
+		answer.resetTerm = peer.resetTerm
+	}
 	previous := &state.answers[peer.index]
 	isSecondRound := state.round%2 == 0
 	if isSecondRound && previous.incarnation != answer.incarnation {
@@ -280,19 +287,21 @@ func (r *Replica) isNewLedger() bool {
 func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, emptyCount int) {
 	r.recovery.answers[r.self.index] = pollAnswer{
 		round: r.recovery.round, term: r.hardState.Term, last: r.log.last,
-		isEmpty: r.hardState.Term == 0 || r.config.Disk.HasLostData(),
+		isEmpty: r.hardState.Term == 0 || r.config.Disk.HasLostData(), resetTerm: r.config.Disk.GetResetTerm(),
 	}
 	for _, answer := range r.recovery.answers {
 		if answer.round == 0 {
 			continue
 		}
 		answerCount++
-		if answer.isEmpty {
-			emptyCount++
-		}
 		term = max(term, answer.term)
 		if floor.isBefore(answer.last) {
 			floor = answer.last
+		}
+	}
+	for _, answer := range r.recovery.answers {
+		if answer.isEmpty && (answer.resetTerm == 0 || floor.term < answer.resetTerm) {
+			emptyCount++
 		}
 	}
 	return term, floor, answerCount, emptyCount

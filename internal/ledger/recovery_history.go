@@ -161,6 +161,9 @@ func (r *Replica) receiveLogQuery(peer *member, kind byte, reader *wire.Reader) 
 		return err
 	}
 	result := r.log.compareLog(query)
+	if result == logDiffers && r.getDurableIndex() < r.proof.termStartIndex {
+		return nil // A follower that drops its log needs an entry of term to survive this leader. It asks again.
+	}
 	if result == logDiffers || result != logMatches && getHistory(last.term) < getHistory(term) {
 		peer.servingIncarnation = 0 // It has kept running, but this leader may lack its entries.
 		peer.follower.hasReportedRunning = false
@@ -225,8 +228,12 @@ func (r *Replica) abandonDisk(term uint64) {
 	r.env.Logger().Warn("setting the data aside, because the ledger was restored or forced to recover without its "+
 		"last entries", "ledger", r.config.Ledger, "last_term", r.log.last.term, "last_index", r.log.last.index)
 	r.suspend(func() {
-		r.config.Disk.Abandon()
-		checkError(r.config.Disk.Reset())
+		disk, resetTerm := r.config.Disk, term
+		if disk.HasLostData() && disk.GetResetTerm() == 0 {
+			resetTerm = 0 // The earlier loss may include entries of term.
+		}
+		disk.Abandon()
+		checkError(disk.ResetForTerm(resetTerm))
 		r.openSession()
 		r.startRaft(term, r.self.getRaftID())
 	})

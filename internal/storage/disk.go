@@ -84,6 +84,10 @@ type Disk interface {
 	ReceiveSnapshot() (SnapshotWriter, error)
 	// Reset sets the log, the hard state and the state aside, and continues with empty ones.
 	Reset() error
+	// ResetForTerm is Reset, and stores term with the mark of HasLostData.
+	ResetForTerm(term uint64) error
+	// GetResetTerm returns that term while the mark lasts, and otherwise 0.
+	GetResetTerm() uint64
 	// Abandon makes the next Reset or install of a snapshot keep the replaced data until an operator deletes it.
 	Abandon()
 	// RemoveDiscarded deletes what Reset and Erase have set aside, unless it was abandoned. It may run on any

@@ -22,6 +22,7 @@ type fileDisk struct {
 	state          *fileState
 	staged         *fileSnapshotWriter
 	hasLostData    bool
+	resetTerm      uint64
 	// replacedSuffix, unless empty, makes the next switch set the current generation aside.
 	replacedSuffix string
 }
@@ -169,7 +170,7 @@ func (d *fileDisk) openGeneration() error {
 	if d.state, err = openState(path, d.options); err != nil {
 		return err
 	}
-	if d.hasLostData, err = hasEntry(d.options.fs, path, lostDataName); err != nil {
+	if err := d.readLostDataMark(path); err != nil {
 		return err
 	}
 	return d.removeUnusedGenerations()
@@ -239,7 +240,7 @@ func (d *fileDisk) switchToEmpty(isGenesis bool, hardState HardState) error {
 func (d *fileDisk) switchGeneration(next manifest, state *fileState, hardState HardState) error {
 	previous, suffix := d.manifest.generation, d.replacedSuffix
 	if d.hasLostData {
-		if err := writeLostDataMark(d.options.fs, d.generations.getPath(next.generation)); err != nil {
+		if err := d.writeLostDataMark(d.generations.getPath(next.generation)); err != nil {
 			return errors.Join(err, state.close())
 		}
 	}
@@ -307,8 +308,11 @@ func (d *fileDisk) discardStaged() {
 	}
 }
 
-func (d *fileDisk) Reset() error {
+func (d *fileDisk) Reset() error { return d.ResetForTerm(0) }
+
+func (d *fileDisk) ResetForTerm(term uint64) error {
 	d.discardStaged()
+	d.resetTerm = term
 	return d.switchToEmpty(false, HardState{})
 }
 

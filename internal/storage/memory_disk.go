@@ -17,6 +17,7 @@ var ErrInjected = errors.New("injected write failure")
 // function may overlap with calls to the Store, but not with other calls to the disk.
 type MemoryDisk struct {
 	isGenesis, hasLostData bool
+	resetTerm              uint64
 	// isAbandoned is set from Abandon until the data is replaced.
 	isAbandoned bool
 	// discardedCount and abandonedCount are the numbers of generations that a directory would hold aside.
@@ -67,7 +68,7 @@ func (d *MemoryDisk) Crash(random *rand.Rand) {
 
 // Clone returns an independent disk with the synced log and the committed state, like a backup.
 func (d *MemoryDisk) Clone() *MemoryDisk {
-	clone := &MemoryDisk{isGenesis: d.isGenesis, hasLostData: d.hasLostData, identity: d.identity}
+	clone := &MemoryDisk{isGenesis: d.isGenesis, hasLostData: d.hasLostData, resetTerm: d.resetTerm, identity: d.identity}
 	clone.load(d.committed, d.position, d.log.recoverable[0])
 	return clone
 }
@@ -120,12 +121,18 @@ func (d *MemoryDisk) IsGenesis() bool { return d.isGenesis }
 func (d *MemoryDisk) ClearGenesis() error { return d.write(func() { d.isGenesis = false }) }
 
 // Reset implements Disk.
-func (d *MemoryDisk) Reset() error {
+func (d *MemoryDisk) Reset() error { return d.ResetForTerm(0) }
+
+// GetResetTerm implements Disk.
+func (d *MemoryDisk) GetResetTerm() uint64 { return d.resetTerm }
+
+// ResetForTerm implements Disk.
+func (d *MemoryDisk) ResetForTerm(term uint64) error {
 	return d.write(func() {
 		if !d.keepAbandoned() {
 			d.discardedCount++
 		}
-		d.isGenesis, d.hasLostData = false, true
+		d.isGenesis, d.hasLostData, d.resetTerm = false, true, term
 		d.load(newMemoryStore(), Position{}, logImage{})
 	})
 }
@@ -162,7 +169,7 @@ func (d *MemoryDisk) ClearLostData() error {
 	if !d.hasLostData {
 		return nil
 	}
-	return d.write(func() { d.hasLostData = false })
+	return d.write(func() { d.hasLostData, d.resetTerm = false, 0 })
 }
 
 // Close implements Disk. Call Crash to use the disk again.

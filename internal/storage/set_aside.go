@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +19,8 @@ const (
 	discardedSuffix = ".discarded"
 	// abandonedSuffix marks a generation that only an operator deletes.
 	abandonedSuffix = ".abandoned"
-	// lostDataName is an empty file in a generation for which Disk.HasLostData is true.
+	// lostDataName is a file in a generation for which Disk.HasLostData is true. It has Disk.GetResetTerm twice.
+	// Any other contents stand for the term 0.
 	lostDataName = "RECOVERING"
 )
 
@@ -59,6 +63,8 @@ func (d *fileDisk) RemoveDiscarded() error {
 
 func (d *fileDisk) HasLostData() bool { return d.hasLostData }
 
+func (d *fileDisk) GetResetTerm() uint64 { return d.resetTerm }
+
 func (d *fileDisk) ClearLostData() error {
 	if !d.hasLostData {
 		return nil
@@ -67,16 +73,35 @@ func (d *fileDisk) ClearLostData() error {
 	if err := d.options.fs.Remove(filepath.Join(path, lostDataName)); err != nil {
 		return err
 	}
-	d.hasLostData = false
+	d.hasLostData, d.resetTerm = false, 0
 	return syncDirectory(d.options.fs, path)
 }
 
-func writeLostDataMark(fs vfs.FS, generationDirectory string) error {
+func (d *fileDisk) readLostDataMark(generationDirectory string) error {
+	file, err := d.options.fs.Open(filepath.Join(generationDirectory, lostDataName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	d.hasLostData = true
+	data, err := io.ReadAll(file)
+	if term, _ := binary.Uvarint(data); bytes.Equal(data, encodeLostDataMark(term)) {
+		d.resetTerm = term
+	}
+	return errors.Join(err, file.Close())
+}
+
+func encodeLostDataMark(term uint64) []byte { return bytes.Repeat(binary.AppendUvarint(nil, term), 2) }
+
+func (d *fileDisk) writeLostDataMark(generationDirectory string) error {
+	fs := d.options.fs
 	file, err := fs.Create(filepath.Join(generationDirectory, lostDataName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), syncDirectory(fs, generationDirectory))
+	_, err = file.Write(encodeLostDataMark(d.resetTerm))
+	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(fs, generationDirectory))
 }
 
 func hasEntry(fs vfs.FS, directory, name string) (bool, error) {

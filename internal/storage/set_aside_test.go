@@ -197,3 +197,28 @@ func TestBackupCopiedOverAStartedEmptyDirectoryIsIntact(t *testing.T) {
 	}
 	requireNoError(t, restored.Close())
 }
+
+func TestResetTermLastsAsLongAsItsMark(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewCrashableMem()
+	requireNoError(t, formatDirectory(testDirectory, Options{fs: fs}))
+	installOwnSnapshot := func(disk Disk) error { return installSnapshot(disk, readSnapshot(t, disk)) }
+	const term = 10_000_000_000_007
+	resetForTerm := func(disk Disk) error { return disk.ResetForTerm(term) }
+	memory := NewMemoryDisk(true)
+	for index, step := range []struct {
+		run      func(Disk) error
+		expected uint64
+	}{{resetForTerm, term}, {installOwnSnapshot, term}, {Disk.Reset, 0}, {resetForTerm, term}, {Disk.ClearLostData, 0}} {
+		disk := openSmallDisk(t, fs)
+		requireNoError(t, errors.Join(step.run(disk), step.run(memory)))
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		reopened := openSmallDisk(t, fs)
+		for _, checked := range []Disk{disk, reopened, memory.Clone()} {
+			if actual := checked.GetResetTerm(); actual != step.expected {
+				t.Fatalf("after step %d, GetResetTerm of a %T is %d, expected %d", index, checked, actual, step.expected)
+			}
+			requireNoError(t, checked.Close())
+		}
+	}
+}
