@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -27,8 +28,41 @@ func getChannelKey(source ir.LedgerID, value ir.Operation) (key channelKey, isOr
 // ErrUnknownFate. Once inactive, it stays so.
 type channelBarrier struct {
 	referenceCount atomic.Int64
+	createdAt      time.Time
 	// refusal is set while the ledger refuses a resend of that message.
-	refusal atomic.Pointer[ir.Error]
+	refusal atomic.Pointer[resendRefusal]
+	gap     atomic.Pointer[channelGap]
+}
+
+// resendRefusal is a ledger's answer to a transaction from signedAt.
+type resendRefusal struct {
+	err                  *ir.Error
+	signedAt, receivedAt time.Time
+}
+
+// channelGap keeps a barrier active until a sender gets err, which says that a message of the channel may be missing.
+type channelGap struct {
+	err     *ir.Error
+	release func()
+}
+
+// setRefusal records err, which may be nil. A rate limit, or a full or expired transaction, only delays later messages.
+func (b *channelBarrier) setRefusal(err *ir.Error, signedAt time.Time) {
+	if err == nil || err.Code == ir.CodeRateLimited || err.Code == ir.CodeTooLarge ||
+		err.Code == ir.CodeTransactionExpired {
+		b.refusal.Store(nil)
+		return
+	}
+	b.refusal.Store(&resendRefusal{err: err, signedAt: signedAt, receivedAt: time.Now()})
+}
+
+// takeGap removes and returns the gap, or returns nil.
+func (b *channelBarrier) takeGap() *channelGap {
+	gap := b.gap.Swap(nil)
+	if gap != nil {
+		gap.release()
+	}
+	return gap
 }
 
 // isActive is false for nil.
@@ -48,9 +82,26 @@ func (b *channelBarriers) findBarrier(source ir.LedgerID, value ir.Operation) *c
 	if !isOrdered {
 		return nil
 	}
+	return b.getBarrier(key)
+}
+
+// getBarrier returns the active barrier of the channel with key, or nil.
+func (b *channelBarriers) getBarrier(key channelKey) *channelBarrier {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.active[key]
+}
+
+// addGaps makes the next message of each channel in causes fail with the code of its cause.
+func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error) {
+	for key, cause := range causes {
+		gap := &channelGap{release: b.blockChannels(key), err: ir.Errorf(cause.Code,
+			"not sent, because the ordered channel %q may lack an earlier message whose fate stays unknown (%s); "+
+				"check that message before you send again", key.name, cause.Detail)}
+		if !b.getBarrier(key).gap.CompareAndSwap(nil, gap) {
+			gap.release()
+		}
+	}
 }
 
 // blockChannels keeps the barriers of keys active until release is called.
@@ -62,7 +113,7 @@ func (b *channelBarriers) blockChannels(keys ...channelKey) (release func()) {
 	}
 	for _, key := range keys {
 		if b.active[key] == nil {
-			b.active[key] = &channelBarrier{}
+			b.active[key] = &channelBarrier{createdAt: time.Now()}
 		}
 		b.active[key].referenceCount.Add(1)
 	}

@@ -1,9 +1,10 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -14,9 +15,9 @@ import (
 // channelStop makes a producer refuse the messages of an ordered channel.
 type channelStop struct {
 	// err is the error of the later messages.
-	err *ir.Error
-	// refused is the first message that was not saved, or nil until its callback is due.
-	refused *ir.Send
+	err       *ir.Error
+	createdAt time.Time
+	repeats   *repeatQueue
 }
 
 // recordResults gives operations their results, or err if results is nil.
@@ -51,15 +52,22 @@ func (p *Producer) stopChannel(key channelKey, err error) {
 	if p.stops[key] != nil || p.options.ContinueAfterRefusal {
 		return
 	}
-	if refusal := findTransientRefusal(err); refusal != nil {
-		p.stops[key] = &channelStop{err: ir.Errorf(refusal.Code,
-			"not sent, because a message of the ordered channel %q was refused: %s", key.name, refusal.Detail)}
+	refusal := findStoppingRefusal(err)
+	if refusal == nil {
+		return
+	}
+	p.stops[key] = &channelStop{createdAt: time.Now(), repeats: &repeatQueue{}, err: ir.Errorf(refusal.Code,
+		"not sent, because a message of the ordered channel %q was refused: %s", key.name, refusal.Detail)}
+	if earlier := p.resumingStops[key]; earlier != nil {
+		p.stops[key].repeats = earlier.repeats
+		delete(p.resumingStops, key)
 	}
 }
 
-// findTransientRefusal returns the transient refusal in err, or nil if err has none or the write may have an effect.
-func findTransientRefusal(err error) *ir.Error {
-	if refusal, _ := errors.AsType[*ir.Error](err); refusal.IsTransientRefusal() && !errors.Is(err, ErrUnknownFate) {
+// findStoppingRefusal returns the refusal in err that stops an ordered channel, or nil if err has none or the write may
+// have an effect.
+func findStoppingRefusal(err error) *ir.Error {
+	if refusal, _ := errors.AsType[*ir.Error](err); refusal.StopsOrderedChannel() && !errors.Is(err, ErrUnknownFate) {
 		return refusal
 	}
 	return nil
@@ -89,9 +97,9 @@ func (p *Producer) takeReportable() []*operation {
 	count := 0
 	for ; count < len(p.unreported) && p.unreported[count].isFinal; count++ {
 		final := p.unreported[count]
-		stop := p.findStop(final.value)
-		if stop != nil && stop.refused == nil && final.err != nil && ir.GetCode(final.err) == stop.err.Code {
-			stop.refused = final.value.(*ir.Send)
+		if stop := p.findStop(final.value); stop != nil && final.err != nil {
+			stop.repeats.failed = append(stop.repeats.failed,
+				failedPayload{hash: hashPayload(final.value), isRequired: findStoppingRefusal(final.err) != nil})
 		}
 	}
 	reportable := slices.Clone(p.unreported[:count])
@@ -100,19 +108,39 @@ func (p *Producer) takeReportable() []*operation {
 	return reportable
 }
 
-// resumeOnRepeat ends the stop of value's channel if value repeats the refused message.
-func (p *Producer) resumeOnRepeat(value ir.Operation) {
-	stop := p.findStop(value)
-	if stop != nil && stop.refused != nil && bytes.Equal(stop.refused.Payload, value.(*ir.Send).Payload) {
-		key, _ := getChannelKey(p.ledger, value)
-		p.resumeChannel(key)
+// checkChannelOrder returns an error if value would skip a failed message of its channel. Otherwise the caller must
+// accept value.
+func (p *Producer) checkChannelOrder(value ir.Operation) error {
+	key, isOrdered := getChannelKey(p.ledger, value)
+	stop := cmp.Or(p.stops[key], p.resumingStops[key])
+	if !isOrdered || stop == nil || p.client.isReconciled(p.ledger, stop.err, stop.createdAt) && p.resumeChannel(key) {
+		return nil
 	}
+	hash := hashPayload(value)
+	if stop.repeats.isFirstFailure(hash) && p.resumeChannel(key) {
+		p.resumingStops[key] = stop
+	}
+	if p.resumingStops[key] != nil {
+		if stop.repeats.mergeFailures(); stop.repeats.acceptPayload(hash) {
+			if len(stop.repeats.required) == 0 {
+				delete(p.resumingStops, key)
+			}
+			return nil
+		}
+	}
+	stop.repeats.addUnsent(hash)
+	return stop.err
 }
 
 // resumeChannel ends the stop of the channel with key, unless the caller lacks the result of one of its messages.
-func (p *Producer) resumeChannel(key channelKey) {
+// It reports whether it did.
+func (p *Producer) resumeChannel(key channelKey) bool {
 	stop := p.stops[key]
-	if !slices.ContainsFunc(p.unreported, func(pending *operation) bool { return p.findStop(pending.value) == stop }) {
-		delete(p.stops, key)
+	isStopped := func(pending *operation) bool { return p.findStop(pending.value) == stop }
+	if stop != nil && slices.ContainsFunc(p.unreported, isStopped) {
+		return false
 	}
+	delete(p.stops, key)
+	delete(p.resumingStops, key)
+	return true
 }

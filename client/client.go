@@ -75,6 +75,9 @@ type Client struct {
 	unknownKeys       generationalCache[keyedWrite, bool]
 	barriers          channelBarriers
 	resubmissionSlots chan struct{}
+	resends           resendGroups
+	// reconciledAt maps an ir.LedgerID to the time.Time at which ReconcileRestore last covered this client's channels.
+	reconciledAt sync.Map
 	// hedges has a delay for each method that a follower can answer without its leader.
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 

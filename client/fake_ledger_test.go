@@ -36,7 +36,7 @@ type fault struct {
 	acceptedCount int
 	// detailPrefix starts the details of those refusals.
 	detailPrefix string
-	// operationRefusal, unless empty, is the result of every operation.
+	// operationRefusal, unless empty, is the result of every operation, with detailPrefix after the first.
 	operationRefusal ir.Code
 }
 
@@ -79,8 +79,15 @@ func (l *fakeLedger) apply(transaction *ir.ClientTransaction) (*hopgatev1.Submit
 		var response ir.Response
 		isFenced := transaction.Acknowledged < l.fenceSequence
 		for index, operation := range transaction.Operations {
+			if _, isSend := operation.(*ir.Send); !isSend {
+				response.Results = append(response.Results, ir.OperationResult{})
+				continue
+			}
 			if chosen.operationRefusal != "" {
 				refusal := ir.Errorf(chosen.operationRefusal, "refused")
+				if index > 0 {
+					refusal.Detail = chosen.detailPrefix + refusal.Detail
+				}
 				response.Results = append(response.Results, ir.OperationResult{Err: refusal})
 				continue
 			}

@@ -181,19 +181,13 @@ func TestOrderedMessageDoesNotOvertakeAnUnknownFate(t *testing.T) {
 }
 
 func TestChannelContinuesOnceAnUnknownFateHasExpired(t *testing.T) {
-	next := fault{disconnect: true, drop: true}
-	ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) (chosen fault) {
-		if getFirstPayload(transaction) == "m1" {
-			chosen, next = next, fault{refusal: ir.CodeTransactionExpired}
-		}
-		return chosen
-	})
+	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
 	if _, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "")); !errors.Is(err, client.ErrUnknownFate) {
 		t.Fatalf("m1 has the error %v, expected an unknown fate", err)
 	}
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
-	if saved := ledger.getPayloads(); err != nil || !slices.Equal(saved, []string{"m2"}) {
-		t.Errorf("m2 has the error %v, and the ledger saved %q, expected only m2", err, saved)
+	if saved := ledger.getPayloads(); err != nil || !slices.Equal(saved, []string{"m1", "m2"}) {
+		t.Errorf("m2 has the error %v, and the ledger saved %q, expected m1 and m2", err, saved)
 	}
 }
 

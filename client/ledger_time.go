@@ -31,14 +31,26 @@ func (l *ledgerClocks) recordTime(ledger ir.LedgerID, timeMs uint64) {
 	}
 }
 
-// estimateTime returns the earlier of the local time and ledger's time.
-func (l *ledgerClocks) estimateTime(ledger ir.LedgerID) ir.Time {
+// getTimes returns the local time and ledger's time, which defaults to the local time.
+func (l *ledgerClocks) getTimes(ledger ir.LedgerID) (localTime, ledgerTime ir.Time) {
 	now := ir.Time(time.Now().UnixMilli())
 	if stored, isKnown := l.samples.Load(ledger); isKnown {
 		sample := stored.(timeSample)
-		return min(now, sample.ledgerTime.Add(ir.Duration(time.Since(sample.receivedAt).Milliseconds())))
+		return now, sample.ledgerTime.Add(ir.Duration(time.Since(sample.receivedAt).Milliseconds()))
 	}
-	return now
+	return now, now
+}
+
+// estimateTime returns the earlier of the local time and ledger's time.
+func (l *ledgerClocks) estimateTime(ledger ir.LedgerID) ir.Time {
+	localTime, ledgerTime := l.getTimes(ledger)
+	return min(localTime, ledgerTime)
+}
+
+// estimateMaxTime returns the later of the local time and ledger's time.
+func (l *ledgerClocks) estimateMaxTime(ledger ir.LedgerID) ir.Time {
+	localTime, ledgerTime := l.getTimes(ledger)
+	return max(localTime, ledgerTime)
 }
 
 // GetKeyTime returns the KeyCreatedAt for a new idempotency key on the ledger called ledgerName. Unlike time.Now, it

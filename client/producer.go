@@ -50,8 +50,9 @@ type operation struct {
 	value ir.Operation
 	size  int
 	done  func(ir.OperationResult, error)
-	// barrier is that of an ordered message's channel when the message was accepted, or nil.
-	barrier *channelBarrier
+	// barrier is that of an ordered message's channel when the message was accepted, at blockedAt, or nil.
+	barrier   *channelBarrier
+	blockedAt time.Time
 	// With keepsChannelOrder, result and err are the arguments of done once isFinal is set.
 	result  ir.OperationResult
 	err     error
@@ -89,6 +90,8 @@ type Producer struct {
 	unreported []*operation
 	throttle   throttle
 	stops      map[channelKey]*channelStop
+	// resumingStops has the former stops of the channels that accept only repeats of their failed messages.
+	resumingStops map[channelKey]*channelStop
 	// acceptedCount minus finishedCount operations are queued or in flight.
 	acceptedCount, finishedCount uint64
 	closed                       bool
@@ -141,6 +144,8 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 		wake:    make(chan struct{}, 1),
 		window:  window{producer: id},
 		stops:   map[channelKey]*channelStop{},
+
+		resumingStops: map[channelKey]*channelStop{},
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
 	return p
@@ -152,8 +157,8 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // they must not wait for this producer. ctx bounds only the wait for buffer space.
 //
 // A rate limit delays an ordered message. If one fails with another transient refusal, such as
-// ir.CodeBacklogFull or ir.CodePaused, the later messages of its channel fail with the same code,
-// until the caller sends the refused payload again or calls Flush.
+// ir.CodeBacklogFull or ir.CodePaused, or with ir.CodeRolledBack, the later messages of its channel fail
+// with the same code, until the caller sends the failed payloads again, in order, or calls Flush.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	if message.IdempotencyKey != "" {
 		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
@@ -189,7 +194,6 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
 		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
 	}
-	p.resumeOnRepeat(accepted.value)
 	for !p.closed && len(p.queue) > 0 && p.queueBytes+accepted.size > p.options.BufferBytes {
 		if p.options.RefuseWhenFull {
 			return ir.Errorf(ir.CodeOverloaded, "the producer's buffer of %d bytes is full, and the message was not sent; send more slowly or raise BufferBytes",
@@ -202,8 +206,8 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.closed {
 		return errClosed
 	}
-	if stop := p.findStop(accepted.value); stop != nil {
-		return stop.err
+	if err := p.checkChannelOrder(accepted.value); err != nil {
+		return err
 	}
 	if p.options.keepsChannelOrder {
 		p.unreported = append(p.unreported, accepted)
@@ -211,7 +215,9 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
 	}
-	accepted.barrier = p.client.barriers.findBarrier(p.ledger, accepted.value)
+	if accepted.barrier = p.client.barriers.findBarrier(p.ledger, accepted.value); accepted.barrier != nil {
+		accepted.blockedAt = time.Now()
+	}
 	p.queue = append(p.queue, accepted)
 	p.queueBytes += accepted.size
 	p.acceptedCount++
@@ -248,6 +254,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 	for key := range p.stops {
 		p.resumeChannel(key)
 	}
+	clear(p.resumingStops)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -31,5 +32,15 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 	_, err = c.execute(ctx, ledger, &ir.Reconcile{
 		Sender: scope.Sender, Application: scope.Application, Channels: scope.Channels, Keys: scope.Keys,
 	})
+	if err == nil && scope.Channels && (scope.AllOwners || scope.Sender == c.Name()) {
+		c.reconciledAt.Store(ledger, time.Now())
+	}
 	return err
+}
+
+// isReconciled reports whether cause is a restore of ledger, and the client has reconciled its channels after since.
+func (c *Client) isReconciled(ledger ir.LedgerID, cause *ir.Error, since time.Time) bool {
+	stored, _ := c.reconciledAt.Load(ledger)
+	reconciledAt, _ := stored.(time.Time)
+	return cause.Code == ir.CodeRolledBack && reconciledAt.After(since)
 }

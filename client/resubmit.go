@@ -13,10 +13,15 @@ import (
 // maxConcurrentResubmissions bounds the streams that a client uses for abandoned transactions.
 const maxConcurrentResubmissions = 64
 
+// minProducerRetention is ir.ProducerRetention minus a margin for an error in the estimate of a ledger's time.
+const minProducerRetention = ir.ProducerRetention - ir.Hour
+
 // startResubmission blocks the channels of the ordered messages in an abandoned window that ledger can still save.
 // A delayed transmission stays valid, and the ledger orders it only within its producer ID. So the client submits the
 // same transactions in the background, and unblocks the channels once the ledger has applied or excluded them.
-func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction, resendable map[channelKey]bool) {
+func (c *Client) startResubmission(
+	ledger ir.LedgerID, abandoned []*transaction, resendable map[channelKey]bool, isKeyed bool,
+) {
 	channels, count := map[channelKey]bool{}, 0
 	for index, candidate := range abandoned {
 		if candidate.unrefusedCount == 0 {
@@ -33,27 +38,62 @@ func (c *Client) startResubmission(ledger ir.LedgerID, abandoned []*transaction,
 	}
 	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
-		for key, messages := range selectRefusedMessages(ledger, c.awaitFinalFates(ledger, abandoned[:count])) {
-			if resendable[key] {
-				c.startResend(key, messages)
-			}
+		final := c.awaitFinalFates(ledger, abandoned[:count])
+		for isKeyed && final[0].isExcluded() && c.lifetime.Err() == nil {
+			// The producer ID and sequence stay, so this is a repeat of the idempotency key.
+			timeutil.Sleep(c.lifetime, maxResendDelay)
+			final[0].ValidUntil = c.clocks.estimateTime(ledger).Add(ir.DefaultValidity)
+			final[0].Signature = ir.Signature{}
+			final = c.awaitFinalFates(ledger, final)
 		}
-		if c.lifetime.Err() == nil {
-			release()
+		if c.lifetime.Err() != nil {
+			return
 		}
+		refused, gaps := selectRefusedMessages(ledger, final)
+		// The repeat of an idempotency key returns the stored refusal.
+		maps.DeleteFunc(refused, func(key channelKey, _ []*operation) bool { return isKeyed || !resendable[key] })
+		maps.DeleteFunc(gaps, func(key channelKey, _ *ir.Error) bool { return !resendable[key] })
+		c.startResends(refused)
+		c.barriers.addGaps(gaps)
+		release()
 	}()
 }
 
 // awaitFinalFates submits transactions until ledger has applied or excluded them, or the client is closed. It returns
-// copies of them, with results if they were answered.
+// copies of them, each with results or a refusal.
 func (c *Client) awaitFinalFates(ledger ir.LedgerID, transactions []*transaction) []*transaction {
 	validUntil := transactions[len(transactions)-1].ValidUntil
-	for {
+	for hasExpired := false; ; {
 		copies, err := c.resubmitTransactions(ledger, transactions)
-		if isFateFinal(err, validUntil, c.clocks.estimateTime(ledger)) || c.lifetime.Err() != nil {
+		switch {
+		case ir.GetCode(err) == ir.CodeTransactionExpired && !hasExpired:
+			// That leader may have been deposed before the expiry. The next stream confirms a leader after it.
+			hasExpired = true
+		case isFateFinal(err, validUntil, c.clocks.estimateTime(ledger)) || c.lifetime.Err() != nil:
+			c.recordFinalRefusal(ledger, copies, err)
 			return copies
+		default:
+			timeutil.Sleep(c.lifetime, maxResendDelay)
 		}
-		timeutil.Sleep(c.lifetime, maxResendDelay)
+	}
+}
+
+// recordFinalRefusal sets the refusal of the transactions without results, whose resubmission ended with err.
+func (c *Client) recordFinalRefusal(ledger ir.LedgerID, transactions []*transaction, err error) {
+	// While the ledger retains a producer, it answers an applied transaction even after its ValidUntil.
+	isExcluded, maxTime := ir.GetCode(err) == ir.CodeTransactionExpired, c.clocks.estimateMaxTime(ledger)
+	for _, final := range transactions {
+		if final.results != nil {
+			continue
+		}
+		if isExcluded = isExcluded && maxTime < final.ValidUntil.Add(minProducerRetention); isExcluded {
+			final.unrefusedCount = 0
+		}
+		switch final.refusal = ir.AsError(err, ir.CodeInternal); final.refusal.Code {
+		case ir.CodeTransactionExpired, ir.CodeIdempotencyConflict, ir.CodePruned, ir.CodeRolledBack:
+		default:
+			final.refusal = ir.Errorf(ir.CodeTransactionExpired, "it was refused until its expiry: %v", final.refusal)
+		}
 	}
 }
 
@@ -73,7 +113,7 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 	return !isUnreachable(err) && now.Sub(validUntil).Std() > maxKeyClockSkew
 }
 
-// resubmitTransactions submits copies of transactions with consecutive sequences. lastErr is the last operation's.
+// resubmitTransactions submits copies of transactions with consecutive sequences. lastErr is the last unknown fate.
 func (c *Client) resubmitTransactions(
 	ledger ir.LedgerID, transactions []*transaction,
 ) (copies []*transaction, lastErr error) {
@@ -81,7 +121,11 @@ func (c *Client) resubmitTransactions(
 	defer func() { <-c.resubmissionSlots }()
 	p := c.newProducer(ledger, transactions[0].Producer, ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	p.isResubmission, p.progressAt = true, time.Now()
-	observer := &operation{done: func(_ ir.OperationResult, err error) { lastErr = err }}
+	observer := &operation{done: func(_ ir.OperationResult, err error) {
+		if errors.Is(err, ErrUnknownFate) {
+			lastErr = err
+		}
+	}}
 	for _, abandoned := range transactions {
 		p.window.transactions = append(p.window.transactions, &transaction{
 			ClientTransaction: abandoned.ClientTransaction,

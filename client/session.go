@@ -145,7 +145,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
-		p.stopBlockedChannel()
+		p.failBlockedOperations()
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)
@@ -297,11 +297,15 @@ func (p *Producer) abandonAll(cause error) {
 	transactions, queue := p.window.reset(), slices.Concat(p.throttle.takeRefused(), p.queue)
 	p.queue, p.queueBytes = nil, 0
 	if !p.isResubmission {
-		p.client.startResubmission(p.ledger, transactions, resendable) // under the mutex, so enqueue finds the barriers
+		// Under the mutex, so enqueue finds the barriers.
+		p.client.startResubmission(p.ledger, transactions, resendable, p.options.keyCreatedAt != 0)
 	}
 	p.mutex.Unlock()
+	hasUnusedSequence := false // No transaction after an unused sequence can be applied.
 	for _, abandoned := range transactions {
-		if abandoned.unrefusedCount > 0 {
+		isConflict := abandoned.refusal != nil && abandoned.refusal.Code == ir.CodeIdempotencyConflict
+		hasUnusedSequence = hasUnusedSequence || abandoned.isExcluded() && !isConflict
+		if abandoned.results != nil || abandoned.unrefusedCount > 0 && !hasUnusedSequence {
 			p.finish(abandoned.operations, abandoned.results, newUnknownFateError(cause))
 		} else {
 			p.finish(abandoned.operations, nil, cause)

@@ -27,6 +27,9 @@ type transaction struct {
 	refusal *ir.Error
 }
 
+// isExcluded reports whether the ledger has applied no transmission of t, and never will.
+func (t *transaction) isExcluded() bool { return t.results == nil && t.unrefusedCount == 0 }
+
 // window is a producer's unanswered transactions, in sequence order.
 type window struct {
 	producer     ir.ProducerID

@@ -165,9 +165,7 @@ func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.Oper
 			release := p.client.barriers.blockChannels(key)
 			go func() {
 				<-finished // A producer that abandons the message blocks its channel before this.
-				if p.options.keyCreatedAt == 0 && findTransientRefusal(resultErr) != nil {
-					p.client.startResend(key, []*operation{{value: value, size: pending.size}})
-				}
+				p.protectChannelOrder(key, pending, resultErr)
 				release()
 			}()
 		}

@@ -24,3 +24,9 @@ func (e *Error) IsTransientRefusal() bool {
 	}
 	return e.Code == CodeTooLarge && strings.HasPrefix(e.Detail, NotRunPrefix)
 }
+
+// StopsOrderedChannel reports whether the later messages of an ordered channel must not pass a send that was refused
+// with e, which may be nil. After CodeRolledBack the send can succeed once its owner has reconciled the restore.
+func (e *Error) StopsOrderedChannel() bool {
+	return e.IsTransientRefusal() || e != nil && e.Code == CodeRolledBack
+}

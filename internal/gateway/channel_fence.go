@@ -68,11 +68,11 @@ func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
 	return nil
 }
 
-// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal is transient,
-// or if a link's share refused it.
+// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal stops its
+// channel, or if a link's share refused it.
 func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, refusal *ir.Error) {
 	send, isSend := operation.(*ir.Send)
-	if !isSend || !refusal.IsTransientRefusal() || !send.Ordered && !refusal.IsLinkShareRefusal() {
+	if !isSend || !refusal.StopsOrderedChannel() || !send.Ordered && !refusal.IsLinkShareRefusal() {
 		return
 	}
 	fence := channelFence{sequence: sequence, code: refusal.Code}

@@ -125,3 +125,12 @@ func TestKnownIssueFenceOverflowRefusesOtherChannels(t *testing.T) {
 	expectCode(t, sendAfterRefusals(64), "")
 	knownissue.Expect(t, sendAfterRefusals(100) != nil, "a message that fits is refused for other channels' refusals")
 }
+
+func TestOrderedSendInFlightDoesNotSkipOneThatARestoreRefused(t *testing.T) {
+	f, send := newFixture(t), newSizedOrderedSend("orders", 0)
+	f.restoreAlpha()
+	results := f.alpha.Execute(send, &ir.Reconcile{Channels: true}, send, newSizedOrderedSend("other", 0))
+	for index, expected := range []ir.Code{ir.CodeRolledBack, "", ir.CodeRolledBack, ""} {
+		expectCode(t, results[index].Err, expected)
+	}
+}

@@ -115,7 +115,7 @@ func (s *keyedSender) stopChannel(channel *channelKey, number int, err error) {
 		s.unattributedLine = cmp.Or(s.unattributedLine, number)
 	} else {
 		s.failedLines[*channel] = cmp.Or(s.failedLines[*channel], number)
-		if refusal, _ := errors.AsType[*ir.Error](err); refusal.IsTransientRefusal() && s.refusals[*channel] == nil {
+		if refusal, _ := errors.AsType[*ir.Error](err); refusal.StopsOrderedChannel() && s.refusals[*channel] == nil {
 			s.refusals[*channel] = ir.Errorf(refusal.Code,
 				"not sent, because line %d of its ordered channel was refused", number)
 		}

@@ -1,29 +1,40 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { UnknownFateError } from "../src/client/failover.js";
-import { createResubmission } from "../src/client/resend.js";
+import { createResubmission, type Submission } from "../src/client/resend.js";
 import { UnknownFates } from "../src/client/unknown-fates.js";
 import { HopgateError } from "../src/verifier/errors.js";
 
-test("a refused resend blocks only its own channel", async () => {
+const HOUR_MS = 3_600_000;
+const refusal = new HopgateError("backlog_full", "b is down");
+
+/** Returns a transaction that cannot be renewed. `answer` has its results, or the code with which the ledger refuses it. */
+function createSubmission(answer: unknown[] | string): Submission {
+  return {
+    submit: () => (typeof answer === "string" ? Promise.reject(new HopgateError(answer, "refused")) : Promise.resolve(answer)),
+    renew: () => Promise.resolve(undefined),
+  };
+}
+
+/** Gives `submission`, whose operation at each index is encoded as that index, an unknown fate. */
+async function abandonTransaction(channels: (string | undefined)[], submission: Submission, createResend?: () => Submission) {
   const fates = new UnknownFates();
-  const refusal = new HopgateError("backlog_full", "b is down");
-  let resendResult: unknown = refusal;
-  const operations = ["b", "c"].map((channel) => ({ channel, encoded: new Uint8Array() }));
-  const resubmit = createResubmission(
-    operations,
-    () => Promise.resolve([refusal, "saved"]),
-    () => {
-      const results = [resendResult];
-      return () => Promise.resolve(results);
-    },
-  );
+  const operations = channels.map((channel, index) => ({ channel, encoded: Uint8Array.of(index) }));
   const loseResponse = () => Promise.reject(new UnknownFateError(new HopgateError("unavailable", "no answer")));
   await assert.rejects(
-    fates.submitInOrder(new Set(["b", "c"]), undefined, loseResponse, () => resubmit),
+    fates.submitInOrder(new Set(channels.flatMap((channel) => channel ?? [])), undefined, loseResponse, () =>
+      createResubmission(operations, submission, createResend),
+    ),
     UnknownFateError,
   );
-  const sendOrdered = (channel: string) => fates.submitInOrder(new Set([channel]), undefined, () => Promise.resolve("saved"));
+  return { fates, sendOrdered: (channel: string) => fates.submitInOrder(new Set([channel]), undefined, () => Promise.resolve("saved")) };
+}
+
+const forbidResend = () => assert.fail("a resend under a new producer could save the message twice");
+
+test("a refused resend blocks only its own channel", async () => {
+  let resendResult: unknown = refusal;
+  const { sendOrdered } = await abandonTransaction(["b", "c"], createSubmission([refusal, "saved"]), () => createSubmission([resendResult]));
   const results = await Promise.allSettled([sendOrdered("c"), sendOrdered("b")]);
   assert.deepEqual(
     results.map(({ status }) => status),
@@ -32,4 +43,70 @@ test("a refused resend blocks only its own channel", async () => {
   await assert.rejects(sendOrdered("b"), { code: "backlog_full" });
   resendResult = "saved";
   assert.equal(await sendOrdered("b"), "saved");
+});
+
+test("each refusal renews the retention of a resend", async (context) => {
+  let nowMs = Date.now();
+  context.mock.method(Date, "now", () => nowMs);
+  let resendResult: unknown = refusal;
+  const { sendOrdered } = await abandonTransaction(["b"], createSubmission([refusal]), () => createSubmission([resendResult]));
+  for (let index = 0; index < 30; index++) {
+    nowMs += HOUR_MS;
+    await assert.rejects(sendOrdered("b"), { code: "backlog_full" });
+  }
+  resendResult = "saved";
+  assert.equal(await sendOrdered("b"), "saved");
+});
+
+test("the end of the retention fails the next write of the channel", async (context) => {
+  const { sendOrdered } = await abandonTransaction(["b"], createSubmission("unavailable"), forbidResend);
+  let nowMs = Date.now() + 23 * HOUR_MS;
+  context.mock.method(Date, "now", () => nowMs);
+  await assert.rejects(sendOrdered("b"), { code: "unavailable" });
+  nowMs += 2 * HOUR_MS;
+  assert.equal(await sendOrdered("c"), "saved");
+  await assert.rejects(sendOrdered("b"), { code: "transaction_expired" });
+  assert.equal(await sendOrdered("b"), "saved");
+});
+
+test("an expired transaction is renewed with its ordered sends, or whole under an idempotency key", async (context) => {
+  for (const [createResend, expectedIndexes] of [
+    [forbidResend, [1]],
+    [undefined, [0, 1]],
+  ] as const) {
+    const submit = context.mock.fn(() => Promise.resolve(expectedIndexes.map(() => "saved")));
+    const renew = (operations: Uint8Array[]) => {
+      assert.deepEqual(
+        operations.map(([index]) => index),
+        expectedIndexes,
+      );
+      return Promise.resolve({ ...createSubmission([]), submit });
+    };
+    const { sendOrdered } = await abandonTransaction([undefined, "b"], { ...createSubmission("transaction_expired"), renew }, createResend);
+    assert.equal(await sendOrdered("b"), "saved");
+    assert.equal(submit.mock.callCount(), 1);
+  }
+});
+
+test("an undecidable fate fails the next write of each of its channels", async () => {
+  for (const [code, submission] of [
+    ["transaction_expired", createSubmission("transaction_expired")],
+    ["rolled_back", createSubmission("rolled_back")],
+    ["rolled_back", createSubmission([refusal, new HopgateError("rolled_back", "restored")])],
+  ] as const) {
+    const { sendOrdered } = await abandonTransaction(["b", "c"], submission, forbidResend);
+    for (const channel of ["b", "c"]) {
+      await assert.rejects(sendOrdered(channel), { code, message: /may lack an earlier message/ });
+      assert.equal(await sendOrdered(channel), "saved");
+    }
+  }
+});
+
+test("a reconciliation covers the unknown fates before it", async () => {
+  for (const isResubmitted of [false, true]) {
+    const { fates, sendOrdered } = await abandonTransaction(["b", "c"], createSubmission("rolled_back"), forbidResend);
+    if (isResubmitted) await assert.rejects(sendOrdered("c"), { code: "rolled_back" });
+    fates.reconcileChannels();
+    assert.equal(await sendOrdered("b"), "saved");
+  }
 });

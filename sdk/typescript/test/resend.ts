@@ -19,3 +19,24 @@ test("an ordered channel does not skip a message whose resubmission is refused",
   await runCommand("ledger resume a");
   assert.equal(await sendOrdered("3"), "a/b/inbox/3");
 });
+
+test("an ordered channel does not skip a message whose transaction has expired", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 8000 });
+  context.after(() => {
+    client.close();
+  });
+  const sendOrdered = (channel: string, payload: string, options = {}) =>
+    client.send("b", { destination: "a", channel, ordered: true, payload }, options);
+  assert.equal(await sendOrdered("unkeyed", "1"), "b/a/inbox/1");
+  await runCommand("chaos pause --ledger b");
+  // The transactions are signed as if the outage had started three hours ago.
+  const getCorrectTime = Date.now.bind(Date);
+  const clock = context.mock.method(Date, "now", () => getCorrectTime() - 3 * 3_600_000);
+  const key = { idempotencyKey: "expired" };
+  await Promise.all([sendOrdered("unkeyed", "2"), sendOrdered("keyed", "1", key)].map((sent) => assert.rejects(sent, { code: "unknown_fate" })));
+  clock.mock.restore();
+  for (const command of ["chaos kill --ledger b", "up b"]) await runCommand(command);
+  assert.equal(await sendOrdered("unkeyed", "3"), "b/a/inbox/3");
+  assert.equal(await sendOrdered("keyed", "2"), "b/a/inbox/5");
+  assert.equal(await sendOrdered("keyed", "1", key), "b/a/inbox/4");
+});

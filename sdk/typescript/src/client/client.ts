@@ -14,7 +14,7 @@ import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failo
 import { checkKeys, convertCursor, convertToBytes } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
-import { createResubmission } from "./resend.js";
+import { createResubmission, PRODUCER_RETENTION_MS, type Submission } from "./resend.js";
 import {
   type CallResult,
   convertInboxEntry,
@@ -38,7 +38,7 @@ import {
   VALIDITY_MS,
 } from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
-import { listOrderedChannels, UnknownFates } from "./unknown-fates.js";
+import { ChannelGapError, listOrderedChannels, UnknownFates } from "./unknown-fates.js";
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
@@ -257,29 +257,31 @@ export class Client {
     this.#unknownFates.set(ledger.id, unknownFates);
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
-      signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence);
-      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, signedAtMs);
-      return async () => (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+      const timeMs = (signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence));
+      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs);
+      const fetchResponse = async () =>
+        (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
+      const renew = async (retained: Uint8Array[]): Promise<Submission | undefined> => {
+        await this.#pollReplicas(ledger);
+        return this.#clocks.estimateMaxTime(ledger.id) < timeMs + PRODUCER_RETENTION_MS ? createSubmission(producer, retained) : undefined;
+      };
+      return { fetchResponse, renew, submit: async () => ((await fetchResponse()).results ?? []).map(convertOperationResult) };
     };
-    const convertSubmission = (submit: () => Promise<Responses["Submit"]>) => async () =>
-      ((await submit()).results ?? []).map(convertOperationResult);
     const submitAs = async (producer: Producer) => {
       if (producer.sequence === 1n) await this.#pollRevisions(ledger);
-      const submit = createSubmission(producer, operations);
+      const submission = createSubmission(producer, operations);
       const getResubmission = () => {
-        if (idempotencyKey !== undefined) return submit; // The caller's repeat gets the stored refusal.
         const sends = operations.map((encoded, index) => ({ encoded, channel: [...listOrderedChannels(messages.slice(index, index + 1))][0] }));
-        return createResubmission(sends, convertSubmission(submit), (refused) =>
-          convertSubmission(createSubmission(createProducer(this.credentials.name), refused)),
-        );
+        const createResend = (refused: Uint8Array[]) => createSubmission(createProducer(this.credentials.name), refused);
+        return createResubmission(sends, submission, idempotencyKey === undefined ? createResend : undefined);
       };
-      const response = await unknownFates.submitInOrder(channels, idempotencyKey, submit, getResubmission);
+      const response = await unknownFates.submitInOrder(channels, idempotencyKey, submission.fetchResponse, getResubmission);
       // After an error the producer's next sequence is uncertain, so only a success returns it.
       if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
       return response;
     };
     const { results = [] } = await submitAs(firstProducer).catch(async (error: unknown) => {
-      if (!(error instanceof HopgateError)) throw error;
+      if (!(error instanceof HopgateError) || error instanceof ChannelGapError) throw error;
       if (CLOCK_REFUSAL_CODES.includes(error.code)) {
         // The estimate is wrong if the last poll failed, or if the machine was suspended since.
         await this.#pollReplicas(ledger);
@@ -318,6 +320,7 @@ export class Client {
   /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */
   async reconcileRestore(ledger: string, reconciliation: Reconciliation): Promise<void> {
     getOnlyResult(await this.#execute(ledger, () => [encodeReconcile(this.credentials.name, reconciliation)], {}));
+    if (reconciliation.channels) this.#unknownFates.get(this.#registry.resolveLedger(ledger).id)?.reconcileChannels();
   }
 
   /** Runs an application's query handler. */

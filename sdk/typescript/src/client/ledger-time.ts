@@ -16,6 +16,11 @@ export class LedgerClocks {
     return Math.min(Date.now(), Math.floor(performance.now() + (this.#offsetsMs.get(ledger) ?? Infinity)));
   }
 
+  /** Returns the later of the local time and the time of `ledger`, in Unix milliseconds. */
+  estimateMaxTime(ledger: number): number {
+    return Math.max(Date.now(), performance.now() + (this.#offsetsMs.get(ledger) ?? -Infinity));
+  }
+
   /** Returns the date for a producer's transaction with `sequence`, in Unix milliseconds. */
   getSigningTime(ledger: number, sequence: bigint): number {
     const ledgerTimeMs = this.estimateTime(ledger);

@@ -1,10 +1,23 @@
 // A sender that was told of an unknown fate never gets the refusal of the resubmission, so the client must not skip that message.
 import { HopgateError } from "../verifier/errors.js";
+import { UnknownFateError } from "./failover.js";
+import { VALIDITY_MS } from "./transaction.js";
 
 const TRANSIENT_CODES = ["rate_limited", "backlog_full", "paused", "overloaded", "unavailable"];
 
-/** Submits one transaction, the same on every call, and returns the result or refusal of each operation. */
-export type Submission = () => Promise<unknown[]>;
+/** How long after its signing a ledger answers the repeat of an applied transaction: its validity and 24 hours, minus a margin of one. */
+export const PRODUCER_RETENTION_MS = VALIDITY_MS + 23 * 3_600_000;
+
+/** One signed transaction. */
+export interface Submission {
+  /** Returns the result or refusal of each operation. */
+  submit: () => Promise<unknown[]>;
+  /**
+   * Signs `operations` with a new validity, under the same producer and sequence, so that at most one of the two transactions is applied.
+   * It resolves to undefined if the ledger may have pruned that producer.
+   */
+  renew: (operations: Uint8Array[]) => Promise<Submission | undefined>;
+}
 
 export interface ChannelOperation {
   /** The ordered channel of a send. */
@@ -26,31 +39,50 @@ function isTransientRefusal({ code, detail }: HopgateError): boolean {
   return TRANSIENT_CODES.includes(code) || (code === "too_large" && detail.startsWith("not run: "));
 }
 
-/** Returns the ordered sends with a transient refusal that follow the last saved one of their channel. */
+/** Returns the ordered sends with a transient refusal or `rolled_back` that follow the last saved one of their channel. */
 function selectRefusedOperations(operations: ChannelOperation[], results: unknown[]): (ChannelOperation & { refusal: HopgateError })[] {
   const lastSavedIndexes = new Map(operations.flatMap(({ channel }, index) => (results[index] instanceof HopgateError ? [] : [[channel, index]])));
   return operations.flatMap(({ channel, encoded }, index) => {
     const refusal = results[index];
-    const isResendable = channel !== undefined && index > (lastSavedIndexes.get(channel) ?? -1);
-    return isResendable && refusal instanceof HopgateError && isTransientRefusal(refusal) ? [{ channel, encoded, refusal }] : [];
+    const isUnsaved = channel !== undefined && index > (lastSavedIndexes.get(channel) ?? -1) && refusal instanceof HopgateError;
+    return isUnsaved && (isTransientRefusal(refusal) || refusal.code === "rolled_back") ? [{ channel, encoded, refusal }] : [];
   });
 }
 
+/** Returns the refusal or failure behind an unknown fate, and any other `error` unchanged. */
+export function unwrapUnknownFate(error: unknown): unknown {
+  return error instanceof UnknownFateError ? error.cause : error;
+}
+
 /**
- * Returns a function that repeats `submit`, and sends its transiently refused ordered `operations` again in transactions from `createSubmission`.
- * It throws the refusal if a new transaction makes no progress, and continues from there on its next call.
+ * Returns a function that repeats `submission`, renews it if it has expired, and sends its transiently refused ordered `operations` again in
+ * transactions from `createSubmission`. It throws the refusal if a new transaction makes no progress, and continues from there on its next call.
+ * `createSubmission` is undefined for an idempotency key, which covers all of `operations` and whose repeat returns the stored refusals.
  */
 export function createResubmission(
   operations: ChannelOperation[],
-  submit: Submission,
-  createSubmission: (operations: Uint8Array[]) => Submission,
+  submission: Submission,
+  createSubmission: ((operations: Uint8Array[]) => Submission) | undefined,
 ): () => Promise<void> {
+  const renewIfExpired = async (error: unknown) => {
+    const cause = unwrapUnknownFate(error);
+    if (!(cause instanceof HopgateError) || cause.code !== "transaction_expired") throw error;
+    const retained = operations.filter(({ channel }) => channel !== undefined || !createSubmission);
+    const renewed = await submission.renew(retained.map(({ encoded }) => encoded));
+    if (!renewed) throw error;
+    [operations, submission] = [retained, renewed];
+    return submission.submit();
+  };
   return async () => {
     for (let isNew = false; ; isNew = true) {
-      const refused = selectRefusedOperations(operations, await submit());
-      if (!refused[0]) return;
-      if (isNew && refused.length === operations.length) throw new ResendRefusedError(refused[0].refusal, refused);
-      [operations, submit] = [refused, createSubmission(refused.map(({ encoded }) => encoded))];
+      const results = await submission.submit().catch(renewIfExpired);
+      const refused = selectRefusedOperations(operations, results);
+      if (!refused[0] || !createSubmission) return;
+      // After a restore, the messages of the lost blocks must come first.
+      const restoreRefusal = refused.find(({ refusal }) => refusal.code === "rolled_back")?.refusal;
+      if (restoreRefusal || (isNew && refused.length === operations.length))
+        throw new ResendRefusedError(restoreRefusal ?? refused[0].refusal, refused);
+      [operations, submission] = [refused, createSubmission(refused.map(({ encoded }) => encoded))];
     }
   };
 }

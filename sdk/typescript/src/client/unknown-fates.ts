@@ -1,21 +1,33 @@
 // What a client remembers of its writes with an unknown fate.
 import { HopgateError } from "../verifier/errors.js";
 import { UnknownFateError } from "./failover.js";
-import { ResendRefusedError } from "./resend.js";
-import { type Message, VALIDITY_MS } from "./transaction.js";
+import { PRODUCER_RETENTION_MS, ResendRefusedError, unwrapUnknownFate } from "./resend.js";
+import type { Message } from "./transaction.js";
 
-/** After these refusals of a resubmission, no earlier transmission of it can be applied. */
-const EXCLUDING_CODES = ["transaction_expired", "idempotency_conflict", "pruned", "rolled_back"];
-/** The validity of a transaction, and as much again for a ledger whose clock is behind. */
-const TRANSACTION_RETENTION_MS = 2 * VALIDITY_MS;
+/** After these refusals of a resubmission, its sequence is used. */
+const USED_SEQUENCE_CODES = ["idempotency_conflict", "pruned"];
+/** After these, no transmission of it can be applied any more, and the ledger cannot tell whether one was. */
+const UNDECIDABLE_CODES = ["transaction_expired", "rolled_back"];
 const MAX_KEY_COUNT = 2 ** 16;
 
 interface AbandonedTransaction {
   channels: Set<string>;
   expiresAt: number;
   resubmit: () => Promise<unknown>;
+  /** Whether the client has reconciled its channels since it abandoned the transaction. */
+  isReconciled?: boolean;
   /** The resubmission in progress. */
   running?: Promise<void>;
+}
+
+/** A write had no effect, because its ordered channel may lack an earlier message. The client reports each gap once. */
+export class ChannelGapError extends HopgateError {
+  constructor({ code, detail }: HopgateError) {
+    super(
+      code,
+      `not sent, because its ordered channel may lack an earlier message whose fate stays unknown (${detail}); check that message before you send again`,
+    );
+  }
 }
 
 /** Identifies the ordered channels of `messages` on their source. */
@@ -29,6 +41,8 @@ export class UnknownFates {
   /** The transactions with ordered messages. A delayed transmission stays valid, so a later message could overtake it. */
   readonly #transactions = new Set<AbandonedTransaction>();
   readonly #idempotencyKeys = new Set<string>();
+  /** The cause of each gap that no write has reported yet, by channel. */
+  readonly #gaps = new Map<string, HopgateError>();
 
   /** Runs `submit`, which submits a new transaction of `channels`, once the ledger has applied or excluded their earlier ones. */
   async submitInOrder<T>(
@@ -39,7 +53,9 @@ export class UnknownFates {
   ): Promise<T> {
     try {
       for (const abandoned of [...this.#transactions]) {
-        if (Date.now() > abandoned.expiresAt) this.#transactions.delete(abandoned);
+        if (Date.now() > abandoned.expiresAt && !abandoned.running && this.#transactions.delete(abandoned)) {
+          this.#addGaps(abandoned, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
+        }
         const sharesChannel = () => [...channels].some((channel) => abandoned.channels.has(channel));
         if (this.#transactions.has(abandoned) && sharesChannel()) {
           await (abandoned.running ??= this.#resubmitTransaction(abandoned)).catch((error: unknown) => {
@@ -47,12 +63,13 @@ export class UnknownFates {
           });
         }
       }
+      this.#reportGaps(channels);
       const result = await submit();
       if (idempotencyKey !== undefined) this.#idempotencyKeys.delete(idempotencyKey);
       return result;
     } catch (error) {
       if (error instanceof UnknownFateError) {
-        if (channels.size > 0) this.#transactions.add({ channels, expiresAt: Date.now() + TRANSACTION_RETENTION_MS, resubmit: getResubmission() });
+        if (channels.size > 0) this.#transactions.add({ channels, expiresAt: Date.now() + PRODUCER_RETENTION_MS, resubmit: getResubmission() });
         if (idempotencyKey !== undefined) this.#addKey(idempotencyKey);
         throw error;
       }
@@ -60,6 +77,27 @@ export class UnknownFates {
       const isRepeat = idempotencyKey !== undefined && this.#idempotencyKeys.has(idempotencyKey);
       throw isRepeat && error instanceof HopgateError && error.code !== "idempotency_conflict" ? new UnknownFateError(error) : error;
     }
+  }
+
+  /** Records that the caller has accounted for the ordered messages that a restore has lost. */
+  reconcileChannels(): void {
+    for (const abandoned of this.#transactions) abandoned.isReconciled = true;
+    for (const [channel, { code }] of this.#gaps) if (code === "rolled_back") this.#gaps.delete(channel);
+  }
+
+  #addGaps({ channels, isReconciled }: AbandonedTransaction, cause: HopgateError): void {
+    if (isReconciled && cause.code === "rolled_back") return;
+    for (const channel of channels) this.#gaps.set(channel, cause);
+  }
+
+  /** Removes the gaps of `channels`, and throws if there was one. */
+  #reportGaps(channels: Set<string>): void {
+    let cause: HopgateError | undefined;
+    for (const channel of channels) {
+      cause ??= this.#gaps.get(channel);
+      this.#gaps.delete(channel);
+    }
+    if (cause) throw new ChannelGapError(cause);
   }
 
   #addKey(idempotencyKey: string): void {
@@ -71,10 +109,12 @@ export class UnknownFates {
     try {
       await abandoned.resubmit();
     } catch (error) {
-      if (error instanceof ResendRefusedError) [abandoned.channels, abandoned.expiresAt] = [error.channels, Date.now() + TRANSACTION_RETENTION_MS];
-      const cause = error instanceof UnknownFateError ? error.cause : error;
+      if (error instanceof ResendRefusedError) [abandoned.channels, abandoned.expiresAt] = [error.channels, Date.now() + PRODUCER_RETENTION_MS];
+      const cause = unwrapUnknownFate(error);
       if (!(cause instanceof HopgateError)) throw cause;
-      if (!EXCLUDING_CODES.includes(cause.code)) {
+      if (UNDECIDABLE_CODES.includes(cause.code)) {
+        this.#addGaps(abandoned, cause);
+      } else if (!USED_SEQUENCE_CODES.includes(cause.code)) {
         throw new HopgateError(cause.code, `not sent, because an earlier message of its ordered channel has an unknown fate (${cause.detail})`);
       }
     } finally {

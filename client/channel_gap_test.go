@@ -1,0 +1,189 @@
+package client_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func expectNoEffect(t *testing.T, err error, expected ir.Code) {
+	t.Helper()
+	if ir.GetCode(err) != expected || errors.Is(err, client.ErrUnknownFate) {
+		t.Fatalf("the error is %v, expected %s without an effect", err, expected)
+	}
+}
+
+// startLedgerWithLostTransaction returns a ledger that drops the first transaction and refuses its repeats with code.
+func startLedgerWithLostTransaction(t *testing.T, code ir.Code) (*fakeLedger, *client.Client) {
+	var original ir.Signature
+	return startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		switch original {
+		case ir.Signature{}:
+			original = transaction.Signature
+			return fault{disconnect: true, drop: true}
+		case transaction.Signature:
+			return fault{refusal: code}
+		}
+		return fault{}
+	})
+}
+
+// The ledger answers as after an outage that is longer than ir.DefaultValidity.
+func TestChannelDoesNotSkipAnExpiredUnknownFate(t *testing.T) {
+	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+	mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
+	expectPayloads(t, ledger, "m1", "m2")
+}
+
+func TestExpiredUnknownFateIsResentUnderItsKey(t *testing.T) {
+	t.Parallel()
+	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
+	expectUnknownFate(t, err)
+	for _, message := range []client.Message{newOrderedMessage("m2", "key 2"), newOrderedMessage("m1", "key 1")} {
+		_, err = sdk.Send(t.Context(), "A", message)
+		mustSucceed(t, err)
+	}
+	expectPayloads(t, ledger, "m1", "m2")
+}
+
+// The ledger may have applied m1 in a lost block, or before it pruned the producer.
+func TestUndecidableFateFailsTheNextMessage(t *testing.T) {
+	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
+		startLedger := func(t *testing.T) (*fakeLedger, *client.Client) {
+			ledger, sdk := startLedgerWithLostTransaction(t, code)
+			ledger.timeMs.Store(uint64(time.Now().Add((ir.DefaultValidity + ir.ProducerRetention).Std()).UnixMilli()))
+			return ledger, sdk
+		}
+		t.Run(string(code)+" of a producer", func(t *testing.T) {
+			ledger, sdk := startLedger(t)
+			producer := newProducer(t, sdk, client.ProducerOptions{})
+			expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), code)
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m3"), code)
+			mustSucceed(t, producer.Flush(t.Context()))
+			mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+			expectPayloads(t, ledger, "m1")
+		})
+		t.Run(string(code)+" of a single send", func(t *testing.T) {
+			ledger, sdk := startLedger(t)
+			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
+			expectUnknownFate(t, err)
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+			expectNoEffect(t, err, code)
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "m1")
+		})
+	}
+}
+
+func TestResendWhoseTransactionIsRefusedSkipsNoMessage(t *testing.T) {
+	for _, code := range []ir.Code{ir.CodeTransactionExpired, ir.CodeRolledBack} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			var first ir.ProducerID
+			messages := []client.Message{newOrderedMessage("m1", ""), newOrderedMessage("m2", "")}
+			ledger, sdk := startResends(t, messages, func(transaction *ir.ClientTransaction) fault {
+				if first = cmp.Or(first, transaction.Producer); transaction.Producer == first {
+					return fault{refusal: code}
+				}
+				return fault{}
+			})
+			err := <-startOrderedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m3")
+			if code == ir.CodeRolledBack {
+				expectNoEffect(t, err, code)
+				expectPayloads(t, ledger)
+				return
+			}
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "m1", "m2", "m3")
+		})
+	}
+}
+
+// An operator reconciles the restore after the first refusal.
+func TestRestoreStopsAnOrderedChannelUntilItsClientReconciles(t *testing.T) {
+	for name, refusal := range map[string]fault{
+		"operation":   {operationRefusal: ir.CodeRolledBack},
+		"transaction": {refusal: ir.CodeRolledBack},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ledger, sdk := startLedgerWithFirstFault(t, refusal)
+			producer := newProducer(t, sdk, client.ProducerOptions{})
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodeRolledBack)
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), ir.CodeRolledBack)
+			mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+			mustSucceed(t, <-startOrderedSend(t, producer, "lost"))
+			expectPayloads(t, ledger, "lost")
+		})
+	}
+}
+
+func TestReconciliationCoversAnUnknownFate(t *testing.T) {
+	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeRolledBack)
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+	expectPayloads(t, ledger, "m1")
+}
+
+func TestRestoreAfterTheEndOfTheContextFailsTheNextMessage(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	returned := make(chan struct{})
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+		if ctx.Err() != nil {
+			return fault{}
+		}
+		cancel()
+		<-returned
+		return fault{refusal: ir.CodeRolledBack}
+	})
+	_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", ""))
+	close(returned)
+	expectUnknownFate(t, err)
+	_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+	expectNoEffect(t, err, ir.CodeRolledBack)
+}
+
+// The ledger cannot apply sequence 2 without sequence 1, so nothing resubmits it.
+func TestUnansweredTransactionBehindARefusedOneStopsItsChannel(t *testing.T) {
+	t.Parallel()
+	var original ir.ProducerID
+	transmitted, isSigned := make(chan struct{}), make(chan struct{})
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		switch {
+		case original == ir.ProducerID{}:
+			original = transaction.Producer
+			close(transmitted)
+			<-isSigned
+		case transaction.Producer != original:
+			return fault{}
+		}
+		return fault{refusal: ir.CodeNotLeader, omitsAnswer: transaction.Sequence == 2}
+	})
+	// With BufferBytes 1, Send returns only when the previous message has left the queue.
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second, BufferBytes: 1})
+	sendUnordered := func() {
+		mustSucceed(t, producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {}))
+	}
+	sendUnordered()
+	<-transmitted
+	first := startOrderedSend(t, producer, "m1")
+	sendUnordered()
+	close(isSigned)
+	firstErr := <-first
+	secondErr := <-startOrderedSend(t, producer, "m2")
+	expectPayloads(t, ledger)
+	expectNoEffect(t, firstErr, ir.CodeUnavailable)
+	expectNoEffect(t, secondErr, ir.CodeUnavailable)
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/timeutil"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// channelResend holds the messages of one ordered channel that the client sends again.
+type channelResend struct {
+	key      channelKey
+	messages []*operation
+	// batchLength is the number of messages in the next transaction. It doubles while they are saved.
+	batchLength int
+	barrier     *channelBarrier
+	release     func()
+}
+
+// resendGroup is a set of resends to one source that share transactions.
+type resendGroup struct {
+	// added has the resends that runResendGroup has not taken yet.
+	added []*channelResend
+	// channels, messageCount and size cover every resend that was ever added.
+	channels           map[channelKey]bool
+	messageCount, size int
+}
+
+// resendGroups holds the latest running group of each source. mutex also guards the fields of every group.
+type resendGroups struct {
+	mutex  sync.Mutex
+	latest map[ir.LedgerID]*resendGroup
+}
+
+// startResends blocks each channel of refused until none of its messages has a transient refusal. A group with
+// several channels fits into one transaction.
+func (c *Client) startResends(refused map[channelKey][]*operation) {
+	c.resends.mutex.Lock()
+	defer c.resends.mutex.Unlock()
+	if c.resends.latest == nil {
+		c.resends.latest = map[ir.LedgerID]*resendGroup{}
+	}
+	for key, messages := range refused {
+		size := 0
+		for _, message := range messages {
+			size += message.size
+		}
+		group := c.resends.latest[key.Source]
+		if group == nil || group.channels[key] || group.messageCount+len(messages) > ir.MaxOperations ||
+			group.size+size > maxBatchBytes {
+			group = &resendGroup{channels: map[channelKey]bool{}}
+			c.resends.latest[key.Source] = group
+			go c.runResendGroup(key.Source, group)
+		}
+		resend := &channelResend{key: key, messages: messages, batchLength: 1, release: c.barriers.blockChannels(key)}
+		resend.barrier = c.barriers.getBarrier(key)
+		group.added, group.channels[key] = append(group.added, resend), true
+		group.messageCount += len(messages)
+		group.size += size
+	}
+}
+
+// takeAdded returns group.added followed by running. If that is empty, group accepts no further resend.
+func (g *resendGroups) takeAdded(ledger ir.LedgerID, group *resendGroup, running []*channelResend) []*channelResend {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	running, group.added = slices.Concat(group.added, running), nil
+	if len(running) == 0 && g.latest[ledger] == group {
+		delete(g.latest, ledger)
+	}
+	return running
+}
+
+// runResendGroup submits one transaction at a time, with messages of every unfinished channel of group.
+func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
+	builder := c.newProducer(ledger, newProducerID(), ProducerOptions{}) // It does not run.
+	for running := c.resends.takeAdded(ledger, group, nil); len(running) > 0; {
+		builder.queue = nil
+		for _, resend := range running {
+			builder.queue = append(builder.queue, resend.messages[:resend.batchLength]...)
+		}
+		signedAt := time.Now()
+		builder.window.push(builder.takeBatch(signedAt))
+		running[0].batchLength -= len(builder.queue) // Only a group with one channel can exceed a transaction.
+		final := c.awaitFinalFates(ledger, builder.window.transactions)
+		if c.lifetime.Err() != nil {
+			return
+		}
+		builder.window.transactions = nil // The next transaction acknowledges this one.
+		if final[0].refusal != nil {
+			builder.window.reset()
+		}
+		refused, gaps := selectRefusedMessages(ledger, final)
+		c.barriers.addGaps(gaps)
+		running = advanceResends(running, refused, gaps, signedAt, func() {
+			c.barriers.resentAt.Store(ledger, time.Now())
+		})
+		if len(refused) > 0 {
+			timeutil.Sleep(c.lifetime, maxResendDelay)
+		}
+		running = c.resends.takeAdded(ledger, group, running)
+	}
+}
+
+// advanceResends applies the results of the transaction from signedAt, and returns the unfinished resends. Those that
+// were refused only because of earlier operations come first, so that a refused channel starves no other.
+func advanceResends(
+	running []*channelResend, refused map[channelKey][]*operation, gaps map[channelKey]*ir.Error, signedAt time.Time,
+	onProgress func(),
+) []*channelResend {
+	var notRun, others []*channelResend
+	for _, resend := range running {
+		remaining := refused[resend.key]
+		finishedCount := resend.batchLength - len(remaining)
+		if finishedCount > 0 {
+			onProgress()
+		}
+		resend.messages = slices.Concat(remaining, resend.messages[resend.batchLength:])
+		resend.batchLength = min(max(2*finishedCount, 1), len(resend.messages))
+		var refusal *ir.Error
+		if len(remaining) > 0 {
+			refusal = remaining[0].result.Err
+		}
+		resend.barrier.setRefusal(refusal, signedAt)
+		switch {
+		case len(resend.messages) == 0 || gaps[resend.key] != nil: // Further messages would skip those of the gap.
+			resend.release()
+		case refusal != nil && strings.HasPrefix(refusal.Detail, ir.NotRunPrefix):
+			notRun = append(notRun, resend)
+		default:
+			others = append(others, resend)
+		}
+	}
+	return append(notRun, others...)
+}
