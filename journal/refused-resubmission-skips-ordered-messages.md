@@ -15,11 +15,9 @@ While the ledger answers `paused` or `backlog_full`, a producer fails the channe
 **Tests.** `TestRateLimitedResubmissionSkipsNoOrderedMessage`, `TestPausedResubmissionFailsTheLaterMessagesOfItsChannel`, and for TypeScript `TestClientResendsARefusedResubmission`.
 `TestUnknownFateBehindARefusedMessageIsNotResent` guards the last exception.
 
-**Cost.** A Go client submits up to two transactions per second for each such channel while the refusal lasts.
+**Cost.** A Go client submits up to two transactions per second for each [group](resend-of-many-channels-stalls-producer.md) of such channels while the refusal lasts.
 
-**Limits.** A channel still continues past an unknown fate whose transaction has expired, after an outage of over an hour, or was excluded by a restore.
-A ledger that has pruned the producer also answers `transaction_expired` for a transaction that it applied, so a resend could save twice. A resend within the producer's retention was not tried.
-`TestKnownIssueChannelSkipsAnExpiredUnknownFate` is an expected failure.
+[Expiries and restores](expired-unknown-fate-skipped.md) have their own page.
 
 **A regression in TypeScript.** A model tester showed that one refused channel blocked every other ordered channel of its batch. The client now keeps only the refused channels
-(`refused-resend.test.ts`). Each refusal also renews the two hours for which it remembers them, which has no test.
+(`refused-resend.test.ts`). Each refusal also renews the time for which it remembers them, which the same file tests.
