@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -24,29 +25,14 @@ func (p *Producer) recordResendProgress() {
 	}
 }
 
-// failBlockedOperations fails the queued messages that follow a gap or a refused resend, if a barrier blocks the queue.
-// They would otherwise delay the other channels until StallTimeout.
+// failBlockedOperations fails the queued messages that follow a gap or a refused resend, if the first one does. They
+// would otherwise delay the other channels until StallTimeout. It needs Producer.mutex.
 func (p *Producer) failBlockedOperations() {
-	failed := p.takeBlockedOperations()
-	if len(failed) == 0 {
-		return
-	}
-	p.wakeTransmitter()
-	if p.options.keepsChannelOrder {
-		p.reportResults()
-		return
-	}
-	p.runCallbacks(failed, func(index int) (ir.OperationResult, error) {
-		return ir.OperationResult{}, failed[index].err
-	})
-}
-
-// takeBlockedOperations removes and returns the operations that fail, and removes the gaps that they report.
-func (p *Producer) takeBlockedOperations() (failed []*operation) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if len(p.queue) == 0 || !p.queue[0].barrier.isActive() {
-		return nil
+		return
+	}
+	if first := p.queue[0]; first.barrier.gap.Load() == nil && p.client.getBarrierError(p.ledger, first, nil) == nil {
+		return
 	}
 	gaps := map[*channelBarrier]*channelGap{}
 	p.queue = slices.DeleteFunc(p.queue, func(queued *operation) bool {
@@ -56,33 +42,82 @@ func (p *Producer) takeBlockedOperations() (failed []*operation) {
 		if _, isTaken := gaps[queued.barrier]; !isTaken {
 			gaps[queued.barrier] = queued.barrier.takeGap()
 		}
-		err := p.getBarrierError(queued, gaps[queued.barrier])
+		err := p.client.getBarrierError(p.ledger, queued, gaps[queued.barrier])
 		if err == nil {
 			return false
 		}
-		key, _ := getChannelKey(p.ledger, queued.value)
-		p.stopChannel(key, err)
+		if key, _ := getChannelKey(p.ledger, queued.value); p.options.keepsChannelOrder {
+			p.stopChannel(key, err)
+		}
 		queued.err, queued.isFinal = err, true
 		p.queueBytes -= queued.size
-		failed = append(failed, queued)
+		p.blockedFailures = append(p.blockedFailures, queued)
 		return true
 	})
-	if len(failed) > 0 {
-		p.failStoppedOperations()
-	}
-	return failed
+	p.failStoppedOperations()
 }
 
-// getBarrierError returns the error of queued, or nil if it may wait. gap is that of its barrier, or nil.
-func (p *Producer) getBarrierError(queued *operation, gap *channelGap) *ir.Error {
-	if gap != nil && !p.client.isReconciled(p.ledger, gap.err, queued.barrier.createdAt) {
+// reportBlockedFailures calls the callbacks that failBlockedOperations has made due.
+func (p *Producer) reportBlockedFailures() {
+	p.mutex.Lock()
+	failed := p.blockedFailures
+	p.blockedFailures = nil
+	p.mutex.Unlock()
+	switch {
+	case len(failed) == 0:
+	case p.options.keepsChannelOrder:
+		p.reportResults()
+	default:
+		p.runCallbacks(failed, func(index int) (ir.OperationResult, error) {
+			return ir.OperationResult{}, failed[index].err
+		})
+	}
+}
+
+// getBarrierError returns the error of blocked, or nil if it may wait. gap is that of its barrier, or nil. A refusal
+// from before blocked was accepted may be outdated, so it only starts the next resend early.
+func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *channelGap) *ir.Error {
+	if gap != nil && !c.isReconciled(ledger, gap.err, blocked.barrier.createdAt) {
 		return gap.err
 	}
-	refusal := queued.barrier.refusal.Load()
-	if p.options.keepsChannelOrder && refusal != nil && refusal.signedAt.After(queued.blockedAt) {
-		return ir.Errorf(refusal.err.Code,
-			"not sent, because the resend of an earlier message of its ordered channel was refused: %s",
-			refusal.err.Detail)
+	refusal := blocked.barrier.refusal.Load()
+	if refusal == nil {
+		return nil
 	}
-	return nil
+	if !refusal.signedAt.After(blocked.blockedAt) {
+		refusal.cancelDelay()
+		return nil
+	}
+	return ir.Errorf(refusal.err.Code,
+		"not sent, because the resend of an earlier message of its ordered channel was refused: %s", refusal.err.Detail)
+}
+
+// awaitBarrier waits, without a stream, for the end of the barrier of value's channel. In the shared producer, value
+// would delay the writes that follow it.
+func (c *Client) awaitBarrier(ctx context.Context, ledger ir.LedgerID, value ir.Operation) error {
+	barrier := c.barriers.findBarrier(ledger, value)
+	if barrier == nil {
+		return nil
+	}
+	blocked, record := &operation{barrier: barrier, blockedAt: time.Now()}, c.Registry().GetLedger(ledger)
+	timeout := time.After(c.config.RequestTimeout + record.FinalityDelay.Std())
+	for {
+		changed := barrier.watchChanges()
+		if err := c.getBarrierError(ledger, blocked, barrier.takeGap()); err != nil {
+			return err
+		}
+		if !barrier.isActive() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return blocked.explainUnsent(ctx.Err())
+		case <-c.lifetime.Done():
+			return errClosed
+		case <-timeout:
+			return blocked.explainUnsent(ir.Errorf(ir.CodeUnavailable,
+				"ledger %s has not saved that message within the request timeout", record.Name))
+		}
+	}
 }

@@ -32,12 +32,23 @@ type channelBarrier struct {
 	// refusal is set while the ledger refuses a resend of that message.
 	refusal atomic.Pointer[resendRefusal]
 	gap     atomic.Pointer[channelGap]
+
+	mutex sync.Mutex
+	// changed is closed when refusal or gap is set, or the barrier ends. It is nil while nobody waits.
+	changed chan struct{}
 }
 
-// resendRefusal is a ledger's answer to a transaction from signedAt.
-type resendRefusal struct {
-	err                  *ir.Error
+// resendAttempt describes an answered transaction of a resendGroup.
+type resendAttempt struct {
 	signedAt, receivedAt time.Time
+	// cancelDelay shortens the delay before the group's next transaction to minResendDelay.
+	cancelDelay func()
+}
+
+// resendRefusal is a ledger's refusal of a channel's first message in an attempt.
+type resendRefusal struct {
+	resendAttempt
+	err *ir.Error
 }
 
 // channelGap keeps a barrier active until a sender gets err, which says that a message of the channel may be missing.
@@ -47,13 +58,33 @@ type channelGap struct {
 }
 
 // setRefusal records err, which may be nil. A rate limit, or a full or expired transaction, only delays later messages.
-func (b *channelBarrier) setRefusal(err *ir.Error, signedAt time.Time) {
+func (b *channelBarrier) setRefusal(err *ir.Error, attempt resendAttempt) {
 	if err == nil || err.Code == ir.CodeRateLimited || err.Code == ir.CodeTooLarge ||
 		err.Code == ir.CodeTransactionExpired {
 		b.refusal.Store(nil)
 		return
 	}
-	b.refusal.Store(&resendRefusal{err: err, signedAt: signedAt, receivedAt: time.Now()})
+	b.refusal.Store(&resendRefusal{resendAttempt: attempt, err: err})
+	b.signalChange()
+}
+
+// watchChanges returns a channel that the next signalChange closes.
+func (b *channelBarrier) watchChanges() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.changed == nil {
+		b.changed = make(chan struct{})
+	}
+	return b.changed
+}
+
+func (b *channelBarrier) signalChange() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
 }
 
 // takeGap removes and returns the gap, or returns nil.
@@ -98,7 +129,9 @@ func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error) {
 		gap := &channelGap{release: b.blockChannels(key), err: ir.Errorf(cause.Code,
 			"not sent, because the ordered channel %q may lack an earlier message whose fate stays unknown (%s); "+
 				"check that message before you send again", key.name, cause.Detail)}
-		if !b.getBarrier(key).gap.CompareAndSwap(nil, gap) {
+		if barrier := b.getBarrier(key); barrier.gap.CompareAndSwap(nil, gap) {
+			barrier.signalChange()
+		} else {
 			gap.release()
 		}
 	}
@@ -122,6 +155,7 @@ func (b *channelBarriers) blockChannels(keys ...channelKey) (release func()) {
 		defer b.mutex.Unlock()
 		for _, key := range keys {
 			if b.active[key].referenceCount.Add(-1) == 0 {
+				b.active[key].signalChange()
 				delete(b.active, key)
 			}
 		}

@@ -50,6 +50,9 @@ type fakeLedger struct {
 	isDestinationDown atomic.Bool
 	// timeMs is the time in a stream's first heartbeat.
 	timeMs atomic.Uint64
+	// omitsHeartbeats limits new streams to their first heartbeat.
+	omitsHeartbeats atomic.Bool
+	streamCount     atomic.Int64
 
 	mutex     sync.Mutex
 	responses map[ir.ProducerID][][]byte
@@ -119,6 +122,9 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 		}
 	}()
 	heartbeats := time.Tick(10 * time.Millisecond)
+	if l.streamCount.Add(1); l.omitsHeartbeats.Load() {
+		heartbeats = nil
+	}
 	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); stream.Send(response) == nil; {
 		select {
 		case <-ctx.Done():

@@ -90,6 +90,8 @@ type Producer struct {
 	unreported []*operation
 	throttle   throttle
 	stops      map[channelKey]*channelStop
+	// blockedFailures has the operations that failBlockedOperations has removed from queue.
+	blockedFailures []*operation
 	// resumingStops has the former stops of the channels that accept only repeats of their failed messages.
 	resumingStops map[channelKey]*channelStop
 	// acceptedCount minus finishedCount operations are queued or in flight.

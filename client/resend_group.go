@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -95,21 +96,25 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 		}
 		refused, gaps := selectRefusedMessages(ledger, final)
 		c.barriers.addGaps(gaps)
-		running = advanceResends(running, refused, gaps, signedAt, func() {
+		delay, cancelDelay := context.WithCancel(c.lifetime)
+		attempt := resendAttempt{signedAt: signedAt, receivedAt: time.Now(), cancelDelay: cancelDelay}
+		running = advanceResends(running, refused, gaps, attempt, func() {
 			c.barriers.resentAt.Store(ledger, time.Now())
 		})
 		if len(refused) > 0 {
-			timeutil.Sleep(c.lifetime, maxResendDelay)
+			timeutil.Sleep(c.lifetime, minResendDelay)
+			timeutil.Sleep(delay, maxResendDelay-minResendDelay)
 		}
+		cancelDelay()
 		running = c.resends.takeAdded(ledger, group, running)
 	}
 }
 
-// advanceResends applies the results of the transaction from signedAt, and returns the unfinished resends. Those that
+// advanceResends applies the results of attempt, and returns the unfinished resends. Those that
 // were refused only because of earlier operations come first, so that a refused channel starves no other.
 func advanceResends(
-	running []*channelResend, refused map[channelKey][]*operation, gaps map[channelKey]*ir.Error, signedAt time.Time,
-	onProgress func(),
+	running []*channelResend, refused map[channelKey][]*operation, gaps map[channelKey]*ir.Error,
+	attempt resendAttempt, onProgress func(),
 ) []*channelResend {
 	var notRun, others []*channelResend
 	for _, resend := range running {
@@ -124,7 +129,7 @@ func advanceResends(
 		if len(remaining) > 0 {
 			refusal = remaining[0].result.Err
 		}
-		resend.barrier.setRefusal(refusal, signedAt)
+		resend.barrier.setRefusal(refusal, attempt)
 		switch {
 		case len(resend.messages) == 0 || gaps[resend.key] != nil: // Further messages would skip those of the gap.
 			resend.release()

@@ -31,6 +31,7 @@ func (p *Producer) run() {
 			replicas.leader.Store(int32(index))
 			replicas.reader.Store(int32(index))
 		})
+		p.reportBlockedFailures()
 		switch {
 		case p.lifetime.Err() != nil:
 		case failure == nil:
@@ -145,7 +146,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
-		p.failBlockedOperations()
+		p.reportBlockedFailures()
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)

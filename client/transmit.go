@@ -62,6 +62,7 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.failBlockedOperations()
 	now, w := time.Now(), &p.window
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay

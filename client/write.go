@@ -127,11 +127,8 @@ func (c *Client) executeWithKey(
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}
-	if c.barriers.findBarrier(ledger, value).isActive() {
-		// In the shared producer, the message would delay the writes that follow it.
-		producer := c.startProducer(ledger, newProducerID(), options)
-		defer producer.cancel()
-		return producer.awaitResult(ctx, value)
+	if err := c.awaitBarrier(ctx, ledger, value); err != nil {
+		return ir.OperationResult{}, err
 	}
 	c.mutex.Lock()
 	if c.producers[ledger] == nil {

@@ -6,6 +6,7 @@ import { UnknownFates } from "../src/client/unknown-fates.js";
 import { HopgateError } from "../src/verifier/errors.js";
 
 const HOUR_MS = 3_600_000;
+const TIMEOUT_MS = 20_000;
 const refusal = new HopgateError("backlog_full", "b is down");
 
 /** Returns a transaction that cannot be renewed. `answer` has its results, or the code with which the ledger refuses it. */
@@ -18,7 +19,7 @@ function createSubmission(answer: unknown[] | string): Submission {
 
 /** Gives `submission`, whose operation at each index is encoded as that index, an unknown fate. */
 async function abandonTransaction(channels: (string | undefined)[], submission: Submission, createResend?: () => Submission) {
-  const fates = new UnknownFates();
+  const fates = new UnknownFates(TIMEOUT_MS);
   const operations = channels.map((channel, index) => ({ channel, encoded: Uint8Array.of(index) }));
   const loseResponse = () => Promise.reject(new UnknownFateError(new HopgateError("unavailable", "no answer")));
   await assert.rejects(
@@ -27,7 +28,10 @@ async function abandonTransaction(channels: (string | undefined)[], submission: 
     ),
     UnknownFateError,
   );
-  return { fates, sendOrdered: (channel: string) => fates.submitInOrder(new Set([channel]), undefined, () => Promise.resolve("saved")) };
+  return {
+    fates,
+    sendOrdered: (channel: string) => fates.submitInOrder(new Set([channel]), undefined, () => Promise.resolve("saved"), forbidResend),
+  };
 }
 
 const forbidResend = () => assert.fail("a resend under a new producer could save the message twice");
@@ -109,4 +113,25 @@ test("a reconciliation covers the unknown fates before it", async () => {
     fates.reconcileChannels();
     assert.equal(await sendOrdered("b"), "saved");
   }
+});
+
+test("a resend that saves one message per second delays only its own channel, and that only until the timeout", async (context) => {
+  let savedCount = 0;
+  context.mock.method(performance, "now", () => 1000 * savedCount);
+  const refusals = Array<unknown>(30).fill(new HopgateError("rate_limited", "no tokens"));
+  const createResend = () => createSubmission(["saved", ...refusals.slice(++savedCount)]);
+  const { sendOrdered } = await abandonTransaction(["c", ...refusals.map(() => "b")], createSubmission(["saved", ...refusals]), createResend);
+  assert.deepEqual([await sendOrdered("c"), savedCount], ["saved", 0]);
+  await assert.rejects(sendOrdered("b"), { code: "unavailable" });
+  assert.deepEqual([await sendOrdered("b"), savedCount], ["saved", refusals.length]);
+});
+
+test("a write does not fail with the refusal of a resend that started before it", async () => {
+  let resendResult: unknown = refusal;
+  const { sendOrdered } = await abandonTransaction(["b"], createSubmission([refusal]), () => createSubmission([resendResult]));
+  await assert.rejects(sendOrdered("b"), { code: "backlog_full" });
+  const earlier = assert.rejects(sendOrdered("b"), { code: "backlog_full" });
+  resendResult = "saved";
+  assert.equal(await sendOrdered("b"), "saved");
+  await earlier;
 });

@@ -253,7 +253,7 @@ export class Client {
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
     const firstProducer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
-    const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates();
+    const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates(this.timeouts.requestTimeoutMs + ledger.finality_delay_ms);
     this.#unknownFates.set(ledger.id, unknownFates);
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {

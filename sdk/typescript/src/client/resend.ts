@@ -25,15 +25,15 @@ export interface ChannelOperation {
   encoded: Uint8Array;
 }
 
-/** The refusal of a resend. The transaction's channels other than `channels` may continue. */
-export class ResendRefusedError extends HopgateError {
-  readonly channels: Set<string>;
-
-  constructor({ code, detail }: HopgateError, refused: ChannelOperation[]) {
-    super(code, detail);
-    this.channels = new Set(refused.flatMap(({ channel }) => channel ?? []));
-  }
+/** The messages of a resubmission that are not saved yet. The transaction's other channels may continue. */
+export interface RemainingResend {
+  channels: Set<string>;
+  /** Set if the resend cannot continue now: a new transaction has saved nothing, or the ledger was restored. */
+  refusal: HopgateError | undefined;
 }
+
+/** Gets the answer to one transaction. It resolves to undefined once no message remains. */
+export type Resubmission = () => Promise<RemainingResend | undefined>;
 
 function isTransientRefusal({ code, detail }: HopgateError): boolean {
   return TRANSIENT_CODES.includes(code) || (code === "too_large" && detail.startsWith("not run: "));
@@ -56,14 +56,14 @@ export function unwrapUnknownFate(error: unknown): unknown {
 
 /**
  * Returns a function that repeats `submission`, renews it if it has expired, and sends its transiently refused ordered `operations` again in
- * transactions from `createSubmission`. It throws the refusal if a new transaction makes no progress, and continues from there on its next call.
+ * transactions from `createSubmission`. Each call handles one of those transactions.
  * `createSubmission` is undefined for an idempotency key, which covers all of `operations` and whose repeat returns the stored refusals.
  */
 export function createResubmission(
   operations: ChannelOperation[],
   submission: Submission,
   createSubmission: ((operations: Uint8Array[]) => Submission) | undefined,
-): () => Promise<void> {
+): Resubmission {
   const renewIfExpired = async (error: unknown) => {
     const cause = unwrapUnknownFate(error);
     if (!(cause instanceof HopgateError) || cause.code !== "transaction_expired") throw error;
@@ -73,16 +73,17 @@ export function createResubmission(
     [operations, submission] = [retained, renewed];
     return submission.submit();
   };
+  let isRefused = false;
   return async () => {
-    for (let isNew = false; ; isNew = true) {
-      const results = await submission.submit().catch(renewIfExpired);
-      const refused = selectRefusedOperations(operations, results);
-      if (!refused[0] || !createSubmission) return;
-      // After a restore, the messages of the lost blocks must come first.
-      const restoreRefusal = refused.find(({ refusal }) => refusal.code === "rolled_back")?.refusal;
-      if (restoreRefusal || (isNew && refused.length === operations.length))
-        throw new ResendRefusedError(restoreRefusal ?? refused[0].refusal, refused);
-      [operations, submission] = [refused, createSubmission(refused.map(({ encoded }) => encoded))];
-    }
+    const isNew = isRefused;
+    if (isNew && createSubmission) [submission, isRefused] = [createSubmission(operations.map(({ encoded }) => encoded)), false];
+    const results = await submission.submit().catch(renewIfExpired);
+    const refused = selectRefusedOperations(operations, results);
+    if (!refused[0] || !createSubmission) return undefined;
+    // After a restore, the messages of the lost blocks must come first.
+    const restoreRefusal = refused.find(({ refusal }) => refusal.code === "rolled_back")?.refusal;
+    const refusal = restoreRefusal ?? (isNew && refused.length === operations.length ? refused[0].refusal : undefined);
+    [operations, isRefused] = [refused, true];
+    return { channels: new Set(refused.flatMap(({ channel }) => channel ?? [])), refusal };
   };
 }

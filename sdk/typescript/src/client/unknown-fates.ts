@@ -1,7 +1,7 @@
 // What a client remembers of its writes with an unknown fate.
 import { HopgateError } from "../verifier/errors.js";
 import { UnknownFateError } from "./failover.js";
-import { PRODUCER_RETENTION_MS, ResendRefusedError, unwrapUnknownFate } from "./resend.js";
+import { PRODUCER_RETENTION_MS, type Resubmission, unwrapUnknownFate } from "./resend.js";
 import type { Message } from "./transaction.js";
 
 /** After these refusals of a resubmission, its sequence is used. */
@@ -13,11 +13,11 @@ const MAX_KEY_COUNT = 2 ** 16;
 interface AbandonedTransaction {
   channels: Set<string>;
   expiresAt: number;
-  resubmit: () => Promise<unknown>;
+  resubmit: Resubmission;
   /** Whether the client has reconciled its channels since it abandoned the transaction. */
   isReconciled?: boolean;
   /** The resubmission in progress. */
-  running?: Promise<void>;
+  running?: Promise<HopgateError | undefined>;
 }
 
 /** A write had no effect, because its ordered channel may lack an earlier message. The client reports each gap once. */
@@ -28,6 +28,10 @@ export class ChannelGapError extends HopgateError {
       `not sent, because its ordered channel may lack an earlier message whose fate stays unknown (${detail}); check that message before you send again`,
     );
   }
+}
+
+function createBlockedError(code: HopgateError["code"], detail: string): HopgateError {
+  return new HopgateError(code, `not sent, because an earlier message of its ordered channel has an unknown fate (${detail})`);
 }
 
 /** Identifies the ordered channels of `messages` on their source. */
@@ -44,24 +48,23 @@ export class UnknownFates {
   /** The cause of each gap that no write has reported yet, by channel. */
   readonly #gaps = new Map<string, HopgateError>();
 
+  /** After `timeoutMs`, a write waits for no further resend of a transaction. */
+  constructor(private readonly timeoutMs: number) {}
+
   /** Runs `submit`, which submits a new transaction of `channels`, once the ledger has applied or excluded their earlier ones. */
   async submitInOrder<T>(
     channels: Set<string>,
     idempotencyKey: string | undefined,
     submit: () => Promise<T>,
-    getResubmission: () => () => Promise<unknown> = () => submit,
+    getResubmission: () => Resubmission,
   ): Promise<T> {
+    const deadline = performance.now() + this.timeoutMs;
     try {
       for (const abandoned of [...this.#transactions]) {
         if (Date.now() > abandoned.expiresAt && !abandoned.running && this.#transactions.delete(abandoned)) {
           this.#addGaps(abandoned, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
         }
-        const sharesChannel = () => [...channels].some((channel) => abandoned.channels.has(channel));
-        if (this.#transactions.has(abandoned) && sharesChannel()) {
-          await (abandoned.running ??= this.#resubmitTransaction(abandoned)).catch((error: unknown) => {
-            if (sharesChannel()) throw error;
-          });
-        }
+        if (this.#isBlocking(abandoned, channels)) await this.#awaitTransaction(abandoned, channels, deadline);
       }
       this.#reportGaps(channels);
       const result = await submit();
@@ -105,21 +108,41 @@ export class UnknownFates {
     if (oldest !== undefined && this.#idempotencyKeys.size > MAX_KEY_COUNT) this.#idempotencyKeys.delete(oldest);
   }
 
-  async #resubmitTransaction(abandoned: AbandonedTransaction): Promise<void> {
+  #isBlocking(abandoned: AbandonedTransaction, channels: Set<string>): boolean {
+    return this.#transactions.has(abandoned) && [...channels].some((channel) => abandoned.channels.has(channel));
+  }
+
+  /** Resubmits `abandoned` until it has no message of `channels`, or throws. */
+  async #awaitTransaction(abandoned: AbandonedTransaction, channels: Set<string>, deadline: number): Promise<void> {
+    // The refusal of a resubmission that started before this write may be outdated.
+    for (let isCurrent = !abandoned.running; ; isCurrent = true) {
+      const refusal = await (abandoned.running ??= this.#resubmitTransaction(abandoned)).catch((error: unknown) => {
+        if (this.#isBlocking(abandoned, channels)) throw error;
+      });
+      if (!this.#isBlocking(abandoned, channels)) return;
+      if (refusal && isCurrent) throw createBlockedError(refusal.code, refusal.detail);
+      if (performance.now() > deadline) throw createBlockedError("unavailable", "its resend has not finished within requestTimeoutMs");
+    }
+  }
+
+  /** Resolves to the refusal that keeps the resend from continuing, if there is one. */
+  async #resubmitTransaction(abandoned: AbandonedTransaction): Promise<HopgateError | undefined> {
     try {
-      await abandoned.resubmit();
+      const remaining = await abandoned.resubmit();
+      if (remaining) {
+        [abandoned.channels, abandoned.expiresAt] = [remaining.channels, Date.now() + PRODUCER_RETENTION_MS];
+        if (remaining.refusal?.code !== "rolled_back") return remaining.refusal;
+        this.#addGaps(abandoned, remaining.refusal);
+      }
     } catch (error) {
-      if (error instanceof ResendRefusedError) [abandoned.channels, abandoned.expiresAt] = [error.channels, Date.now() + PRODUCER_RETENTION_MS];
       const cause = unwrapUnknownFate(error);
       if (!(cause instanceof HopgateError)) throw cause;
-      if (UNDECIDABLE_CODES.includes(cause.code)) {
-        this.#addGaps(abandoned, cause);
-      } else if (!USED_SEQUENCE_CODES.includes(cause.code)) {
-        throw new HopgateError(cause.code, `not sent, because an earlier message of its ordered channel has an unknown fate (${cause.detail})`);
-      }
+      if (UNDECIDABLE_CODES.includes(cause.code)) this.#addGaps(abandoned, cause);
+      else if (!USED_SEQUENCE_CODES.includes(cause.code)) throw createBlockedError(cause.code, cause.detail);
     } finally {
       abandoned.running = undefined;
     }
     this.#transactions.delete(abandoned);
+    return undefined;
   }
 }
