@@ -127,9 +127,10 @@ func TestKnownIssueFenceOverflowRefusesOtherChannels(t *testing.T) {
 }
 
 func TestOrderedSendInFlightDoesNotSkipOneThatARestoreRefused(t *testing.T) {
-	f, send := newFixture(t), newSizedOrderedSend("orders", 0)
+	f, send, other := newFixture(t), newSend(beta), newSend(beta)
+	send.Ordered, other.Ordered, other.Channel = true, true, "other"
 	f.restoreAlpha()
-	results := f.alpha.Execute(send, &ir.Reconcile{Channels: true}, send, newSizedOrderedSend("other", 0))
+	results := f.alpha.Execute(send, &ir.Reconcile{Channels: true}, send, other)
 	for index, expected := range []ir.Code{ir.CodeRolledBack, "", ir.CodeRolledBack, ""} {
 		expectCode(t, results[index].Err, expected)
 	}
