@@ -117,6 +117,7 @@ func advanceResends(
 	attempt resendAttempt, onProgress func(),
 ) []*channelResend {
 	var notRun, others []*channelResend
+	refusedStreams := map[ir.Stream]bool{}
 	for _, resend := range running {
 		remaining := refused[resend.key]
 		finishedCount := resend.batchLength - len(remaining)
@@ -129,11 +130,17 @@ func advanceResends(
 		if len(remaining) > 0 {
 			refusal = remaining[0].result.Err
 		}
+		isNotRun := refusal != nil && strings.HasPrefix(refusal.Detail, ir.NotRunPrefix)
+		if isNotRun && !refusedStreams[resend.key.Stream] {
+			refusal = nil // It is the refusal of another stream.
+		} else if refusal != nil {
+			refusedStreams[resend.key.Stream] = true
+		}
 		resend.barrier.setRefusal(refusal, attempt)
 		switch {
 		case len(resend.messages) == 0 || gaps[resend.key] != nil: // Further messages would skip those of the gap.
 			resend.release()
-		case refusal != nil && strings.HasPrefix(refusal.Detail, ir.NotRunPrefix):
+		case isNotRun:
 			notRun = append(notRun, resend)
 		default:
 			others = append(others, resend)

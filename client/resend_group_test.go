@@ -77,7 +77,9 @@ func TestResendsOfChannelsShareTransactions(t *testing.T) {
 func TestRefusedResendsStarveNoOtherChannel(t *testing.T) {
 	t.Parallel()
 	var started atomic.Pointer[fakeLedger]
-	ledger, sdk := startResends(t, newChannelMessages(8, "m1"), func(transaction *ir.ClientTransaction) fault {
+	messages := newChannelMessages(8, "m1")
+	messages[0].Application = "other"
+	ledger, sdk := startResends(t, messages, func(transaction *ir.ClientTransaction) fault {
 		current := started.Load()
 		if current == nil || transaction.Operations[0].(*ir.Send).Channel != "0" {
 			return fault{operationRefusal: ir.CodeBacklogFull, detailPrefix: ir.NotRunPrefix}
@@ -86,7 +88,8 @@ func TestRefusedResendsStarveNoOtherChannel(t *testing.T) {
 		return fault{acceptedCount: 1}
 	})
 	started.Store(ledger)
-	_, err := sdk.Send(t.Context(), "A", newChannelMessages(1, "m2")[0])
+	messages[0].Payload = []byte("0 m2")
+	_, err := sdk.Send(t.Context(), "A", messages[0])
 	mustSucceed(t, err)
 	expectPayloads(t, ledger, "0 m1", "0 m2")
 }
