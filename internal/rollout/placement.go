@@ -159,6 +159,9 @@ func checkMove(current *registry.Registry, validators *registry.KeySet, moved *r
 func checkThreshold(current *registry.Registry, keySet *registry.KeySet) error {
 	threshold := keySet.Epochs[len(keySet.Epochs)-1].Threshold
 	host, members := netdir.FindSharedHost(current, keySet, threshold)
+	if first := current.GetProcess(keySet.Members[0]); host == "" && threshold == len(keySet.Members) && !isLocal(first) {
+		host, members = first.Host, keySet.Members[:1] // Every member's host can stop it.
+	}
 	if host == "" || threshold <= keySet.GetEpoch(keySet.Active).Threshold {
 		return nil
 	}

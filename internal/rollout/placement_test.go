@@ -39,3 +39,12 @@ func TestAddressOfSeveralHostsIsRefusedForAnother(t *testing.T) {
 	})
 	requireNoError(t, err)
 }
+
+func TestUnanimousThresholdIsRefusedOnSeveralHosts(t *testing.T) {
+	for hostCount, expected := range map[int]ir.Code{0: "", 4: ir.CodeInvalidArgument} {
+		_, err := newFakeNetwork(t, hostCount).runChange(func(o *Operator) error {
+			return o.Rotate(t.Context(), selectValidators(o), 4, Activation{})
+		})
+		requireCode(t, err, expected)
+	}
+}
