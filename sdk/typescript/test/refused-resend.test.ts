@@ -34,7 +34,7 @@ async function abandonTransaction(channels: (string | undefined)[], submission: 
   };
 }
 
-const forbidResend = () => assert.fail("a resend under a new producer could save the message twice");
+const forbidResend = () => assert.fail("a resend under a new sequence could save the message twice");
 
 test("a refused resend blocks only its own channel", async () => {
   let resendResult: unknown = refusal;

@@ -2,6 +2,7 @@
 // Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ReplicaSet } from "../src/client/failover.js";
 import { Client } from "../src/index.js";
 import { directory, runCommand } from "./commands.js";
 
@@ -15,7 +16,12 @@ test("an ordered channel does not skip a message whose resubmission is refused",
   await runCommand("chaos pause --ledger a");
   await assert.rejects(sendOrdered("2"), { code: "unknown_fate" });
   for (const command of ["chaos kill --ledger a", "up a", "ledger pause a"]) await runCommand(command);
-  await assert.rejects(sendOrdered("3"), { code: "paused" });
+  const submit = context.mock.method(ReplicaSet.prototype, "submit");
+  for (let index = 0; index < 3; index++) await assert.rejects(sendOrdered("3"), { code: "paused" });
+  // A transaction starts with its version, kind, ledger, the length and name of its sender, and its producer.
+  const producerOffset = 4 + "admin".length;
+  const producers = submit.mock.calls.map(({ arguments: [transaction] }) => transaction.subarray(producerOffset, producerOffset + 16).join());
+  assert.equal(new Set(producers).size, 1, "only a transaction of the same producer releases a stored response");
   await runCommand("ledger resume a");
   assert.equal(await sendOrdered("3"), "a/b/inbox/3");
 });

@@ -272,7 +272,9 @@ export class Client {
       const submission = createSubmission(producer, operations);
       const getResubmission = () => {
         const sends = operations.map((encoded, index) => ({ encoded, channel: [...listOrderedChannels(messages.slice(index, index + 1))][0] }));
-        const createResend = (refused: Uint8Array[]) => createSubmission(createProducer(this.credentials.name), refused);
+        // Each resend acknowledges the last response, which would otherwise count against the client's share for a day.
+        let { sequence } = producer;
+        const createResend = (refused: Uint8Array[]) => createSubmission({ id: producer.id, sequence: ++sequence }, refused);
         return createResubmission(sends, submission, idempotencyKey === undefined ? createResend : undefined);
       };
       const response = await unknownFates.submitInOrder(channels, idempotencyKey, submission.fetchResponse, getResubmission);
