@@ -79,7 +79,14 @@ func (a *Archive) saveRevisions(current *registry.Registry) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for ; a.savedRevision < current.Revision(); a.savedRevision++ {
-		if err := a.directory.SaveRevision(current.Revisions()[a.savedRevision]); err != nil {
+		signed := current.Revisions()[a.savedRevision]
+		err := a.directory.SaveRevision(signed)
+		if ir.GetCode(err) == ir.CodeInvalidRevision {
+			if err = a.directory.SetAsideDamagedRevisions(current); err == nil {
+				err = a.directory.SaveRevision(signed)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -130,11 +130,17 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 		if c.writer, err = openWriter(directory, defaultSegmentSize, bounds.First, c.warn); err != nil {
 			return err
 		}
+		c.rebuildEarlierIndexes()
 	}
 	offset := bounds.First - bounds.First%ir.IncarnationSpan
 	next := max(c.writer.nextIndex, offset+1)
 	if c.writer.nextIndex == 1 {
 		next = min(max(next, offset+c.countBackupRecords(backupNext)+1), bounds.First)
+		if next > offset+1 {
+			if err := saveStartIndex(directory, next); err != nil {
+				return err
+			}
+		}
 	}
 	switch {
 	case next > bounds.Next:
@@ -152,6 +158,16 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 		return c.writer.skipTo(next)
 	}
 	return nil
+}
+
+// rebuildEarlierIndexes only warns of a failure, because a lookup scans a segment that has no index.
+func (c *copier) rebuildEarlierIndexes() {
+	for incarnation := range c.incarnation {
+		segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
+		if err = errors.Join(err, rebuildIndexes(segments[:max(len(segments)-1, 0)])); err != nil {
+			c.warn("cannot rebuild an index of incarnation %d: %v", incarnation, err)
+		}
+	}
 }
 
 // countBackupRecords returns how many of the ledger's first records the directory of an earlier incarnation reaches.

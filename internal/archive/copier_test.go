@@ -39,6 +39,11 @@ func TestRecordsThatARestoredLedgerPrunedAreAGapUnlessTheyAreTheBackups(t *testi
 				t.Fatalf("the gaps are %v and the next record is %d, expected %v and %d",
 					c.result.Gaps, c.writer.nextIndex, test.expected, test.first)
 			}
+			reader, restored := Reader{directory: directory}, &registry.Ledger{ID: 1, Name: "a", Incarnation: 1}
+			_, defects, err := reader.findFirstRecord(restored, newID(1, 99))
+			if err != nil || len(defects) != len(test.expected) {
+				t.Errorf("a lookup reports %q and %v, expected the gaps %v", defects, err, test.expected)
+			}
 		})
 	}
 }
@@ -55,5 +60,23 @@ func TestCopierReportsNoGapForTheRecordsOfASavedTail(t *testing.T) {
 	requireNoError(t, c.resumeWriter(client.LogBounds{First: 8, Next: 10}, 0))
 	if expected := []Gap{{First: 2, Last: 2}, {First: 6, Last: 7}}; !slices.Equal(c.result.Gaps, expected) {
 		t.Errorf("the gaps are %v, expected %v", c.result.Gaps, expected)
+	}
+}
+
+func TestIndexOfAnEarlierIncarnationIsRebuilt(t *testing.T) {
+	root, ledger := t.TempDir(), &registry.Ledger{ID: 1, Name: "a"}
+	earlier := getLedgerDirectory(root, ledger, 0)
+	requireNoError(t, os.MkdirAll(earlier, 0o700))
+	appendUpTo(t, earlier, 1, 1, 3)
+	path := segment{earlier, 2}.getPath(indexSuffix)
+	expected := readFile(t, path)
+	requireNoError(t, os.Remove(path))
+	c := &copier{
+		Options: Options{Logf: t.Logf}, archive: &Archive{directory: netdir.Directory(root)}, ledger: ledger, incarnation: 1,
+	}
+	requireNoError(t, c.resumeWriter(client.LogBounds{First: ir.IncarnationSpan + 1, Next: ir.IncarnationSpan + 4}, 4))
+	defer c.writer.Close()
+	if !slices.Equal(readFile(t, path), expected) {
+		t.Errorf("%s differs from the deleted index", path)
 	}
 }

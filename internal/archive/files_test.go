@@ -295,3 +295,14 @@ func TestUnreadableSegmentDoesNotHideALaterIncarnation(t *testing.T) {
 		t.Errorf("an absent message has the error %v, expected the damage", err)
 	}
 }
+
+func TestIncarnationWithoutItsRevisionIsADefect(t *testing.T) {
+	reader, ledger := Reader{directory: t.TempDir(), Registry: &registry.Registry{}}, &registry.Ledger{ID: 99, Name: "b"}
+	directory := getLedgerDirectory(reader.directory, ledger, 1)
+	requireNoError(t, os.MkdirAll(directory, 0o700))
+	appendUpTo(t, directory, defaultSegmentSize, 1, 1)
+	_, defects, err := reader.findFirstRecord(ledger, newID(1, 1))
+	if err != nil || !strings.Contains(fmt.Sprint(defects), "revision 1, which is missing") {
+		t.Errorf("got %q, %v; expected the missing revision", defects, err)
+	}
+}

@@ -29,7 +29,10 @@ func OpenReader(directory string) (*Reader, error) {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "%s is not an archive; name the --output directory of `hopgate archive`", directory)
 	}
 	current, err := netdir.Directory(directory).LoadRegistry()
-	return &Reader{directory: directory, Registry: current}, err
+	if err != nil {
+		return nil, fmt.Errorf("%w; restore that file from a backup or, for a revision, run `hopgate archive` again", err)
+	}
+	return &Reader{directory: directory, Registry: current}, nil
 }
 
 // BuildProof returns the journey proof of id, which it has verified against the archive's manifest.
@@ -115,6 +118,10 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 			allDefects = append(allDefects, defect)
 		}
 	}
+	if segments, _ := listSegments(getLedgerDirectory(r.directory, ledger, ledger.Incarnation+1)); len(segments) > 0 {
+		allDefects = append(allDefects, fmt.Sprintf("the records of incarnation %d need revision %d, which is missing",
+			ledger.Incarnation+1, r.Registry.Revision()+1))
+	}
 	return nil, allDefects, firstErr
 }
 
@@ -125,7 +132,10 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 	if err != nil {
 		return nil, nil, err
 	}
-	nextIndex := uint64(1)
+	nextIndex, err := loadStartIndex(directory)
+	if err != nil {
+		return nil, nil, err
+	}
 	var firstScanErr error
 	for position, current := range segments {
 		// A restore adds an offset to the history's indices.

@@ -34,13 +34,18 @@ func (s segment) getPath(suffix string) string {
 }
 
 // listSegments returns the segments in directory, oldest first.
-func listSegments(directory string) (segments []segment, err error) {
+func listSegments(directory string) ([]segment, error) {
+	return listNumberedFiles(directory, segmentSuffix)
+}
+
+// listNumberedFiles returns the files in directory whose names are a record index and suffix, in ascending order.
+func listNumberedFiles(directory, suffix string) (segments []segment, err error) {
 	files, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, file := range files {
-		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
+		name, isSegment := strings.CutSuffix(file.Name(), suffix)
 		if firstIndex, err := strconv.ParseUint(name, 10, 64); isSegment && err == nil {
 			segments = append(segments, segment{directory: directory, firstIndex: firstIndex})
 		}
