@@ -82,15 +82,20 @@ func TestRestoreKeepsTheEarlierBlocksThatALeaderHasServed(t *testing.T) {
 	})
 }
 
-// isRaftFrame reports whether frame is a Raft message of messageType between two members.
-func isRaftFrame(frame []byte, messageType pb.MessageType) bool {
+// decodeRaftFrame returns the Raft message in a frame between two members, or nil.
+func decodeRaftFrame(frame []byte) *pb.Message {
 	reader := wire.NewReader(frame)
 	if reader.Byte() != frameRaft {
-		return false
+		return nil
 	}
 	readHeader(reader)
 	message, err := decodeRaftMessage(reader, 1, 2)
-	return err == nil && message.GetType() == messageType
+	checkError(err)
+	return message
+}
+
+func isRaftFrame(frame []byte, messageType pb.MessageType) bool {
+	return decodeRaftFrame(frame).GetType() == messageType
 }
 
 func TestLeaderProposesNoBarrierOnceItsFollowersRun(t *testing.T) {

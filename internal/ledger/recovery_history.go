@@ -218,6 +218,7 @@ func (r *Replica) abandonOnConflict(message *pb.Message) bool {
 	}) {
 		return false
 	}
+	r.self.incarnation = r.drawIncarnation() // The leader must forget what this replica has acknowledged.
 	r.restartRecovery(message.GetTerm())
 	r.abandonDisk(message.GetTerm())
 	return true
