@@ -218,6 +218,9 @@ func (r *Replica) sendRaftMessage(message *pb.Message) {
 			return
 		}
 		if message.GetType() == pb.MsgApp {
+			if peer.follower.isUnconfirmed {
+				message.Entries = nil // A later poll would count them as acknowledged. See follower_restart.go.
+			}
 			r.stripRepeatedProbe(peer, message)
 			r.expectAppendResponse(peer)
 		}

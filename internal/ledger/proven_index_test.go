@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/actor/actortest"
@@ -242,4 +245,53 @@ func TestPollProvesNoEntryThatAMajorityHasNotWritten(t *testing.T) {
 	if _, err := polling.Peek().Query([]byte("uncommitted")); err == nil {
 		t.Fatal("the restored ledger has applied a block that was never committed")
 	}
+}
+
+// The rolled-back followers have the term of the suspended leader, and restart before the next election.
+func TestPollProvesNoBlockOfAResumedLeader(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		backup := g.backUpRunningDisks()
+		leader := g.findLeader()
+		others := g.getOthers(leader)
+		g.world.Partition(getNames(leader), getNames(others...))
+		g.submit(leader, "uncommitted")
+		g.world.RunFor(100 * time.Millisecond)
+		g.world.Pause(leader.name)
+		g.waitUntil("successor", 10*time.Second, func() bool { return g.findLeader() != leader })
+		g.commitNext()
+		g.rollBack(backup, others...)
+		g.world.Heal()
+		g.world.Filter = func(from, to string, frame []byte) bool {
+			if !isRaftFrame(frame, pb.MsgApp) {
+				return !isRaftFrame(frame, pb.MsgPreVote)
+			}
+			// Only the first probe has entries, so it must arrive after the follower's poll.
+			follower := g.replicas[slices.Index(g.config.Replicas, to)]
+			g.world.After(100*time.Millisecond, func() { g.world.Post(to, func() { follower.Receive(from, frame) }) })
+			return false
+		}
+		g.start(others...)
+		g.world.Resume(leader.name)
+		g.world.RunFor(800 * time.Millisecond)
+		for _, replica := range g.replicas {
+			replica.knownIncarnation = 1
+		}
+		g.world.Filter = nil
+		g.start(g.replicas...)
+		g.checkConvergence()
+		if _, err := leader.Peek().Query([]byte("uncommitted")); err == nil {
+			t.Fatal("the restored ledger has applied a block that was never committed")
+		}
+	})
+}
+
+// backUpRunningDisks is backUp without a restart.
+func (g *testGroup) backUpRunningDisks() groupBackup {
+	g.checkConvergence()
+	backup := groupBackup{map[*testReplica]*storage.MemoryDisk{}, len(g.blocks), len(g.confirmed)}
+	for _, replica := range g.replicas {
+		backup.disks[replica] = replica.disk.Clone()
+	}
+	return backup
 }

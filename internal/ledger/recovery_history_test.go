@@ -273,11 +273,7 @@ func TestInterruptedRestoreEnds(t *testing.T) {
 func TestDiskThatReturnsBeforeTheRestoreIsSetAside(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		g := newTestGroup(t, seed, 4+int(seed%4), nil)
-		g.checkConvergence()
-		backup := groupBackup{map[*testReplica]*storage.MemoryDisk{}, len(g.blocks), len(g.confirmed)}
-		for _, replica := range g.replicas {
-			backup.disks[replica] = replica.disk.Clone()
-		}
+		backup := g.backUpRunningDisks()
 		for range 3 {
 			g.checkConvergence()
 		}

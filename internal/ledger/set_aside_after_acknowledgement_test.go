@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/fallowmere/hopgate/internal/storage"
 )
 
 // dropEntries drops the appends with entries for follower, so that it can acknowledge only a repeated probe.
@@ -46,11 +44,7 @@ func TestFollowerThatStopsAtTheLeadersBaseCatchesUp(t *testing.T) {
 func TestDiskThatIsSetAsideUnderAnEarlierReleaseCatchesUp(t *testing.T) {
 	t.Parallel()
 	g := newTestGroup(t, 1, 4, nil)
-	g.checkConvergence()
-	backup := groupBackup{map[*testReplica]*storage.MemoryDisk{}, len(g.blocks), len(g.confirmed)}
-	for _, replica := range g.replicas {
-		backup.disks[replica] = replica.disk.Clone()
-	}
+	backup := g.backUpRunningDisks()
 	for range 3 {
 		g.checkConvergence()
 	}
