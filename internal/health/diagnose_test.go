@@ -37,9 +37,16 @@ func newHealthyObservation(current *registry.Registry) observation {
 		}
 		o.Ledgers[ledger.Name] = observed
 	}
+	var signingKeys []ir.PublicKey
+	for _, keySet := range current.Records().KeySets {
+		signingKeys = append(signingKeys, keySet.GetEpoch(keySet.Active).Keys...)
+	}
 	for _, process := range current.Records().Processes {
 		o.Processes[process.Name] = health.ProcessObservation{Result: probe.Result{
-			Report:    probe.Report{Version: probe.Version, ReceivedAt: now, SentAt: now, Uptime: time.Hour},
+			Report: probe.Report{
+				Version: probe.Version, ReceivedAt: now, SentAt: now, Uptime: time.Hour, SigningKeys: signingKeys,
+				Replica: probe.Replica{RulesVersion: registry.RulesVersion},
+			},
 			StartedAt: now, EndedAt: now, IsConnected: true,
 		}}
 	}
@@ -234,12 +241,15 @@ func TestDiagnose(t *testing.T) {
 		}},
 		{"one old binary prevents an activation", func(o observation) {
 			o.upgradeBinaries()
-			o.editProcess("B-r2", func(p *health.ProcessObservation) { p.Replica = probe.Replica{} })
+			o.editProcess("B-r2", func(p *health.ProcessObservation) {
+				p.Replica = probe.Replica{RulesVersion: registry.RulesVersion}
+			})
 		}, nil},
 		{"a restore waits for logs that the earlier release does not truncate", func(o observation) {
 			observed := o.Ledgers["B"]
 			observed.Overview, observed.Err = nil, ir.Errorf(ir.CodeUnavailable, "no leader")
 			o.Ledgers["B"] = observed
+			o.downgradeBinaries("B-r2", "B-r3", "B-r4")
 			o.editProcess("B-r1", func(p *health.ProcessObservation) {
 				p.Replica = probe.Replica{RecoveryWait: "truncation", RulesVersion: registry.RulesVersion}
 			})

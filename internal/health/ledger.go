@@ -40,7 +40,11 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		}
 		return finding
 	}
-	if problem := cmp.Or(diagnoseRollback(observed.Overview), d.diagnoseWrites(record, leader)); problem != nil {
+	rollback, mixedReleases := diagnoseRollback(observed.Overview), d.diagnoseMixedReleases(record)
+	if rollback != nil && mixedReleases != nil {
+		rollback = mixedReleases.addPrefix("%s; ", rollback.Reason) // That release cannot install a restore.
+	}
+	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding
@@ -50,6 +54,9 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		problems = append(problems, newProblem(CauseRegistryForked,
 			"the registry has forked: the ledger's revision %d differs from this directory's or another ledger's",
 			observed.ForkedRevision).setRemedy("compare %s in each copy of the operator's directory", "registry show"))
+	}
+	if mixedReleases != nil {
+		problems = append(problems, mixedReleases)
 	}
 	if problem := diagnoseRestore(observed.Overview); problem != nil {
 		problems = append(problems, problem)
@@ -114,11 +121,7 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	var outage, recovery *Problem
 	for _, name := range members {
 		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
-			return newProblem(CauseDiskEmpty,
-				"most replicas started on empty data directories, so final blocks may be lost").
-				setRemedy("put their disks back; if those are gone, accept the loss with %s and %s, "+
-					"and name the replicas that cannot start with --lost-replicas",
-					"down "+record.Name, "up --force-recovery "+record.Name)
+			return d.explainEmptyDisks(record)
 		}
 		if replica := d.findReplica(name); replica != nil && replica.Recovering {
 			recovery = cmp.Or(recovery, d.outages[name])
@@ -130,11 +133,31 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 		return cmp.Compare(len(d.listCutPeers(a, members)), len(d.listCutPeers(b, members)))
 	}), members)
 	return cmp.Or(
+		d.diagnoseMixedReleases(record),
 		outage,
 		partition,
-		d.diagnoseMixedReleases(members),
 		recovery,
 		newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
 			setRemedy("wait for the election; if it does not end, check the replicas' disks, CPU and logs"),
 	)
+}
+
+// explainEmptyDisks returns the problem of a ledger with a majority of empty disks. A forced recovery needs a log.
+func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
+	if slices.ContainsFunc(d.listMembers(record), func(name string) bool {
+		process := d.Processes[name]
+		wait := ledger.RecoveryWait(process.Replica.RecoveryWait)
+		isPolling := wait == ledger.WaitOperator || wait == ledger.WaitMembers
+		return process.Version > 0 && (process.Replica.StartIndex > 0 || !isPolling)
+	}) {
+		return newProblem(CauseDiskEmpty,
+			"most replicas started on empty data directories, so final blocks may be lost").
+			setRemedy("put their disks back; if those are gone, accept the loss with %s and %s, "+
+				"and name the replicas that cannot start with --lost-replicas",
+				"down "+record.Name, "up --force-recovery "+record.Name)
+	}
+	return newProblem(CauseDiskEmpty, "no running replica has data, and a ledger never starts anew").
+		setRemedy("start a replica with its disk; if all disks are gone, run %s, copy the replicas' backups to "+
+			"data/, and run %s and %s; without a disk or a backup, the ledger is lost",
+			"down "+record.Name, "ledger restore "+record.Name, "up "+record.Name)
 }

@@ -2,29 +2,60 @@ package health
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/registry"
 )
 
-// diagnoseMixedReleases returns the problem of members that wait for ea271bc to compare or truncate logs, or nil.
-func (d *diagnosis) diagnoseMixedReleases(members []string) *Problem {
+// missingRulesSymptom is that of a process that runs ea271bc under rules version 3.
+var missingRulesSymptom = processSymptom{
+	cause: CauseMixedReleases, detail: "runs an earlier release, which lacks the registry's rules version",
+}
+
+// isOutdated reports whether the process called name runs ea271bc, whose report has no list of signing keys.
+func (d *diagnosis) isOutdated(name string) bool {
+	return d.Processes[name].Version == probe.Version && d.Processes[name].SigningKeys == nil
+}
+
+// listReleaseSymptoms reports an agent that lacks the registry's rules. diagnoseMixedReleases covers the replicas.
+func (d *diagnosis) listReleaseSymptoms(name string) []processSymptom {
+	if d.ledgersByReplica[name] == nil && d.isOutdated(name) &&
+		slices.ContainsFunc(d.Registry.Records().Ledgers, func(l registry.Ledger) bool { return l.HasRulesV3() }) {
+		return []processSymptom{missingRulesSymptom}
+	}
+	return nil
+}
+
+// diagnoseMixedReleases returns the problem of a ledger whose replicas on ea271bc lack its rules, or keep the others
+// waiting for a comparison or a truncation of their logs. It returns nil for any other.
+func (d *diagnosis) diagnoseMixedReleases(record *registry.Ledger) *Problem {
 	var outdated []string
-	for _, name := range members {
-		// That release reports no rules version.
-		if process := d.Processes[name]; process.Version == probe.Version && process.Replica.RulesVersion == 0 {
+	isAwaited := false
+	for _, name := range d.listMembers(record) {
+		if d.isOutdated(name) {
 			outdated = append(outdated, name)
 		}
-	}
-	if len(outdated) == 0 || !slices.ContainsFunc(members, func(name string) bool {
 		wait := ledger.RecoveryWait(d.Processes[name].Replica.RecoveryWait)
-		return wait == ledger.WaitComparison || wait == ledger.WaitTruncation
-	}) {
+		isAwaited = isAwaited || wait == ledger.WaitComparison || wait == ledger.WaitTruncation
+	}
+	if len(outdated) == 0 || !isAwaited && !record.HasRulesV3() {
 		return nil
 	}
-	names := strings.Join(outdated, " ")
-	return newProblem(CauseMixedReleases, "the earlier release on %s cannot join the other replicas after a restore "+
-		"or a forced recovery", formatNames(outdated)).
-		setRemedy("install this release on their hosts, and run %s and %s there", "down "+names, "up "+names)
+	symptom := missingRulesSymptom
+	if isAwaited {
+		symptom.detail = "runs an earlier release, which upgraded replicas cannot join after a restore or a " +
+			"forced recovery"
+	}
+	problem := symptom.describe(outdated)
+	d.addHostsToRemedy(problem, symptom, outdated)
+	return problem
+}
+
+// correctRecoveryRemedy gives problem, which is that of recovering replicas of record, the cause and the remedy of
+// mixed releases if those keep the recovery from ending.
+func (d *diagnosis) correctRecoveryRemedy(problem *Problem, record *registry.Ledger) {
+	if mixed := d.diagnoseMixedReleases(record); mixed != nil {
+		problem.Cause, problem.Remedy, problem.Commands = mixed.Cause, mixed.Remedy, mixed.Commands
+	}
 }

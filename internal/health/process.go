@@ -23,6 +23,10 @@ const (
 	maxClockOffset = time.Second
 	// expiryWarningPeriod is how long before its expiry a certificate gives a finding.
 	expiryWarningPeriod = 14 * 24 * time.Hour
+
+	installationRemedy = "run `hopgate bundle --host HOST --replacement --output DIRECTORY`, " +
+		"and copy processes/ and revisions/ to that host"
+	renewalRemedy = "run %s in the operator's directory; for a host with a bundle, also " + installationRemedy
 )
 
 // processSymptom is a process's problem without its name, so that processes with equal symptoms share a finding.
@@ -53,16 +57,17 @@ func (s processSymptom) describe(names []string) *Problem {
 	case CauseOverloaded:
 		problem.setRemedy(overloadRemedy)
 	case CauseCertificateExpired:
-		problem.setRemedy("run %s and %s", "certificate renew "+arguments, "up "+arguments)
+		problem.setRemedy(renewalRemedy+"; then run %s", "certificate renew "+arguments, "up "+arguments)
 	case CauseCertificateRevoked, CauseKeyMissing:
-		problem.setRemedy("run `hopgate bundle --host HOST --replacement --output DIRECTORY`, " +
-			"and copy processes/ and revisions/ to that host; no restart is needed")
+		problem.setRemedy(installationRemedy + "; no restart is needed")
+	case CauseMixedReleases:
+		problem.setRemedy("install this release, then run %s and %s", "down "+arguments, "up "+arguments)
 	case CauseDiskFull:
 		problem.setRemedy("free space on that disk, then run %s", "up "+arguments)
 	case CauseDiskStalled:
 		problem.setRemedy("repair its disk or storage service; it continues once the write ends")
 	case CauseCertificateExpiring, CauseCertificateInvalid:
-		problem.setRemedy("run %s", "certificate renew "+arguments)
+		problem.setRemedy(renewalRemedy, "certificate renew "+arguments)
 	case CauseClockOffset:
 		problem.setRemedy("synchronize the wrong one of the two clocks; no restart is needed")
 	case CauseApplyLag:
@@ -112,6 +117,9 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 			finding.Condition = OK
 		} else {
 			d.addHostsToRemedy(&finding.Problem, key.processSymptom, names)
+		}
+		if key.cause == CauseRecovering && key.ledger != nil {
+			d.correctRecoveryRemedy(&finding.Problem, key.ledger)
 		}
 		for _, name := range names {
 			if key.isOutage {
@@ -224,7 +232,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		detail := "has a wall clock " + formatOffset(offset) + " this machine's"
 		symptoms = append(symptoms, processSymptom{cause: CauseClockOffset, detail: detail})
 	}
-	return append(symptoms, d.listFileSymptoms(name, &observed)...)
+	return slices.Concat(symptoms, d.listFileSymptoms(name, &observed), d.listReleaseSymptoms(name))
 }
 
 func newLagSymptom(replica *client.ReplicaStatus) processSymptom {

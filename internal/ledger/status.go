@@ -145,8 +145,8 @@ func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
 		if _, _, _, emptyCount := r.summarizePoll(); emptyCount >= r.majority {
 			return WaitOperator, r.getSilentMembers()
 		}
-		if r.hasTruncated() && len(r.getSilentMembers()) == 0 {
-			return WaitTruncation, nil
+		if r.hasTruncated() && (len(r.getSilentMembers()) == 0 || r.config.ForceRecovery && r.canForceRecovery()) {
+			return WaitTruncation, r.getSilentMembers()
 		}
 		return WaitMembers, r.getSilentMembers()
 	case r.comparison.heldMessage != nil:

@@ -1,0 +1,124 @@
+package health_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+)
+
+func newPairObservation(t *testing.T) observation {
+	t.Helper()
+	network := testnet.Init(t, testnet.Options{Topology: formatTopology("protocol: light_client")})
+	return newHealthyObservation(network.LoadRegistry())
+}
+
+func (o observation) failReads(name string) {
+	observed := o.Ledgers[name]
+	observed.Overview, observed.Err = nil, ir.Errorf(ir.CodeUnavailable, "no leader")
+	o.Ledgers[name] = observed
+}
+
+// setRecoveryWait marks the first replicaCount replicas of ledger B as recovering.
+func (o observation) setRecoveryWait(wait ledger.RecoveryWait, replicaCount int) {
+	for index := range replicaCount {
+		replica := &o.Ledgers["B"].Replicas[index]
+		replica.Recovering = true
+		o.editProcess(replica.Name, func(p *health.ProcessObservation) { p.Replica.RecoveryWait = string(wait) })
+	}
+}
+
+// downgradeBinaries gives the processes called names the report of ea271bc.
+func (o observation) downgradeBinaries(names ...string) {
+	for _, name := range names {
+		o.editProcess(name, func(p *health.ProcessObservation) { p.Replica.RulesVersion, p.SigningKeys = 0, nil })
+	}
+}
+
+func (o observation) deactivateRules() {
+	o.Registry.GetLedgerByName("A").RulesVersion, o.Registry.GetLedgerByName("B").RulesVersion = 0, 0
+}
+
+// checkProblem compares the cause and the commands of the finding called name, and returns its remedy.
+func (o observation) checkProblem(t *testing.T, name string, cause health.Cause, commands string) string {
+	t.Helper()
+	var problem health.Problem
+	findings := health.Diagnose(*o.Observation)
+	if index := slices.IndexFunc(findings, func(f health.Finding) bool { return f.Name == name }); index >= 0 {
+		problem = findings[index].Problem
+	}
+	if problem.Cause != cause || fmt.Sprint(problem.Commands) != commands {
+		t.Errorf("%s has the problem %+v, expected the cause %q and the commands %s", name, problem, cause, commands)
+	}
+	return problem.Remedy
+}
+
+func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
+	const restoreCommands = "[[down B] [ledger restore B] [up B]]"
+	const forceCommands = "[[down B] [up --force-recovery B]]"
+	o := newPairObservation(t)
+	o.failReads("B")
+	o.setRecoveryWait(ledger.WaitOperator, 3)
+	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands) // B-r4 has run since index 0.
+	o.setRecoveryWait(ledger.WaitOperator, 4)
+	o.checkProblem(t, "B", health.CauseDiskEmpty, restoreCommands)
+	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = 7 })
+	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands)
+	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{})
+	o.checkProblem(t, "B", health.CauseDiskEmpty, restoreCommands)
+}
+
+func TestMixedReleasesPrecedeRecoveriesAndLostMembers(t *testing.T) {
+	const commands = "[[down B-r2] [up B-r2] [down B-r3] [up B-r3]]"
+	o := newPairObservation(t)
+	o.deactivateRules()
+	o.Registry.GetProcess("B-r2").Host, o.Registry.GetProcess("B-r3").Host = "host2", "host3"
+	o.downgradeBinaries("B-r2", "B-r3")
+	o.checkProblem(t, "B", "", "[]")
+	o.setRecoveryWait(ledger.WaitComparison, 1)
+	o.checkProblem(t, "B", health.CauseMixedReleases, commands)
+	o.checkProblem(t, "B-r1", health.CauseMixedReleases, commands)
+	o.failReads("B")
+	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{})
+	o.checkProblem(t, "B", health.CauseMixedReleases, commands)
+}
+
+func TestReplicaWithoutTheActiveRulesPrecedesARollback(t *testing.T) {
+	o := newPairObservation(t)
+	o.downgradeBinaries("B-r1")
+	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
+	o.Ledgers["B"].Overview.Rollback = &hopgatev1.Error{}
+	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
+}
+
+func TestAgentWithoutTheActiveRulesIsReported(t *testing.T) {
+	o := newPairObservation(t)
+	o.downgradeBinaries("relayer-1")
+	o.checkProblem(t, "relayer-1", health.CauseMixedReleases, "[[down relayer-1] [up relayer-1]]")
+	o.deactivateRules()
+	o.checkProblem(t, "relayer-1", "", "[]")
+}
+
+func TestCertificateRemediesIncludeTheInstallation(t *testing.T) {
+	o := newPairObservation(t)
+	o.editProcess("A-r1", func(p *health.ProcessObservation) { p.CertificateExpiry = o.Time.Add(-time.Hour) })
+	o.editProcess("A-r2", func(p *health.ProcessObservation) { p.CertificateExpiry = o.Time.Add(time.Hour) })
+	o.editProcess("A-r3", func(p *health.ProcessObservation) { p.CertificateError = "no PEM data" })
+	for _, remedy := range []string{
+		o.checkProblem(t, "A-r1", health.CauseCertificateExpired, "[[certificate renew A-r1] [up A-r1]]"),
+		o.checkProblem(t, "A-r2", health.CauseCertificateExpiring, "[[certificate renew A-r2]]"),
+		o.checkProblem(t, "A-r3", health.CauseCertificateInvalid, "[[certificate renew A-r3]]"),
+	} {
+		if !strings.Contains(remedy, "copy processes/") {
+			t.Errorf("the remedy %q does not install the certificate", remedy)
+		}
+	}
+}

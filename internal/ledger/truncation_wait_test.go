@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestForcedRestoreReportsTheWaitForATruncation(t *testing.T) {
+	g := newTestGroup(t, 1, 4, nil)
+	g.rollBack(g.backUp(), g.replicas...)
+	for _, replica := range g.replicas[:2] {
+		replica.knownIncarnation, replica.isForced = 1, true
+	}
+	// Like ea271bc, the third replica answers polls and does not truncate its log.
+	g.world.Filter = func(_, to string, frame []byte) bool {
+		return to != g.replicas[2].name || frame[0] != framePollReply
+	}
+	g.start(g.replicas[:3]...)
+	g.world.RunFor(15 * time.Second)
+	if status := g.replicas[0].GetStatus(); status.RecoveryWait != WaitTruncation {
+		t.Fatalf("the status is %+v, expected a wait for %s", status, WaitTruncation)
+	}
+}
