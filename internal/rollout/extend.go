@@ -62,14 +62,12 @@ func (o *Operator) Extend(ctx context.Context, ledgers []topology.Ledger, links 
 	return o.activate(ctx, added.Links, nil, activation)
 }
 
-// checkInitialMarkSupport fails if a replica, or an agent on the host of a replica in added, runs a binary that
-// ignores initial marks. With that binary, a new ledger's replicas would recover forever.
-func (o *Operator) checkInitialMarkSupport(ctx context.Context, added []registry.Process) error {
+// checkAgentReleases fails if an agent on a selected host runs a binary from before rules version 3. The error
+// names change as what needs that version.
+func (o *Operator) checkAgentReleases(ctx context.Context, change string, isHostSelected func(string) bool) error {
 	var agentChecks errgroup.Group
 	for _, process := range o.current.Records().Processes {
-		if process.Role == registry.RoleReplica || !slices.ContainsFunc(added, func(replica registry.Process) bool {
-			return replica.Role == registry.RoleReplica && replica.Host == process.Host
-		}) {
+		if process.Role == registry.RoleReplica || !isHostSelected(process.Host) {
 			continue
 		}
 		agentChecks.Go(func() error {
@@ -77,12 +75,22 @@ func (o *Operator) checkInitialMarkSupport(ctx context.Context, added []registry
 			if !errors.Is(err, probe.ErrStatusUnsupported) {
 				return nil
 			}
-			return ir.Errorf(ir.CodeInvalidArgument, "%s on host %s runs a binary without rules version %d, which a "+
-				"new ledger needs; first upgrade every host with `hopgate restart --rolling`",
-				process.Name, process.Host, initialMarkRulesVersion)
+			return ir.Errorf(ir.CodeInvalidArgument, "%s on host %s runs a binary without rules version %d, which %s "+
+				"needs; first upgrade every host with `hopgate restart --rolling`",
+				process.Name, process.Host, initialMarkRulesVersion, change)
 		})
 	}
-	if err := agentChecks.Wait(); err != nil {
+	return agentChecks.Wait()
+}
+
+// checkInitialMarkSupport fails if a replica, or an agent on the host of a replica in added, runs a binary that
+// ignores initial marks. With that binary, a new ledger's replicas would recover forever.
+func (o *Operator) checkInitialMarkSupport(ctx context.Context, added []registry.Process) error {
+	if err := o.checkAgentReleases(ctx, "a new ledger", func(host string) bool {
+		return slices.ContainsFunc(added, func(replica registry.Process) bool {
+			return replica.Role == registry.RoleReplica && replica.Host == host
+		})
+	}); err != nil {
 		return err
 	}
 	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
@@ -194,6 +202,9 @@ func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
 	if len(changes.Ledgers) == 0 {
 		o.Logf("Rules version %d is active already.", version)
 		return nil
+	}
+	if err := o.checkAgentReleases(ctx, "the activation", func(string) bool { return true }); err != nil {
+		return err
 	}
 	feature := fmt.Sprint("rules version ", version)
 	if err := o.checkBinaries(ctx, feature, func(status netdir.ReplicaStatus) bool { return status.RulesVersion >= version }); err != nil {
