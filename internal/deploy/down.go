@@ -32,8 +32,8 @@ func Down(ctx context.Context, directory netdir.Directory, selection Selection) 
 	var group errgroup.Group
 	for _, name := range names {
 		group.Go(func() error {
-			state, err := stopProcess(ctx, directory, name)
-			if state.PID != 0 {
+			wasRunning, err := stopAcrossRestart(ctx, directory, name)
+			if wasRunning {
 				stoppedCount.Add(1)
 			}
 			if err == nil && len(selection.Names) == 0 {
@@ -79,6 +79,26 @@ func removeFiles(paths ...string) error {
 		}
 	}
 	return nil
+}
+
+// stopAcrossRestart repeats stopProcess until no rolling restart can start the process called name again.
+func stopAcrossRestart(ctx context.Context, directory netdir.Directory, name string) (wasRunning bool, err error) {
+	for deadline := time.Now().Add(stopTimeout); ; {
+		wasPending := directory.IsRestartPending(name)
+		state, err := stopProcess(ctx, directory, name)
+		if state.PID != 0 {
+			wasRunning, deadline = true, time.Now().Add(stopTimeout)
+		}
+		if err != nil || state.Supervised || !wasPending && !directory.IsRestartPending(name) {
+			return wasRunning, err
+		}
+		if time.Now().After(deadline) {
+			return wasRunning, fmt.Errorf("a rolling restart may start %s again; end it, and repeat this command", name)
+		}
+		if !timeutil.Sleep(ctx, pollInterval) {
+			return wasRunning, ctx.Err()
+		}
+	}
 }
 
 // stopProcess ends the holder of name's lock, if there is one, and returns its state before.

@@ -2,8 +2,10 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -18,6 +20,9 @@ const (
 	// reconnectDelay lets the peers of a restarted agent reconnect before the next member stops.
 	reconnectDelay = time.Second
 )
+
+// errNotRunning makes a rolling restart skip a process that has stopped since the command's start.
+var errNotRunning = errors.New("the process is not running")
 
 // RestartRolling restarts the selected processes that run from directory with options.Executable,
 // and returns their number. At most one member of each ledger, signer group and relayer pair is
@@ -49,19 +54,26 @@ func RestartRolling(ctx context.Context, directory netdir.Directory, options Opt
 			groups[member] = append(groups[member], group)
 		}
 	}
+	var restartedCount atomic.Int32
 	doneCount, totalCount := 0, len(pending)
 	for len(pending) > 0 {
 		var batch []registry.Process
 		batch, pending = splitBatch(pending, groups)
 		if err := forEach(batch, func(process registry.Process) error {
-			return l.restartProcess(ctx, &process, groups[process.Name])
+			err := l.restartProcess(ctx, &process, groups[process.Name])
+			if err == nil {
+				restartedCount.Add(1)
+			} else if errors.Is(err, errNotRunning) {
+				return nil
+			}
+			return err
 		}); err != nil {
-			return doneCount, err
+			return int(restartedCount.Load()), err
 		}
 		doneCount += len(batch)
 		l.OnProgress(doneCount, totalCount)
 	}
-	return doneCount, nil
+	return int(restartedCount.Load()), nil
 }
 
 // checkResidency fails if one of the running processes could not start again from the directory.
@@ -97,6 +109,16 @@ func splitBatch(processes []registry.Process, groups map[string][]topology.Quoru
 }
 
 func (l *launcher) restartProcess(ctx context.Context, process *registry.Process, groups []topology.QuorumGroup) error {
+	checkRunning := func() error {
+		state, err := l.directory.GetProcessState(process.Name)
+		if err == nil && state.PID == 0 {
+			return errNotRunning
+		}
+		return err
+	}
+	if err := checkRunning(); err != nil {
+		return err
+	}
 	unlock, err := l.lockGroups(ctx, process.Name, groups)
 	if err != nil {
 		return err
@@ -107,7 +129,10 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
 	defer cancel()
-	checkRunning, err := l.stopAndStart(ctx, process.Name)
+	// Only a process that listens has published whether it is supervised.
+	if err = l.waitUntilListening(ctx, process.Name, checkRunning); err == nil {
+		checkRunning, err = l.stopAndStart(ctx, process.Name, true)
+	}
 	if err != nil {
 		return fmt.Errorf("the rolling restart ended early: %w", err)
 	}
@@ -119,11 +144,16 @@ func (l *launcher) restartProcess(ctx context.Context, process *registry.Process
 }
 
 // stopAndStart is startProcess for a process that may be running. It leaves the start of a supervised one to
-// its service manager.
-func (l *launcher) stopAndStart(ctx context.Context, name string) (checkRunning func() error, err error) {
+// its service manager. With skipsStopped, it returns errNotRunning instead of starting a process that it did not stop.
+func (l *launcher) stopAndStart(
+	ctx context.Context, name string, skipsStopped bool,
+) (checkRunning func() error, err error) {
 	state, err := stopProcess(ctx, l.directory, name)
 	if err != nil {
 		return nil, err
+	}
+	if skipsStopped && state.PID == 0 {
+		return nil, errNotRunning
 	}
 	if !state.Supervised {
 		if err := l.waitForPorts(ctx, []registry.Process{*l.current.GetProcess(name)}); err != nil {
@@ -144,6 +174,6 @@ func RestartProcess(ctx context.Context, directory netdir.Directory, name string
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
 	defer cancel()
-	_, err = l.stopAndStart(ctx, name)
+	_, err = l.stopAndStart(ctx, name, false)
 	return err
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// quorumTimeout lets a stopped member start again before a restart is refused.
 	quorumTimeout = 3 * time.Second
+	// pendingPollTimeout bounds a poll for other restarts, so that a hung member does not delay the next restart.
+	pendingPollTimeout = 500 * time.Millisecond
 	// maxRestartBackoff bounds the random delay after a failed check of the other members.
 	maxRestartBackoff    = time.Second
 	leaseRenewalInterval = probe.RestartLeaseDuration / 5
@@ -32,7 +34,24 @@ const (
 var (
 	errRestartPending = errors.New("another command has not finished its rolling restart")
 	errMembersStopped = errors.New("start them first with `hopgate up`")
+	errMembersInvalid = errors.New("repair them first; `hopgate health` prints their remedies")
 )
+
+// pendingRestartError is errRestartPending for one peer.
+type pendingRestartError struct {
+	peer string
+	// hasLease is false if the restart is only announced, and may still yield to another.
+	hasLease bool
+}
+
+func (e *pendingRestartError) Error() string { return errRestartPending.Error() + " of " + e.peer }
+
+func (e *pendingRestartError) Unwrap() error { return errRestartPending }
+
+// needsOperator reports whether err, which is from checkTolerance, lasts until an operator acts.
+func needsOperator(err error) bool {
+	return errors.Is(err, errMembersStopped) || errors.Is(err, errMembersInvalid)
+}
 
 // checkMember fails unless the process called name is healthy and can sign, and knows of no restart of one of peers.
 // The order matters: a restart that has ended before the status request may have left the member unhealthy.
@@ -41,8 +60,9 @@ func (l *launcher) checkMember(ctx context.Context, name string, peers []string)
 	member := current.GetProcess(name)
 	status, err := probe.FetchStatus(ctx, l.probe.credentials, member, probe.StatusRequest{})
 	for _, peer := range peers {
-		if peer == name && status.IsRestartPending || slices.Contains(status.RestartingPeers, peer) {
-			return fmt.Errorf("%w of %s", errRestartPending, peer)
+		hasLease := slices.Contains(status.RestartingPeers, peer)
+		if hasLease || peer == name && status.IsRestartPending {
+			return &pendingRestartError{peer: peer, hasLease: hasLease}
 		}
 	}
 	switch {
@@ -75,17 +95,40 @@ func (l *launcher) checkMembers(ctx context.Context, names, peers []string, fail
 	return group.Wait()
 }
 
+// listPeers returns the members of groups other than the process called name.
+func listPeers(name string, groups []topology.QuorumGroup) (peers []string) {
+	for _, group := range groups {
+		peers = append(peers, group.Members...)
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer string) bool { return peer == name })
+}
+
+// checkRetry fails, without an announcement, while the cause of lastErr would make tryLockGroups fail again.
+func (l *launcher) checkRetry(ctx context.Context, name string, groups []topology.QuorumGroup, lastErr error) error {
+	if errors.Is(lastErr, errRestartPending) {
+		ctx, cancel := context.WithTimeout(ctx, pendingPollTimeout)
+		defer cancel()
+		peers := listPeers(name, groups)
+		if err := l.checkMembers(ctx, append([]string{name}, peers...), peers, map[string]error{}); err != nil {
+			return explainPendingRestart(name, err)
+		}
+		return nil
+	}
+	_, err := l.checkQuorumWithout(ctx, name, groups)
+	return err
+}
+
+func explainPendingRestart(name string, err error) error {
+	return fmt.Errorf("%s was not restarted, because %w", name, err)
+}
+
 // checkQuorumWithout fails unless enough other members of groups are healthy, and returns those. A group that
 // tolerates no failure needs all of them, and pauses during the restart.
 func (l *launcher) checkQuorumWithout(
 	ctx context.Context, name string, groups []topology.QuorumGroup,
 ) ([]string, error) {
-	var peers []string
-	for _, group := range groups {
-		peers = append(peers, group.Members...)
-	}
-	slices.Sort(peers)
-	peers = slices.DeleteFunc(slices.Compact(peers), func(peer string) bool { return peer == name })
+	peers := listPeers(name, groups)
 	failures := map[string]error{}
 	listHealthy := func() []string {
 		return slices.DeleteFunc(slices.Clone(peers), func(peer string) bool { return failures[peer] != nil })
@@ -97,7 +140,7 @@ func (l *launcher) checkQuorumWithout(
 		delete(failures, name)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s was not restarted, because %w", name, err)
+		return nil, explainPendingRestart(name, err)
 	}
 	for _, group := range groups {
 		if err := checkTolerance(name, group, failures); err != nil {
@@ -108,18 +151,19 @@ func (l *launcher) checkQuorumWithout(
 }
 
 // checkTolerance fails if group needs the process called name, given the failures of its other members. The error
-// wraps errMembersStopped if too few of them can recover without the operator.
+// satisfies needsOperator if too few of them can recover without the operator.
 func checkTolerance(name string, group topology.QuorumGroup, failures map[string]error) error {
 	var unhealthy []string
-	stoppedCount, limit := 0, max(1, group.Tolerance)
+	stoppedCount, invalidCount, limit := 0, 0, max(1, group.Tolerance)
 	for _, member := range group.Members {
 		err := failures[member]
 		if err != nil {
 			unhealthy = append(unhealthy, fmt.Sprintf("%s (%v)", member, err))
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errKeyMissing) ||
-			ir.GetCode(err) == ir.CodeUnauthorized {
+		if errors.Is(err, syscall.ECONNREFUSED) {
 			stoppedCount++
+		} else if errors.Is(err, errKeyMissing) || ir.GetCode(err) == ir.CodeUnauthorized {
+			invalidCount++
 		}
 	}
 	if len(unhealthy) < limit {
@@ -127,14 +171,17 @@ func checkTolerance(name string, group topology.QuorumGroup, failures map[string
 	}
 	err := ir.Errorf(ir.CodeUnavailable, "restarting %s would stop %s, because these members are not ready: %s",
 		name, group.Name, strings.Join(unhealthy, ", "))
-	if stoppedCount >= limit {
+	switch {
+	case invalidCount >= limit:
+		return fmt.Errorf("%w; %w", err, errMembersInvalid)
+	case stoppedCount+invalidCount >= limit:
 		return fmt.Errorf("%w; %w", err, errMembersStopped)
 	}
 	return err
 }
 
 // lockGroups returns once groups can spare the process called name, and keeps the rolling restarts of all hosts from
-// stopping another member until unlock is called. It waits for other restarts and for members that are slow or
+// stopping another member until unlock is called. It waits for each other restart and for members that are slow or
 // recovering for up to Timeout, and for stopped members only for quorumTimeout. It announces nothing while it waits,
 // because another restart may repair a member.
 func (l *launcher) lockGroups(
@@ -144,21 +191,29 @@ func (l *launcher) lockGroups(
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(l.Timeout, cancel)
+	defer timer.Stop()
+	// Each peer resets the timer once, so that repeated restarts of one peer cannot make the wait endless.
+	awaitedPeers := map[string]bool{}
 	unlock, err = l.tryLockGroups(ctx, name, credentials, groups)
 	for stoppedAt := time.Now(); err != nil && timeutil.Sleep(ctx, rand.N(maxRestartBackoff)); {
+		if pending, ok := errors.AsType[*pendingRestartError](err); ok && pending.hasLease &&
+			!awaitedPeers[pending.peer] {
+			awaitedPeers[pending.peer] = true
+			timer.Reset(l.Timeout)
+		}
 		lastErr := err
-		if _, err = l.checkQuorumWithout(ctx, name, groups); err == nil {
+		if err = l.checkRetry(ctx, name, groups, lastErr); err == nil {
 			unlock, err = l.tryLockGroups(ctx, name, credentials, groups)
 		}
-		// A dial can notice the deadline before ctx does.
-		if deadline, _ := ctx.Deadline(); err != nil && (ctx.Err() != nil || time.Until(deadline) <= 0) {
+		if err != nil && ctx.Err() != nil {
 			return nil, lastErr // The probes of healthy members have failed too.
 		}
-		if !errors.Is(lastErr, errMembersStopped) {
+		if !needsOperator(lastErr) {
 			stoppedAt = time.Now()
-		} else if errors.Is(err, errMembersStopped) && time.Since(stoppedAt) > quorumTimeout {
+		} else if needsOperator(err) && time.Since(stoppedAt) > quorumTimeout {
 			break
 		}
 	}

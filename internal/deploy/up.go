@@ -75,7 +75,28 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 		Waiting:           waitingCount,
 		WaitingForWitness: len(witnesses),
 		Witnesses:         strings.Join(slices.Compact(slices.Sorted(maps.Values(witnesses))), ", "),
-	}, errors.Join(ctx.Err(), err)
+	}, errors.Join(ctx.Err(), err, l.checkSkippedReplacements(ctx))
+}
+
+// checkSkippedReplacements fails if the selection is a bundle's whole host, and omits a replaced replica of that
+// host that runs nowhere, because the directory lacks its keys.
+func (l *launcher) checkSkippedReplacements(ctx context.Context) error {
+	host := l.processes[0].Host
+	if len(l.Names) > 0 || host == registry.LocalHost || l.directory.IsOperator() {
+		return nil
+	}
+	residency, err := l.directory.LoadResidency(l.current)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(residency.Replacements)) {
+		if process := l.current.GetProcess(name); process.Host == host {
+			if err := residency.CheckProcess(process); err != nil && CheckListening(ctx, process) != nil {
+				return fmt.Errorf("%s was skipped: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (l *launcher) listStopped() (stopped []registry.Process, err error) {
