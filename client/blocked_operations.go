@@ -93,8 +93,8 @@ func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *ch
 }
 
 // awaitBarrier waits, without a stream, for the end of the barrier of value's channel. In the shared producer, value
-// would delay the writes that follow it.
-func (c *Client) awaitBarrier(ctx context.Context, ledger ir.LedgerID, value ir.Operation) error {
+// would delay the writes that follow it. write is nil without an idempotency key.
+func (c *Client) awaitBarrier(ctx context.Context, ledger ir.LedgerID, value ir.Operation, write *keyedWrite) error {
 	barrier := c.barriers.findBarrier(ledger, value)
 	if barrier == nil {
 		return nil
@@ -103,7 +103,11 @@ func (c *Client) awaitBarrier(ctx context.Context, ledger ir.LedgerID, value ir.
 	timeout := time.After(c.config.RequestTimeout + record.FinalityDelay.Std())
 	for {
 		changed := barrier.watchChanges()
-		if err := c.getBarrierError(ledger, blocked, barrier.takeGap()); err != nil {
+		gap := barrier.takeGap()
+		if gap != nil && write != nil && gap.keyProducer == write.producer {
+			gap = nil
+		}
+		if err := c.getBarrierError(ledger, blocked, gap); err != nil {
 			return err
 		}
 		if !barrier.isActive() {

@@ -55,6 +55,8 @@ type resendRefusal struct {
 type channelGap struct {
 	err     *ir.Error
 	release func()
+	// keyProducer is that of the message's idempotency key, or zero. A repeat of the key gets the ledger's answer.
+	keyProducer ir.ProducerID
 }
 
 // setRefusal records err, which may be nil. A rate limit, or a full or expired transaction, only delays later messages.
@@ -124,10 +126,10 @@ func (b *channelBarriers) getBarrier(key channelKey) *channelBarrier {
 }
 
 // addGaps makes the next message of each channel in causes fail with the code of its cause.
-func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error) {
+func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error, keyProducer ir.ProducerID) {
 	for key, cause := range causes {
-		gap := &channelGap{release: b.blockChannels(key), err: ir.Errorf(cause.Code,
-			"not sent, because the ordered channel %q may lack an earlier message whose fate stays unknown (%s); "+
+		gap := &channelGap{release: b.blockChannels(key), keyProducer: keyProducer, err: ir.Errorf(cause.Code,
+			"not sent, because the ordered channel %q may lack an earlier message of unknown fate (%s); "+
 				"check that message before you send again", key.name, cause.Detail)}
 		if barrier := b.getBarrier(key); barrier.gap.CompareAndSwap(nil, gap) {
 			barrier.signalChange()

@@ -187,3 +187,29 @@ func TestUnansweredTransactionBehindARefusedOneStopsItsChannel(t *testing.T) {
 	expectNoEffect(t, firstErr, ir.CodeUnavailable)
 	expectNoEffect(t, secondErr, ir.CodeUnavailable)
 }
+
+// The ledger stores the refusal under the key, so the client cannot send m1 again.
+func TestRefusedKeyedUnknownFateFailsTheNextMessageUnlessItsKeyIsRepeated(t *testing.T) {
+	for _, omitsAnswer := range []bool{false, true} {
+		for _, next := range []client.Message{newOrderedMessage("m2", "key 2"), newOrderedMessage("m1", "key 1")} {
+			ctx, cancel := context.WithCancel(t.Context())
+			returned := make(chan struct{})
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+				if ctx.Err() != nil {
+					return fault{}
+				}
+				cancel()
+				<-returned
+				return fault{operationRefusal: ir.CodePaused, omitsAnswer: omitsAnswer}
+			})
+			_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
+			close(returned)
+			expectUnknownFate(t, err)
+			_, err = sdk.Send(t.Context(), "A", next)
+			expectNoEffect(t, err, ir.CodePaused)
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 3"))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "m1")
+		}
+	}
+}

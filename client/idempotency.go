@@ -24,7 +24,7 @@ func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedW
 func (c *Client) executeKeyedWrite(
 	ctx context.Context, write keyedWrite, value ir.Operation, options ProducerOptions,
 ) (ir.OperationResult, error) {
-	if err := c.awaitBarrier(ctx, write.ledger, value); err != nil {
+	if err := c.awaitBarrier(ctx, write.ledger, value, &write); err != nil {
 		return ir.OperationResult{}, err
 	}
 	release, err := c.getKeyedLimit(write.ledger).acquire(ctx, getSizeBound(value))

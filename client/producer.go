@@ -41,6 +41,8 @@ type ProducerOptions struct {
 
 	// keyCreatedAt is as in ir.ClientTransaction.
 	keyCreatedAt ir.Time
+	// keyProducer is the ID that the idempotency key names, or zero.
+	keyProducer ir.ProducerID
 	// keepsChannelOrder is set if senders do not wait for each result; see channel_order.go.
 	keepsChannelOrder bool
 }

@@ -58,10 +58,10 @@ func selectRefusedMessages(
 // message returns the stored refusal, so it is not sent again.
 func (p *Producer) protectChannelOrder(key channelKey, message *operation, err error) {
 	switch refusal := findStoppingRefusal(err); {
-	case refusal == nil || p.options.keyCreatedAt != 0:
-	case refusal.IsTransientRefusal():
+	case refusal == nil:
+	case refusal.IsTransientRefusal() && p.options.keyCreatedAt == 0:
 		p.client.startResends(map[channelKey][]*operation{key: {{value: message.value, size: message.size}}})
 	default:
-		p.client.barriers.addGaps(map[channelKey]*ir.Error{key: refusal})
+		p.client.barriers.addGaps(map[channelKey]*ir.Error{key: refusal}, p.options.keyProducer)
 	}
 }

@@ -95,7 +95,7 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 			builder.window.reset()
 		}
 		refused, gaps := selectRefusedMessages(ledger, final)
-		c.barriers.addGaps(gaps)
+		c.barriers.addGaps(gaps, ir.ProducerID{})
 		delay, cancelDelay := context.WithCancel(c.lifetime)
 		attempt := resendAttempt{signedAt: signedAt, receivedAt: time.Now(), cancelDelay: cancelDelay}
 		running = advanceResends(running, refused, gaps, attempt, func() {

@@ -50,11 +50,17 @@ func (c *Client) startResubmission(
 			return
 		}
 		refused, gaps := selectRefusedMessages(ledger, final)
-		// The repeat of an idempotency key returns the stored refusal.
+		var keyProducer ir.ProducerID
+		if isKeyed { // The ledger has stored the refusal under the idempotency key.
+			keyProducer = final[0].Producer
+			for key, messages := range refused {
+				gaps[key] = messages[0].result.Err
+			}
+		}
 		maps.DeleteFunc(refused, func(key channelKey, _ []*operation) bool { return isKeyed || !resendable[key] })
 		maps.DeleteFunc(gaps, func(key channelKey, _ *ir.Error) bool { return !resendable[key] })
 		c.startResends(refused)
-		c.barriers.addGaps(gaps)
+		c.barriers.addGaps(gaps, keyProducer)
 		release()
 	}()
 }

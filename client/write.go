@@ -123,11 +123,12 @@ func (c *Client) executeWithKey(
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	if idempotencyKey != "" {
 		write := c.newKeyedWrite(ledger, idempotencyKey)
+		options.keyProducer = write.producer
 		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}
-	if err := c.awaitBarrier(ctx, ledger, value); err != nil {
+	if err := c.awaitBarrier(ctx, ledger, value, nil); err != nil {
 		return ir.OperationResult{}, err
 	}
 	c.mutex.Lock()

@@ -15,6 +15,7 @@ give that answer wrongly, so Go requires it from a second stream, whose leader i
 under the same producer and sequence. If the fate stays undecidable, the channel's next message fails, and a producer stops the channel. `rolled_back`
 stops a channel in a producer and in `send --batch`, and from rules version 3 on the ledger fences the messages in flight. The client's own
 reconciliation ends that stop. A transaction behind an unused sequence now fails without an effect.
+A transient refusal of a keyed message is stored under its key, so it too fails the channel's next message, unless that repeats the key.
 
 **Rejected by argument.** Resending after `rolled_back`: a lost block may have executed the message, and older lost messages must come first. Failing
 every later single send: only a producer has a call that resumes a channel.
@@ -26,5 +27,4 @@ messages.
 **Cost.** A message with an unknown fate can be saved a day later. TypeScript retains its transaction for 24 hours instead of 2. It resubmits only at
 the channel's next write, so a channel that is idle for longer fails once even if the message was saved.
 
-**Limits.** An undecidable fate is reported once, so a sender that only repeats the failed message continues past it. The refusal of a resubmitted
-message with a key reaches only a repeat of that key.
+**Limits.** An undecidable fate is reported once, so a sender that only repeats the failed message continues past it.

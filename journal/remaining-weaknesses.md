@@ -33,7 +33,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 
 Model testers and developers reported these from reading, or saw them once.
 
-- An ordered channel continues past a keyed message of unknown fate whose resubmission is refused, unless the sender repeats that key first.
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
 - `health` does not name the disk if the writes of both the data and the log file stall. It prints separate `ledger restore` commands for ledgers that need one together.
 - The archiver exits if the first line of its active segment is damaged.

@@ -11,6 +11,8 @@ A model reviewer, who wrote none of these tests, undid one part of a fix at a ti
 | The client's arrivals | 7 | The latest attempt is not traced once an earlier one has arrived | `TestHopsAreThoseOfTheLatestAttempt` |
 | The client's keyed limit | 2 | | |
 | test/status and the explorer's server | 6 | | |
+| `TestGeneratedKeyIsReplacedOnceAfterARefusalOfItsTime` | 6 | | |
+| `TestClientWithAClockThatIsAhead` | 6 | A new producer does not sign again after `rolled_back`, or does without a poll; a reused one does not after an expiry | Two new cases, which delay the transmission. The first case had leaked its mock of `Date.now` into the second |
 | `TestBrowser` | 11 | An empty list hides that a ledger does not answer | It waits for the right text. Checks of a cancellation and of the filter are new |
 
 `TestBrowser` also had a race, which failed 2 of 2 runs of its storm alone. It counted the refusals once, when the storm had ended, but a leader [logs the last ones 1 s later](refusals-not-logged.md).

@@ -1,7 +1,8 @@
 // Tests a client whose clock is ahead, on the network of the ledgers a and b that internal/crosscheck starts.
 // Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { ReplicaSet } from "../src/client/failover.js";
 import { Client } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
@@ -9,7 +10,8 @@ const CLOCK_LEAD_MS = 3 * 3_600_000;
 
 test("a client whose clock is ahead writes, and saves no lost key again", { timeout: 180_000 }, async (context) => {
   const getCorrectTime = Date.now.bind(Date);
-  context.mock.method(Date, "now", () => getCorrectTime() + CLOCK_LEAD_MS);
+  let leadMs = CLOCK_LEAD_MS;
+  context.mock.method(Date, "now", () => getCorrectTime() + leadMs);
   const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
   context.after(() => {
     client.close();
@@ -33,7 +35,7 @@ test("a client whose clock is ahead writes, and saves no lost key again", { time
   await client.send("a", message, { idempotencyKey: "new", keyCreatedAt: await client.getKeyTime("a") });
 
   // This lead exceeds the maximum validity of a transaction.
-  context.mock.method(Date, "now", () => getCorrectTime() + 30 * 3_600_000);
+  leadMs = 30 * 3_600_000;
   for (let index = 0; index < 3; index++) await client.send("a", message);
 });
 
@@ -45,4 +47,42 @@ test("a write without a key that starts before a restore is saved", { timeout: 1
   await copyData("a", "data", "backup");
   const [id] = await Promise.all([client.send("a", { destination: "b", payload: "x" }), restoreLedger("a", "b")]);
   assert.equal((await client.waitForOutcome(id)).verdict, "executed");
+});
+
+/** Runs `callback` between the signing of the next transaction and its transmission. */
+function delayNextSubmission(context: TestContext, callback: () => unknown): void {
+  const { mock } = context.mock.method(ReplicaSet.prototype, "submit", async function (this: ReplicaSet, transaction: Uint8Array, delayMs: number) {
+    mock.restore();
+    await callback();
+    return this.submit(transaction, delayMs);
+  });
+}
+
+test("a new producer's write is signed again if its machine was suspended during a restore", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const getCorrectTime = performance.now.bind(performance);
+  delayNextSubmission(context, async () => {
+    const suspendedAt = getCorrectTime();
+    await copyData("a", "data", "backup");
+    await restoreLedger("a", "b");
+    context.mock.method(performance, "now", () => suspendedAt);
+  });
+  assert.match(await client.send("a", { destination: "b", payload: "x" }), /^a\/b\/inbox\//);
+});
+
+test("a reused producer's write is signed again if it expired before its transmission", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const message = { destination: "a", payload: "x" };
+  assert.equal(await client.send("b", message), "b/a/inbox/1");
+  const getCorrectTime = Date.now.bind(Date);
+  let lagMs = 3 * 3_600_000;
+  context.mock.method(Date, "now", () => getCorrectTime() - lagMs);
+  delayNextSubmission(context, () => (lagMs = 0));
+  assert.equal(await client.send("b", message), "b/a/inbox/2");
 });

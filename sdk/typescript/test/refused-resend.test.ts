@@ -135,3 +135,25 @@ test("a write does not fail with the refusal of a resend that started before it"
   assert.equal(await sendOrdered("b"), "saved");
   await earlier;
 });
+
+test("a refusal that is stored under a key fails the next write, unless that repeats the key", async () => {
+  for (const [nextKey, expectedStatus] of [
+    ["key 1", "fulfilled"],
+    ["key 2", "rejected"],
+  ] as const) {
+    const [fates, channels] = [new UnknownFates(TIMEOUT_MS), new Set(["b"])];
+    const resubmit = createResubmission([{ channel: "b", encoded: Uint8Array.of() }], createSubmission([refusal]), undefined);
+    await assert.rejects(
+      fates.submitInOrder(
+        channels,
+        "key 1",
+        () => Promise.reject(new UnknownFateError(refusal)),
+        () => resubmit,
+      ),
+    );
+    const sendOrdered = (key: string) => fates.submitInOrder(channels, key, () => Promise.resolve("answered"), forbidResend);
+    const [{ status }] = await Promise.allSettled([sendOrdered(nextKey)]);
+    assert.equal(status, expectedStatus);
+    assert.equal(await sendOrdered("key 3"), "answered");
+  }
+});

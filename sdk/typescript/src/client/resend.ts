@@ -28,7 +28,7 @@ export interface ChannelOperation {
 /** The messages of a resubmission that are not saved yet. The transaction's other channels may continue. */
 export interface RemainingResend {
   channels: Set<string>;
-  /** Set if the resend cannot continue now: a new transaction has saved nothing, or the ledger was restored. */
+  /** Set if the resend cannot continue now: a new transaction has saved nothing, the refusal is stored under a key, or the ledger was restored. */
   refusal: HopgateError | undefined;
 }
 
@@ -79,10 +79,10 @@ export function createResubmission(
     if (isNew && createSubmission) [submission, isRefused] = [createSubmission(operations.map(({ encoded }) => encoded)), false];
     const results = await submission.submit().catch(renewIfExpired);
     const refused = selectRefusedOperations(operations, results);
-    if (!refused[0] || !createSubmission) return undefined;
+    if (!refused[0]) return undefined;
     // After a restore, the messages of the lost blocks must come first.
     const restoreRefusal = refused.find(({ refusal }) => refusal.code === "rolled_back")?.refusal;
-    const refusal = restoreRefusal ?? (isNew && refused.length === operations.length ? refused[0].refusal : undefined);
+    const refusal = restoreRefusal ?? (!createSubmission || (isNew && refused.length === operations.length) ? refused[0].refusal : undefined);
     [operations, isRefused] = [refused, true];
     return { channels: new Set(refused.flatMap(({ channel }) => channel ?? [])), refusal };
   };

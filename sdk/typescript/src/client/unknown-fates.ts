@@ -12,6 +12,7 @@ const MAX_KEY_COUNT = 2 ** 16;
 
 interface AbandonedTransaction {
   channels: Set<string>;
+  idempotencyKey: string | undefined;
   expiresAt: number;
   resubmit: Resubmission;
   /** Whether the client has reconciled its channels since it abandoned the transaction. */
@@ -25,7 +26,7 @@ export class ChannelGapError extends HopgateError {
   constructor({ code, detail }: HopgateError) {
     super(
       code,
-      `not sent, because its ordered channel may lack an earlier message whose fate stays unknown (${detail}); check that message before you send again`,
+      `not sent, because its ordered channel may lack an earlier message of unknown fate (${detail}); check that message before you send again`,
     );
   }
 }
@@ -46,7 +47,7 @@ export class UnknownFates {
   readonly #transactions = new Set<AbandonedTransaction>();
   readonly #idempotencyKeys = new Set<string>();
   /** The cause of each gap that no write has reported yet, by channel. */
-  readonly #gaps = new Map<string, HopgateError>();
+  readonly #gaps = new Map<string, { cause: HopgateError; idempotencyKey: string | undefined }>();
 
   /** After `timeoutMs`, a write waits for no further resend of a transaction. */
   constructor(private readonly timeoutMs: number) {}
@@ -66,13 +67,14 @@ export class UnknownFates {
         }
         if (this.#isBlocking(abandoned, channels)) await this.#awaitTransaction(abandoned, channels, deadline);
       }
-      this.#reportGaps(channels);
+      this.#reportGaps(channels, idempotencyKey);
       const result = await submit();
       if (idempotencyKey !== undefined) this.#idempotencyKeys.delete(idempotencyKey);
       return result;
     } catch (error) {
       if (error instanceof UnknownFateError) {
-        if (channels.size > 0) this.#transactions.add({ channels, expiresAt: Date.now() + PRODUCER_RETENTION_MS, resubmit: getResubmission() });
+        if (channels.size > 0)
+          this.#transactions.add({ channels, idempotencyKey, expiresAt: Date.now() + PRODUCER_RETENTION_MS, resubmit: getResubmission() });
         if (idempotencyKey !== undefined) this.#addKey(idempotencyKey);
         throw error;
       }
@@ -85,19 +87,20 @@ export class UnknownFates {
   /** Records that the caller has accounted for the ordered messages that a restore has lost. */
   reconcileChannels(): void {
     for (const abandoned of this.#transactions) abandoned.isReconciled = true;
-    for (const [channel, { code }] of this.#gaps) if (code === "rolled_back") this.#gaps.delete(channel);
+    for (const [channel, { cause }] of this.#gaps) if (cause.code === "rolled_back") this.#gaps.delete(channel);
   }
 
-  #addGaps({ channels, isReconciled }: AbandonedTransaction, cause: HopgateError): void {
+  #addGaps({ channels, idempotencyKey, isReconciled }: AbandonedTransaction, cause: HopgateError): void {
     if (isReconciled && cause.code === "rolled_back") return;
-    for (const channel of channels) this.#gaps.set(channel, cause);
+    for (const channel of channels) this.#gaps.set(channel, { cause, idempotencyKey });
   }
 
-  /** Removes the gaps of `channels`, and throws if there was one. */
-  #reportGaps(channels: Set<string>): void {
+  /** Removes the gaps of `channels`, and throws if there was one. A repeat of a gap's `idempotencyKey` gets the ledger's answer instead. */
+  #reportGaps(channels: Set<string>, idempotencyKey: string | undefined): void {
     let cause: HopgateError | undefined;
     for (const channel of channels) {
-      cause ??= this.#gaps.get(channel);
+      const gap = this.#gaps.get(channel);
+      if (idempotencyKey === undefined || gap?.idempotencyKey !== idempotencyKey) cause ??= gap?.cause;
       this.#gaps.delete(channel);
     }
     if (cause) throw new ChannelGapError(cause);
@@ -131,8 +134,9 @@ export class UnknownFates {
       const remaining = await abandoned.resubmit();
       if (remaining) {
         [abandoned.channels, abandoned.expiresAt] = [remaining.channels, Date.now() + PRODUCER_RETENTION_MS];
-        if (remaining.refusal?.code !== "rolled_back") return remaining.refusal;
-        this.#addGaps(abandoned, remaining.refusal);
+        const { refusal } = remaining;
+        if (!refusal || (refusal.code !== "rolled_back" && abandoned.idempotencyKey === undefined)) return refusal;
+        this.#addGaps(abandoned, refusal);
       }
     } catch (error) {
       const cause = unwrapUnknownFate(error);
