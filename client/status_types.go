@@ -105,7 +105,7 @@ type Status struct {
 	ResolvedVerdict string `json:"resolved_verdict,omitempty"`
 	// Result is the application's result.
 	Result []byte `json:"result,omitempty"`
-	// ResultUnknown marks the verdict "executed" without Result, which only the destination keeps, until it prunes it.
+	// ResultUnknown marks an execution without its Result or error text, which only the destination keeps.
 	ResultUnknown bool      `json:"result_unknown,omitempty"`
 	DecidedAt     time.Time `json:"decided_at,omitzero"`
 	// Hops is the path of the deciding or the latest attempt. It is empty after pruning, and if the
@@ -173,7 +173,7 @@ func (s *Status) setVerdict(verdict string, result []byte) {
 // setVerdictWithoutResult is setVerdict for a verdict that does not come with its decision's record.
 func (s *Status) setVerdictWithoutResult(verdict string) {
 	s.setVerdict(verdict, nil)
-	s.ResultUnknown = verdict == ir.VerdictExecuted.String()
+	s.ResultUnknown = s.State == StateExecuted
 }
 
 // setArrival copies what the destination has verified.

@@ -7,3 +7,5 @@
 **Fix.** `resultUnknown`, as in Go.
 
 **Test.** "an execution that only the source reports has an unknown result", in `TestStatusAcrossRestores`.
+
+A model tester (clients) found that both SDKs omitted the mark for an application error without its text. `TestEveryExecutionWithoutItsRecordHasAnUnknownResult` and `responses.test.ts` cover that.

@@ -144,5 +144,5 @@ export function convertInboxEntry({ cursor, id, sender = "", channel = "", order
 /** `decision` is the destination's. It has the application's result, even an empty one, as long as it has the header. */
 export function convertOutcome(verdict: Verdict, decision: Responses["GetDestinationStatus"] = {}): Outcome {
   const outcome = { state: getVerdictStatus(verdict), verdict, result: decodeBytes(decision.result) };
-  return verdict === "executed" && !decision.header && !decision.result ? { ...outcome, resultUnknown: true } : outcome;
+  return outcome.state === "executed" && !decision.header && !decision.result ? { ...outcome, resultUnknown: true } : outcome;
 }
