@@ -33,6 +33,8 @@ type retryState struct {
 	// FailureCount counts the timeouts since OverdueSince.
 	FailureCount int
 	OverdueSince ir.Time
+	// AnsweredCount is the FailureCount of the last probe that was acknowledged within its round trip.
+	AnsweredCount int `json:",omitempty"`
 	// BlockedProbeCount counts the consecutive probes that timed out while isBlockedOnWorkingPath.
 	BlockedProbeCount int `json:",omitempty"`
 	// HighestAcknowledged is the highest sequence acknowledged over the group's current path,
@@ -88,7 +90,7 @@ func (g *Gateway) sumBlockIntervals(path ir.Path) ir.Duration {
 // getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures and blocked
 // probes, so a group searches its untried paths without delay.
 func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
-	failureCount := group.Retry.FailureCount
+	failureCount := group.Retry.FailureCount - group.Retry.AnsweredCount
 	if !group.IsSettlement && !group.isDeferred() {
 		failureCount = min(failureCount, group.Failover.getFailureCount(path)+group.Retry.BlockedProbeCount)
 	}
@@ -228,9 +230,18 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 		if group.skipsResend() {
 			group.Retry.Probe, group.Retry.Resent = nil, probe
 		} else {
+			g.resetBackoff(stream, group, probe)
 			g.startResend(stream, group, path, probe.Through)
 			g.startChannelResends(stream, group, path)
 		}
+	}
+}
+
+// resetBackoff ends the backoff if probe is acknowledged in time. A congested path needs it to answer any probe.
+func (g *Gateway) resetBackoff(stream *outStream, group *routeGroup, probe *retryPass) {
+	if g.hasRulesV3() && group.acceptsDeferral() &&
+		g.state.Time.Sub(probe.Attempt.Time) <= g.getRoundTrip(stream, probe.Attempt.Path) {
+		group.Retry.AnsweredCount = group.Retry.FailureCount
 	}
 }
 
