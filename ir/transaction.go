@@ -7,7 +7,8 @@ import (
 )
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
-// *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction or *StreamEndsTransaction.
+// *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction, *StreamEndsTransaction,
+// *LostDeliveryReport or *EvidenceDismissal.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -26,6 +27,8 @@ const (
 	transactionCheckpoint
 	transactionStreamEnds
 	transactionKeyedClient
+	transactionLostDelivery
+	transactionDismissal
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -39,7 +42,7 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionKeyedClient); kind {
+	switch kind := readEnum(reader, transactionDismissal); kind {
 	case transactionClient, transactionKeyedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
@@ -56,6 +59,10 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 		transaction = &CheckpointTransaction{Checkpoint: ReadCheckpoint(reader), Certificate: ReadQuorum(reader)}
 	case transactionStreamEnds:
 		transaction = &StreamEndsTransaction{StreamEnds: ReadStreamEnds(reader), Certificate: ReadQuorum(reader)}
+	case transactionLostDelivery:
+		transaction = &LostDeliveryReport{Witness: ReadLedgerID(reader), Checkpoint: ReadCheckpoint(reader)}
+	case transactionDismissal:
+		transaction = readEvidenceDismissal(reader)
 	case transactionSkip:
 		transaction = &SkipTransaction{
 			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},

@@ -7,12 +7,11 @@ import (
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
-	"github.com/fallowmere/hopgate/verifier"
 )
 
 // Relayers give a witness one checkpoint per witnessInterval. For the blocks after it, the witness retains the
 // statements that came with the other ledger's link transactions. One proposer can forge a claim, so a statement only
-// keeps a restarted ledger waiting: it never stops one that serves.
+// keeps a restarted ledger waiting: it never stops one that serves. lost_delivery.go has the exception.
 
 // maxStatementDisorder is how long a retained checkpoint is not replaced by a lower one. Claims can arrive out of
 // order, but a forged height must not stay.
@@ -34,18 +33,15 @@ type acceptedStatement struct {
 	Ledger ir.LedgerID
 	Link   ir.LinkID
 	Origin statementOrigin
-	// Statement is encoded. Height is 0 unless it is a checkpoint.
+	// Statement is encoded. Height and Time are 0 unless it is a checkpoint.
 	Statement []byte
-	Height    uint64 `json:",omitzero"`
-	Signers   []signerEpoch
+	Height    uint64  `json:",omitzero"`
+	Time      ir.Time `json:",omitzero"`
 	// Incarnation is that of Ledger in the registry at AcceptedAt.
 	Incarnation ir.Incarnation `json:",omitzero"`
 	AcceptedAt  ir.Time
-}
-
-type signerEpoch struct {
-	KeySet string
-	Epoch  uint32
+	// Earlier is empty unless Origin is originDelivery.
+	Earlier earlierDeliveries `json:",omitzero"`
 }
 
 // acceptedStatements has the newest statement for each Ledger, Link and Origin.
@@ -53,17 +49,14 @@ type acceptedStatements []acceptedStatement
 
 // retainStatement adds the statement of a verified transaction, if it has one, to retained.
 func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *preparedTransaction, now ir.Time) {
-	added, statement, attestations := g.extractStatement(prepared)
-	if len(attestations) == 0 {
+	added, statement := g.extractStatement(prepared)
+	if statement == nil {
 		return
 	}
 	added.Statement, added.AcceptedAt = statement.Encode(), now
 	added.Incarnation = g.registry.GetLedger(added.Ledger).Incarnation
-	for _, signed := range attestations {
-		added.Signers = append(added.Signers, signerEpoch{KeySet: signed.KeySet.Name, Epoch: signed.Quorum.Epoch})
-	}
 	if checkpoint, ok := statement.(ir.Checkpoint); ok {
-		added.Height = checkpoint.Height
+		added.Height, added.Time = checkpoint.Height, checkpoint.Time
 	}
 	index := slices.IndexFunc(*retained, func(other acceptedStatement) bool {
 		return other.Ledger == added.Ledger && other.Link == added.Link && other.Origin == added.Origin
@@ -72,60 +65,46 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 		*retained = append(*retained, added)
 	} else if previous := &(*retained)[index]; added.Height >= previous.Height ||
 		now.Sub(previous.AcceptedAt) > maxStatementDisorder {
+		added.Earlier = previous.extendEarlierDeliveries(&added)
 		*previous = added
 	}
 }
 
-// extractStatement returns no attestations if the transaction has no statement. key has Ledger, Link and Origin.
-func (g *Gateway) extractStatement(
-	prepared *preparedTransaction,
-) (key acceptedStatement, statement ir.Statement, attestations []protocol.Attestation) {
-	var certificate ir.Quorum
+// extractStatement returns a nil statement if the transaction has none. key has Ledger, Link and Origin.
+func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedStatement, statement ir.Statement) {
 	switch transaction := prepared.decoded.(type) {
 	case *ir.Delivery:
 		profile := g.registry.GetProfile(transaction.Link)
-		attestations, _ = g.config.Protocols[profile.Link.Protocol].DecodeEvidence(
-			profile, prepared.checkpoint.Hash(g.network), transaction.Evidence)
-		key = acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}
-		return key, prepared.checkpoint, attestations
+		return acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}, prepared.checkpoint
 	case *ir.ProtocolTransaction:
 		claim, ok := prepared.linkChange.(protocol.Claim)
 		if !ok || len(claim.ListClaimedCheckpoints()) == 0 {
-			return key, nil, nil
+			return key, nil
 		}
 		highest := slices.MaxFunc(claim.ListClaimedCheckpoints(), func(a, b ir.Checkpoint) int {
 			return cmp.Compare(a.Height, b.Height)
 		})
 		sender := g.registry.GetProfile(transaction.Link).From.ID
-		key = acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}
-		return key, highest, claim.Attestations()
+		return acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}, highest
 	case *ir.CursorTransaction:
 		link := transaction.Cursor.Link
 		key = acceptedStatement{Ledger: g.registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
-		statement, certificate = transaction.Cursor, transaction.Certificate
+		return key, transaction.Cursor
 	case *ir.SkipTransaction:
 		link := transaction.Start.Link
 		key = acceptedStatement{Ledger: g.registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
-		statement, certificate = transaction.Start, transaction.Certificate
+		return key, transaction.Start
 	case *ir.StreamEndsTransaction:
-		key = acceptedStatement{Ledger: transaction.StreamEnds.Source, Origin: originStreamEnds}
-		statement, certificate = transaction.StreamEnds, transaction.Certificate
-	default:
-		return key, nil, nil
+		return acceptedStatement{Ledger: transaction.StreamEnds.Source, Origin: originStreamEnds}, transaction.StreamEnds
 	}
-	signed := verifier.NewCertificate(g.registry, key.Ledger, statement, certificate)
-	return key, statement, []protocol.Attestation{signed}
+	return key, nil
 }
 
-// isStatementObsolete reports whether accepted is of an earlier incarnation, of revoked keys, or a checkpoint that a
-// retained certified one covers.
+// isStatementObsolete reports whether accepted is of an earlier incarnation, or a checkpoint that a retained certified
+// one covers. A revocation of its signers does not show that it is false.
 func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
 	return accepted.Incarnation < g.registry.GetLedger(accepted.Ledger).Incarnation ||
-		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height ||
-		slices.ContainsFunc(accepted.Signers, func(signer signerEpoch) bool {
-			epoch := g.registry.GetKeySet(signer.KeySet).GetEpoch(signer.Epoch) // It is nil until a replay reaches it.
-			return epoch != nil && epoch.Revoked
-		})
+		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height
 }
 
 // CanAnswerWitnessQuery implements statemachine.Witnessed.
@@ -151,7 +130,7 @@ func (g *Gateway) CheckWitnessedStatements(statements [][]byte) *ir.Error {
 		if err != nil {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
-		if missing := g.describeMissingBlock(statement); missing != "" {
+		if missing := g.describeMissingBlock(statement); missing != "" && !g.isDismissed(encoded) {
 			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", g.ledger.Name, missing)
 		}
 	}

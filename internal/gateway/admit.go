@@ -156,6 +156,8 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			if err = g.admitRevision(transaction.Revision); err == nil {
 				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: g.getAdmittedRestore()}
 			}
+		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader reports or dismisses a lost delivery")
 		case *ir.RefusalReport:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
 		}

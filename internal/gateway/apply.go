@@ -40,9 +40,9 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	if prepared.batch.Registry != g.registry {
 		prepared = g.Prepare(input)[0].(*preparedBlock)
 	}
-	heightOffset := g.ledger.Incarnation.GetOffset()
+	heightOffset, previousTime := g.ledger.Incarnation.GetOffset(), g.state.Time
 	g.state.Height, g.state.Time = heightOffset+input.Height, input.Time
-	g.recordRestart(input)
+	g.recordRestart(input, previousTime)
 	if input.ClockStep > 0 {
 		addClockStep(&g.state.ClockSteps, input, g.registry)
 	}
@@ -123,6 +123,10 @@ func (g *Gateway) applyTransaction(prepared *preparedTransaction) (response []by
 		}
 	case *ir.RevisionTransaction:
 		err = g.applyRevision(transaction.Revision)
+	case *ir.LostDeliveryReport:
+		g.applyLostDelivery(transaction)
+	case *ir.EvidenceDismissal:
+		g.applyDismissal(transaction)
 	case *ir.RefusalReport:
 		g.logRefusal(transaction.Refusal)
 	}

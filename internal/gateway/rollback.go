@@ -11,6 +11,8 @@ import (
 type rollbackEvidence struct {
 	Checkpoint ir.Checkpoint
 	Epoch      uint32
+	// Witness is set, and Epoch is 0, if the checkpoint is instead that of a batch which that ledger accepted.
+	Witness ir.LedgerID `json:",omitzero"`
 }
 
 // Bounds of state.Restarts and outStream.Restarts.
@@ -21,11 +23,13 @@ const maxRestartCount, maxStreamRestartCount = 64, 16
 type restartPoint struct {
 	Height uint64
 	Time   ir.Time
+	// PreviousTime is the time of the block before it, or 0.
+	PreviousTime ir.Time `json:",omitzero"`
 }
 
-func (g *Gateway) recordRestart(input statemachine.Block) {
+func (g *Gateway) recordRestart(input statemachine.Block, previousTime ir.Time) {
 	if input.PrecedesService && g.hasRulesV3() && len(g.state.Rollbacks) == 0 {
-		added := restartPoint{Height: g.state.Height, Time: g.state.Time}
+		added := restartPoint{Height: g.state.Height, Time: g.state.Time, PreviousTime: previousTime}
 		g.state.Restarts = appendBounded(g.state.Restarts, added, maxRestartCount)
 	}
 }
@@ -113,7 +117,8 @@ func (g *Gateway) applyRollbackEvidence(certified *ir.CheckpointTransaction) *ir
 func (g *Gateway) dropRollbackEvidence() {
 	validators := g.registry.GetValidators(g.config.Ledger)
 	g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
-		return validators.GetEpoch(known.Epoch).Revoked || known.Checkpoint.GetIncarnation() < g.ledger.Incarnation
+		return known.Witness == 0 && validators.GetEpoch(known.Epoch).Revoked ||
+			known.Checkpoint.GetIncarnation() < g.ledger.Incarnation
 	})
 }
 
@@ -135,6 +140,11 @@ func (g *Gateway) IsStopped() bool { return g.isStopped() }
 // CheckRollback implements inspect.Gateway and linkquery.Server.
 func (g *Gateway) CheckRollback() *ir.Error {
 	switch {
+	case g.GetStoppingWitness() != 0:
+		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d, of which %[3]s "+
+			"accepted a batch; run `hopgate ledger restore %[1]s` or, only if %[1]s has its current disks, "+
+			"`hopgate ledger skip-witness %[3]s --ledger %[1]s`",
+			g.ledger.Name, g.state.Rollbacks[0].Checkpoint.Height, g.registry.GetLedgerName(g.GetStoppingWitness()))
 	case len(g.state.Rollbacks) > 0:
 		evidence := g.state.Rollbacks[0]
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d that its validators "+
@@ -147,11 +157,11 @@ func (g *Gateway) CheckRollback() *ir.Error {
 	return nil
 }
 
-// checkStopped refuses what a stopped ledger must not apply. Revisions can end the stop, and
+// checkStopped refuses what a stopped ledger must not apply. Revisions and dismissals can end the stop, and
 // checkpoints keep it a witness.
 func (g *Gateway) checkStopped(transaction ir.Transaction) *ir.Error {
 	switch transaction.(type) {
-	case *ir.RevisionTransaction, *ir.CheckpointTransaction, *ir.RefusalReport:
+	case *ir.RevisionTransaction, *ir.CheckpointTransaction, *ir.RefusalReport, *ir.EvidenceDismissal:
 		return nil
 	}
 	return g.CheckRollback()

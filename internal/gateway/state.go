@@ -57,7 +57,8 @@ type state struct {
 	Statements  acceptedStatements `json:",omitzero"`
 	// Rollbacks is empty unless the ledger is stopped.
 	Rollbacks []rollbackEvidence
-	Restarts  []restartPoint `json:",omitzero"`
+	Restarts  []restartPoint    `json:",omitzero"`
+	Dismissed dismissedEvidence `json:",omitzero"`
 	Restore   restoreState
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds

@@ -1,5 +1,7 @@
 package health
 
+import "strings"
+
 import "github.com/fallowmere/hopgate/client"
 
 // diagnoseRollback returns the problem of a ledger that has stopped because it lost final blocks, or nil.
@@ -7,10 +9,22 @@ func diagnoseRollback(overview *client.Overview) *Problem {
 	if overview.GetRollback() == nil {
 		return nil
 	}
+	// Only the ledger's error names the witness of uncertified evidence.
+	if _, arguments, ok := strings.Cut(overview.Rollback.Detail, "ledger skip-witness "); ok {
+		witness, _, _ := strings.Cut(arguments, " ")
+		return newProblem(CauseRolledBack, "ledger %s has stopped, because it lacks a block whose batch %s accepted",
+			overview.Ledger, witness).setContradictionRemedy(overview.Ledger, witness)
+	}
 	return newProblem(CauseRolledBack, "ledger %s has stopped, because it lacks a block that its validators certified",
 		overview.Ledger).setRemedy("if its disks were restored or its recovery was forced, run %s; otherwise its "+
 		"validator keys are stolen, and revoking them with --no-rollback ends the stop",
 		"ledger restore "+overview.Ledger)
+}
+
+// setContradictionRemedy is for uncertified evidence that witnesses have against the ledger called name.
+func (p *Problem) setContradictionRemedy(name string, witnesses ...string) *Problem {
+	return p.setRemedy("run %s or, only if it has its current disks, %s",
+		"ledger restore "+name, "ledger skip-witness "+strings.Join(witnesses, " ")+" --ledger "+name)
 }
 
 // diagnoseRestore returns the problem of a restored ledger that still refuses some sources' messages, or nil.

@@ -88,7 +88,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		}
 	}
 	listed, skipForAll := formatNames(names), "ledger skip-witness "+strings.Join(names, " ")
-	skip, restore := skipForAll+" --ledger "+name, "ledger restore "+name
+	skip := skipForAll + " --ledger " + name
 	switch {
 	case first.Reason == ledger.BlockClock:
 		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and its clocks are %s the time of %s",
@@ -101,7 +101,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 	case isContradiction(first):
 		return newProblem(CauseWitnessMissing, "%s has restarted, and %s contradicts it: %s",
 			name, listed, first.Refusal.Detail).
-			setRemedy("run %s or, only if stolen keys signed that evidence, %s", restore, skip)
+			setContradictionRemedy(name, names...)
 	case first.Refusal != nil && first.Refusal.Code != ir.CodeUnavailable:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
 			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost, run %s", skip)

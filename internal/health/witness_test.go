@@ -79,3 +79,23 @@ links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry()
 		}
 	}
 }
+
+func TestRemedyOfAStopByABatchNamesItsWitness(t *testing.T) {
+	observed := newHealthyObservation(testnet.Init(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}]
+links: [{between: [A, B], protocol: light_client}]`}).LoadRegistry())
+	observed.Ledgers["A"].Overview.Rollback = &hopgatev1.Error{
+		Detail: "A is stopped; run `hopgate ledger restore A` or `hopgate ledger skip-witness B --ledger A`",
+	}
+	var commands []string
+	for _, finding := range health.Diagnose(*observed.Observation) {
+		if finding.Kind == health.KindLedger && finding.Cause == health.CauseRolledBack {
+			for _, arguments := range finding.Commands {
+				commands = append(commands, strings.Join(arguments, " "))
+			}
+		}
+	}
+	if expected := "ledger restore A; ledger skip-witness B --ledger A"; strings.Join(commands, "; ") != expected {
+		t.Errorf("the commands are %q, expected %q", commands, expected)
+	}
+}

@@ -38,6 +38,11 @@ func (witnessedMachine) CanAnswerWitnessQuery() bool                 { return tr
 func (witnessedMachine) ListWitnessedStatements([]byte) [][]byte     { return nil }
 func (witnessedMachine) CheckWitnessedStatements([][]byte) *ir.Error { return nil }
 
+func (witnessedMachine) ListWitnessedDeliveries([]byte) [][]byte         { return nil }
+func (witnessedMachine) ReportLostDelivery(ir.LedgerID, [][]byte) []byte { return nil }
+func (witnessedMachine) GetStoppingWitness() ir.LedgerID                 { return 0 }
+func (witnessedMachine) DismissEvidence([][]byte) []byte                 { return nil }
+
 func (m witnessedMachine) AnswerWitnessQuery([]byte) [][]byte {
 	if applied, _ := m.GetIncarnations(); applied == 0 && m.hasRestore {
 		return [][]byte{[]byte(restoreTransaction)}

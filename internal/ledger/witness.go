@@ -21,8 +21,10 @@ const (
 	// witnessTransitTime covers the checkpoints that were in transit to a witness at the restart. A leader that
 	// has waited asks again after it.
 	witnessTransitTime = 5 * time.Second
+	// deliveryPollDuration is how long after its wait a leader asks for the lost batches that arrive late.
+	deliveryPollDuration = time.Minute
 	// A waiting leader asks all replicas of a witness, at an interval that grows from the short to the long one.
-	// Any other leader asks one replica at the long interval.
+	// Any other leader asks one replica at the long interval, or all if a poll for deliveries had no answer.
 	shortWitnessInterval = 20 * time.Millisecond
 	longWitnessInterval  = 500 * time.Millisecond
 	// Each process gets at most one answer above maxSmallAnswerSize per longWitnessInterval.
@@ -37,10 +39,10 @@ type witnessPoll struct {
 	witnesses []*polledWitness
 	// wait is nil unless the leader waits.
 	wait *witnessWait
-	// transitEnd is 0 if the leader never waited.
-	transitEnd time.Duration
-	roundCount int
-	timer      deadline
+	// transitEnd and deliveryPollEnd are 0 if the leader never waited.
+	transitEnd, deliveryPollEnd time.Duration
+	roundCount                  int
+	timer                       deadline
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
@@ -64,6 +66,10 @@ type polledWitness struct {
 	// refusal says why it does not. isComplete is set by an agreeing answer after transitEnd.
 	isConfirmed, isComplete bool
 	refusal                 *ir.Error
+	// responder is the replica that has answered since the last query, or "".
+	responder string
+	// isConnected has the queried replicas whose connections are not released.
+	isConnected map[string]bool
 	// inactive has the last answer's transactions of revoked or ended keys. Each offer would log a refusal.
 	inactive [][]byte
 }
@@ -182,7 +188,7 @@ func (p *witnessPoll) updateWitnesses() {
 	updated := make([]*polledWitness, len(listed))
 	for index, witness := range listed {
 		if updated[index] = p.findWitness(witness.Ledger); updated[index] == nil {
-			updated[index] = &polledWitness{Witness: witness}
+			updated[index] = &polledWitness{Witness: witness, isConnected: map[string]bool{}}
 		}
 	}
 	p.witnesses = updated
@@ -197,6 +203,11 @@ func (p *witnessPoll) findWitness(id ir.LedgerID) *polledWitness {
 	return nil
 }
 
+// isChecked reports whether a leader that serves needs no checkpoints of witness now.
+func (p *witnessPoll) isChecked(witness *polledWitness) bool {
+	return witness.isComplete || p.wait == nil && witness.isConfirmed && p.replica.env.Elapsed() < p.transitEnd
+}
+
 func (p *witnessPoll) sendQueries() {
 	r, query := p.replica, p.machine.EncodeWitnessQuery()
 	p.updateWitnesses()
@@ -204,24 +215,40 @@ func (p *witnessPoll) sendQueries() {
 	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
 	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
-	isWaiting, isInTransit, isComplete := p.wait != nil, r.env.Elapsed() < p.transitEnd, true
+	isWaiting, isPolling, isComplete := p.wait != nil, r.env.Elapsed() < p.deliveryPollEnd, true
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
-		if witness.isComplete || witness.pendingCount > 0 || !isWaiting && witness.isConfirmed && isInTransit {
+		if witness.isComplete && !isPolling {
+			p.releaseConnections(witness, "")
+		}
+		if witness.pendingCount > 0 || p.isChecked(witness) && !isPolling {
 			continue
 		}
 		for index, name := range witness.Replicas {
-			if isWaiting || index == p.roundCount%len(witness.Replicas) {
+			if isWaiting || isPolling && cmp.Or(witness.responder, name) == name ||
+				!isPolling && index == p.roundCount%len(witness.Replicas) {
 				r.env.Send(name, frame)
+				witness.isConnected[name] = true
 			}
 		}
+		witness.responder = ""
 	}
 	interval := longWitnessInterval
 	if isWaiting {
 		interval = min(time.Duration(p.roundCount)*shortWitnessInterval, longWitnessInterval)
 	}
-	if !isComplete {
+	if !isComplete || isPolling {
 		r.setDeadline(&p.timer, r.env.Elapsed()+interval, func(*Replica) { p.sendQueries() })
+	}
+}
+
+// releaseConnections releases those to the replicas of witness, except the one called keptName.
+func (p *witnessPoll) releaseConnections(witness *polledWitness, keptName string) {
+	for _, name := range witness.Replicas {
+		if witness.isConnected[name] && name != keptName {
+			p.replica.env.ReleaseConnection(name)
+			delete(witness.isConnected, name)
+		}
 	}
 }
 
@@ -252,8 +279,25 @@ func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][
 			witness.refusal = cmp.Or(witness.refusal, p.replica.checkTermIncarnation())
 		}
 	}
+	if witness.pendingCount == 0 && (p.wait == nil || witness.refusal == nil && len(p.wait.overridden) == 0) {
+		p.reportLostDelivery(witness)
+	}
 	// A stopped machine takes its evidence for a duplicate, and a revocation may end the stop.
 	witness.isConfirmed = witness.pendingCount == 0 && witness.refusal == nil && !p.machine.IsStopped()
+}
+
+// reportLostDelivery stops the machine if the last answer of witness has a batch that an earlier restart lost.
+func (p *witnessPoll) reportLostDelivery(witness *polledWitness) {
+	if report := p.machine.ReportLostDelivery(witness.Ledger, witness.report.deliveries); report != nil {
+		witness.pendingCount++
+		p.includeTransaction(report, func([]byte, *ir.Error) { witness.pendingCount-- })
+	}
+}
+
+// includeTransaction adds a transaction that the machine has made, unless it is nil, to the open block.
+func (p *witnessPoll) includeTransaction(transaction []byte, done func([]byte, *ir.Error)) {
+	// It returns only Admission.Err.
+	_ = p.replica.includeAdmission(statemachine.Admission{Include: transaction}, "", done)
 }
 
 // checkStatements reports a missing block only once the blocks of earlier terms are applied.
@@ -269,6 +313,10 @@ func (p *witnessPoll) checkStatements(report *witnessReport) *ir.Error {
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
 	env := p.replica.env
 	witness.report, witness.timeOffset = report, report.time-env.Elapsed()
+	if p.isChecked(witness) && env.Elapsed() < p.deliveryPollEnd && witness != p.witnesses[0] {
+		p.reportLostDelivery(witness)
+		return
+	}
 	if p.wait != nil {
 		p.checkTime(witness)
 	}
@@ -279,11 +327,6 @@ func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport
 		p.advanceWait(witness)
 	}
 	witness.isComplete = p.wait == nil && witness.isConfirmed && env.Elapsed() >= p.transitEnd
-	if witness.isComplete {
-		for _, name := range witness.Replicas {
-			env.ReleaseConnection(name)
-		}
-	}
 }
 
 func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame, frameSize int) (err error) {
@@ -304,6 +347,9 @@ func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame,
 		witness.transactions = answer.Items
 	}
 	p.handleAnswer(witness, report, answer.Items)
+	if witness.responder = from; witness.isComplete {
+		p.releaseConnections(witness, from)
+	}
 	return nil
 }
 
@@ -317,6 +363,7 @@ func (p *witnessPoll) answerQuery(from string, query []byte, acceptsReport bool)
 	if acceptsReport {
 		report := p.newReport()
 		report.statements = p.machine.ListWitnessedStatements(query)
+		report.deliveries = p.machine.ListWitnessedDeliveries(query)
 		answer.Kind, answer.Items = clientwire.KindWitnessReport, slices.Insert(answer.Items, 0, report.encode())
 	}
 	frame := answer.Encode()

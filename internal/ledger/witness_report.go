@@ -68,13 +68,17 @@ type witnessReport struct {
 	progress  progressTable
 	// statements is the result of statemachine.Witnessed.ListWitnessedStatements.
 	statements [][]byte
+	// deliveries is the result of statemachine.Witnessed.ListWitnessedDeliveries.
+	deliveries [][]byte
 }
 
 func (r *witnessReport) encode() []byte {
 	encoded := wire.AppendBool(wire.AppendUint(nil, r.time), r.isStopped)
-	encoded = wire.AppendUint(encoded, len(r.statements))
-	for _, statement := range r.statements {
-		encoded = wire.AppendBytes(encoded, statement)
+	for _, items := range [][][]byte{r.statements, r.deliveries} {
+		encoded = wire.AppendUint(encoded, len(items))
+		for _, item := range items {
+			encoded = wire.AppendBytes(encoded, item)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.progress)) {
 		progress := r.progress[id]
@@ -93,6 +97,9 @@ func decodeWitnessReport(encoded []byte) (*witnessReport, error) {
 	}
 	for range reader.Count(1) {
 		report.statements = append(report.statements, reader.Blob())
+	}
+	for range reader.Count(1) {
+		report.deliveries = append(report.deliveries, reader.Blob())
 	}
 	for reader.Remaining() > 0 && reader.Err() == nil {
 		id, progress := ir.ReadLedgerID(reader), waitProgress{stage: waitStage(reader.Bounded(uint64(stageServing)))}

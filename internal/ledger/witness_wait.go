@@ -25,6 +25,8 @@ type witnessWait struct {
 	skipped []ir.LedgerID
 	// restored lists those of skipped whose answers must still agree with this ledger. See SkipRestoredWitnesses.
 	restored []ir.LedgerID
+	// overridden lists those of skipped that contradicted this ledger when the operator skipped them.
+	overridden []*polledWitness
 	// restoreRequest lists all ledgers that the operator restores, whether or not they have blocked this one.
 	restoreRequest []ir.LedgerID
 }
@@ -183,6 +185,10 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 	case p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
 		return
 	default:
+		p.deliveryPollEnd = r.env.Elapsed() + deliveryPollDuration
+		if len(p.wait.overridden) > 0 {
+			p.dismissEvidence(p.wait.overridden...)
+		}
 		r.closeBlock() // The machine records the restart, in case it has lost blocks that no witness has shown.
 	}
 	if len(p.wait.skipped) > 0 {
@@ -191,6 +197,17 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 	}
 	p.wait = nil
 	r.notifyWatchers()
+}
+
+// dismissEvidence records that the operator has declared forged what witnesses have against this ledger.
+func (p *witnessPoll) dismissEvidence(witnesses ...*polledWitness) {
+	var statements [][]byte
+	for _, witness := range witnesses {
+		if witness != nil && witness.report != nil {
+			statements = append(statements, witness.report.statements...)
+		}
+	}
+	p.includeTransaction(p.machine.DismissEvidence(statements), nil)
 }
 
 // ListBlockers returns the ledgers for which this replica waits as a restarted leader.
@@ -203,10 +220,20 @@ func (r *Replica) ListBlockers() []Blocker {
 
 // SkipWitnesses lets a waiting leader serve without those of ledgers that it waits for, and reports whether there were
 // any. If the ledger was rolled back, it may then reuse IDs and execute messages again until they answer.
+// It also ends a stop whose only evidence is a batch that one of ledgers accepted.
 func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 	r.runEvent(func() {
+		p := r.proposer.witnesses
+		if p != nil && !p.isCheckingTime() && p.machine.GetStoppingWitness() != 0 &&
+			slices.Contains(ledgers, p.machine.GetStoppingWitness()) {
+			p.dismissEvidence(p.findWitness(p.machine.GetStoppingWitness()))
+			isSkipped = true
+		}
 		for _, blocker := range r.ListBlockers() {
-			if wait := r.proposer.witnesses.wait; slices.Contains(ledgers, blocker.Ledger) {
+			if wait := p.wait; slices.Contains(ledgers, blocker.Ledger) {
+				if witness := p.findWitness(blocker.Ledger); witness != nil && witness.isContradicting() {
+					wait.overridden = append(wait.overridden, witness)
+				}
 				wait.skipped, isSkipped = append(wait.skipped, blocker.Ledger), true
 				wait.restored = slices.DeleteFunc(wait.restored, func(id ir.LedgerID) bool { return id == blocker.Ledger })
 			}

@@ -65,11 +65,14 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
 		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():
 		return "with_slow_time"
-	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped,
-		s.theft.hasValidatorKeys(l) && isContradiction(blocker):
+	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped:
 		return "after_theft"
-	case l.hasForgedPosition && isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
-		return "after_forgery"
+	case isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
+		// This is the condition of the remedy that `health` prints. The operator does not know what was forged.
+		if !l.hasForgedPosition && !s.theft.hasValidatorKeys(l) {
+			s.fail(CheckFalseStop, "%s lost no block and nothing of it is forged, but it waits: %v", l.name, blocker.Refusal)
+		}
+		return "with_current_disks"
 	}
 	return ""
 }

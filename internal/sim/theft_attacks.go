@@ -101,6 +101,7 @@ func (s *simulation) newForgedDeliveries(packets []*ir.Packet, count, lead uint6
 	for index := range count {
 		deliveries = append(deliveries, ir.NewDeliveries(link, leader.GetInbound(link).Admitted+1+index, packets)...)
 	}
+	l.hasForgedPosition = true
 	ir.SealCheckpoint(&ir.Checkpoint{
 		Ledger: l.id, Height: l.getLastBlock().height + 1 + lead*farFuture,
 		Time: s.getTime().Add(ir.Duration(lead * farFuture)),

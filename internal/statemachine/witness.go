@@ -28,6 +28,16 @@ type Witnessed interface {
 	ListWitnessedStatements(query []byte) (statements [][]byte)
 	// CheckWitnessedStatements fails if one of statements needs a block that is not applied.
 	CheckWitnessedStatements(statements [][]byte) *ir.Error
+	// ListWitnessedDeliveries describes the accepted batches of the asking ledger that may be the last of a lost history.
+	ListWitnessedDeliveries(query []byte) (deliveries [][]byte)
+	// ReportLostDelivery returns the leader's transaction that stops the machine if one of the deliveries of witness
+	// is of a block that a restart lost, or nil.
+	ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) (transaction []byte)
+	// GetStoppingWitness returns the witness whose delivery has stopped the machine, or 0.
+	GetStoppingWitness() ir.LedgerID
+	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore those of
+	// statements that contradict it. It returns nil if the machine's rules have no such transaction.
+	DismissEvidence(statements [][]byte) (transaction []byte)
 	// IsStopped reports whether the machine has found that the ledger lost final blocks.
 	IsStopped() bool
 }

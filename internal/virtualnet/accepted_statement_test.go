@@ -10,7 +10,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
@@ -208,16 +207,8 @@ func TestRestartAfterADeliveryReportsNoContradiction(t *testing.T) {
 
 // forgeDelivery makes beta accept a batch whose checkpoint alpha never had, and returns the key set that signed it.
 func (n *pair) forgeDelivery() *registry.KeySet {
-	profile := n.getAlphaProfile()
-	position := forge.Position{
-		Sequence: n.GetGateway(beta).GetInbound(profile.ID).Admitted + 1, Height: 1e6, Time: n.getOverview(beta).Time,
-	}
-	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(profile.ID)}
-	packet := ir.NewPacket(n.Registry.Network(), []byte("header"), nil, attempt)
-	delivery, err := n.newForge().Deliver(profile.ID, position, packet)
-	n.requireNoError(err)
-	n.requireCode("", beta, delivery)
-	return profile.KeySets[committee.RoleAttestor]
+	n.forgeDeliveryAt(n.getOverview(beta).Time)
+	return n.getAlphaProfile().KeySets[committee.RoleAttestor]
 }
 
 // forgeClaim is forgeDelivery for the claim of one proposer.
@@ -241,6 +232,9 @@ func TestForgedCheckpointWithoutCertificateOnlyDelaysARestart(t *testing.T) {
 		"revocation": func(n *pair, stolen registry.KeySet) {
 			stolen = n.addSecondEpoch(stolen, func(first *registry.Epoch) { first.Revoked = true })
 			n.installRevision(beta, registry.Records{KeySets: []registry.KeySet{stolen}})
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockAnswer})
+			n.skipWitness(alpha, beta)
+			n.callAlpha()
 		},
 	} {
 		for protocol, submitForgery := range map[string]func(*pair) *registry.KeySet{
@@ -265,29 +259,6 @@ func TestForgedCheckpointWithoutCertificateOnlyDelaysARestart(t *testing.T) {
 	}
 }
 
-// When beta answers, no ledger has anything of the lost block.
-func TestKnownIssueLostBatchThatArrivesAfterTheWitnessAnswerReusesAnID(t *testing.T) {
-	n, disks := startWithoutCheckpoints(t, "light_client")
-	var delayed *ir.Delivery
-	n.World.Filter = func(from, to string, frame []byte) bool {
-		request, _ := clientwire.DecodeRequest(frame)
-		if delivery, err := ir.DecodeDelivery(slices.Clone(request.Payload)); err == nil {
-			delayed = delivery
-			return false
-		}
-		return dropCheckpoints(from, to, frame)
-	}
-	lost := n.saveMessage(alpha, "lost")
-	n.waitUntil("a relayer submits the batch", func() bool { return delayed != nil })
-	n.powerOff(n.listRelayers())
-	n.restartFrom(disks)
-	n.waitForLeader(alpha)
-	isAccepted := n.submitTransaction(beta, delayed).Err == nil
-	n.World.RunFor(time.Second)
-	knownissue.Expect(t, isAccepted && n.saveMessage(alpha, "other") == lost,
-		"a ledger serves although its neighbour has since accepted a batch of a lost block")
-}
-
 func TestRelayerThatHeldALostBatchStopsTheLedger(t *testing.T) {
 	for _, protocol := range []string{"light_client", "committee"} {
 		n, disks := startWithoutCheckpoints(t, protocol)
@@ -307,21 +278,6 @@ func TestRelayerThatHeldALostBatchStopsTheLedger(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLostBatchAloneDoesNotStopALedgerAfterASkip(t *testing.T) {
-	n, disks := startWithoutCheckpoints(t, "committee")
-	n.waitForVerdict(n.saveMessage(alpha, "lost"))
-	others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
-	n.powerOff(others)
-	n.restartFrom(disks)
-	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
-	n.skipWitness(alpha, beta)
-	n.World.Filter = nil
-	n.startAll(others)
-	n.World.RunFor(time.Minute)
-	knownissue.Expect(t, n.GetGateway(alpha) != nil && !n.GetGateway(alpha).IsStopped(),
-		"a ledger serves after the return of a skipped witness that has a lost batch and no lost checkpoint")
-}
-
 func TestKnownIssueForgedClaimMakesARestartWait(t *testing.T) {
 	n := startPair(t, "optimistic")
 	n.exchangeMessages()
@@ -334,7 +290,7 @@ func TestKnownIssueForgedClaimMakesARestartWait(t *testing.T) {
 	knownissue.Expect(t, n.GetLeader(alpha) == "", "a claim beyond a healthy ledger's head keeps it from restarting")
 }
 
-func TestKnownIssueRevocationHidesALostBatch(t *testing.T) {
+func TestLostBatchOfRevokedKeysPreventsService(t *testing.T) {
 	n, disks := startWithoutCheckpoints(t, "committee")
 	lost := n.saveMessage(alpha, "lost")
 	n.waitForVerdict(lost)
@@ -342,8 +298,5 @@ func TestKnownIssueRevocationHidesALostBatch(t *testing.T) {
 	signers := n.getAlphaProfile().KeySets[committee.RoleAttestor]
 	revoked := n.addSecondEpoch(*signers, func(first *registry.Epoch) { first.Revoked = true })
 	n.installRevision(beta, registry.Records{KeySets: []registry.KeySet{revoked}})
-	n.restartFrom(disks)
-	n.World.RunFor(time.Minute)
-	knownissue.Expect(t, n.GetLeader(alpha) != "" && n.saveMessage(alpha, "other") == lost,
-		"a rolled-back ledger serves if the only evidence of its lost blocks has revoked keys")
+	n.requireDetectedRollback(disks)
 }

@@ -1,0 +1,187 @@
+package virtualnet_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/forge"
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// rollBackWithDelayedBatch returns when alpha serves from a backup. No ledger has anything of the block that saved lost.
+func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, lost ir.MessageID, delayed *ir.Delivery) {
+	t.Helper()
+	n, disks := startWithoutCheckpoints(t, protocol)
+	n.World.Filter = func(from, to string, frame []byte) bool {
+		request, _ := clientwire.DecodeRequest(frame)
+		if delivery, err := ir.DecodeDelivery(slices.Clone(request.Payload)); err == nil {
+			delayed = delivery
+			return false
+		}
+		return dropCheckpoints(from, to, frame)
+	}
+	lost = n.saveMessage(alpha, "lost")
+	n.waitUntil("a relayer submits the batch", func() bool { return delayed != nil })
+	n.powerOff(n.listRelayers())
+	n.World.Filter = nil
+	n.restartFrom(disks)
+	n.waitForLeader(alpha)
+	return n, lost, delayed
+}
+
+func (n *pair) isAlphaStopped() bool {
+	return n.GetGateway(alpha) != nil && n.GetGateway(alpha).IsStopped()
+}
+
+func (n *pair) requireNoForeignVerdict(id ir.MessageID) {
+	n.t.Helper()
+	status, _ := n.GetGateway(id.Source).GetSourceStatus(id)
+	if status.Verdict != 0 && status.Verdict != ir.VerdictIDConflict {
+		n.t.Fatalf("a message with a reused ID has the verdict %s, expected none or id_conflict", status.Verdict)
+	}
+}
+
+func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
+	for _, protocol := range []string{"light_client", "committee"} {
+		for _, delay := range []time.Duration{0, 50 * time.Second} {
+			t.Run(fmt.Sprintf("%s/delay=%v", protocol, delay), func(t *testing.T) {
+				t.Parallel()
+				n, _, delayed := rollBackWithDelayedBatch(t, protocol)
+				n.World.RunFor(delay)
+				n.requireCode("", beta, delayed)
+				n.World.RunFor(time.Second)
+				n.requireStop()
+				n.Start(n.GetLeader(alpha))
+				n.requireStop()
+				n.requireServiceAfterRestore()
+			})
+		}
+	}
+}
+
+func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
+	t.Parallel()
+	n, _, delayed := rollBackWithDelayedBatch(t, "light_client")
+	reused := n.saveMessage(alpha, "other")
+	n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
+	n.requireCode("", beta, delayed)
+	n.startAll(n.listRelayers())
+	n.waitForVerdict(n.saveMessage(alpha, "next"))
+	n.World.RunFor(20 * time.Second)
+	n.World.Heal()
+	n.waitForStop(alpha)
+	n.requireNoForeignVerdict(reused)
+}
+
+func TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger(t *testing.T) {
+	t.Parallel()
+	n, _, delayed := rollBackWithDelayedBatch(t, "committee")
+	n.World.RunFor(2 * time.Minute)
+	isAccepted := n.submitTransaction(beta, delayed).Err == nil
+	reused := n.saveMessage(alpha, "other")
+	n.startAll(n.listRelayers())
+	n.World.RunFor(time.Minute)
+	n.requireNoForeignVerdict(reused)
+	knownissue.Expect(t, isAccepted && !n.isAlphaStopped(),
+		"a ledger serves although its neighbour has accepted a batch of a lost block long after the restart")
+}
+
+func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
+	for _, backlogCount := range []int{0, 20} {
+		t.Run(fmt.Sprintf("backlogCount=%d", backlogCount), func(t *testing.T) {
+			t.Parallel()
+			n, disks := startWithoutCheckpoints(t, "committee")
+			lost := n.saveMessage(alpha, "lost")
+			n.waitForVerdict(lost)
+			others := slices.Concat(n.listRelayers(), n.listReplicas(beta))
+			n.powerOff(others)
+			n.restartFrom(disks)
+			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+			n.skipWitness(alpha, beta)
+			n.callAlpha()
+			for range backlogCount {
+				n.saveMessage(alpha, "other")
+				n.World.RunFor(5 * time.Second)
+			}
+			n.Start(n.GetLeader(alpha))
+			n.World.Filter = nil
+			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta)) // The backlog precedes the first answer.
+			n.startAll(others)
+			n.World.RunFor(20 * time.Second)
+			n.World.Heal()
+			n.waitForStop(alpha)
+			n.requireNoForeignVerdict(lost)
+		})
+	}
+}
+
+// forgeDeliveryAt makes beta accept a batch of a block that alpha never had, with blockTime.
+func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
+	link := n.getAlphaProfile().ID
+	position := forge.Position{Sequence: n.GetGateway(beta).GetInbound(link).Admitted + 1, Height: 1e6, Time: blockTime}
+	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(link)}
+	packet := ir.NewPacket(n.Registry.Network(), []byte("header"), nil, attempt)
+	delivery, err := n.newForge().Deliver(link, position, packet)
+	n.requireNoError(err)
+	n.requireCode("", beta, delivery)
+}
+
+// startWithRestartedAlpha returns a pair whose alpha has just restarted on its own disks, and a time of that outage.
+func startWithRestartedAlpha(t *testing.T) (n *pair, outageTime ir.Time) {
+	t.Helper()
+	n = startPair(t, "committee")
+	n.exchangeMessages()
+	n.World.RunFor(2 * time.Minute)
+	outageTime = n.getOverview(alpha).Time.Add(ir.Second)
+	n.restartFrom(n.backUpAlpha())
+	n.callAlpha()
+	return n, outageTime
+}
+
+func TestSkipEndsTheStopByAForgedBatchForThatRestart(t *testing.T) {
+	t.Parallel()
+	n, outageTime := startWithRestartedAlpha(t)
+	n.forgeDeliveryAt(outageTime)
+	n.waitForStop(alpha)
+	n.requireCode(ir.CodeUnauthorized, alpha, &ir.EvidenceDismissal{})
+	leader := n.GetLeader(alpha)
+	n.World.Post(leader, func() { n.GetReplica(leader).SkipWitnesses([]ir.LedgerID{beta}) })
+	n.waitUntil("the stop ends", func() bool { return !n.isAlphaStopped() })
+	n.forgeDeliveryAt(outageTime + 1)
+	n.Start(leader)
+	if n.World.RunUntil(n.isAlphaStopped, time.Minute) {
+		t.Fatal("alpha stops again after the skip")
+	}
+	n.callAlpha()
+}
+
+func TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart(t *testing.T) {
+	for name, submitForgery := range map[string]func(n *pair, outageTime ir.Time){
+		"dated before the outage": func(n *pair, outageTime ir.Time) { n.forgeDeliveryAt(outageTime.Add(-2 * ir.Second)) },
+		"dated after the outage":  func(n *pair, _ ir.Time) { n.forgeDeliveryAt(n.getOverview(alpha).Time) },
+		"accepted after a minute": func(n *pair, outageTime ir.Time) {
+			n.World.RunFor(61 * time.Second)
+			n.forgeDeliveryAt(outageTime)
+		},
+		"submitted report": func(n *pair, outageTime ir.Time) {
+			forged := ir.Checkpoint{Ledger: alpha, Height: 1e6, Time: outageTime}
+			n.requireCode(ir.CodeUnauthorized, alpha, &ir.LostDeliveryReport{Witness: beta, Checkpoint: forged})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, outageTime := startWithRestartedAlpha(t)
+			submitForgery(n, outageTime)
+			n.Start(n.GetLeader(alpha))
+			if n.World.RunUntil(n.isAlphaStopped, time.Minute) {
+				t.Fatal("alpha stops although it lost no block")
+			}
+			n.callAlpha()
+		})
+	}
+}
