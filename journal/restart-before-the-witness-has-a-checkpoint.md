@@ -9,7 +9,7 @@
 **Fix.** A witness retains the newest statement per link and kind of transaction: the checkpoint of a delivery or a claim, a cursor, an outbox start, and stream ends. The leader does so at admission, and the state under rules version 3.
 A restarted ledger waits while one of them needs a block that it lacks. A leader answers after its scan of the pending blocks and one Raft round, without waiting for finality.
 
-A statement never stops a ledger that serves. A forged one delays a restart until the operator skips the witness or revokes the keys, and the link's later traffic replaces it.
+A forged statement delays a restart until the operator skips the witness, and the link's later traffic replaces it.
 One with the height and the time of a real block is ignored.
 
 **A failed attempt.** A light client's evidence is a certificate, so the first version made it a proof of the rollback. In the simulator, a hub's rewritten batch then stopped that hub at its next leader change.
@@ -21,17 +21,11 @@ Its rollbacks lose several seconds, so a witness nearly always has a checkpoint:
 **Cost.** One Raft round on the witness per answer. One dishonest proposer can make a majority's restart need the operator: its claim above the head looks like that of a lost block.
 The simulated operator has that remedy, and used it 109 times in 1,000 seeds.
 
-**Still open: a batch that arrives after the answer** (`TestKnownIssueLostBatchThatArrivesAfterTheWitnessAnswerReusesAnID`). No ledger knows the block when the witness answers, so the restarted one serves.
-The relayer's checkpoint stops it afterwards (`TestRelayerThatHeldALostBatchStopsTheLedger`). Neither option was tried:
-
-| Option | Objection |
-|---|---|
-| Wait for the relayers | A dead relayer would keep a ledger down, and a delayed frame outlives its relayer |
-| The witness refuses checkpoints from between the restarted ledger's last block and its restart | This would work. The fence must survive the witness's leader and must not be forgeable, so it needs a new certified statement, and a committed block on every witness at each restart |
+Later fixes cover [a batch that the ledger learns of when it serves](lost-batch-after-service.md) and [revoked keys](revocation-hides-a-lost-batch.md).
 
 **A changed test.** `TestOneOfTwoHistoriesWithTheSameTermsIsSetAside` assumed the winner of an election, and failed in 18 of 60 cases with 30 seeds before this change. It now forces that winner, and passes those seeds with the same assertion.
 That change has had no second reader.
 
-**Also open: a wrong skip** (`TestKnownIssueLostBatchAloneDoesNotStopALedgerAfterASkip`). A skipped witness that returns with statements alone does not stop the ledger, because a proposer could otherwise do so.
+**Another changed test.** A skipped witness that returned with statements alone did not stop the ledger at first.
 `TestSourceRestoredFromOneBackupReportsNoFalseExecution` timed out once in CI, probably for that reason: it stopped the network within a second of the lost block. That failure was not reproduced.
 The test now first waits until the witness has stored a lost checkpoint, and has the same assertions. That change has had no second reader either.

@@ -78,6 +78,14 @@ func (g *Gateway) isLostDelivery(checkpoint ir.Checkpoint, acceptedAt ir.Time) b
 		g.describeMissingBlock(checkpoint) != "" && !g.isDismissed(checkpoint.Encode())
 }
 
+// GetDeliveryDeadline implements statemachine.Witnessed.
+func (g *Gateway) GetDeliveryDeadline() ir.Time {
+	if len(g.state.Restarts) == 0 {
+		return 0
+	}
+	return g.state.Restarts[len(g.state.Restarts)-1].Time.Add(maxDeliveryDelay)
+}
+
 // ReportLostDelivery implements statemachine.Witnessed. state.Restarts is empty before rules version 3.
 func (g *Gateway) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) []byte {
 	for _, encoded := range deliveries {

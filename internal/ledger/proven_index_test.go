@@ -40,6 +40,7 @@ func (witnessedMachine) CheckWitnessedStatements([][]byte) *ir.Error { return ni
 
 func (witnessedMachine) ListWitnessedDeliveries([]byte) [][]byte         { return nil }
 func (witnessedMachine) ReportLostDelivery(ir.LedgerID, [][]byte) []byte { return nil }
+func (witnessedMachine) GetDeliveryDeadline() ir.Time                    { return 0 }
 func (witnessedMachine) GetStoppingWitness() ir.LedgerID                 { return 0 }
 func (witnessedMachine) DismissEvidence([][]byte) []byte                 { return nil }
 

@@ -21,8 +21,6 @@ const (
 	// witnessTransitTime covers the checkpoints that were in transit to a witness at the restart. A leader that
 	// has waited asks again after it.
 	witnessTransitTime = 5 * time.Second
-	// deliveryPollDuration is how long after its wait a leader asks for the lost batches that arrive late.
-	deliveryPollDuration = time.Minute
 	// A waiting leader asks all replicas of a witness, at an interval that grows from the short to the long one.
 	// Any other leader asks one replica at the long interval, or all if a poll for deliveries had no answer.
 	shortWitnessInterval = 20 * time.Millisecond
@@ -39,10 +37,12 @@ type witnessPoll struct {
 	witnesses []*polledWitness
 	// wait is nil unless the leader waits.
 	wait *witnessWait
-	// transitEnd and deliveryPollEnd are 0 if the leader never waited.
-	transitEnd, deliveryPollEnd time.Duration
-	roundCount                  int
-	timer                       deadline
+	// transitEnd is 0 if the leader never waited.
+	transitEnd time.Duration
+	// restartTime is that of the block that ended the wait. Until it is applied, the machine's deadline lacks it.
+	restartTime ir.Time
+	roundCount  int
+	timer       deadline
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
@@ -203,6 +203,12 @@ func (p *witnessPoll) findWitness(id ir.LedgerID) *polledWitness {
 	return nil
 }
 
+// isPollingDeliveries reports whether a leader that serves still asks for lost batches that arrive late.
+func (p *witnessPoll) isPollingDeliveries() bool {
+	r := p.replica
+	return p.wait == nil && (r.applied.time < p.restartTime || r.getNextBlockTime() < p.machine.GetDeliveryDeadline())
+}
+
 // isChecked reports whether a leader that serves needs no checkpoints of witness now.
 func (p *witnessPoll) isChecked(witness *polledWitness) bool {
 	return witness.isComplete || p.wait == nil && witness.isConfirmed && p.replica.env.Elapsed() < p.transitEnd
@@ -215,7 +221,7 @@ func (p *witnessPoll) sendQueries() {
 	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
 	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
-	isWaiting, isPolling, isComplete := p.wait != nil, r.env.Elapsed() < p.deliveryPollEnd, true
+	isWaiting, isPolling, isComplete := p.wait != nil, p.isPollingDeliveries(), true
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
 		if witness.isComplete && !isPolling {
@@ -313,7 +319,7 @@ func (p *witnessPoll) checkStatements(report *witnessReport) *ir.Error {
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
 	env := p.replica.env
 	witness.report, witness.timeOffset = report, report.time-env.Elapsed()
-	if p.isChecked(witness) && env.Elapsed() < p.deliveryPollEnd && witness != p.witnesses[0] {
+	if p.isChecked(witness) && p.isPollingDeliveries() && witness != p.witnesses[0] {
 		p.reportLostDelivery(witness)
 		return
 	}

@@ -185,11 +185,11 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 	case p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
 		return
 	default:
-		p.deliveryPollEnd = r.env.Elapsed() + deliveryPollDuration
 		if len(p.wait.overridden) > 0 {
 			p.dismissEvidence(p.wait.overridden...)
 		}
 		r.closeBlock() // The machine records the restart, in case it has lost blocks that no witness has shown.
+		p.restartTime = r.proposer.lastBlockTime
 	}
 	if len(p.wait.skipped) > 0 {
 		r.env.Logger().Warn("serving without the rollback check of skipped ledgers",

@@ -33,6 +33,8 @@ type Witnessed interface {
 	// ReportLostDelivery returns the leader's transaction that stops the machine if one of the deliveries of witness
 	// is of a block that a restart lost, or nil.
 	ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) (transaction []byte)
+	// GetDeliveryDeadline returns the time after which no batch that a witness accepts can stop the machine, or 0.
+	GetDeliveryDeadline() ir.Time
 	// GetStoppingWitness returns the witness whose delivery has stopped the machine, or 0.
 	GetStoppingWitness() ir.LedgerID
 	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore those of

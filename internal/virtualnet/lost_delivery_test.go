@@ -52,7 +52,11 @@ func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/delay=%v", protocol, delay), func(t *testing.T) {
 				t.Parallel()
 				n, _, delayed := rollBackWithDelayedBatch(t, protocol)
-				n.World.RunFor(delay)
+				if delay > 0 {
+					n.callAlpha()
+					n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
+					n.World.RunFor(delay)
+				}
 				n.requireCode("", beta, delayed)
 				n.World.RunFor(time.Second)
 				n.requireStop()
@@ -141,6 +145,14 @@ func startWithRestartedAlpha(t *testing.T) (n *pair, outageTime ir.Time) {
 	n.restartFrom(n.backUpAlpha())
 	n.callAlpha()
 	return n, outageTime
+}
+
+func TestKnownIssueForgedBatchStopsARestartedLedger(t *testing.T) {
+	t.Parallel()
+	n, outageTime := startWithRestartedAlpha(t)
+	n.forgeDeliveryAt(outageTime)
+	knownissue.Expect(t, n.World.RunUntil(n.isAlphaStopped, time.Minute),
+		"stolen keys of a link stop its sender in the minute after a majority's restart")
 }
 
 func TestSkipEndsTheStopByAForgedBatchForThatRestart(t *testing.T) {

@@ -1,0 +1,34 @@
+# A rolled-back ledger kept serving although a witness had a lost batch
+
+**Found by** a model developer.
+
+**Symptoms.** The ledger reused IDs and never stopped if the batch reached the witness after its answer, or if the operator had skipped that witness,
+and no relayer had the checkpoint.
+
+**Cause.** A statement could only prolong the wait. The link's next batch also replaced it.
+
+**Fix.** Under rules version 3, the leader commits a `LostDeliveryReport`, which stops the ledger, for a batch that it lacks, that is dated in one of
+its outages, and that the witness accepted by a minute after the restart. Leaders ask every 500 ms during that minute. Per link, a witness also
+retains the last 8 batches before a gap in block time, and the last 8 before a gap in its own acceptances. The sender of a reused ID gets
+`id_conflict` or no verdict, as before; the tests now assert it.
+
+**Failed attempts.** Prolonging the whole poll to a minute also spread revisions, and two tests of the agents failed. The extra answers are now
+checked only for batches. With every replica of a witness polled, `TestPartitionedReplicas` failed once, probably because the extra connections
+changed the diagnosis. The poll now asks the replica that answered last.
+
+**Why no fence.** Argued, not built. A fence at the witness prevents no reuse: until the batch arrives, every ledger is in the same state as after a
+power cut without loss, so the ledger serves and assigns the ID. The fence would then discard the only evidence. It would also block the true batches
+for good if the operator then put the right disks back.
+
+**Tests.** `TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger`, `TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt` and
+`TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns`. `TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart` and
+`TestSkipEndsTheStopByAForgedBatchForThatRestart` bound the cost.
+
+**Cost.** Two Raft rounds per second on each witness, for a minute. A link's stolen quorum can forge such a batch and stop an intact ledger, which
+breaks a promise (`TestKnownIssueForgedBatchStopsARestartedLedger`). The witness has the same bytes for a lost batch and a forged one, so no rule can
+stop for one alone. `ledger skip-witness` ends that stop. One proposer's claim stops nothing.
+
+**Still open.** A batch that arrives after the minute, without its checkpoint (`TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger`).
+Without a limit, a stolen committee could stop its sender at any time. That objection does not hold for a light client, whose witness could push the
+certificate; this was not built. A claim or a cursor alone stops no ledger after a skip, and neither does a batch that is dated after the restart
+because the ledger's clocks went back.

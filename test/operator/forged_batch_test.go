@@ -1,0 +1,62 @@
+package operator_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/forge"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/signature"
+)
+
+// submitForgedBatch makes b accept the first batch from a, of a block with blockTime that a never had.
+func submitForgedBatch(t *testing.T, network *testnet.Network, blockTime ir.Time) {
+	t.Helper()
+	current, keyring := network.LoadRegistry(), signature.Keyring{}
+	sender := current.GetLedgerByName("a").ID
+	validators, link := current.GetValidators(sender), current.GetOutbound(sender)[0].ID
+	for index, public := range validators.GetEpoch(validators.Active).Keys {
+		key, err := network.Directory.GetProcessKeyring(validators.Members[index]).Load(public)
+		network.RequireNoError(err)
+		keyring.Add(key)
+	}
+	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(link)}
+	delivery, err := forge.Forge{Registry: current, Keyring: keyring}.Deliver(link,
+		forge.Position{Sequence: 1, Height: 1e6, Time: blockTime},
+		ir.NewPacket(current.Network(), []byte("header"), nil, attempt))
+	network.RequireNoError(err)
+	connection, err := client.Open(string(network.Directory), client.Options{})
+	network.RequireNoError(err)
+	defer connection.Close()
+	_, err = connection.SubmitTransaction(t.Context(), "b", delivery.Encode())
+	network.RequireNoError(err)
+}
+
+func TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart(t *testing.T) {
+	t.Parallel()
+	for finding, isLate := range map[string]bool{"contradicts it": false, "whose batch b accepted": true} {
+		t.Run(finding, func(t *testing.T) {
+			t.Parallel()
+			network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+			network.MustRun("down", "a")
+			outageTime := ir.Time(time.Now().UnixMilli())
+			if isLate {
+				network.MustRun("up", "a")
+			}
+			submitForgedBatch(t, network, outageTime)
+			network.Run("up", "a", "--timeout", "1s") // It does not become ready.
+			waitForFinding(t, network, finding)
+			const remedy = "ledger skip-witness b --ledger a"
+			waitForFinding(t, network, "only if it has its current disks, `hopgate "+remedy+"`")
+			network.MustRun(strings.Fields(remedy)...)
+			send := []string{"send", "--from", "a", "--to", "b", "--payload", "text"}
+			testnet.WaitUntil(t, "a saves a message", func() bool { return network.Run(send...).ExitCode == 0 })
+			network.MustRun("down", "a")
+			network.MustRun("up", "a")
+			network.MustRun(send...)
+		})
+	}
+}
