@@ -70,7 +70,7 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 	case isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
 		// This is the condition of the remedy that `health` prints. The operator does not know what was forged.
 		if !l.hasForgedPosition && !s.theft.hasValidatorKeys(l) {
-			s.fail(CheckFalseStop, "%s lost no block and nothing of it is forged, but it waits: %v", l.name, blocker.Refusal)
+			s.fail(CheckFalseStop, "%s waits without a loss or a forgery: %v", l.name, blocker.Refusal)
 		}
 		return "with_current_disks"
 	}

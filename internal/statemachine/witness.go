@@ -28,7 +28,7 @@ type Witnessed interface {
 	ListWitnessedStatements(query []byte) (statements [][]byte)
 	// CheckWitnessedStatements fails if one of statements needs a block that is not applied.
 	CheckWitnessedStatements(statements [][]byte) *ir.Error
-	// ListWitnessedDeliveries describes the accepted batches of the asking ledger that may be the last of a lost history.
+	// ListWitnessedDeliveries describes the accepted batches of the asking ledger that may end a lost history.
 	ListWitnessedDeliveries(query []byte) (deliveries [][]byte)
 	// ReportLostDelivery returns the leader's transaction that stops the machine if one of the deliveries of witness
 	// is of a block that a restart lost, or nil.

@@ -13,8 +13,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// rollBackWithDelayedBatch returns when alpha serves from a backup. No ledger has anything of the block that saved lost.
-func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, lost ir.MessageID, delayed *ir.Delivery) {
+// rollBackWithDelayedBatch returns when alpha serves from a backup. No ledger has anything of the lost block.
+func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, delayed *ir.Delivery) {
 	t.Helper()
 	n, disks := startWithoutCheckpoints(t, protocol)
 	n.World.Filter = func(from, to string, frame []byte) bool {
@@ -25,13 +25,13 @@ func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, lost ir.M
 		}
 		return dropCheckpoints(from, to, frame)
 	}
-	lost = n.saveMessage(alpha, "lost")
+	n.saveMessage(alpha, "lost")
 	n.waitUntil("a relayer submits the batch", func() bool { return delayed != nil })
 	n.powerOff(n.listRelayers())
 	n.World.Filter = nil
 	n.restartFrom(disks)
 	n.waitForLeader(alpha)
-	return n, lost, delayed
+	return n, delayed
 }
 
 func (n *pair) isAlphaStopped() bool {
@@ -51,7 +51,7 @@ func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
 		for _, delay := range []time.Duration{0, 50 * time.Second} {
 			t.Run(fmt.Sprintf("%s/delay=%v", protocol, delay), func(t *testing.T) {
 				t.Parallel()
-				n, _, delayed := rollBackWithDelayedBatch(t, protocol)
+				n, delayed := rollBackWithDelayedBatch(t, protocol)
 				if delay > 0 {
 					n.callAlpha()
 					n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
@@ -70,7 +70,7 @@ func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
 
 func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
 	t.Parallel()
-	n, _, delayed := rollBackWithDelayedBatch(t, "light_client")
+	n, delayed := rollBackWithDelayedBatch(t, "light_client")
 	reused := n.saveMessage(alpha, "other")
 	n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
 	n.requireCode("", beta, delayed)
@@ -78,13 +78,13 @@ func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
 	n.waitForVerdict(n.saveMessage(alpha, "next"))
 	n.World.RunFor(20 * time.Second)
 	n.World.Heal()
-	n.waitForStop(alpha)
+	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireNoForeignVerdict(reused)
 }
 
 func TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger(t *testing.T) {
 	t.Parallel()
-	n, _, delayed := rollBackWithDelayedBatch(t, "committee")
+	n, delayed := rollBackWithDelayedBatch(t, "committee")
 	n.World.RunFor(2 * time.Minute)
 	isAccepted := n.submitTransaction(beta, delayed).Err == nil
 	reused := n.saveMessage(alpha, "other")
@@ -118,7 +118,7 @@ func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 			n.startAll(others)
 			n.World.RunFor(20 * time.Second)
 			n.World.Heal()
-			n.waitForStop(alpha)
+			n.waitUntil("alpha stops", n.isAlphaStopped)
 			n.requireNoForeignVerdict(lost)
 		})
 	}
@@ -159,7 +159,7 @@ func TestSkipEndsTheStopByAForgedBatchForThatRestart(t *testing.T) {
 	t.Parallel()
 	n, outageTime := startWithRestartedAlpha(t)
 	n.forgeDeliveryAt(outageTime)
-	n.waitForStop(alpha)
+	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireCode(ir.CodeUnauthorized, alpha, &ir.EvidenceDismissal{})
 	leader := n.GetLeader(alpha)
 	n.World.Post(leader, func() { n.GetReplica(leader).SkipWitnesses([]ir.LedgerID{beta}) })
@@ -174,8 +174,10 @@ func TestSkipEndsTheStopByAForgedBatchForThatRestart(t *testing.T) {
 
 func TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart(t *testing.T) {
 	for name, submitForgery := range map[string]func(n *pair, outageTime ir.Time){
-		"dated before the outage": func(n *pair, outageTime ir.Time) { n.forgeDeliveryAt(outageTime.Add(-2 * ir.Second)) },
-		"dated after the outage":  func(n *pair, _ ir.Time) { n.forgeDeliveryAt(n.getOverview(alpha).Time) },
+		"dated before the outage": func(n *pair, outageTime ir.Time) {
+			n.forgeDeliveryAt(outageTime.Add(-2 * ir.Second))
+		},
+		"dated after the outage": func(n *pair, _ ir.Time) { n.forgeDeliveryAt(n.getOverview(alpha).Time) },
 		"accepted after a minute": func(n *pair, outageTime ir.Time) {
 			n.World.RunFor(61 * time.Second)
 			n.forgeDeliveryAt(outageTime)
