@@ -26,3 +26,5 @@ The SDKs date a first transaction by the earlier of their own time and the ledge
 **Limits.** A leader of ea271bc does not check the date.
 If the ledger's own clocks are behind at the restore by more than the outage, the restore precedes the lost blocks in time, and their keys are new, as before.
 The backup does not bound the time of the last lost block, and no witness need have seen it. `TestKnownIssueLostKeyIsNewAfterARestoreWithClocksThatAreBehind` shows that.
+No rule of the ledger separates that run from one without the lost block, in which the same bytes are a new key. A time in the restore's revision would help only if the operator's clock is right and the lost
+blocks were not ahead, and it would refuse every new producer until the ledger reaches it. That was not built.

@@ -21,6 +21,9 @@ client. `TestKnownIssueForgedClaimMakesARestartWait` remains.
 the three seeds. It now follows the printed condition. The knowledge of forgeries has moved into a check: a contradiction without a loss or a forgery
 fails `false_stop`. At 024518b, all four seeds pass once revoked statements count and the thief's batches are marked as forged.
 
+That check found a fault in seed 256: a restored ledger kept reporting a witness's earlier contradiction, so `health` would ask for a second restore.
+Such a witness now counts as silent (`TestRestoredLedgerReportsNoEarlierContradiction`).
+
 **Tests.** `TestLostBatchOfRevokedKeysPreventsService`, and on real processes `TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart`.
 
 **A changed test.** `TestForgedCheckpointWithoutCertificateOnlyDelaysARestart` expected a revocation to end the wait, which is this bug. It now

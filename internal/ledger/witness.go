@@ -66,6 +66,8 @@ type polledWitness struct {
 	// refusal says why it does not. isComplete is set by an agreeing answer after transitEnd.
 	isConfirmed, isComplete bool
 	refusal                 *ir.Error
+	// checkedIncarnation is the machine's incarnation when refusal was set.
+	checkedIncarnation ir.Incarnation
 	// responder is the replica that has answered since the last query, or "".
 	responder string
 	// isConnected has the queried replicas whose connections are not released.
@@ -261,6 +263,7 @@ func (p *witnessPoll) releaseConnections(witness *polledWitness, keptName string
 // offerTransactions sets isConfirmed and refusal of the witness that has answered with transactions.
 func (p *witnessPoll) offerTransactions(witness *polledWitness, transactions [][]byte) {
 	var inactive [][]byte
+	witness.checkedIncarnation, _ = p.replica.getIncarnations()
 	witness.refusal = nil
 	for _, transaction := range transactions {
 		if slices.ContainsFunc(witness.inactive, func(known []byte) bool { return bytes.Equal(known, transaction) }) {

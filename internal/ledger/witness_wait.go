@@ -67,6 +67,12 @@ func (w *polledWitness) isContradicting() bool {
 	return w.refusal != nil && w.refusal.Code == ir.CodeRolledBack
 }
 
+// isRefusalOutdated reports whether the contradiction of witness precedes this ledger's restore.
+func (p *witnessPoll) isRefusalOutdated(witness *polledWitness) bool {
+	applied, _ := p.replica.getIncarnations()
+	return witness.isContradicting() && applied != witness.checkedIncarnation
+}
+
 // isBlocking reports whether the wait has not ended.
 func (p *witnessPoll) isBlocking() bool { return p != nil && p.wait != nil }
 
@@ -106,7 +112,7 @@ func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
 		witness := p.findWitness(id)
 		switch lead := p.replica.clock.ledgerOffset - witness.timeOffset; {
 		case stage == stageRegistryConfirmed && slices.Contains(p.wait.restored, id) && !witness.isContradicting():
-		case witness.report == nil:
+		case witness.report == nil || stage != stageTimeAgreed && p.isRefusalOutdated(witness):
 			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockSilent})
 		case stage == stageTimeAgreed:
 			if witness.report.time > 0 && lead > maxWitnessTimeLead {

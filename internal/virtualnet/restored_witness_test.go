@@ -156,3 +156,22 @@ func TestRestoreChecksTheLastAnswerOfAWitnessThatHasStoppedSince(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredLedgerReportsNoEarlierContradiction(t *testing.T) {
+	t.Parallel()
+	n, disks := startWithoutCheckpoints(t, "light_client")
+	n.waitForAdmittedBatch()
+	n.powerOff(n.listRelayers())
+	restored, err := n.current.Apply(n.newRestoreRevision(alpha).Revision)
+	n.requireNoError(err)
+	for _, name := range n.listReplicas(alpha) {
+		n.SetRegistry(name, restored)
+	}
+	n.restartFrom(disks)
+	n.waitUntil("beta contradicts alpha before the restore is final", func() bool {
+		_, blockers := n.findWaitingLeader(alpha)
+		return slices.ContainsFunc(blockers, isContradiction)
+	})
+	n.powerOff(n.listReplicas(beta))
+	n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
+}
