@@ -262,6 +262,9 @@ func (l *raftLog) findLastBlockTime(lastIndex uint64) (blockTime ir.Time, isFoun
 		block, _ := decodeBlock(0, l.readEntry(index).GetData())
 		return block.Time, true
 	}
+	if l.baseIndex == 0 {
+		return 0, true
+	}
 	stored, err := decodeAppliedState(l.state.GetPosition())
 	checkError(err)
 	_, hasLaterBlock := l.findLastBlock(stored.index)
