@@ -29,6 +29,10 @@ func (o *Operator) buildExtension(
 		if options.Hosts, err = o.loadHosts(); err != nil {
 			return nil, fmt.Errorf("%s: %w", o.Directory.GetHostsPath(), err)
 		}
+		// A host without processes is only an alias if exactly one other has processes at its address.
+		options.Hosts = slices.DeleteFunc(options.Hosts, func(host topology.Host) bool {
+			return !hasProcesses(o.current, host.Name) && len(listHostsAt(o.current, host.Address)) == 1
+		})
 		if options.Unavailable, err = o.findSilentHosts(ctx); err != nil {
 			return nil, err
 		}
@@ -96,44 +100,53 @@ func (o *Operator) findSilentHosts(ctx context.Context) (map[string]bool, error)
 	return isSilent, ctx.Err()
 }
 
+// listHostsAt returns the names of the hosts that have a process at address.
+func listHostsAt(current *registry.Registry, address string) (names []string) {
+	for _, process := range current.Records().Processes {
+		if netdir.GetHost(process.Address) == address && !slices.Contains(names, process.Host) {
+			names = append(names, process.Host)
+		}
+	}
+	return names
+}
+
+func hasProcesses(current *registry.Registry, host string) bool {
+	return slices.ContainsFunc(current.Records().Processes, func(p registry.Process) bool { return p.Host == host })
+}
+
 // resolveTarget takes the default address of a host without processes from the hosts file. It fails if
-// target.Address is only that of other hosts, because placement identifies a machine by its host name. An
+// the address is that of another host, because placement identifies a machine by its host name. An
 // address on which several hosts have processes is exempt.
 func (o *Operator) resolveTarget(replica *registry.Process, target Target) (Target, error) {
 	hosts, err := o.loadHosts()
 	if err != nil {
 		return target, fmt.Errorf("%s: %w", o.Directory.GetHostsPath(), err)
 	}
+	// The registry's address of a host takes precedence.
+	hosts = slices.DeleteFunc(hosts, func(host topology.Host) bool { return hasProcesses(o.current, host.Name) })
 	target.Host = cmp.Or(target.Host, replica.Host)
-	hasProcesses, hasAddress := map[string]bool{}, map[string]bool{}
-	for _, process := range o.current.Records().Processes {
-		hasProcesses[process.Host] = true
-	}
-	address := target.Address
-	if !hasProcesses[target.Host] {
-		address = cmp.Or(address, target.Host) // The default of moveReplica.
-	}
-	for _, process := range o.current.Records().Processes {
-		if netdir.GetHost(process.Address) == address {
-			hasAddress[process.Host] = true
-		}
-	}
 	for _, host := range hosts {
-		switch {
-		case hasProcesses[host.Name]: // The registry's address takes precedence.
-		case host.Name == target.Host && target.Address == "":
-			target.Address = host.Address
-			return target, nil
-		case host.Address == address:
-			hasAddress[host.Name] = true
+		if host.Name == target.Host {
+			target.Address = cmp.Or(target.Address, host.Address)
 		}
 	}
-	owners := slices.Sorted(maps.Keys(hasAddress))
-	activeOwners := slices.DeleteFunc(slices.Clone(owners), func(name string) bool { return !hasProcesses[name] })
-	if len(owners) > 0 && len(activeOwners) < 2 && !hasAddress[target.Host] && !target.AllowsSharedHost {
-		owner := slices.Concat(activeOwners, owners)[0]
+	if !hasProcesses(o.current, target.Host) {
+		target.Address = cmp.Or(target.Address, target.Host) // The default of moveReplica.
+	}
+	owners := listHostsAt(o.current, target.Address)
+	if len(owners) > 1 || target.AllowsSharedHost {
+		return target, nil
+	}
+	if len(owners) == 0 {
+		for _, host := range hosts {
+			if host.Address == target.Address {
+				owners = append(owners, host.Name)
+			}
+		}
+	}
+	if len(owners) > 0 && !slices.Contains(owners, target.Host) {
 		return target, ir.Errorf(ir.CodeInvalidArgument, "address %s belongs to host %s, not to %s; pass --host %s",
-			address, owner, target.Host, owner)
+			target.Address, owners[0], target.Host, owners[0])
 	}
 	return target, nil
 }

@@ -31,8 +31,14 @@ func TestAddressOfSeveralHostsIsRefusedForAnother(t *testing.T) {
 	hosts := []byte("hosts: [{name: renamed, address: 127.0.0.4, cores: 1}]")
 	requireNoError(t, os.WriteFile(n.directory.GetHostsPath(), hosts, 0o600))
 	_, err := n.runChange(func(o *Operator) error {
-		for host, expected := range map[string]ir.Code{"other": ir.CodeInvalidArgument, "renamed": "", "node3": ""} {
-			_, err := o.resolveTarget(o.Registry().GetProcess("a-r1"), Target{Host: host, Address: "127.0.0.4"})
+		for target, expected := range map[Target]ir.Code{
+			{Host: "other", Address: "127.0.0.4"}:     ir.CodeInvalidArgument,
+			{Host: "renamed", Address: "127.0.0.4"}:   ir.CodeInvalidArgument,
+			{Host: "renamed"}:                         ir.CodeInvalidArgument,
+			{Host: "renamed", AllowsSharedHost: true}: "",
+			{Host: "node3", Address: "127.0.0.4"}:     "",
+		} {
+			_, err := o.resolveTarget(o.Registry().GetProcess("a-r1"), target)
 			requireCode(t, err, expected)
 		}
 		return nil
@@ -46,5 +52,20 @@ func TestUnanimousThresholdIsRefusedOnSeveralHosts(t *testing.T) {
 			return o.Rotate(t.Context(), selectValidators(o), 4, Activation{})
 		})
 		requireCode(t, err, expected)
+	}
+}
+
+func TestAddedLedgerSkipsAnAliasOfAHostWithProcesses(t *testing.T) {
+	n := newFakeNetwork(t, 4)
+	hosts := []byte("hosts: [{name: alias, address: 127.0.0.4, cores: 1}]")
+	requireNoError(t, os.WriteFile(n.directory.GetHostsPath(), hosts, 0o600))
+	_, err := n.runChange(func(o *Operator) error {
+		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 4}}, nil, Activation{})
+	})
+	requireNoError(t, err)
+	for _, process := range n.registries["a"].Records().Processes {
+		if process.Host == "alias" {
+			t.Errorf("%s is on host alias, expected no process there", process.Name)
+		}
 	}
 }
