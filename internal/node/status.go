@@ -45,7 +45,7 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 		status.RequestedRevision = current.Revisions()[number-1]
 	}
 	if request.Proposals != nil && caller.Name == netdir.OperatorTool {
-		status.Proposals, status.RequestedRevision = r.proposals.Update(request.Proposals)
+		status.Proposals = r.proposals.Update(request.Proposals)
 	}
 	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
 	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.

@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -11,54 +10,44 @@ import (
 // MaxProposals is the number of the newest proposals that a ProposalTable retains.
 const MaxProposals = 16
 
-// Proposal says that the ledger called Sequencer may receive an uncommitted revision.
+// Proposal says that the ledger called Sequencer may receive an uncommitted revision. It lacks the revision, so its
+// holder cannot commit that.
 type Proposal struct {
-	Number    uint64  `json:"number"`
-	Digest    ir.Hash `json:"digest"`
-	Sequencer string  `json:"sequencer"`
-}
-
-// NewProposal returns the Proposal of the revision signed, which has number.
-func NewProposal(number uint64, signed []byte, sequencer string) Proposal {
-	return Proposal{Number: number, Digest: sha256.Sum256(signed), Sequencer: sequencer}
+	// ID is random, because two commands can sign the same revision.
+	ID     string `json:"id"`
+	Number uint64 `json:"number"`
+	// Digest is the SHA-256 of the signed revision.
+	Digest      ir.Hash `json:"digest"`
+	Description string  `json:"description"`
+	Sequencer   string  `json:"sequencer"`
+	// Signature is an operator's signature of the other fields.
+	Signature ir.Signature `json:"signature"`
 }
 
 // ProposalRequest changes and reads a ProposalTable. The zero value only lists it.
 type ProposalRequest struct {
-	// Announced is added, with its signed revision AnnouncedRevision, unless that is nil.
-	Announced         Proposal   `json:"announced,omitzero"`
-	AnnouncedRevision []byte     `json:"announced_revision,omitempty"`
-	Withdrawn         []Proposal `json:"withdrawn,omitempty"`
-	// RequestedDigest selects the signed revision that Update returns.
-	RequestedDigest ir.Hash `json:"requested_digest,omitzero"`
+	// Announced is added, unless its ID is empty.
+	Announced Proposal `json:"announced,omitzero"`
+	// Withdrawn has the IDs of the proposals to remove.
+	Withdrawn []string `json:"withdrawn,omitempty"`
 }
 
 // ProposalTable has the proposals that were announced to one process. It is safe for concurrent use.
 type ProposalTable struct {
 	mutex   sync.Mutex
-	entries []proposalEntry
-}
-
-type proposalEntry struct {
-	Proposal
-	signed []byte
+	entries []Proposal
 }
 
 // Update applies request and lists the table in one atomic step, so the later of two announcements returns the other.
-func (t *ProposalTable) Update(request *ProposalRequest) (proposals []Proposal, requestedRevision []byte) {
+func (t *ProposalTable) Update(request *ProposalRequest) []Proposal {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.entries = slices.DeleteFunc(t.entries, func(entry proposalEntry) bool {
-		return entry.Proposal == request.Announced || slices.Contains(request.Withdrawn, entry.Proposal)
+	t.entries = slices.DeleteFunc(t.entries, func(entry Proposal) bool {
+		return entry.ID == request.Announced.ID || slices.Contains(request.Withdrawn, entry.ID)
 	})
-	if request.AnnouncedRevision != nil {
-		t.entries = append(t.entries, proposalEntry{Proposal: request.Announced, signed: request.AnnouncedRevision})
+	if request.Announced.ID != "" {
+		t.entries = append(t.entries, request.Announced)
 		t.entries = slices.Delete(t.entries, 0, max(len(t.entries)-MaxProposals, 0))
 	}
-	for _, entry := range t.entries {
-		if proposals = append(proposals, entry.Proposal); entry.Digest == request.RequestedDigest {
-			requestedRevision = entry.signed
-		}
-	}
-	return proposals, requestedRevision
+	return slices.Clone(t.entries)
 }

@@ -36,7 +36,7 @@ type StatusRequest struct {
 	OfferedRevision []byte `json:"offered_revision,omitempty"`
 	// IsRestarting, unless nil, adds the calling process to Status.RestartingPeers or removes it.
 	IsRestarting *bool `json:"restarting,omitempty"`
-	// Proposals, unless nil, selects Status.Proposals and Status.RequestedRevision. Only the operator's tool may set it.
+	// Proposals, unless nil, selects Status.Proposals. Only the operator's tool may set it.
 	Proposals *ProposalRequest `json:"proposals,omitempty"`
 }
 

@@ -115,9 +115,6 @@ func (o *Operator) listBundledHosts(processes []registry.Process) (hosts []strin
 // local processes, and activates what is pending. On a network with several hosts, activation needs
 // areKeysInstalled, the operator's word that each host has its new keys and processes.
 func (o *Operator) Resume(ctx context.Context, activation Activation, areKeysInstalled bool) error {
-	if err := o.adoptProposal(ctx); err != nil {
-		return err
-	}
 	replaced, err := o.restartReplacedReplicas(ctx)
 	if err != nil {
 		return err

@@ -2,28 +2,127 @@ package rollout
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/signature"
 )
 
 // No ledger reports a revision that waits for finality. So a command announces each proposal to every replica that
 // it reaches before it sends it to the sequencer. If two commands reach one replica, at least one finds the other's
-// proposal there and does not send its own.
+// proposal there and does not send its own. An announcement can only stop a command, and Config.IgnoresProposals
+// overrides that.
 
-// conflictingProposal is another next revision, for a sequencer other than the operator's.
-type conflictingProposal struct {
-	signed    []byte
-	sequencer string
+// getAnnouncementPath returns the path of the file with the ID of the pending proposal's announcement for sequencer.
+func (o *Operator) getAnnouncementPath(sequencer string) string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "announcements", sequencer)
 }
 
-// exchangeProposals sends request to every replica, and returns a proposal that conflicts with request.Announced,
-// or nil.
-func (o *Operator) exchangeProposals(ctx context.Context, request probe.ProposalRequest) *conflictingProposal {
-	return findFirstResult(o.current.Records().Processes, func(process registry.Process) *conflictingProposal {
+// getTombstonePath returns the path of a file that says that the announcement with id is withdrawn.
+func (o *Operator) getTombstonePath(id string) string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "withdrawn-announcements", id)
+}
+
+// announceProposal announces the last revision of next, and fails if another sequencer may commit its number. If that
+// one is reachable and Config.Sequencer is empty, it becomes o.Sequencer instead, so one log orders both revisions.
+func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry, description string) error {
+	announced, err := o.createAnnouncement(next, description)
+	if err != nil {
+		return err
+	}
+	conflict, err := o.exchangeProposals(ctx, announced)
+	if err != nil || conflict == nil {
+		return err
+	}
+	cause := fmt.Sprintf("another command has proposed %q as revision %d to %s, which may still commit it",
+		conflict.Description, conflict.Number, conflict.Sequencer)
+	if o.IgnoresProposals {
+		o.Logf("Warning: %s. The registry forks if it does.", cause)
+		return nil
+	}
+	ledgers, isRestored := o.GetStatus().Ledgers, slices.Contains(o.RestoredLedgers, conflict.Sequencer)
+	isSent := slices.ContainsFunc(ledgers, func(state *LedgerState) bool { return o.isRecipient(state.Ledger) })
+	isReachable := slices.ContainsFunc(ledgers, func(state *LedgerState) bool {
+		return state.Ledger == conflict.Sequencer && state.isReachable()
+	})
+	if o.Sequencer == "" && isReachable && !isRestored && !isSent {
+		o.Logf("Using the sequencer %s, because %s.", conflict.Sequencer, cause)
+		o.Sequencer = conflict.Sequencer
+		return o.announceProposal(ctx, next, description)
+	}
+	remedy := fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's directory", announced.Sequencer)
+	if !isRestored {
+		remedy = fmt.Sprintf("pass --sequencer %s while that ledger runs, or %s", conflict.Sequencer, remedy)
+	}
+	code := ir.CodeInvalidRevision
+	if isSent {
+		code = ir.CodeUnavailable // The recipient may commit the proposal, so it and its keys must not be discarded.
+	}
+	return ir.Errorf(code, "%s; %s. If that is impossible, pass --ignore-proposals, which forks the registry if a "+
+		"disk of %s has that revision", cause, remedy, conflict.Sequencer)
+}
+
+// createAnnouncement returns the signed announcement of the last revision of next. A repetition has the same ID.
+func (o *Operator) createAnnouncement(next *registry.Registry, description string) (probe.Proposal, error) {
+	sequencer := o.getSequencerName(o.current)
+	id, err := os.ReadFile(o.getAnnouncementPath(sequencer))
+	if errors.Is(err, fs.ErrNotExist) {
+		id = []byte(rand.Text())
+		err = atomicfile.Write(o.getAnnouncementPath(sequencer), id, 0o600)
+	}
+	if err != nil {
+		return probe.Proposal{}, err
+	}
+	proposal := probe.Proposal{
+		ID: string(id), Number: next.Revision(), Digest: sha256.Sum256(next.Revisions()[o.current.Revision()]),
+		Description: description, Sequencer: sequencer,
+	}
+	for _, key := range o.current.Records().Operators.Keys {
+		if proposal.Signature, err = o.Directory.GetOperatorKeyring().Sign(key, o.hashProposal(proposal)); err == nil {
+			break
+		}
+	}
+	return proposal, err
+}
+
+// hashProposal returns the digest that p.Signature signs.
+func (o *Operator) hashProposal(p probe.Proposal) ir.Hash {
+	fields := fmt.Appendf(nil, "%s %q %d %s %q %q",
+		o.current.Network(), p.ID, p.Number, p.Digest, p.Description, p.Sequencer)
+	return ir.HashForRole("announcement", sha256.Sum256(fields))
+}
+
+// hasOperatorSignature is false for a proposal that a stolen replica forges to prevent its own revocation.
+func (o *Operator) hasOperatorSignature(proposal probe.Proposal) bool {
+	var checks []signature.Check
+	for _, key := range o.current.Records().Operators.Keys {
+		checks = append(checks, signature.Check{Key: key, Digest: o.hashProposal(proposal), Signature: proposal.Signature})
+	}
+	return slices.Contains(signature.NewVerifier(0).VerifyBatch(checks), true)
+}
+
+// exchangeProposals sends announced and the directory's tombstones to every replica. It returns a proposal of another
+// revision with the same number to another sequencer, or nil.
+func (o *Operator) exchangeProposals(ctx context.Context, announced probe.Proposal) (*probe.Proposal, error) {
+	tombstones, err := os.ReadDir(o.getTombstonePath(""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	request := probe.ProposalRequest{Announced: announced}
+	for _, tombstone := range tombstones {
+		request.Withdrawn = append(request.Withdrawn, tombstone.Name())
+	}
+	conflict := findFirstResult(o.current.Records().Processes, func(process registry.Process) *probe.Proposal {
 		if process.Role != registry.RoleReplica {
 			return nil
 		}
@@ -32,81 +131,33 @@ func (o *Operator) exchangeProposals(ctx context.Context, request probe.Proposal
 			return nil
 		}
 		for _, other := range status.Proposals[:min(len(status.Proposals), probe.MaxProposals)] {
-			if other.Number != o.current.Revision()+1 || other.Digest == request.Announced.Digest ||
-				other.Sequencer == o.getSequencerName(o.current) || slices.Contains(o.RestoredLedgers, other.Sequencer) {
-				continue
-			}
-			if conflict := o.fetchProposal(ctx, &process, other); conflict != nil {
-				return conflict
+			if other.Number == announced.Number && other.Digest != announced.Digest &&
+				other.Sequencer != announced.Sequencer && !slices.Contains(request.Withdrawn, other.ID) &&
+				o.hasOperatorSignature(other) {
+				return &other
 			}
 		}
 		return nil
 	})
+	return conflict, ctx.Err()
 }
 
-// fetchProposal returns nil unless replica has a valid next revision for proposal. Otherwise one stolen replica could
-// prevent its own revocation.
-func (o *Operator) fetchProposal(
-	ctx context.Context, replica *registry.Process, proposal probe.Proposal,
-) *conflictingProposal {
-	request := probe.StatusRequest{Proposals: &probe.ProposalRequest{RequestedDigest: proposal.Digest}}
-	status, err := o.Ledgers.FetchStatus(ctx, replica, request)
-	signed := status.RequestedRevision
-	if err == nil {
-		_, err = o.current.Apply(signed)
-	}
-	if err != nil || o.current.GetLedgerByName(proposal.Sequencer) == nil ||
-		proposal != probe.NewProposal(proposal.Number, signed, proposal.Sequencer) {
-		return nil
-	}
-	return &conflictingProposal{signed: signed, sequencer: proposal.Sequencer}
-}
-
-// announceProposal announces the last revision of next, and fails if another sequencer may commit its number.
-func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry) error {
-	signed := next.Revisions()[o.current.Revision()]
-	conflict := o.exchangeProposals(ctx, probe.ProposalRequest{
-		Announced: probe.NewProposal(next.Revision(), signed, o.getSequencerName(o.current)), AnnouncedRevision: signed,
-	})
-	if conflict == nil {
-		return ctx.Err()
-	}
-	revision, err := registry.DecodeRevision(conflict.signed)
-	if err != nil {
-		return err
-	}
-	return ir.Errorf(ir.CodeInvalidRevision, "another copy of the operator's directory has proposed %q as revision %d "+
-		"to %s, which may still commit it; `hopgate registry resume --sequencer %s` commits that change",
-		revision.Description, next.Revision(), conflict.sequencer, o.getSequencerName(o.current))
-}
-
-// withdrawProposal removes this directory's announcements of signed, except those for undecidedRecipients.
-func (o *Operator) withdrawProposal(ctx context.Context, number uint64, signed []byte, undecidedRecipients []string) {
-	var request probe.ProposalRequest
+// withdrawProposal replaces the pending proposal's announcements by tombstones, except those for undecidedRecipients.
+// A replica that misses a tombstone gets it with the directory's next announcement.
+func (o *Operator) withdrawProposal(ctx context.Context, undecidedRecipients []string) error {
 	for _, ledger := range o.current.Records().Ledgers {
-		isAnnounced := ledger.Name == o.getSequencerName(o.current) || o.isRecipient(ledger.Name)
-		if isAnnounced && !slices.Contains(undecidedRecipients, ledger.Name) {
-			request.Withdrawn = append(request.Withdrawn, probe.NewProposal(number, signed, ledger.Name))
+		path := o.getAnnouncementPath(ledger.Name)
+		id, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) || slices.Contains(undecidedRecipients, ledger.Name) {
+			continue
+		}
+		if err := errors.Join(err, atomicfile.CreateDirectory(o.getTombstonePath(""))); err != nil {
+			return err
+		}
+		if err := os.Rename(path, o.getTombstonePath(string(id))); err != nil {
+			return err
 		}
 	}
-	o.exchangeProposals(context.WithoutCancel(ctx), request)
-}
-
-// adoptProposal commits a revision that another copy of the directory has proposed to another sequencer. Both
-// sequencers then commit the same one, so neither that copy nor its sequencer has to return.
-func (o *Operator) adoptProposal(ctx context.Context) error {
-	conflict := o.exchangeProposals(ctx, probe.ProposalRequest{})
-	if conflict == nil {
-		return nil
-	}
-	if _, err := o.getSequencer(); err != nil {
-		return err
-	}
-	if err := atomicfile.Write(o.getRecipientPath(conflict.sequencer), nil, 0o600); err != nil {
-		return err
-	}
-	if err := atomicfile.Write(o.Directory.GetProposalPath(), conflict.signed, 0o600); err != nil {
-		return err
-	}
-	return o.resumeProposal(ctx)
+	_, err := o.exchangeProposals(context.WithoutCancel(ctx), probe.Proposal{})
+	return err
 }

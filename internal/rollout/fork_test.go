@@ -24,7 +24,7 @@ func (n *fakeNetwork) FetchStatus(
 	}
 	ledger := netdir.MapReplicasToLedgers(n.registries["a"])[process.Name]
 	if request.Proposals != nil && ledger != nil && (!n.isDown[ledger.Name] || n.hasRunningReplica[ledger.Name]) {
-		status.Proposals, status.RequestedRevision = n.getProposalTable(process.Name).Update(request.Proposals)
+		status.Proposals = n.getProposalTable(process.Name).Update(request.Proposals)
 		return status, nil
 	}
 	if ledger == nil || !n.hasRunningReplica[ledger.Name] {

@@ -31,6 +31,9 @@ type Config struct {
 	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
 	// Copies of the directory that use different sequencers can fork the registry if they reach no common replica.
 	Sequencer string
+	// IgnoresProposals lets a change take the number of an announced proposal. That forks the registry if the
+	// proposal's sequencer still commits it.
+	IgnoresProposals bool
 	// RestoredLedgers names the ledgers that the change restores. They stay down until it is committed.
 	RestoredLedgers []string
 	// Timeout is the time after which a ledger that does not answer counts as unreachable. Only

@@ -107,7 +107,7 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	if o.isOffline {
 		return o.saveProposal(next, description)
 	}
-	err := o.submitProposal(ctx, next)
+	err := o.submitProposal(ctx, next, description)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
 		return o.discardProposal(ctx, Summary{Number: next.Revision(), Description: description}, err)
 	}
@@ -119,15 +119,19 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 }
 
 // submitProposal returns nil once the sequencer has committed the last revision of next.
-func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry) error {
-	sequencer, err := o.getSequencer()
-	if err != nil {
+func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry, description string) error {
+	if _, err := o.getSequencer(); err != nil {
 		return err
 	}
 	if err := o.checkNumberUnused(ctx, next); err != nil {
 		return err
 	}
-	if err := o.announceProposal(ctx, next); err != nil {
+	defer func(configured string) { o.Sequencer = configured }(o.Sequencer)
+	if err := o.announceProposal(ctx, next, description); err != nil {
+		return err
+	}
+	sequencer, err := o.getSequencer()
+	if err != nil {
 		return err
 	}
 	startedAt := time.Now()
@@ -163,7 +167,7 @@ func (o *Operator) saveProposal(next *registry.Registry, description string) err
 	}
 	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
 	o.Logf("Saved revision %d: %s.", next.Revision(), description)
-	return o.removeProposal()
+	return errors.Join(o.removeProposal(), os.RemoveAll(o.getTombstonePath(""))) // Their number is taken.
 }
 
 // discardProposal removes the proposal file, so that it blocks no later change, and returns cause with the outcome.
@@ -174,12 +178,13 @@ func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause 
 	}
 	outcome := "is discarded; check `hopgate registry show` and repeat it"
 	names := o.listUndecidedRecipients(ctx, proposal.Number, signed)
-	if o.withdrawProposal(ctx, proposal.Number, signed, names); len(names) > 0 {
+	if len(names) > 0 {
 		outcome = fmt.Sprintf("will not be sent again, but %s may still install it as revision %d; check "+
 			"`hopgate registry status` and `hopgate registry show` before you repeat it",
 			strings.Join(names, ", "), proposal.Number)
 	}
-	return errors.Join(fmt.Errorf("%w\nThe change %q %s", cause, proposal.Description, outcome), o.removeProposal())
+	return errors.Join(fmt.Errorf("%w\nThe change %q %s", cause, proposal.Description, outcome),
+		o.withdrawProposal(ctx, names), o.removeProposal())
 }
 
 // listUndecidedRecipients returns the ledgers that were sent the proposal signed, and have neither refused it nor
@@ -256,6 +261,10 @@ func (o *Operator) isProposalUncommitted() bool {
 }
 
 func (o *Operator) removeProposal() error {
+	// This comes first, so that no later proposal reuses an ID.
+	if err := os.RemoveAll(o.getAnnouncementPath("")); err != nil {
+		return err
+	}
 	if err := os.Remove(o.Directory.GetProposalPath()); err != nil {
 		return err
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-func TestPendingProposalOfAStoppedSequencerIsNotForked(t *testing.T) {
-	t.Parallel()
+// interruptProposal kills ledger a and the command that has proposed the client first to it. The copy other is older.
+func interruptProposal(t *testing.T) (network, other *testnet.Network) {
+	t.Helper()
 	topology := strings.Replace(pairTopology, "finality_delay_ms: 50", "finality_delay_ms: 3000", 1)
-	network := testnet.Init(t, testnet.Options{Topology: topology})
-	other := copyNetwork(t, network)
+	network = testnet.Init(t, testnet.Options{Topology: topology})
+	other = copyNetwork(t, network)
 	network.MustRun("up")
 	first := network.NewCommand(t.Context(), "client", "add", "first")
 	network.RequireNoError(first.Start())
@@ -25,7 +26,22 @@ func TestPendingProposalOfAStoppedSequencerIsNotForked(t *testing.T) {
 	network.KillProcesses(listReplicas("a")...)
 	network.RequireNoError(first.Process.Kill())
 	_ = first.Wait() // It reports the signal.
+	return network, other
+}
 
+func TestPendingProposalCanBeIgnoredForARevocation(t *testing.T) {
+	t.Parallel()
+	_, other := interruptProposal(t)
+	requireFailure(t, other.Run("profile", "revoke", "--ledger", "b", "--sequencer", "b"), "--ignore-proposals")
+	other.MustRun("profile", "revoke", "--ledger", "b", "--sequencer", "b", "--ignore-proposals")
+	if !other.LoadRegistry().GetKeySet("b-validators").Epochs[0].Revoked {
+		t.Error("epoch 1 of b-validators is valid, expected it to be revoked")
+	}
+}
+
+func TestPendingProposalOfAStoppedSequencerIsNotForked(t *testing.T) {
+	t.Parallel()
+	network, other := interruptProposal(t)
 	credentials, err := network.Directory.LoadProcessCredentials("relayer-1")
 	network.RequireNoError(err)
 	request := probe.StatusRequest{Proposals: &probe.ProposalRequest{}}
@@ -36,7 +52,7 @@ func TestPendingProposalOfAStoppedSequencerIsNotForked(t *testing.T) {
 
 	second := []string{"client", "add", "second", "--sequencer", "b"}
 	requireFailure(t, other.Run(second...), "registry resume --sequencer b")
-	other.Run("registry", "resume", "--sequencer", "b") // It exits 1 while a lags.
+	network.Run("registry", "resume", "--sequencer", "b") // It exits 1 while a lags.
 	other.MustRun(second...)
 	network.MustRun("up")
 	network.MustRun("registry", "resume")

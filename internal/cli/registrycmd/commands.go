@@ -53,16 +53,19 @@ func newChangeCommand(c *command.Context, use, summary string, checkArguments co
 	timeout := addTimeoutFlag(changeCommand)
 	sequencer := changeCommand.Flags().String("sequencer", "", "ledger that orders revisions "+
 		"(default the first); another is safe only with one copy of the operator's directory")
+	ignoresProposals := changeCommand.Flags().Bool("ignore-proposals", false, "proceed despite another command's "+
+		"unfinished proposal to another sequencer; the registry forks if that ledger still commits it")
 	changeCommand.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := checkTimeout(*timeout); err != nil {
 			return err
 		}
 		config := rollout.Config{
-			Directory: c.Directory,
-			Protocols: standard.NewSet(),
-			Sequencer: *sequencer,
-			Timeout:   *timeout,
-			Logf:      c.Logf,
+			Directory:        c.Directory,
+			Protocols:        standard.NewSet(),
+			Sequencer:        *sequencer,
+			IgnoresProposals: *ignoresProposals,
+			Timeout:          *timeout,
+			Logf:             c.Logf,
 		}
 		if running.Name() == restoreCommandName {
 			config.RestoredLedgers = arguments
