@@ -63,7 +63,7 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		return "after_rollback"
 	case isRolledBack:
 	case blocker.Reason == ledger.BlockClock && s.getLedger(blocker.Ledger).clock.hasStepped &&
-		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset.Std().Abs() < maxFollowedStep.Std():
+		l.clock.step.offset == 0 && leader.GetStatus().OwnClockOffset > -maxFollowedStep: // Its time is not ahead.
 		return "with_slow_time"
 	case s.theft.hasValidatorKeys(s.getLedger(blocker.Ledger)) && blocker.Reason == ledger.BlockStopped:
 		return "after_theft"
