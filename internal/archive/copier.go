@@ -135,9 +135,10 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 	offset := bounds.First - bounds.First%ir.IncarnationSpan
 	next := max(c.writer.nextIndex, offset+1)
 	if c.writer.nextIndex == 1 {
-		next = min(max(next, offset+c.countBackupRecords(backupNext)+1), bounds.First)
+		backupCount := countBackupRecords(string(c.archive.directory), c.ledger, backupNext)
+		next = min(max(next, offset+backupCount+1), bounds.First)
 		if next > offset+1 {
-			if err := saveStartIndex(directory, next); err != nil {
+			if err := saveStartIndex(directory, backupNext-backupNext%ir.IncarnationSpan+next-offset); err != nil {
 				return err
 			}
 		}
@@ -168,22 +169,6 @@ func (c *copier) rebuildEarlierIndexes() {
 			c.warn("cannot rebuild an index of incarnation %d: %v", incarnation, err)
 		}
 	}
-}
-
-// countBackupRecords returns how many of the ledger's first records the directory of an earlier incarnation reaches.
-// That directory's records from backupNext on are those of lost blocks, whose positions the ledger has reused.
-func (c *copier) countBackupRecords(backupNext uint64) uint64 {
-	incarnation := ir.Incarnation(backupNext / ir.IncarnationSpan)
-	segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
-	if err != nil || len(segments) == 0 || backupNext == 0 {
-		return 0
-	}
-	last := segments[len(segments)-1]
-	scan, err := last.scanRecords()
-	if err != nil {
-		return 0
-	}
-	return min(last.getNextIndex(scan.entries)%ir.IncarnationSpan, backupNext%ir.IncarnationSpan) - 1
 }
 
 // copyRecords fetches, writes and commits concurrently, until an error or, without Follow, the

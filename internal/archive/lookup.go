@@ -106,7 +106,8 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 	var allDefects []string
 	var firstErr error
 	for incarnation := range ledger.Incarnation + 1 {
-		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), id)
+		inheritedCount := countInheritedRecords(r.directory, ledger, incarnation)
+		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), inheritedCount, id)
 		if found != nil {
 			return found, nil, err
 		}
@@ -126,20 +127,17 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 }
 
 // findRecord returns the record in directory that holds id. If there is none, it describes the
-// gaps and the damage that it met.
-func findRecord(directory string, id ir.MessageID) (found *record, defects []string, err error) {
+// gaps and the damage that it met. The first inheritedCount records are in another directory.
+func findRecord(directory string, inheritedCount uint64, id ir.MessageID) (found *record, defects []string, err error) {
 	segments, err := listSegments(directory)
 	if err != nil {
 		return nil, nil, err
 	}
-	nextIndex, err := loadStartIndex(directory)
-	if err != nil {
-		return nil, nil, err
-	}
+	var nextIndex uint64
 	var firstScanErr error
 	for position, current := range segments {
 		// A restore adds an offset to the history's indices.
-		nextIndex = max(nextIndex, current.firstIndex-current.firstIndex%ir.IncarnationSpan+1)
+		nextIndex = max(nextIndex, current.firstIndex-current.firstIndex%ir.IncarnationSpan+inheritedCount+1)
 		if current.firstIndex > nextIndex {
 			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
 		}

@@ -60,7 +60,8 @@ func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry
 		o.Sequencer = conflict.Sequencer
 		return o.announceProposal(ctx, next, description)
 	}
-	remedy := fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's directory", announced.Sequencer)
+	remedy := fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's directory",
+		announced.Sequencer)
 	if !isRestored {
 		remedy = fmt.Sprintf("pass --sequencer %s while that ledger runs, or %s", conflict.Sequencer, remedy)
 	}
@@ -104,9 +105,10 @@ func (o *Operator) hashProposal(p probe.Proposal) ir.Hash {
 
 // hasOperatorSignature is false for a proposal that a stolen replica forges to prevent its own revocation.
 func (o *Operator) hasOperatorSignature(proposal probe.Proposal) bool {
+	digest := o.hashProposal(proposal)
 	var checks []signature.Check
 	for _, key := range o.current.Records().Operators.Keys {
-		checks = append(checks, signature.Check{Key: key, Digest: o.hashProposal(proposal), Signature: proposal.Signature})
+		checks = append(checks, signature.Check{Key: key, Digest: digest, Signature: proposal.Signature})
 	}
 	return slices.Contains(signature.NewVerifier(0).VerifyBatch(checks), true)
 }
