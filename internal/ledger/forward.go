@@ -50,6 +50,9 @@ func (r *Replica) receiveAgentFrame(peer *member, kind byte, reader *wire.Reader
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	if kind == frameFromAgent && len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindWitnessProxied {
+		return r.receiveFromOwnProxy(agentRoute{name: agent, proxy: peer}, frame)
+	}
 	if kind == frameFromAgent {
 		return r.receiveRequest(agentRoute{name: agent, proxy: peer}, frame)
 	}

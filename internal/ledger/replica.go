@@ -109,6 +109,8 @@ func (r *Replica) Receive(from string, frame []byte) {
 			err = r.receiveRequest(agentRoute{name: from}, frame)
 		} else if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindForward {
 			err = r.forwardRequest(from, frame)
+		} else if len(frame) > 0 && clientwire.Kind(frame[0]) == clientwire.KindForwarded {
+			err = r.receiveFromForeignProxy(from, frame)
 		} else if clientwire.IsWitnessFrame(frame) {
 			err = r.proposer.witnesses.receiveFrame(from, frame)
 		} else if peer := r.findPeer(from); peer != nil {

@@ -47,7 +47,7 @@ type witnessPoll struct {
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
 	queries               witnessQueries
-	// nextLargeAnswerAt maps the names of asking processes to monotonic times.
+	// nextLargeAnswerAt maps the keys of routes to monotonic times.
 	nextLargeAnswerAt map[string]time.Duration
 }
 
@@ -70,6 +70,10 @@ type polledWitness struct {
 	checkedIncarnation ir.Incarnation
 	// responder is the replica that has answered since the last query, or "".
 	responder string
+	// lastDirectAt is the monotonic time of the last answer without a proxy, or of the first query.
+	lastDirectAt time.Duration
+	// isProxied is set if the last answer came through a proxy.
+	isProxied bool
 	// isConnected has the queried replicas whose connections are not released.
 	isConnected map[string]bool
 	// inactive has the last answer's transactions of revoked or ended keys. Each offer would log a refusal.
@@ -190,7 +194,9 @@ func (p *witnessPoll) updateWitnesses() {
 	updated := make([]*polledWitness, len(listed))
 	for index, witness := range listed {
 		if updated[index] = p.findWitness(witness.Ledger); updated[index] == nil {
-			updated[index] = &polledWitness{Witness: witness, isConnected: map[string]bool{}}
+			updated[index] = &polledWitness{
+				Witness: witness, isConnected: map[string]bool{}, lastDirectAt: p.replica.env.Elapsed(),
+			}
 		}
 	}
 	p.witnesses = updated
@@ -239,6 +245,7 @@ func (p *witnessPoll) sendQueries() {
 				witness.isConnected[name] = true
 			}
 		}
+		p.sendProxiedQueries(witness, frame)
 		witness.responder = ""
 	}
 	interval := longWitnessInterval
@@ -338,7 +345,9 @@ func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport
 	witness.isComplete = p.wait == nil && witness.isConfirmed && env.Elapsed() >= p.transitEnd
 }
 
-func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame, frameSize int) (err error) {
+func (p *witnessPoll) receiveAnswer(
+	from string, answer clientwire.WitnessFrame, frameSize int, isProxied bool,
+) (err error) {
 	index := slices.IndexFunc(p.witnesses, func(w *polledWitness) bool { return slices.Contains(w.Replicas, from) })
 	if index < 0 {
 		return errors.New("the sender is not a replica of a witness")
@@ -355,6 +364,9 @@ func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame,
 	if witness.transactions, witness.isSmall = nil, frameSize <= maxSmallAnswerSize; witness.isSmall {
 		witness.transactions = answer.Items
 	}
+	if witness.isProxied = isProxied; !isProxied {
+		witness.lastDirectAt = p.replica.env.Elapsed()
+	}
 	p.handleAnswer(witness, report, answer.Items)
 	if witness.responder = from; witness.isComplete {
 		p.releaseConnections(witness, from)
@@ -363,9 +375,9 @@ func (p *witnessPoll) receiveAnswer(from string, answer clientwire.WitnessFrame,
 }
 
 // answerQuery is called on a waiting leader too, or ledgers that restart together would wait for each other.
-func (p *witnessPoll) answerQuery(from string, query []byte, acceptsReport bool) {
+func (p *witnessPoll) answerQuery(route witnessRoute, query []byte, acceptsReport bool) {
 	now := p.replica.env.Elapsed()
-	if now < p.nextLargeAnswerAt[from] {
+	if now < p.nextLargeAnswerAt[route.key] {
 		return
 	}
 	answer := clientwire.WitnessFrame{Kind: clientwire.KindWitnessAnswer, Items: p.machine.AnswerWitnessQuery(query)}
@@ -377,9 +389,9 @@ func (p *witnessPoll) answerQuery(from string, query []byte, acceptsReport bool)
 	}
 	frame := answer.Encode()
 	if len(frame) > maxSmallAnswerSize {
-		p.nextLargeAnswerAt[from] = now + longWitnessInterval
+		p.nextLargeAnswerAt[route.key] = now + longWitnessInterval
 	}
-	p.replica.env.Send(from, frame)
+	route.send(frame)
 }
 
 func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
@@ -387,8 +399,8 @@ func (p *witnessPoll) receiveFrame(from string, frame []byte) error {
 	case p == nil || err != nil:
 		return err
 	case received.Kind == clientwire.KindWitnessQuery:
-		return p.receiveQuery(from, received.Items[0])
+		return p.receiveQuery(p.replica.newDirectRoute(from), received.Items[0])
 	default:
-		return p.receiveAnswer(from, received, len(frame))
+		return p.receiveAnswer(from, received, len(frame), false)
 	}
 }

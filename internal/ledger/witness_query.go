@@ -9,7 +9,7 @@ import (
 // An answer must cover every transaction that the witness had committed when the query arrived. So a leader answers
 // only after its admissionScan, and once a majority has confirmed that it still leads. It waits for no finality.
 
-// witnessQueries has the queries that a leader has not answered yet, by the names of the asking processes.
+// witnessQueries has the queries that a leader has not answered yet, by the keys of their routes.
 type witnessQueries struct {
 	// confirming waits for the read state with context. queued has those that arrived after its request.
 	confirming, queued map[string]receivedQuery
@@ -17,12 +17,13 @@ type witnessQueries struct {
 }
 
 type receivedQuery struct {
+	route         witnessRoute
 	encoded       []byte
 	acceptsReport bool
 }
 
 // receiveQuery drops a query whose answer would be incomplete. The asking leader repeats it.
-func (p *witnessPoll) receiveQuery(from string, query []byte) error {
+func (p *witnessPoll) receiveQuery(route witnessRoute, query []byte) error {
 	acceptsReport, err := p.machine.CheckWitnessQuery(query)
 	if err != nil || p.replica.proposer.scan.isRunning() || !p.machine.CanAnswerWitnessQuery() {
 		return err
@@ -30,7 +31,7 @@ func (p *witnessPoll) receiveQuery(from string, query []byte) error {
 	if p.queries.queued == nil {
 		p.queries.queued = map[string]receivedQuery{}
 	}
-	p.queries.queued[from] = receivedQuery{encoded: bytes.Clone(query), acceptsReport: acceptsReport}
+	p.queries.queued[route.key] = receivedQuery{route: route, encoded: bytes.Clone(query), acceptsReport: acceptsReport}
 	p.requestConfirmation()
 	return nil
 }
@@ -50,7 +51,7 @@ func (p *witnessPoll) confirmQueries(context []byte) {
 	}
 	for _, from := range slices.Sorted(maps.Keys(p.queries.confirming)) {
 		query := p.queries.confirming[from]
-		p.answerQuery(from, query.encoded, query.acceptsReport)
+		p.answerQuery(query.route, query.encoded, query.acceptsReport)
 	}
 	p.queries.confirming = nil
 	p.requestConfirmation()

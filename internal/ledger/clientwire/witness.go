@@ -1,6 +1,7 @@
 package clientwire
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -12,7 +13,12 @@ const (
 	KindWitnessAnswer Kind = 0x3e
 	// KindWitnessReport is an answer whose first item describes the witness itself.
 	KindWitnessReport Kind = 0x3d
+	// KindWitnessProxied travels only in an Envelope. Its items are the asking leader's nonce, and a query or its answer.
+	KindWitnessProxied Kind = 0x3c
 )
+
+// maxNonceSize bounds the first item of a KindWitnessProxied.
+const maxNonceSize = 32
 
 // WitnessFrame has one query, or the transactions of an answer.
 type WitnessFrame struct {
@@ -49,4 +55,19 @@ func DecodeWitnessFrame(frame []byte) (WitnessFrame, error) {
 		reader.Fail("a witness report has no items, expected at least 1")
 	}
 	return decoded, reader.Finish()
+}
+
+// DecodeProxiedWitnessFrame returns the items of a frame of KindWitnessProxied.
+func DecodeProxiedWitnessFrame(frame []byte) (nonce []byte, inner WitnessFrame, err error) {
+	outer, err := DecodeWitnessFrame(frame)
+	if err != nil {
+		return nil, inner, err
+	}
+	if outer.Kind != KindWitnessProxied || len(outer.Items) != 2 || len(outer.Items[0]) > maxNonceSize ||
+		!IsWitnessFrame(outer.Items[1]) {
+		return nil, inner, fmt.Errorf("a frame of kind %#x with %d items is not a nonce of at most %d bytes and a "+
+			"witness frame", outer.Kind, len(outer.Items), maxNonceSize)
+	}
+	inner, err = DecodeWitnessFrame(outer.Items[1])
+	return outer.Items[0], inner, err
 }
