@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -145,4 +146,35 @@ func TestInvalidAnnouncementBlocksNoChange(t *testing.T) {
 	}
 	n.isReadOnly = nil
 	requireNoError(t, other.AddClient(t.Context(), "second", registry.ClientWriter))
+}
+
+// cancelingNetwork interrupts a command during its announcement.
+type cancelingNetwork struct {
+	*fakeNetwork
+	cancel context.CancelFunc
+}
+
+func (n cancelingNetwork) FetchStatus(
+	ctx context.Context, process *registry.Process, request probe.StatusRequest,
+) (probe.Status, error) {
+	if request.Proposals != nil {
+		n.cancel()
+	}
+	return n.fakeNetwork.FetchStatus(ctx, process, request)
+}
+
+func TestDiscardWithdrawsTheAnnouncementForAnEarlierSequencer(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	other := n.openCopy()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	other.Ledgers = cancelingNetwork{n, cancel}
+	if err := other.AddClient(ctx, "interrupted", registry.ClientWriter); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the error is %v, expected a cancellation", err)
+	}
+	n.proposeWithoutFinality()
+	n.sequencer, other.Sequencer, n.isReadOnly = "b", "b", nil
+	requireCode(t, other.resumeProposal(t.Context()), ir.CodeInvalidRevision)
+	n.resume(false)
+	n.requireAgreement(1)
 }
