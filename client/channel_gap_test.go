@@ -42,12 +42,16 @@ func TestChannelDoesNotSkipAnExpiredUnknownFate(t *testing.T) {
 	expectPayloads(t, ledger, "m1", "m2")
 }
 
-func TestExpiredUnknownFateIsResentUnderItsKey(t *testing.T) {
+// The expired transaction may be a repeat of a key that the ledger has saved and pruned since.
+func TestExpiredKeyedUnknownFateIsNotSignedAgain(t *testing.T) {
 	t.Parallel()
 	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 1"))
 	expectUnknownFate(t, err)
-	for _, message := range []client.Message{newOrderedMessage("m2", "key 2"), newOrderedMessage("m1", "key 1")} {
+	_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
+	expectPayloads(t, ledger)
+	expectNoEffect(t, err, ir.CodeTransactionExpired)
+	for _, message := range []client.Message{newOrderedMessage("m1", "key 1"), newOrderedMessage("m2", "key 2")} {
 		_, err = sdk.Send(t.Context(), "A", message)
 		mustSucceed(t, err)
 	}

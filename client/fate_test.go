@@ -204,3 +204,21 @@ func TestTransactionWithoutAKeyHasItsSigningTime(t *testing.T) {
 		t.Errorf("the send returned %v with the creation time %d, expected about %d", err, at, startedAt)
 	}
 }
+
+// A restored ledger treats every transaction with Acknowledged 0 as the first of its producer.
+func TestTransactionThatAcknowledgesNothingHasTheLedgersTime(t *testing.T) {
+	dates := make(chan ir.Time, 100)
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		dates <- transaction.KeyCreatedAt
+		return fault{omitsAnswer: true}
+	})
+	localTime := time.Now()
+	ledger.timeMs.Store(uint64(localTime.Add(-10 * time.Minute).UnixMilli()))
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	for _, payload := range []string{"m1", "m2"} {
+		startOrderedSend(t, producer, payload)
+		if date := <-dates; date >= ir.Time(localTime.UnixMilli()) {
+			t.Errorf("%s has KeyCreatedAt %d, expected about %d", payload, date, ledger.timeMs.Load())
+		}
+	}
+}

@@ -8,8 +8,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxSigningLead is how far the local time may be ahead of a ledger's and still date a transaction after sequence 1.
-// Those in flight then stay valid if a ledger that is behind steps forward to the correct time.
+// maxSigningLead is how far the local time may be ahead of a ledger's and still date a transaction whose
+// Acknowledged is above 0. Those in flight then stay valid if a ledger that is behind steps forward.
 const maxSigningLead = ir.MaxValidity - 2*ir.DefaultValidity
 
 // timeSample is a time that a ledger reported.

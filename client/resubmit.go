@@ -39,19 +39,12 @@ func (c *Client) startResubmission(
 	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
 		final := c.awaitFinalFates(ledger, abandoned[:count])
-		for isKeyed && final[0].isExcluded() && c.lifetime.Err() == nil {
-			// The producer ID and sequence stay, so this is a repeat of the idempotency key.
-			timeutil.Sleep(c.lifetime, maxResendDelay)
-			final[0].ValidUntil = c.clocks.estimateTime(ledger).Add(ir.DefaultValidity)
-			final[0].Signature = ir.Signature{}
-			final = c.awaitFinalFates(ledger, final)
-		}
 		if c.lifetime.Err() != nil {
 			return
 		}
 		refused, gaps := selectRefusedMessages(ledger, final)
 		var keyProducer ir.ProducerID
-		if isKeyed { // The ledger has stored the refusal under the idempotency key.
+		if isKeyed { // A new transaction would get the key's stored refusal, or save a pruned key's message again.
 			keyProducer = final[0].Producer
 			for key, messages := range refused {
 				gaps[key] = messages[0].result.Err

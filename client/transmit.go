@@ -31,7 +31,8 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 	maxCount := min(len(p.queue), p.getMaxBatchLength())
 	signedAt := ir.Time(now.UnixMilli())
 	ledgerTime := p.client.clocks.estimateTime(p.ledger)
-	if p.window.lastSequence == 0 || signedAt.Sub(ledgerTime) > maxSigningLead {
+	// A restored ledger treats every transaction with Acknowledged 0 as a producer's first, and checks its date.
+	if p.window.getAcknowledged() == 0 || signedAt.Sub(ledgerTime) > maxSigningLead {
 		signedAt = ledgerTime
 	}
 	batch := &transaction{ClientTransaction: ir.ClientTransaction{

@@ -48,11 +48,14 @@ func (w *window) isFull() bool {
 	return len(w.transactions) >= maxWindowTransactions || w.bytes >= maxWindowBytes
 }
 
+// getAcknowledged returns the Acknowledged of the next transaction.
+func (w *window) getAcknowledged() uint64 { return w.lastSequence - uint64(len(w.transactions)) }
+
 // push gives added the next sequence.
 func (w *window) push(added *transaction) {
 	added.Producer = w.producer
 	added.Sequence = w.lastSequence + 1
-	added.Acknowledged = w.lastSequence - uint64(len(w.transactions))
+	added.Acknowledged = w.getAcknowledged()
 	w.transactions = append(w.transactions, added)
 	w.bytes += added.size
 	w.lastSequence = added.Sequence

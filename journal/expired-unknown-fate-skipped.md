@@ -11,8 +11,8 @@ refusal that can end. A transaction behind an unused sequence was reported as un
 
 **Fix.** A ledger answers an applied transaction for 24 hours after its expiry, and checks for a restore first. Within 23 hours by both the local and
 the ledger's clock, `transaction_expired` therefore shows that nothing was saved, and the SDKs send the ordered messages again. A deposed leader could
-give that answer wrongly, so Go requires it from a second stream, whose leader is confirmed after the expiry. TypeScript, and Go for a key, sign again
-under the same producer and sequence. If the fate stays undecidable, the channel's next message fails, and a producer stops the channel. `rolled_back`
+give that answer wrongly, so Go requires it from a second stream, whose leader is confirmed after the expiry. TypeScript signs again
+under the same producer and sequence. Neither does for a key ([why](renewed-key-saves-second-message.md)). If the fate stays undecidable, the channel's next message fails, and a producer stops the channel. `rolled_back`
 stops a channel in a producer and in `send --batch`, and from rules version 3 on the ledger fences the messages in flight. The client's own
 reconciliation ends that stop. A transaction behind an unused sequence now fails without an effect.
 A transient refusal of a keyed message is stored under its key, so it too fails the channel's next message, unless that repeats the key.

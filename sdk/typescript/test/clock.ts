@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { ReplicaSet } from "../src/client/failover.js";
+import { LedgerClocks } from "../src/client/ledger-time.js";
 import { Client } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
@@ -85,4 +86,13 @@ test("a reused producer's write is signed again if it expired before its transmi
   context.mock.method(Date, "now", () => getCorrectTime() - lagMs);
   delayNextSubmission(context, () => (lagMs = 0));
   assert.equal(await client.send("b", message), "b/a/inbox/2");
+});
+
+test("a write with a key is not signed again after its expiry", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  context.mock.method(LedgerClocks.prototype, "getSigningTime", () => Date.now() - 4 * 3_600_000, { times: 1 });
+  await assert.rejects(client.send("b", { destination: "a", payload: "x" }, { idempotencyKey: "expired" }), { code: "transaction_expired" });
 });

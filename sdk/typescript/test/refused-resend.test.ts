@@ -73,23 +73,22 @@ test("the end of the retention fails the next write of the channel", async (cont
   assert.equal(await sendOrdered("b"), "saved");
 });
 
-test("an expired transaction is renewed with its ordered sends, or whole under an idempotency key", async (context) => {
-  for (const [createResend, expectedIndexes] of [
-    [forbidResend, [1]],
-    [undefined, [0, 1]],
-  ] as const) {
-    const submit = context.mock.fn(() => Promise.resolve(expectedIndexes.map(() => "saved")));
-    const renew = (operations: Uint8Array[]) => {
-      assert.deepEqual(
-        operations.map(([index]) => index),
-        expectedIndexes,
-      );
-      return Promise.resolve({ ...createSubmission([]), submit });
-    };
-    const { sendOrdered } = await abandonTransaction([undefined, "b"], { ...createSubmission("transaction_expired"), renew }, createResend);
-    assert.equal(await sendOrdered("b"), "saved");
-    assert.equal(submit.mock.callCount(), 1);
-  }
+test("an expired transaction is renewed with its ordered sends", async (context) => {
+  const submit = context.mock.fn(() => Promise.resolve(["saved"]));
+  const renew = (operations: Uint8Array[]) => {
+    assert.deepEqual(operations, [Uint8Array.of(1)]);
+    return Promise.resolve({ ...createSubmission([]), submit });
+  };
+  const { sendOrdered } = await abandonTransaction([undefined, "b"], { ...createSubmission("transaction_expired"), renew }, forbidResend);
+  assert.equal(await sendOrdered("b"), "saved");
+  assert.equal(submit.mock.callCount(), 1);
+});
+
+test("an expired transaction with an idempotency key is not renewed", async () => {
+  const renew = () => assert.fail("the ledger may have saved and pruned the key");
+  const { sendOrdered } = await abandonTransaction(["b"], { ...createSubmission("transaction_expired"), renew });
+  await assert.rejects(sendOrdered("b"), { code: "transaction_expired", message: /may lack an earlier message/ });
+  assert.equal(await sendOrdered("b"), "saved");
 });
 
 test("an undecidable fate fails the next write of each of its channels", async () => {

@@ -288,7 +288,8 @@ export class Client {
         // The estimate is wrong if the last poll failed, or if the machine was suspended since.
         await this.#pollReplicas(ledger);
         const nowMs = this.#clocks.getSigningTime(ledger.id, firstProducer.sequence);
-        if (nowMs < signedAtMs || nowMs > signedAtMs + VALIDITY_MS) return submitAs(firstProducer);
+        // During a suspension, the ledger may have pruned an idempotency key that this write repeats.
+        if (nowMs < signedAtMs || (idempotencyKey === undefined && nowMs > signedAtMs + VALIDITY_MS)) return submitAs(firstProducer);
       }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
       if (idempotencyKey !== undefined || error.code !== "rolled_back") throw error;

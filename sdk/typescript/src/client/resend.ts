@@ -57,7 +57,7 @@ export function unwrapUnknownFate(error: unknown): unknown {
 /**
  * Returns a function that repeats `submission`, renews it if it has expired, and sends its transiently refused ordered `operations` again in
  * transactions from `createSubmission`. Each call handles one of those transactions.
- * `createSubmission` is undefined for an idempotency key, which covers all of `operations` and whose repeat returns the stored refusals.
+ * `createSubmission` is undefined for an idempotency key: a new transaction would get its stored refusals, or save a pruned key's messages again.
  */
 export function createResubmission(
   operations: ChannelOperation[],
@@ -66,8 +66,8 @@ export function createResubmission(
 ): Resubmission {
   const renewIfExpired = async (error: unknown) => {
     const cause = unwrapUnknownFate(error);
-    if (!(cause instanceof HopgateError) || cause.code !== "transaction_expired") throw error;
-    const retained = operations.filter(({ channel }) => channel !== undefined || !createSubmission);
+    if (!createSubmission || !(cause instanceof HopgateError) || cause.code !== "transaction_expired") throw error;
+    const retained = operations.filter(({ channel }) => channel !== undefined);
     const renewed = await submission.renew(retained.map(({ encoded }) => encoded));
     if (!renewed) throw error;
     [operations, submission] = [retained, renewed];
