@@ -16,12 +16,9 @@ only while its owner has at most 192 groups in the stream and is within its shar
 44 after). `TestRetainedGroupsLeaveCapacityForNewOnes` checks the bound.
 
 **Cost.** Each group still detects the failure once by itself. Beyond the limits above, groups lose their failover as before.
+So do the pooled groups of a stream without any unsettled message (`TestKnownIssuePooledGroupOfAnIdleStreamLosesItsFailover`). Retaining those broke
+`TestRandomTransactionsStayWithinBudgets`, which requires that an idle ledger holds no share.
 
-## Idle streams
-
-A stream without any unsettled message retains no pooled group: that broke `TestRandomTransactionsStayWithinBudgets`, which requires that an idle ledger holds no share.
-A new pooled group therefore does copy a route, under conditions that answer the objection above (`inheritFailover`). The route is the one that the owner selected last
-for the same preferred path. It has carried an outcome, the new policy allows it, and it is not much slower. A test of the preferred path is due within 4 s, and moves both groups back.
-
-`TestPooledGroupOfAnIdleStreamKeepsItsFailover` was an expected failure before. `TestOutdatedFailoverDelaysNoPooledGroup` and
-`TestPooledGroupInheritsNoPathThatItsPolicyForbids` check the conditions. A group that finds no such route detects the failure again (`TestKnownIssuePooledGroupWithItsOwnAlternateLosesItsFailover`).
+**A fix that was undone.** In 2312187, a new pooled group of an idle stream copied its owner's confirmed alternate path. A model tester (failover) showed both
+objections above on real processes. With an inherited path that had died since, 99 of 100 messages expired although the preferred one worked. With one that was too slow,
+15 of 15 expired instead of 1.

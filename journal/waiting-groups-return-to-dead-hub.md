@@ -7,10 +7,13 @@
 **Cause.** A message that waits for a predecessor in another group gets no acknowledgement, and its timeout counted against the path. The group's new messages then took
 the dead hub, so the groups with their successors timed out too.
 
-**Fix.** Under rules version 3, a channel group stays on its path if that has carried an outcome or a drop notice for the same owner since the group's own acknowledgement was
+**Fix.** Under rules version 3, a channel group stays on its path if that has carried a drop notice for the same owner since the group's own acknowledgement was
 expected. It probes there, with backoff. The timeout of a probe that had no unsettled predecessor still counts, so a hub that drops only some messages is still bypassed.
 
-**Options.** Retries in 90 s of virtual time after the first failure, at 500 messages/s:
+**A regression of the first version.** In 90436ee an outcome counted too. A model tester (failover) showed that an overloaded hub always passes some. Channels stayed on it,
+and 154 to 924 messages failed in 3 of 4 runs, against none before. So a group whose predecessor waits for another reason than a drop tries the other paths, as it did before.
+
+**Options**, measured on that first version. Retries in 90 s of virtual time after the first failure, at 500 messages/s:
 
 | Channels, `early_bytes` | Faults | Before | After |
 |---|---|---|---|
@@ -21,10 +24,11 @@ expected. It probes there, with backoff. The timeout of a probe that had no unse
 Exempting every probe on a path that answers gave the same figures in all 27 cases, but would never leave a selective hub.
 Exempting every waiting group [had failed before](mixed-timeout-channels-never-recover.md).
 
-**Tests.** `TestBlockedGroupsDoNotReturnToADeadHub` (a latency of 15 s before, 1 s after) and `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` fail without the fix.
+**Tests.** `TestBlockedGroupsDoNotReturnToADeadHub` (a latency of 15 s before, 1 s after) fails without the fix.
+`TestChannelGroupLeavesALossyHubAtItsFirstTimeout` fails on the first version, and replaces a test that required its wider exemption.
 `TestChannelGroupLeavesAHubThatDropsOnlyItsMessages` checks its limit.
 
-**Cost.** A channel group leaves a selective hub one round trip later. While its owner gets no answer at all over the path, a waiting group still tries the others.
+**Cost.** A channel group leaves a selective hub later while the destination drops early messages too. While its owner gets no drop notice over the path, a waiting group still tries the others.
 
 **Still open.** In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
 In one interval of 5 s, they made about 30 resends per settled message. Probably the resends of a channel's groups are out of phase.

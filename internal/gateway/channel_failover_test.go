@@ -73,31 +73,26 @@ func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {
 	expectAtMost(t, "the retry count", f.countRetries(), 15000)
 }
 
-func TestBlockedGroupStaysOnAWorkingPathAndBacksOff(t *testing.T) {
-	f := newFixture(t)
-	pinned := newTimedSend("c", ir.Hour)
-	pinned.Via, f.GetLedger("bypass").IsDown = []ir.LedgerID{alpha, bypass, beta}, true
-	f.alpha.Send(1, pinned)
-	blocked := f.alpha.Send(1, newTimedSend("c", ir.Hour))[0]
-	var probeCount uint64
-	f.alpha.OnEvent = func(e *event.Event) {
-		if e.Kind == event.Attempted && e.ID == blocked {
-			probeCount++
-			expectEqual(t, "the probe's first link", e.Attempt.Path[0], f.GetLink("alpha", "hub").ID)
-		}
-	}
-	f.runLoad(3*ir.Minute, 1, newSend(beta))
-	expectAtMost(t, "the probe count", probeCount, 12)
-	f.GetLedger("bypass").IsDown = false
-	f.Settle(ir.Minute)
-	f.expectVerdict(ir.VerdictExecuted, blocked)
-}
-
 func TestChannelGroupLeavesAHubThatDropsOnlyItsMessages(t *testing.T) {
 	f := newFixture(t)
 	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool { return readHeader(packet).ChannelSequence < 2 }
 	f.alpha.Send(1, newTimedSend("c", ir.Minute))
 	dropped := f.alpha.Send(1, newTimedSend("c", ir.Hour))[0]
+	f.runLoad(15*ir.Second, 1, newSend(beta))
+	f.expectVerdict(ir.VerdictExecuted, dropped)
+}
+
+func TestChannelGroupLeavesALossyHubAtItsFirstTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool { return readHeader(packet).Channel == "" }
+	f.alpha.Send(1, newTimedSend("c", ir.Minute))
+	dropped := f.alpha.Send(1, newTimedSend("c", ir.Hour))[0]
+	f.alpha.OnEvent = func(e *event.Event) {
+		if e.Kind == event.Attempted && e.ID == dropped {
+			f.alpha.OnEvent = nil
+			expectEqual(t, "the first retry's first link", e.Attempt.Path[0], f.GetLink("alpha", "bypass").ID)
+		}
+	}
 	f.runLoad(15*ir.Second, 1, newSend(beta))
 	f.expectVerdict(ir.VerdictExecuted, dropped)
 }

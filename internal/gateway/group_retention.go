@@ -3,8 +3,6 @@ package gateway
 import (
 	"cmp"
 	"slices"
-
-	"github.com/fallowmere/hopgate/internal/routing"
 )
 
 // maxRetainedGroups is the number of an owner's groups in a stream above which no empty pooled one is retained.
@@ -24,33 +22,6 @@ func (g *Gateway) needsFailoverState(group *routeGroup) bool {
 func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
 	return group.Unsettled.IsEmpty() && group.Route != shared.Route &&
 		shared.Failover.SelectedAt > max(group.Failover.SelectedAt, group.Retry.AcknowledgedAt)
-}
-
-// inheritFailover starts a new pooled group, which may replace one that was not retained, on the alternate path that
-// its owner last selected for the same preferred path. The group of that path may have been idle since. A test must
-// therefore be due within minTestInterval, and count for both groups; see sharePathTest.
-func (g *Gateway) inheritFailover(stream *outStream, group *routeGroup) {
-	if !g.hasRulesV3() || group.PoolCost == 0 || len(group.Via) > 0 {
-		return
-	}
-	g.work.addWork(stepWork * len(stream.Groups))
-	latest := group
-	for _, other := range stream.Groups {
-		if other.Failover.SelectedAt > latest.Failover.SelectedAt && other.Preferred == group.Preferred &&
-			other.hasSameOwner(&group.groupKey) && !other.IsRouteStale {
-			latest = other
-		}
-	}
-	failover := &latest.Failover
-	isConfirmed := latest.Route != latest.Preferred && latest.Retry.AcknowledgedAt > failover.SelectedAt &&
-		failover.Candidate == nil
-	hasSharedTest := failover.TestAt <= g.state.Time.Add(minTestInterval) &&
-		(latest.Unsettled.IsEmpty() || failover.TestNumber != 0)
-	if isConfirmed && hasSharedTest && g.needsFailoverState(latest) &&
-		!g.isMuchSlower(stream, latest.Route, latest.Preferred) &&
-		routing.IsAllowed(g.registry, g.newRouteRequest(stream, group), latest.Route.Path) {
-		group.copyRoute(latest)
-	}
 }
 
 // newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.

@@ -7,6 +7,13 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+// expectFirstLink sends a message, and requires that its first attempt takes the link to neighbour.
+func (f *fixture) expectFirstLink(send *ir.Send, neighbour string) {
+	f.t.Helper()
+	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
+	expectEqual(f.t, "the first link", link, f.GetLink("alpha", neighbour).ID)
+}
+
 // fillOutboxOfDeadHub returns a send that the outbox to hub refuses, and whose group does not exist yet.
 func (f *fixture) fillOutboxOfDeadHub() *ir.Send {
 	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = 1 << 20 })

@@ -9,6 +9,18 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+func TestKnownIssuePooledGroupOfAnIdleStreamLosesItsFailover(t *testing.T) {
+	f, send := newFixture(t), newSend(beta)
+	f.hub.IsDown = true
+	for index := range 9 {
+		send.Timeout = ir.Minute << index
+		f.alpha.Send(1, send)
+	}
+	f.Settle(ir.Minute)
+	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
+	knownissue.Expect(t, link == f.GetLink("alpha", "hub").ID, "the ninth group starts on the failed path again")
+}
+
 func TestKnownIssueShortTimeoutsOvertakeAResend(t *testing.T) {
 	f, send := newFixture(t), newOrderedSend("c")
 	f.hub.IsDown, send.Timeout = true, 12*ir.Second
@@ -45,15 +57,4 @@ func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
 	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
 	load.sendMessages(60*ir.Second, 500)
 	knownissue.Expect(t, *maxLatency > 45*ir.Second, "ordered messages wait over 45 s on a working path")
-}
-
-func TestKnownIssuePooledGroupWithItsOwnAlternateLosesItsFailover(t *testing.T) {
-	f := newFixture(t)
-	f.addPathOverGamma()
-	send := f.failOverPooledGroup()
-	send.Policy.ExcludedLedgers = []ir.LedgerID{gamma}
-	f.alpha.Send(1, send)
-	f.Settle(ir.Minute)
-	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
-	knownissue.Expect(t, link == f.GetLink("alpha", "hub").ID, "the ninth group starts on the failed path again")
 }

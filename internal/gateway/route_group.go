@@ -170,9 +170,9 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 	return group
 }
 
-// copyRoute sets the group's routes and failover state to those of origin, whose routes its policy must allow.
-func (group *routeGroup) copyRoute(origin *routeGroup) {
-	group.Preferred, group.Route, group.Failover = origin.Preferred, origin.Route, origin.Failover
+// copyRoute sets the group's routes and failover state to those of shared, which has the same send options.
+func (group *routeGroup) copyRoute(shared *routeGroup) {
+	group.Preferred, group.Route, group.Failover = shared.Preferred, shared.Route, shared.Failover
 	group.Failover.Failures = slices.Clone(group.Failover.Failures)
 }
 
@@ -194,7 +194,6 @@ func (g *Gateway) openGroup(stream *outStream, key *groupKey) (*routeGroup, *ir.
 	group = newRouteGroup(*key)
 	if g.refreshRoute(stream, group); group.NoPath == nil {
 		g.addGroup(stream, group, poolCost)
-		g.inheritFailover(stream, group)
 	}
 	return group, group.NoPath
 }
