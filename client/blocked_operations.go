@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -40,14 +41,14 @@ func (p *Producer) failBlockedOperations() {
 			return false
 		}
 		if _, isTaken := gaps[queued.barrier]; !isTaken {
-			gaps[queued.barrier] = queued.barrier.takeGap()
+			gaps[queued.barrier] = queued.barrier.takeGap(ir.ProducerID{})
 		}
 		err := p.client.getBarrierError(p.ledger, queued, gaps[queued.barrier])
 		if err == nil {
 			return false
 		}
 		if key, _ := getChannelKey(p.ledger, queued.value); p.options.keepsChannelOrder {
-			p.stopChannel(key, err)
+			p.stopChannel(key, err, gaps[queued.barrier] != nil)
 		}
 		queued.err, queued.isFinal = err, true
 		p.queueBytes -= queued.size
@@ -77,7 +78,7 @@ func (p *Producer) reportBlockedFailures() {
 // getBarrierError returns the error of blocked, or nil if it may wait. gap is that of its barrier, or nil. A refusal
 // from before blocked was accepted may be outdated, so it only starts the next resend early.
 func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *channelGap) *ir.Error {
-	if gap != nil && !c.isReconciled(ledger, gap.err, blocked.barrier.createdAt) {
+	if gap != nil && (gap.err.Code != ir.CodeRolledBack || !c.isReconciled(ledger, blocked.barrier.createdAt)) {
 		return gap.err
 	}
 	refusal := blocked.barrier.refusal.Load()
@@ -92,35 +93,42 @@ func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *ch
 		"not sent, because the resend of an earlier message of its ordered channel was refused: %s", refusal.err.Detail)
 }
 
-// awaitBarrier waits, without a stream, for the end of the barrier of value's channel. In the shared producer, value
-// would delay the writes that follow it. write is nil without an idempotency key.
-func (c *Client) awaitBarrier(ctx context.Context, ledger ir.LedgerID, value ir.Operation, write *keyedWrite) error {
+// awaitBarrier waits, without a stream, until the barrier of value's channel admits value. In the shared producer,
+// value would delay the writes that follow it. keyProducer is zero without an idempotency key. The results are nil
+// unless a resubmission of value under that key gets them meanwhile.
+func (c *Client) awaitBarrier(
+	ctx context.Context, ledger ir.LedgerID, value ir.Operation, keyProducer ir.ProducerID,
+) ([]ir.OperationResult, error) {
 	barrier := c.barriers.findBarrier(ledger, value)
 	if barrier == nil {
-		return nil
+		return nil, nil
 	}
 	blocked, record := &operation{barrier: barrier, blockedAt: time.Now()}, c.Registry().GetLedger(ledger)
 	timeout := time.After(c.config.RequestTimeout + record.FinalityDelay.Std())
+	earlierAnswer, _ := barrier.keyedAnswers.Load(keyProducer) // A restore may have outdated it.
 	for {
 		changed := barrier.watchChanges()
-		gap := barrier.takeGap()
-		if gap != nil && write != nil && gap.keyProducer == write.producer {
-			gap = nil
+		if err := c.getBarrierError(ledger, blocked, barrier.takeGap(keyProducer)); err != nil {
+			return nil, err
 		}
-		if err := c.getBarrierError(ledger, blocked, gap); err != nil {
-			return err
+		// A resubmission stores its answer before it releases the barrier.
+		isAdmitted := !barrier.isActive() || barrier.admitsRepeat(keyProducer)
+		if answer, _ := barrier.keyedAnswers.Load(keyProducer); answer != earlierAnswer {
+			if final := answer.(*transaction); reflect.DeepEqual(final.Operations[0], value) {
+				return final.results, nil
+			}
 		}
-		if !barrier.isActive() {
-			return nil
+		if isAdmitted {
+			return nil, nil
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return blocked.explainUnsent(ctx.Err())
+			return nil, blocked.explainUnsent(ctx.Err())
 		case <-c.lifetime.Done():
-			return errClosed
+			return nil, errClosed
 		case <-timeout:
-			return blocked.explainUnsent(ir.Errorf(ir.CodeUnavailable,
+			return nil, blocked.explainUnsent(ir.Errorf(ir.CodeUnavailable,
 				"ledger %s has not saved that message within the request timeout", record.Name))
 		}
 	}

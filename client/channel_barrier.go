@@ -32,9 +32,11 @@ type channelBarrier struct {
 	// refusal is set while the ledger refuses a resend of that message.
 	refusal atomic.Pointer[resendRefusal]
 	gap     atomic.Pointer[channelGap]
+	// keyedAnswers maps the ir.ProducerID of an idempotency key to its last resubmitted *transaction with results.
+	keyedAnswers sync.Map
 
 	mutex sync.Mutex
-	// changed is closed when refusal or gap is set, or the barrier ends. It is nil while nobody waits.
+	// changed is closed when refusal or gap is set, or a reference is released. It is nil while nobody waits.
 	changed chan struct{}
 }
 
@@ -89,12 +91,36 @@ func (b *channelBarrier) signalChange() {
 	}
 }
 
-// takeGap removes and returns the gap, or returns nil.
-func (b *channelBarrier) takeGap() *channelGap {
-	gap := b.gap.Swap(nil)
-	if gap != nil {
+// findKeyGap returns the gap if its message has the idempotency key that names keyProducer, or nil. b may be nil.
+func (b *channelBarrier) findKeyGap(keyProducer ir.ProducerID) *channelGap {
+	if b == nil || keyProducer == (ir.ProducerID{}) {
+		return nil
+	}
+	if gap := b.gap.Load(); gap != nil && gap.keyProducer == keyProducer {
+		return gap
+	}
+	return nil
+}
+
+// admitsRepeat reports whether only the gap of keyProducer keeps b active.
+func (b *channelBarrier) admitsRepeat(keyProducer ir.ProducerID) bool {
+	return b.referenceCount.Load() == 1 && b.findKeyGap(keyProducer) != nil
+}
+
+// removeKeyGap removes the gap of keyProducer, if b has it.
+func (b *channelBarrier) removeKeyGap(keyProducer ir.ProducerID) {
+	if gap := b.findKeyGap(keyProducer); gap != nil && b.gap.CompareAndSwap(gap, nil) {
 		gap.release()
 	}
+}
+
+// takeGap removes and returns the gap. It returns nil if there is none, or only that of a keyProducer other than zero.
+func (b *channelBarrier) takeGap(keyProducer ir.ProducerID) *channelGap {
+	gap := b.gap.Load()
+	if gap == nil || gap == b.findKeyGap(keyProducer) || !b.gap.CompareAndSwap(gap, nil) {
+		return nil
+	}
+	gap.release()
 	return gap
 }
 
@@ -156,10 +182,11 @@ func (b *channelBarriers) blockChannels(keys ...channelKey) (release func()) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		for _, key := range keys {
-			if b.active[key].referenceCount.Add(-1) == 0 {
-				b.active[key].signalChange()
+			barrier := b.active[key]
+			if barrier.referenceCount.Add(-1) == 0 {
 				delete(b.active, key)
 			}
+			barrier.signalChange()
 		}
 	}
 }

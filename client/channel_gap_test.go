@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -216,4 +217,52 @@ func TestRefusedKeyedUnknownFateFailsTheNextMessageUnlessItsKeyIsRepeated(t *tes
 			expectPayloads(t, ledger, "m1")
 		}
 	}
+}
+
+func TestReconciliationEndsAStopFromBeforeTheRestore(t *testing.T) {
+	ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: ir.CodeBacklogFull})
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), ir.CodeBacklogFull)
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	for _, payload := range []string{"lost", "m2"} {
+		mustSucceed(t, <-startOrderedSend(t, producer, payload))
+	}
+	expectPayloads(t, ledger, "lost", "m2")
+}
+
+// m1 is missing, either in a lost block or as an unknown fate that the ledger cannot decide.
+func TestStoppedChannelDoesNotSaveAFailedMessageBeforeAMissingOne(t *testing.T) {
+	checkRepair := func(t *testing.T, ledger *fakeLedger, producer *client.Producer, code ir.Code) {
+		expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), code)
+		for _, payload := range []string{"m1", "m2"} {
+			err := <-startOrderedSend(t, producer, payload)
+			if expectNoEffect(t, err, code); !strings.Contains(err.Error(), "Flush") {
+				t.Errorf("the error of %s is %v, expected one that names Flush", payload, err)
+			}
+		}
+		mustSucceed(t, producer.Flush(t.Context()))
+		for _, payload := range []string{"m1", "m2"} {
+			mustSucceed(t, <-startOrderedSend(t, producer, payload))
+		}
+		expectPayloads(t, ledger, "m1", "m2")
+	}
+	t.Run("restore", func(t *testing.T) {
+		ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: ir.CodeRolledBack})
+		checkRepair(t, ledger, newProducer(t, sdk, client.ProducerOptions{}), ir.CodeRolledBack)
+	})
+	t.Run("expiry", func(t *testing.T) {
+		ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
+		ledger.timeMs.Store(uint64(time.Now().Add(2 * ir.ProducerRetention.Std()).UnixMilli()))
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+		checkRepair(t, ledger, producer, ir.CodeTransactionExpired)
+	})
+}
+
+func TestImmediateRepeatResumesAChannelAfterARestore(t *testing.T) {
+	ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: ir.CodeRolledBack})
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodeRolledBack)
+	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+	expectPayloads(t, ledger, "m1")
 }

@@ -18,6 +18,8 @@ type channelStop struct {
 	err       *ir.Error
 	createdAt time.Time
 	repeats   *repeatQueue
+	// hasGap is set if the channel may lack messages from before the failed ones.
+	hasGap bool
 }
 
 // recordResults gives operations their results, or err if results is nil.
@@ -34,7 +36,7 @@ func (p *Producer) recordResults(operations []*operation, results []ir.Operation
 			continue
 		case !isOrdered:
 		case answered.err != nil:
-			p.stopChannel(key, answered.err)
+			p.stopChannel(key, answered.err, ir.GetCode(answered.err) == ir.CodeRolledBack)
 		case p.throttle.channels[key]:
 			// Only below rules version 3. A repeat of the refused messages would reverse the order.
 			p.failRateLimited()
@@ -48,7 +50,7 @@ func (p *Producer) recordResults(operations []*operation, results []ir.Operation
 }
 
 // stopChannel stops the channel with key if err is a transient refusal.
-func (p *Producer) stopChannel(key channelKey, err error) {
+func (p *Producer) stopChannel(key channelKey, err error, hasGap bool) {
 	if p.stops[key] != nil || p.options.ContinueAfterRefusal {
 		return
 	}
@@ -56,8 +58,9 @@ func (p *Producer) stopChannel(key channelKey, err error) {
 	if refusal == nil {
 		return
 	}
-	p.stops[key] = &channelStop{createdAt: time.Now(), repeats: &repeatQueue{}, err: ir.Errorf(refusal.Code,
-		"not sent, because a message of the ordered channel %q was refused: %s", key.name, refusal.Detail)}
+	p.stops[key] = &channelStop{createdAt: time.Now(), repeats: &repeatQueue{}, hasGap: hasGap,
+		err: ir.Errorf(refusal.Code, "not sent, because a message of the ordered channel %q was refused: %s; "+
+			"in the Go SDK, Producer.Flush resumes the channel", key.name, refusal.Detail)}
 	if earlier := p.resumingStops[key]; earlier != nil {
 		p.stops[key].repeats = earlier.repeats
 		delete(p.resumingStops, key)
@@ -113,11 +116,13 @@ func (p *Producer) takeReportable() []*operation {
 func (p *Producer) checkChannelOrder(value ir.Operation) error {
 	key, isOrdered := getChannelKey(p.ledger, value)
 	stop := cmp.Or(p.stops[key], p.resumingStops[key])
-	if !isOrdered || stop == nil || p.client.isReconciled(p.ledger, stop.err, stop.createdAt) && p.resumeChannel(key) {
+	if !isOrdered || stop == nil || p.client.isReconciled(p.ledger, stop.createdAt) && p.resumeChannel(key) {
 		return nil
 	}
 	hash := hashPayload(value)
-	if stop.repeats.isFirstFailure(hash) && p.resumeChannel(key) {
+	// A payload that the stop has refused may be a missing one, which a repeat of the failed ones would overtake.
+	needsFlush := stop.hasGap && len(stop.repeats.unsent) > 0
+	if !needsFlush && stop.repeats.isFirstFailure(hash) && p.resumeChannel(key) {
 		p.resumingStops[key] = stop
 	}
 	if p.resumingStops[key] != nil {

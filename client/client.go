@@ -72,9 +72,10 @@ type Client struct {
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]
 	// unknownKeys is true for a key whose write has an unknown fate.
-	unknownKeys       generationalCache[keyedWrite, bool]
-	barriers          channelBarriers
-	resubmissionSlots chan struct{}
+	unknownKeys generationalCache[keyedWrite, bool]
+	barriers    channelBarriers
+	// resubmissionSlots maps an ir.LedgerID to the chan struct{} that is the semaphore of its resubmissions.
+	resubmissionSlots sync.Map
 	resends           resendGroups
 	// reconciledAt maps an ir.LedgerID to the time.Time at which ReconcileRestore last covered this client's channels.
 	reconciledAt sync.Map
@@ -110,8 +111,7 @@ func New(config Config) *Client {
 	c := &Client{
 		config: config, endpoints: map[string]*endpoint{}, polls: map[ir.LedgerID]revisionPoll{},
 		preferred: map[ir.LedgerID]*ranking{}, producers: map[ir.LedgerID]*Producer{},
-		resubmissionSlots: make(chan struct{}, maxConcurrentResubmissions), createdAt: time.Now(),
-		keyedLimits: map[ir.LedgerID]*keyedLimit{},
+		keyedLimits: map[ir.LedgerID]*keyedLimit{}, createdAt: time.Now(),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.registry.Store(config.Registry)

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 // BackdatePolls makes the client's revision polls older by age.
 func (c *Client) BackdatePolls(age time.Duration) {
@@ -9,5 +13,30 @@ func (c *Client) BackdatePolls(age time.Duration) {
 	for ledger, poll := range c.polls {
 		poll.startedAt = poll.startedAt.Add(-age)
 		c.polls[ledger] = poll
+	}
+}
+
+// WaitForGaps returns once each active barrier has a gap.
+func (c *Client) WaitForGaps() {
+	c.waitForBarriers(func(barrier *channelBarrier) bool { return barrier.gap.Load() != nil })
+}
+
+// WaitForBlockedSends returns once a call of Client.Send waits at each active barrier.
+func (c *Client) WaitForBlockedSends() {
+	c.waitForBarriers(func(barrier *channelBarrier) bool {
+		barrier.mutex.Lock()
+		defer barrier.mutex.Unlock()
+		return barrier.changed != nil
+	})
+}
+
+func (c *Client) waitForBarriers(condition func(*channelBarrier) bool) {
+	c.barriers.mutex.Lock()
+	barriers := slices.Collect(maps.Values(c.barriers.active))
+	c.barriers.mutex.Unlock()
+	for _, barrier := range barriers {
+		for barrier.isActive() && !condition(barrier) {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }

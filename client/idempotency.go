@@ -24,8 +24,9 @@ func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedW
 func (c *Client) executeKeyedWrite(
 	ctx context.Context, write keyedWrite, value ir.Operation, options ProducerOptions,
 ) (ir.OperationResult, error) {
-	if err := c.awaitBarrier(ctx, write.ledger, value, &write); err != nil {
-		return ir.OperationResult{}, err
+	resubmitted, err := c.awaitBarrier(ctx, write.ledger, value, write.producer)
+	if resubmitted != nil || err != nil {
+		return selectResult(resubmitted, 0, err)
 	}
 	release, err := c.getKeyedLimit(write.ledger).acquire(ctx, getSizeBound(value))
 	if err != nil {

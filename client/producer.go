@@ -163,6 +163,7 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // A rate limit delays an ordered message. If one fails with another transient refusal, such as
 // ir.CodeBacklogFull or ir.CodePaused, or with ir.CodeRolledBack, the later messages of its channel fail
 // with the same code, until the caller sends the failed payloads again, in order, or calls Flush.
+// To send messages that are missing before the failed ones, as after a restore, call Flush first.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	if message.IdempotencyKey != "" {
 		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
@@ -219,8 +220,9 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
 	}
-	if accepted.barrier = p.client.barriers.findBarrier(p.ledger, accepted.value); accepted.barrier != nil {
-		accepted.blockedAt = time.Now()
+	barrier := p.client.barriers.findBarrier(p.ledger, accepted.value)
+	if barrier != nil && !barrier.admitsRepeat(p.options.keyProducer) {
+		accepted.barrier, accepted.blockedAt = barrier, time.Now()
 	}
 	p.queue = append(p.queue, accepted)
 	p.queueBytes += accepted.size

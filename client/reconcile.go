@@ -38,9 +38,9 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 	return err
 }
 
-// isReconciled reports whether cause is a restore of ledger, and the client has reconciled its channels after since.
-func (c *Client) isReconciled(ledger ir.LedgerID, cause *ir.Error, since time.Time) bool {
+// isReconciled reports whether the client has reconciled its channels of ledger after since.
+func (c *Client) isReconciled(ledger ir.LedgerID, since time.Time) bool {
 	stored, _ := c.reconciledAt.Load(ledger)
 	reconciledAt, _ := stored.(time.Time)
-	return cause.Code == ir.CodeRolledBack && reconciledAt.After(since)
+	return reconciledAt.After(since)
 }

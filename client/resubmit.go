@@ -10,7 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxConcurrentResubmissions bounds the streams that a client uses for abandoned transactions.
+// maxConcurrentResubmissions bounds the streams that a client uses for abandoned transactions of one ledger.
 const maxConcurrentResubmissions = 64
 
 // minProducerRetention is ir.ProducerRetention minus a margin for an error in the estimate of a ledger's time.
@@ -54,6 +54,9 @@ func (c *Client) startResubmission(
 		maps.DeleteFunc(gaps, func(key channelKey, _ *ir.Error) bool { return !resendable[key] })
 		c.startResends(refused)
 		c.barriers.addGaps(gaps, keyProducer)
+		if isKeyed && final[0].results != nil {
+			c.barriers.findBarrier(ledger, final[0].Operations[0]).keyedAnswers.Store(keyProducer, final[0])
+		}
 		release()
 	}()
 }
@@ -116,8 +119,10 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 func (c *Client) resubmitTransactions(
 	ledger ir.LedgerID, transactions []*transaction,
 ) (copies []*transaction, lastErr error) {
-	c.resubmissionSlots <- struct{}{}
-	defer func() { <-c.resubmissionSlots }()
+	stored, _ := c.resubmissionSlots.LoadOrStore(ledger, make(chan struct{}, maxConcurrentResubmissions))
+	slots := stored.(chan struct{})
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	p := c.newProducer(ledger, transactions[0].Producer, ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	p.isResubmission, p.progressAt = true, time.Now()
 	observer := &operation{done: func(_ ir.OperationResult, err error) {

@@ -126,9 +126,12 @@ func (c *Client) executeWithKey(
 		options.keyProducer = write.producer
 		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
+		if err == nil || result.Err != nil { // The caller gets the result that the ledger stores for the key.
+			c.barriers.findBarrier(ledger, value).removeKeyGap(write.producer)
+		}
 		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}
-	if err := c.awaitBarrier(ctx, ledger, value, nil); err != nil {
+	if _, err := c.awaitBarrier(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err
 	}
 	c.mutex.Lock()

@@ -156,3 +156,16 @@ test("a refusal that is stored under a key fails the next write, unless that rep
     assert.equal(await sendOrdered("key 3"), "answered");
   }
 });
+
+test("a repeat of a key without the ledger's result keeps the gap", async () => {
+  const [fates, channels] = [new UnknownFates(TIMEOUT_MS), new Set(["b"])];
+  const getResubmission = () => createResubmission([{ channel: "b", encoded: Uint8Array.of() }], createSubmission([refusal]), undefined);
+  const sendOrdered = (key: string, submit: () => Promise<string>) => fates.submitInOrder(channels, key, submit, getResubmission);
+  const outage = new HopgateError("unavailable", "connection refused");
+  for (const error of [new UnknownFateError(outage), outage]) {
+    const failSubmission = () => Promise.reject(error);
+    await assert.rejects(sendOrdered("key 1", failSubmission), UnknownFateError);
+  }
+  const saveMessage = () => Promise.resolve("saved");
+  await assert.rejects(sendOrdered("key 2", saveMessage), { message: /may lack an earlier message/ });
+});

@@ -69,7 +69,7 @@ export class UnknownFates {
       }
       this.#reportGaps(channels, idempotencyKey);
       const result = await submit();
-      if (idempotencyKey !== undefined) this.#idempotencyKeys.delete(idempotencyKey);
+      if (idempotencyKey !== undefined) this.#removeKey(idempotencyKey, channels);
       return result;
     } catch (error) {
       if (error instanceof UnknownFateError) {
@@ -95,12 +95,13 @@ export class UnknownFates {
     for (const channel of channels) this.#gaps.set(channel, { cause, idempotencyKey });
   }
 
-  /** Removes the gaps of `channels`, and throws if there was one. A repeat of a gap's `idempotencyKey` gets the ledger's answer instead. */
+  /** Removes the gaps of `channels`, and throws if there was one. A gap of `idempotencyKey` stays until the ledger answers this repeat. */
   #reportGaps(channels: Set<string>, idempotencyKey: string | undefined): void {
     let cause: HopgateError | undefined;
     for (const channel of channels) {
       const gap = this.#gaps.get(channel);
-      if (idempotencyKey === undefined || gap?.idempotencyKey !== idempotencyKey) cause ??= gap?.cause;
+      if (idempotencyKey !== undefined && gap?.idempotencyKey === idempotencyKey) continue;
+      cause ??= gap?.cause;
       this.#gaps.delete(channel);
     }
     if (cause) throw new ChannelGapError(cause);
@@ -109,6 +110,12 @@ export class UnknownFates {
   #addKey(idempotencyKey: string): void {
     const [oldest] = this.#idempotencyKeys.add(idempotencyKey);
     if (oldest !== undefined && this.#idempotencyKeys.size > MAX_KEY_COUNT) this.#idempotencyKeys.delete(oldest);
+  }
+
+  /** Records that the caller gets the results that the ledger stores for `idempotencyKey`. */
+  #removeKey(idempotencyKey: string, channels: Set<string>): void {
+    this.#idempotencyKeys.delete(idempotencyKey);
+    for (const channel of channels) if (this.#gaps.get(channel)?.idempotencyKey === idempotencyKey) this.#gaps.delete(channel);
   }
 
   #isBlocking(abandoned: AbandonedTransaction, channels: Set<string>): boolean {
