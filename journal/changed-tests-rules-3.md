@@ -81,3 +81,44 @@ A further model reviewer, who wrote none of these changes, compared each test wi
 | `TestDroppedDeferredMessageIsResentBeforeItExpires`, `TestOutboxToADeadLedgerRetainsOnlyItsOwnCheckpoints` | Stricter. The first has the original workload and requires the execution. The second has 100 batches and delivers them |
 | virtualnet's `SignOperations` | No assertion changed. Its keys are never ahead of the leader's time, so the gateway's tests have that case |
 | `TestEvidenceOutlastsASkippedWitness`, `TestBrowser` | Added assertions. The storm still requires the exact total |
+
+## The simulator since 5f74bca
+
+A model reviewer, who wrote none of these changes, read them and planted bugs. The reviewer's edits here and in the next section have had no second reader.
+
+| Change | Verdict |
+|---|---|
+| `mayTruncate` | **Too wide.** A restore could drop a served block if a waiting leader had proposed it, or if it dated from before the rollback, and reads did not count as service. **Narrowed** to unserved blocks; `TestRestoreMayTruncateOnlyUnservedBlocks` failed before |
+| `checkUnprovenBlocks` | It missed a read of a repeated ID before the next block. **Narrowed**; no planted bug shows that case |
+| `with_current_disks` | **Too wide.** One forged position excused every later contradiction of that ledger. **Narrowed** to the forged heights and sequences: seed 7 now catches the planted cursor bug, and none before seed 20 did |
+| `acceptedHeight`, a settlement without a save, `runWindowClockStep` | Stricter |
+
+Seeds catch a restore that drops served blocks (4) or keeps an uncommitted repeat (156), and a true checkpoint (2), batch (2) or cursor (7) that counts as a contradiction. Three of these are now in the catalog.
+**Not caught** by 150 seeds with a rollback: a ledger that ignores its witnesses' statements. The tests of internal/virtualnet have that case.
+
+These exemptions exist now, and ea271bc lacked them. Every other one is within one that it had.
+
+1. **Safety:** a restore may drop unserved blocks above the backup, also blocks from after the rollback. They then have the exemptions of lost blocks.
+2. **Detection:** a wait with `rolled_back` counts, where a stop was required. From the rollback to the restore, no check asks whether that contradiction is true.
+3. **Progress:** the operator skips a witness for a forged position or stolen validator keys (`with_current_disks`), for a stop by a theft (`after_theft`), and for a slow time (`with_slow_time`, which 02f88d8 widened).
+   A client sees those waits, which ended after 5 s on ea271bc. The first is a known issue.
+4. **Progress:** like the command, a restore notifies waiting ledgers (`by_restore`) and gives its revision to every ledger.
+
+## Other tests since 024518b
+
+| Test | Verdict |
+|---|---|
+| `TestSourceRestoredFromOneBackupReportsNoFalseExecution` (95d6ff7) | **Weaker**: its new wait avoided a real bug. **Restored** by removing the wait. It passes 8 of 8 runs, and 4 of 4 with relayers that give witnesses no checkpoint |
+| `TestForgedCheckpointWithoutCertificateOnlyDelaysARestart` | **Still weaker** for availability: a revocation ended the wait, and now a skip must follow. That is [the cost of a fix](revocation-hides-a-lost-batch.md) |
+| `TestBurstOfForgedHopsIsLimitedBeforeItIsApplied` | It passed if no batch was admitted. **Strengthened** by a lower bound |
+| retained-groups-keep-dead-alternate | Its successor had one channel, no short timeout and no load. **Restored** by `TestIdleChannelsWithShortTimeoutsExecuteAfterEachFailover`, which fails on 024518b |
+| waiting-groups-return-to-dead-hub | Its successor allowed failed messages; **restored**. It has a quarter of the quota and a bound of 2 s instead of 10 s, but from 55 s after the fault instead of 32 s; between those the latency reaches 27 s. The script's own workload passes in virtual time even on 024518b |
+| restore-blocked-by-unchecked-answer | Stricter for a rolled-back ledger, but it lacks the script's reboot. The control, service without any answer, is now forbidden |
+| stale-comparison-blocks-prefix-check, crash-after-set-aside-needs-forced-recovery | As strict, in virtual time. All five removed scripts passed once on real processes at 8b00acd |
+| `TestRestoreKeepsTheConfirmedBlockOfALeaderThatFailedAtItsStart` | Stricter for safety. A leader that is cut off may now answer `unavailable`; one that is not must confirm |
+| `TestEqualPayloadDoesNotResumeAChannelPastOtherFailures` | It allows the first payload, which its predecessor counted. A known issue keeps that case |
+| `TestChannelContinuesOnceAnUnknownFateHasExpired` | Stricter: it required a skipped message |
+| `TestExpiredKeyedUnknownFateIsNotSignedAgain` and its TypeScript case | As strict for order. They forbid the renewal that their predecessors required, because [it could save twice](renewed-key-saves-second-message.md) |
+| `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` and three tests of pooled groups | Added after 024518b, and deleted with their fixes by 6d11a88. The pooled group is a known issue again |
+| The raw resolution | Stricter for clients. The state machine alone is no longer tested |
+| The other former known issues, the fixtures of `TestDiagnose`, the unanswered log query, the proposal after a restart, clock.ts and the shared fixture of refused-resend.test.ts | As strict or stricter |

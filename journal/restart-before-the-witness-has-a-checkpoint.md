@@ -28,4 +28,4 @@ That change has had no second reader.
 
 **Another changed test.** A skipped witness that returned with statements alone did not stop the ledger at first.
 `TestSourceRestoredFromOneBackupReportsNoFalseExecution` timed out once in CI, probably for that reason: it stopped the network within a second of the lost block. That failure was not reproduced.
-The test now first waits until the witness has stored a lost checkpoint, and has the same assertions. That change has had no second reader either.
+For a while the test waited until the witness had stored a lost checkpoint. [A review](changed-tests-rules-3.md) removed that wait, because a lost batch now stops the ledger too.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/forge"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
@@ -171,29 +170,6 @@ func copyReplicaData(t *testing.T, network *testnet.Network, getSource, getTarge
 	}
 }
 
-// waitForWitnessedCheckpoint returns once b has stored a certified checkpoint of a with a time after minTime.
-func waitForWitnessedCheckpoint(t *testing.T, network *testnet.Network, minTime ir.Time) {
-	t.Helper()
-	current := network.LoadRegistry()
-	source, witness := current.GetLedgerByName("a").ID, current.GetLedgerByName("b").ID
-	var connected *agent.Ledger
-	runtime := startAgent(t, network, current.GetValidators(witness).Members, func(host *agent.Host) {
-		connected = host.Connect(witness)
-	})
-	defer runtime.Close()
-	testnet.WaitUntil(t, "b has admitted a checkpoint of a", func() bool {
-		results := make(chan bool, 1)
-		runtime.Post(func() {
-			connected.ListWitnessedCheckpoints(source, func(retained []*ir.CheckpointTransaction, _ *ir.Error) {
-				results <- len(retained) > 0 && retained[0].Checkpoint.Time > minTime
-			})
-		})
-		return <-results
-	})
-	// The checkpoint's block is final when that of a later transaction is.
-	network.MustRun("call", "--ledger", "b", "--app", "lending", "--input", `{"method":"fund","amount":1}`)
-}
-
 // The destination is down when the source returns, so the source cannot find out that it was rolled back.
 func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	t.Parallel()
@@ -201,11 +177,9 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 	getBackup := func(name string) string { return filepath.Join(backup, name) }
 	network.MustRun("down", "a")
 	copyReplicaData(t, network, network.Directory.GetDataDirectory, getBackup)
-	backupTime := ir.Time(time.Now().UnixMilli())
 	network.MustRun("up", "a")
 	lost := testnet.RunJSON[client.Status](network, "send", "--from", "a", "--to", "b", "--payload", "lost",
 		"--wait")[0]
-	waitForWitnessedCheckpoint(t, network, backupTime) // Only that can stop a ledger that has skipped its witness.
 	network.MustRun("down")
 	copyReplicaData(t, network, getBackup, network.Directory.GetDataDirectory)
 	network.MustRun("up", "a")

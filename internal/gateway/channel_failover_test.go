@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
@@ -71,6 +72,8 @@ func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {
 	load.sendMessages(15*ir.Second, 500)
 	expectAtMost(t, "the latency in ms", uint64(*maxLatency), 2000)
 	expectAtMost(t, "the retry count", f.countRetries(), 15000)
+	f.Settle(10 * ir.Second)
+	expectEqual(t, "the executed count", f.beta.GetOverview(f.Now).Totals.Executed, uint64(load.sendCount))
 }
 
 func TestChannelGroupLeavesAHubThatDropsOnlyItsMessages(t *testing.T) {
@@ -95,4 +98,35 @@ func TestChannelGroupLeavesALossyHubAtItsFirstTimeout(t *testing.T) {
 	}
 	f.runLoad(15*ir.Second, 1, newSend(beta))
 	f.expectVerdict(ir.VerdictExecuted, dropped)
+}
+
+func TestIdleChannelsWithShortTimeoutsExecuteAfterEachFailover(t *testing.T) {
+	const channelCount, shortTimeout, longTimeout = 20, 4 * ir.Second, 200 * ir.Second
+	f := newFixture(t)
+	f.addPathOverGamma()
+	sendUnordered := func(duration ir.Duration) {
+		for end := f.Now.Add(duration); f.Now < end; f.Run(200) {
+			f.alpha.Post(newTimedSend("", longTimeout), newTimedSend("", shortTimeout))
+		}
+	}
+	sendUnordered(4 * ir.Second)
+	for _, outage := range []struct {
+		ledgerName string
+		sendDelay  ir.Duration
+	}{{"hub", 18 * ir.Second}, {"gamma", 32 * ir.Second}} {
+		f.GetLedger(outage.ledgerName).IsDown = true
+		sendUnordered(outage.sendDelay)
+		var sends []ir.Operation
+		for index := range channelCount {
+			for _, timeout := range []ir.Duration{shortTimeout, longTimeout, shortTimeout} {
+				sends = append(sends, newTimedSend(fmt.Sprint("c", index), timeout))
+			}
+		}
+		results := f.alpha.Execute(sends...)
+		sendUnordered(11 * ir.Second)
+		for _, result := range results {
+			expectCode(t, result.Err, "")
+			f.expectVerdict(ir.VerdictExecuted, result.Sent[0])
+		}
+	}
 }

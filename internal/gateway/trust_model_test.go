@@ -101,8 +101,8 @@ func (f *fixture) submitHopBurst(forgedCount uint64) (admittedCount int) {
 func TestBurstOfForgedHopsIsLimitedBeforeItIsApplied(t *testing.T) {
 	f := newFixture(t)
 	admittedCount := f.submitHopBurst(burstHopCount)
-	if admittedCount > 6 {
-		t.Errorf("%d batches were admitted, expected about 4", admittedCount)
+	if admittedCount < 4 || admittedCount > 6 {
+		t.Errorf("%d batches were admitted, expected 4 to 6", admittedCount)
 	}
 	f.Run(ir.Second)
 	expectEqual(t, "the refusal count", int(f.countRefusals(beta, ir.CodeInvalidSignature)), admittedCount*burstHopCount)

@@ -96,7 +96,7 @@ func (s *simulation) submitForgery(name string, genuine, forged *ir.Delivery) {
 
 func (s *simulation) markForgedPosition(genuine, forged ir.Checkpoint) {
 	if forged.Height != genuine.Height || forged.Time != genuine.Time {
-		s.getLedger(genuine.Ledger).hasForgedPosition = true
+		s.getLedger(genuine.Ledger).forged.addHeight(forged.Height)
 	}
 }
 

@@ -23,7 +23,6 @@ func (s *simulation) runForgedClaim() bool {
 	}
 	sender, receiver := s.getLedger(profile.From.ID), s.getLedger(profile.To.ID)
 	forged := s.newClaimedDelivery(profile)
-	sender.hasForgedPosition = true
 	claims := []ir.Checkpoint{forged.Checkpoint}
 	outage := profile.Link.ChallengeWindow.Std() + s.drawDuration(maxFaultDuration)
 	trigger := drawElement(s, "greatest_time", "sender_outage", "receiver_outage")
@@ -34,6 +33,9 @@ func (s *simulation) runForgedClaim() bool {
 		s.interruptLedger(sender, outage)
 	default:
 		s.World.After(s.drawDuration(200*time.Millisecond), func() { s.interruptLedger(receiver, outage) })
+	}
+	for _, claim := range claims {
+		sender.forged.addHeight(claim.Height)
 	}
 	s.count("fault/forged_claim_with_" + trigger)
 	s.logger.Info("claimed a forged checkpoint", "link", profile.ID, "trigger", trigger)

@@ -63,8 +63,7 @@ type ledgerState struct {
 	decisions map[ir.MessageID]decision
 	decided   []decision
 	clock     ledgerClock
-	// hasForgedPosition is set once its keys or those of a link have signed a height, time or sequence that it lacks.
-	hasForgedPosition bool
+	forged    forgedPositions
 
 	// backups are earlier copies of the replicas' disks.
 	backups map[string]*storage.MemoryDisk

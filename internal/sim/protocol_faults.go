@@ -92,14 +92,14 @@ func (s *simulation) forgeLinkPosition() bool {
 	profile := s.operator.registry.GetProfile(genuine.Link)
 	sequence := genuine.Sequence + drawElement[uint64](s, 0, 3, 1<<40)
 	if s.drawChance(50) {
-		s.getLedger(profile.To.ID).hasForgedPosition = true
+		s.getLedger(profile.To.ID).forged.addCursor(sequence)
 		cursor := ir.Cursor{Link: genuine.Link, Sequence: sequence}
 		s.submitOnLink(genuine.Link.Reverse(), (&ir.CursorTransaction{
 			Cursor:      cursor,
 			Certificate: requireValue(s.getForge().Certify(profile.To.ID, cursor)),
 		}).Encode())
 	} else {
-		s.getLedger(profile.From.ID).hasForgedPosition = true
+		s.getLedger(profile.From.ID).forged.addRelease(sequence)
 		start := ir.OutboxStart{Link: genuine.Link, Sequence: sequence + 1}
 		s.submitOnLink(genuine.Link, (&ir.SkipTransaction{
 			Start:       start,

@@ -84,6 +84,7 @@ func (s *simulation) readLedger(l *ledgerState, visit func(replica string, state
 		s.GetReplica(name).Read(func(machine statemachine.Machine, err *ir.Error) {
 			if state, _ := machine.(inspect.Gateway); err == nil && state.CheckRollback() == nil {
 				s.count("client/reads")
+				s.recordRead(l, name)
 				visit(name, state)
 			}
 		})

@@ -96,16 +96,18 @@ func (r *rollback) isFromBeforeRollback(block *blockRecord) bool {
 
 // mayTruncate reports whether the restore may drop the blocks of l from height on, because l has not served since.
 func (r *rollback) mayTruncate(l *ledgerState, height uint64) bool {
-	return r.isRestored(l.id) && !l.hasRevision(r.restoreRevision) && height > r.backupHeight &&
-		!slices.ContainsFunc(l.blocks[height:], func(block *blockRecord) bool {
-			return block.height <= r.served.height && !block.precedesService && !r.isFromBeforeRollback(block)
-		})
+	return r.isRestored(l.id) && !l.hasRevision(r.restoreRevision) && height > max(r.backupHeight, r.served.height)
 }
 
-// checkUnprovenBlocks requires that l has dropped unprovenBlocks if its last block is restored or in service.
+// checkUnprovenBlocks requires that l has dropped unprovenBlocks once it is restored or in service.
 func (s *simulation) checkUnprovenBlocks(l *ledgerState) {
 	r, last := s.rollback, l.getLastBlock()
-	if !r.hasHappened(l) || !l.hasRevision(r.restoreRevision) && (last.precedesService || r.isFromBeforeRollback(last)) {
+	if !r.hasHappened(l) {
+		return
+	}
+	isServed := func(block *blockRecord) bool { return !block.isLost && block.height <= r.served.height }
+	if !l.hasRevision(r.restoreRevision) && (last.precedesService || r.isFromBeforeRollback(last)) &&
+		!slices.ContainsFunc(r.unprovenBlocks, isServed) {
 		return
 	}
 	for _, block := range r.unprovenBlocks {

@@ -69,7 +69,7 @@ func (s *simulation) selectSkip(l *ledgerState, leader *ledger.Replica, blocker 
 		return "after_theft"
 	case isContradiction(blocker) && (!r.hasHappened(l) || l.hasRevision(r.restoreRevision)):
 		// This is the condition of the remedy that `health` prints. The operator does not know what was forged.
-		if !l.hasForgedPosition && !s.theft.hasValidatorKeys(l) {
+		if !l.forged.explainsRefusal(blocker.Refusal) && !s.theft.hasValidatorKeys(l) {
 			s.fail(CheckFalseStop, "%s waits without a loss or a forgery: %v", l.name, blocker.Refusal)
 		}
 		return "with_current_disks"

@@ -4,7 +4,7 @@ package sim
 type serviceRecord struct {
 	// terms has the terms whose leader has admitted a transaction or applied a block in service.
 	terms map[uint64]bool
-	// height is the greatest applied height of a replica in one of those terms.
+	// height is the greatest applied height of a replica in one of those terms, or of one that has answered a read.
 	height uint64
 }
 
@@ -20,5 +20,13 @@ func (s *simulation) recordService(machine *monitoredMachine, appliedHeight uint
 	}
 	if served.terms[status.Term] {
 		served.height = max(served.height, status.AppliedHeight, appliedHeight)
+	}
+}
+
+// recordRead is called for each read that the replica of l called name answers.
+func (s *simulation) recordRead(l *ledgerState, name string) {
+	if r := s.rollback; r.hasHappened(l) {
+		r.served.height = max(r.served.height, s.GetReplica(name).GetStatus().AppliedHeight)
+		s.checkUnprovenBlocks(l)
 	}
 }

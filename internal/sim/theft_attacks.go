@@ -101,10 +101,10 @@ func (s *simulation) newForgedDeliveries(packets []*ir.Packet, count, lead uint6
 	for index := range count {
 		deliveries = append(deliveries, ir.NewDeliveries(link, leader.GetInbound(link).Admitted+1+index, packets)...)
 	}
-	l.hasForgedPosition = true
+	height := l.getLastBlock().height + 1 + lead*farFuture
+	l.forged.addHeight(height)
 	ir.SealCheckpoint(&ir.Checkpoint{
-		Ledger: l.id, Height: l.getLastBlock().height + 1 + lead*farFuture,
-		Time: s.getTime().Add(ir.Duration(lead * farFuture)),
+		Ledger: l.id, Height: height, Time: s.getTime().Add(ir.Duration(lead * farFuture)),
 	}, deliveries, nil)
 	if !link.IsSettlement() {
 		s.adversary.conflictingLinks = append(s.adversary.conflictingLinks, link&^1)
