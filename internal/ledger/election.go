@@ -211,13 +211,15 @@ func (r *Replica) handleHeartbeatTimer() {
 }
 
 // checkApplyProgress hands over once a leader has applied no block for maxStalledTickCount ticks, in each of which
-// a responsive follower had applied a later one.
+// a responsive follower had applied a later one. The wait for a barrier does not count: a successor would wait too,
+// and stalledTickCount covers the leader's own write of it.
 func (r *Replica) checkApplyProgress() {
 	e := &r.election
 	isBehind := slices.ContainsFunc(r.peers, func(peer *member) bool {
 		return peer.follower.silentTickCount <= maxSilentTickCount && peer.appliedHeight > r.applied.height
 	})
-	if !isBehind || e.tickHeight != r.applied.height {
+	isWaiting := len(r.pipeline.blocks) > 0 && r.needsStoredProof(r.pipeline.blocks[0])
+	if !isBehind || isWaiting || e.tickHeight != r.applied.height {
 		e.tickHeight, e.unappliedTickCount = r.applied.height, 0
 		return
 	}

@@ -39,7 +39,9 @@ type pendingBlock struct {
 	corrections clockCorrections
 	size        int
 	// finalAt is the quorum's time at which the block is final.
-	finalAt    time.Duration
+	finalAt time.Duration
+	// provenAt is the quorum's time at which the block's wait for a barrier ended, or 0.
+	provenAt   time.Duration
 	prepared   any
 	isPrepared bool
 	waiters    []waiter
@@ -71,15 +73,29 @@ func (r *Replica) hasReached(target applyTarget) bool {
 }
 
 func (r *Replica) getApplyLag() time.Duration {
-	if !r.clock.isKnown {
+	pending := r.pipeline.findOldestBlock()
+	if pending == nil || !r.clock.isKnown {
 		return 0
 	}
-	for _, pending := range r.pipeline.blocks {
+	return max(r.getQuorumTime()-pending.finalAt, 0)
+}
+
+// getLocalApplyLag is a leader's getApplyLag without the wait for a barrier, which does not depend on its load.
+func (r *Replica) getLocalApplyLag() time.Duration {
+	pending := r.pipeline.findOldestBlock()
+	if pending == nil || r.needsStoredProof(pending) {
+		return 0
+	}
+	return max(r.getQuorumTime()-max(pending.finalAt, pending.provenAt), 0)
+}
+
+func (p *pipeline) findOldestBlock() *pendingBlock {
+	for _, pending := range p.blocks {
 		if pending.block.Height > 0 {
-			return max(r.getQuorumTime()-pending.finalAt, 0)
+			return pending
 		}
 	}
-	return 0
+	return nil
 }
 
 func (r *Replica) deliverEntries(message *pb.Message) {
@@ -201,7 +217,7 @@ func (r *Replica) applyBlock() {
 	if pending.block.Height > 0 {
 		// The lag of an earlier leader's block, or of one that a clock step made final, does not measure the CPU.
 		if r.proposer.isActive && pending.position.term == r.hardState.Term && pending.finalAt > r.clock.steppedTo {
-			r.recordApplyLag(r.getQuorumTime() - pending.finalAt)
+			r.recordApplyLag(r.getLocalApplyLag())
 		}
 		// The block stays in the pipeline during Apply, so that a fault ends its waiters.
 		result = r.machine.Apply(pending.block, pending.prepared)

@@ -47,6 +47,7 @@ func (r *Replica) replicateProvenIndex() {
 		return
 	}
 	state, wasLeading := &r.proposer.proofReplication, r.isLeading()
+	previous := *state
 	state.isRequired = r.maySuccessorWait()
 	if state.barrierIndex != 0 && state.barrierIndex <= min(r.hardState.Commit, r.getDurableIndex()) {
 		state.storedIndex = state.pendingIndex
@@ -55,12 +56,25 @@ func (r *Replica) replicateProvenIndex() {
 		}
 		state.barrierIndex = 0
 	}
+	if previous.isRequired && (!state.isRequired || state.storedIndex != previous.storedIndex) {
+		r.recordProofTime(previous.storedIndex)
+	}
 	if state.isRequired && state.barrierIndex == 0 && state.storedIndex < r.proof.index &&
 		r.proof.servingTerm == r.hardState.Term {
 		state.pendingIndex, state.barrierIndex = r.proof.index, r.proposeEntries(&pb.Entry{})
 	}
 	if r.isLeading() != wasLeading {
 		r.notifyWatchers()
+	}
+}
+
+// recordProofTime sets provenAt of this leader's blocks after storedIndex, which have waited until now.
+func (r *Replica) recordProofTime(storedIndex uint64) {
+	for _, pending := range slices.Backward(r.pipeline.blocks) {
+		if pending.position.index <= max(storedIndex, r.proof.termStartIndex) {
+			return
+		}
+		pending.provenAt = r.getQuorumTime()
 	}
 }
 

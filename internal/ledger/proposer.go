@@ -133,7 +133,7 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 			r.config.Ledger, p.scan.endIndex-p.scan.index)
 	}
 	maxBytes := r.config.MaxUncommittedBytes
-	lag, maxLag := r.getApplyLag(), maxClientApplyLag
+	lag, maxLag := r.getLocalApplyLag(), maxClientApplyLag
 	if done == nil {
 		maxBytes, maxLag = 2*maxBytes, maxAgentApplyLag
 	} else if len(p.proposals) > 0 {

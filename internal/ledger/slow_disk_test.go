@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/actor"
+)
+
+// slowDiskEnvironment delays each log write of replica.
+type slowDiskEnvironment struct {
+	actor.Environment
+	replica   *Replica
+	delay     time.Duration
+	syncCount uint64
+}
+
+func (e *slowDiskEnvironment) Offload(slack time.Duration, work, done func()) {
+	if e.syncCount == e.replica.counters.LogSyncs {
+		e.Environment.Offload(slack, work, done)
+		return
+	}
+	e.syncCount = e.replica.counters.LogSyncs
+	e.After(e.delay, func() { e.Environment.Offload(slack, work, done) })
+}
+
+func delayLogWrites(delay time.Duration, replicas ...*testReplica) {
+	for _, replica := range replicas {
+		replica.env = &slowDiskEnvironment{replica.env, replica.Replica, delay, replica.counters.LogSyncs}
+	}
+}
+
+// newGroupWithBarriers returns a group of five whose leader was elected with two members down.
+func newGroupWithBarriers(t *testing.T, seed uint64) (g *testGroup, leader, follower *testReplica) {
+	g = newTestGroup(t, seed, 5, nil)
+	g.witness = &testWitness{}
+	g.start(g.replicas...)
+	g.waitForService()
+	stopped := []*testReplica{g.findLeader(), g.getOthers(g.findLeader())[0]}
+	for _, replica := range stopped {
+		g.world.Crash(replica.name)
+	}
+	g.waitForService()
+	return g, g.findLeader(), g.getOthers(append(stopped, g.findLeader())...)[0]
+}
+
+func TestLeaderThatWaitsForABarrierDoesNotHandOver(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, follower := newGroupWithBarriers(t, seed)
+		term := leader.hardState.Term
+		delayLogWrites(time.Second+time.Duration(seed)*300*time.Millisecond, follower)
+		g.startLoad(50 * time.Millisecond)
+		if g.world.RunFor(30 * time.Second); leader.hardState.Term != term {
+			t.Fatalf("the term is %d, expected %d", leader.hardState.Term, term)
+		}
+	})
+}
+
+func TestWaitForABarrierIsNoOverload(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader, follower := newGroupWithBarriers(t, seed)
+		delayLogWrites(1300*time.Millisecond, follower)
+		initialLag := leader.proposer.meanApplyLag
+		g.submitNext(leader)
+		g.waitUntil("late block", 3*time.Second, func() bool { return leader.getApplyLag() > maxClientApplyLag })
+		g.expectCode(g.submitNext(leader), "")
+		if lag := leader.proposer.meanApplyLag; lag > initialLag {
+			t.Fatalf("meanApplyLag is %s, expected at most %s", lag, initialLag)
+		}
+	})
+}
