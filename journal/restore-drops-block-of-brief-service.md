@@ -27,4 +27,4 @@ Simulator seed 2296 [had another cause](failing-seeds.md).
 
 **Cost.** Up to two more replication rounds between a block's commit and its application, which overlap the finality delay, and before a new leader
 serves. That applies after a majority's restart until the followers have reported, while too many followers have an earlier release, and while
-two of five or three of seven members are down since the leader's election.
+two of five or three of seven members are down.

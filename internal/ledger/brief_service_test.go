@@ -113,3 +113,31 @@ func TestLeaderProposesNoBarrierOnceItsFollowersRun(t *testing.T) {
 		}
 	})
 }
+
+// The running followers never learn of the block's commit, unless the leader proposes a barrier.
+func TestRestoreKeepsTheConfirmedBlockOfALeaderWithSilentFollowers(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newWitnessedGroup(t, seed, 5+2*int(seed%2))
+		g.waitForService()
+		g.world.RunFor(time.Second)
+		g.commitNext() // The followers answer its barrier with frameRunning.
+		leader := g.findLeader()
+		stopped := g.getOthers(leader)[:len(g.replicas)/2]
+		for _, follower := range stopped {
+			g.world.PowerOff(follower.name)
+		}
+		g.world.RunFor(5 * time.Second)
+		commitIndex := leader.hardState.Commit
+		g.world.Filter = func(_, _ string, frame []byte) bool {
+			message := decodeRaftFrame(frame)
+			return message.GetCommit() <= commitIndex || len(message.GetEntries()) > 0
+		}
+		g.commitNext()
+		g.witness.hasConflict, leader.disk = true, storage.NewMemoryDisk(false)
+		g.start(g.replicas...)
+		g.world.Filter = nil
+		g.waitForLeader()
+		g.witness.hasRestore = true
+		g.waitForService()
+	})
+}

@@ -27,9 +27,12 @@ type proofReplication struct {
 func (r *Replica) maySuccessorWait() bool {
 	runningCount, hasAllReports := 0, true
 	for _, peer := range r.peers {
+		if peer.follower.silentTickCount > maxSilentTickCount {
+			continue
+		}
 		if peer.follower.hasReportedRunning {
 			runningCount++
-		} else if peer.follower.hasResponded && peer.follower.silentTickCount <= maxSilentTickCount {
+		} else if peer.follower.hasResponded {
 			hasAllReports = false
 		}
 	}
