@@ -35,6 +35,8 @@ type consensus struct {
 	unchangedIndex uint64
 	// acceptedState is the hard state of the last queued or finished write.
 	acceptedState storage.HardState
+	// writtenState is the hard state of the last finished write.
+	writtenState storage.HardState
 	// isProbing is set while Raft handles a response to which an empty append is a needed probe.
 	isProbing bool
 	// dueIndex is the commit index that every follower should know by now.
@@ -59,6 +61,7 @@ func (r *Replica) startRaft(term, vote uint64) {
 	r.log.initialState = r.hardState
 	r.acceptHardState()
 	checkError(r.log.write(r.consensus.acceptedState, nil))
+	r.consensus.writtenState = r.consensus.acceptedState
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.self.getRaftID(), Storage: r.log, Applied: r.applied.index, Logger: raftLogger{r.env.Logger()},
 		// The node is never ticked: election.go has the timers, the lease and the quorum check.
@@ -136,6 +139,8 @@ func (r *Replica) receiveRaftMessage(peer *member, reader *wire.Reader, isForThi
 		if !r.isElectionMessageAllowed(message) {
 			return nil
 		}
+	case pb.MsgPreVoteResp:
+		r.countPreVote(peer, message)
 	case pb.MsgReadIndex:
 		if !r.mayConfirmRead(message.GetEntries()[0].GetData()) {
 			return nil
@@ -300,7 +305,7 @@ func (r *Replica) queueLogWrite(message *pb.Message) {
 		}
 		c.queued.needsSync = true
 	}
-	c.queued.needsSync = c.queued.needsSync || c.acceptedState.Term != r.hardState.Term || c.acceptedState.Vote != r.hardState.Vote
+	c.queued.needsSync = c.queued.needsSync || !hasSameVote(c.acceptedState, r.hardState)
 	r.acceptHardState()
 	c.queued.responses = append(c.queued.responses, message.GetResponses()...)
 	r.startLogWrite()
@@ -329,6 +334,7 @@ func (r *Replica) startLogWrite() {
 			return
 		}
 		c.isWriting = false
+		r.recordWrittenState(state)
 		c.writtenIndex = r.getLastIssuedIndex()
 		r.election.stalledTickCount = 0
 		log.trimTail(c.writtenIndex)

@@ -49,6 +49,10 @@ type election struct {
 	// termLeader is the current term's leader. Unlike Replica.leader it outlasts a pre-vote, which a follower starts
 	// when a snapshot's chunk delays the heartbeats.
 	termLeader *member
+	// preVoteMask has a bit for each member that has granted this candidate's last pre-vote. It is 0 in other roles.
+	preVoteMask uint64
+	// voteTransitEnd is the monotonic time until which this replica's written vote counts as pending.
+	voteTransitEnd time.Duration
 }
 
 func (r *Replica) startElectionTimer() {
@@ -98,9 +102,9 @@ func (r *Replica) handleElectionTimer() {
 		r.repeatPoll()
 	}
 	isLagging := r.getApplyLag() > maxAgentApplyLag && e.campaignCount <= skippedCampaignCount
-	if !r.log.last.isBefore(r.recovery.floor) && !isLagging {
+	if !r.log.last.isBefore(r.recovery.floor) && !isLagging && !r.hasPendingVote() {
 		r.counters.Elections++
-		r.startCampaign(&pb.Message{Type: pb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
+		r.requestPreVotes()
 	}
 }
 
@@ -117,7 +121,8 @@ func (r *Replica) isElectionMessageAllowed(message *pb.Message) bool {
 	if message.GetType() == pb.MsgTimeoutNow {
 		return !r.log.last.isBefore(r.recovery.floor)
 	}
-	if message.GetType() == pb.MsgPreVote && (r.leader == r.self || r.env.Elapsed() < r.election.leaseEnd) {
+	if message.GetType() == pb.MsgPreVote &&
+		(r.leader == r.self || r.env.Elapsed() < r.election.leaseEnd || r.hasPendingVote()) {
 		return false
 	}
 	candidate := logPosition{term: message.GetLogTerm(), index: message.GetIndex()}
@@ -135,6 +140,7 @@ func (r *Replica) isElectionMessageAllowed(message *pb.Message) bool {
 func (r *Replica) handleLeaderChange(leaderID uint64) {
 	wasLeader := r.leader == r.self
 	r.leader, r.proof.leaderIndex = nil, 0
+	r.election.preVoteMask = 0
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
 		r.election.termLeader = r.leader

@@ -69,3 +69,31 @@ func TestWaitForABarrierIsNoOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
+	runSeeds(t, 48, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		g.checkConvergence()
+		leader := g.findLeader()
+		running := g.getOthers(leader)[:leader.majority]
+		delay := []time.Duration{300 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second}[seed%3]
+		if seed&4 == 0 {
+			delayLogWrites(delay, running[g.world.Random().IntN(len(running))])
+		} else {
+			delayLogWrites(delay, running...)
+		}
+		if seed&8 != 0 { // The pre-votes wait for this block's write, which may split the first vote.
+			g.submitNext(leader)
+			g.world.RunFor(100 * time.Millisecond)
+		}
+		for _, replica := range g.getOthers(running...) {
+			g.world.Crash(replica.name)
+		}
+		successor := g.waitForSuccessor(leader, 2*time.Second+4*delay)
+		g.waitUntil("applied backlog", time.Second, func() bool { return successor.getApplyLag() == 0 })
+		if g.commitNext(); successor.hardState.Term > leader.hardState.Term+2 {
+			t.Fatalf("term %d follows term %d, expected at most 2 elections",
+				successor.hardState.Term, leader.hardState.Term)
+		}
+	})
+}
