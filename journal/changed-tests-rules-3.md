@@ -112,7 +112,7 @@ These exemptions exist now, and ea271bc lacked them. Every other one is within o
 | `TestForgedCheckpointWithoutCertificateOnlyDelaysARestart` | **Still weaker** for availability: a revocation ended the wait, and now a skip must follow. That is [the cost of a fix](revocation-hides-a-lost-batch.md) |
 | `TestBurstOfForgedHopsIsLimitedBeforeItIsApplied` | It passed if no batch was admitted. **Strengthened** by a lower bound |
 | retained-groups-keep-dead-alternate | Its successor had one channel, no short timeout and no load. **Restored** by `TestIdleChannelsWithShortTimeoutsExecuteAfterEachFailover`, which fails on 024518b |
-| waiting-groups-return-to-dead-hub | Its successor allowed failed messages; **restored**. It has a quarter of the quota and a bound of 2 s instead of 10 s, but from 55 s after the fault instead of 32 s; between those the latency reaches 27 s. The script's own workload passes in virtual time even on 024518b |
+| waiting-groups-return-to-dead-hub | Its successor allowed failed messages; **restored**. It has a quarter of the quota and a bound of 2 s instead of 10 s, but from 55 s after the fault instead of 32 s; between those the latency reaches 27 s. The script's own workload passes in virtual time even on 024518b, so the script is back in `test/knownbugs` as an expected failure |
 | restore-blocked-by-unchecked-answer | Stricter for a rolled-back ledger, but it lacks the script's reboot. The control, service without any answer, is now forbidden |
 | stale-comparison-blocks-prefix-check, crash-after-set-aside-needs-forced-recovery | As strict, in virtual time. All five removed scripts passed once on real processes at 8b00acd |
 | `TestRestoreKeepsTheConfirmedBlockOfALeaderThatFailedAtItsStart` | Stricter for safety. A leader that is cut off may now answer `unavailable`; one that is not must confirm |

@@ -1,14 +1,12 @@
-# A dead hub's full outbox refused sends that had another path
+# A dead hub's full outbox refuses sends that have another path
 
 **Found by** a model tester, also on ea271bc.
 
 **Symptom.** With `outbox_bytes` of 8 MB, one batch filled the outbox to a dead hub, and settled over the other hub. Every later send with another timeout failed with `backlog_full` until the hub returned.
 
-**Cause.** A new group starts on the preferred path, and only a saved message that is overdue moved it. The full outbox let it save none.
+**Cause.** A new group starts on the preferred path, and only a saved message that is overdue moves it. The full outbox lets it save none.
 
-**Fix.** Under rules version 3, the refusal counts as a failure of an empty group's path if the outbox's oldest batch is older than the round trip plus the allowance for congestion.
-The group takes a path whose outbox has room. That may add as much delay as the batch has waited, and take half of the timeout.
+**Failed attempt.** 442ad61 counted the refusal as a failure of an empty group's path if the outbox's oldest batch was overdue, and selected a path whose outbox had capacity.
+That turned refusals on a congested link [into expiries](full-outbox-bypass-selects-dead-hub.md), and is reverted.
 
-**Tests.** `TestFullOutboxOfADeadHubRefusesNoSendThatHasAnotherPath` fails without the fix. `TestFullOutboxRefusesSendsUntilItIsOverdue` checks that a burst is still refused.
-
-**Cost.** One path search per refused send of an empty group. Sends are still refused for the first 13 s or so.
+**Still open.** `TestKnownIssueFullOutboxOfADeadHubRefusesSends` shows it. The client's share must fill in the 5 s before the failover, which in practice needs a lowered `outbox_bytes`.

@@ -7,7 +7,7 @@
 **Cause.** A new channel group copies the route of the shared group with its send options. `openChannelGroup` reused an empty one with the route of its last use.
 
 **Fix.** Under rules version 3, a group records when a failure or a test changed its route. An empty channel group takes the shared group's route if that changed after
-its own was selected or last carried an outcome.
+its own was selected or last carried an outcome, and [has carried an outcome within the last round trip](idle-channel-copies-dead-alternate.md).
 
 **Rejected**, by reasoning: always copying. The shared group can be the idle one, and would send the channel back to a dead path at each message.
 

@@ -7,7 +7,7 @@
 **Cause.** A message that waits for a predecessor in another group gets no acknowledgement, and its timeout counted against the path. The group's new messages then took
 the dead hub, so the groups with their successors timed out too.
 
-**Fix.** Under rules version 3, a channel group stays on its path if that has carried a drop notice for the same owner since the group's own acknowledgement was
+**Partial fix.** Under rules version 3, a channel group stays on its path if that has carried a drop notice for the same owner since the group's own acknowledgement was
 expected. It probes there, with backoff. The timeout of a probe that had no unsettled predecessor still counts, so a hub that drops only some messages is still bypassed.
 
 **A regression of the first version.** In 90436ee an outcome counted too. A model tester (failover) showed that an overloaded hub always passes some. Channels stayed on it,
@@ -30,7 +30,10 @@ Exempting every waiting group [had failed before](mixed-timeout-channels-never-r
 
 **Cost.** A channel group leaves a selective hub later while the destination drops early messages too. While its owner gets no drop notice over the path, a waiting group still tries the others.
 
-**Still open.** In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
+**Still open.** With drop notices alone, the original case fails again on real processes: the latency reached 17.8 s in one run, and no message failed.
+`waiting-groups-return-to-dead-hub` in `test/knownbugs` shows it. The wider exemption removed that delay, but let messages expire.
+
+In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
 In one interval of 5 s, they made about 30 resends per settled message. Probably the resends of a channel's groups are out of phase.
 Restarting a predecessor's completed resend after 2, 3 or 4 timeouts left latencies of 46 to 56 s, and each variant delayed another case's recovery.
 `TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota` shows it.

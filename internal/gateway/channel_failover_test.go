@@ -61,6 +61,18 @@ func TestIdleChannelGroupIgnoresAnOlderFailover(t *testing.T) {
 	expectEqual(t, "the retry count", f.countRetries(), retryCount)
 }
 
+func TestIdleChannelGroupCopiesNoRouteWithoutARecentOutcome(t *testing.T) {
+	f := newFixture(t)
+	timeouts := []ir.Duration{ir.Hour, ir.Minute, ir.Minute, ir.Minute}
+	f.expectChannelToExecute(timeouts...)
+	f.hub.IsDown = true
+	f.alpha.Execute(newTimedSend("", ir.Minute))
+	f.Settle(ir.Minute)
+	f.hub.IsDown, f.GetLedger("bypass").IsDown = false, true
+	f.Run(10 * ir.Second)
+	f.expectChannelToExecute(timeouts...)
+}
+
 func TestBlockedGroupsDoNotReturnToADeadHub(t *testing.T) {
 	f := newFixture(t)
 	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 500_000 })

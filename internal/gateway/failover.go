@@ -184,29 +184,6 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 	}
 }
 
-// avoidStalledOutbox handles a send of size bytes that the first outbox of an empty group's path has refused. Such a
-// group has no message that could time out, so an overdue batch counts as the failure. It reports whether the group
-// has moved to a path whose outbox accepts the send. That path is fast enough for every timeout of the group.
-func (g *Gateway) avoidStalledOutbox(stream *outStream, group *routeGroup, timeout ir.Duration, size uint64) bool {
-	failed, link := group.Route.Path, g.outbound[group.Route.Path[0]]
-	if !g.hasRulesV3() || !group.Unsettled.IsEmpty() || len(group.Via) > 0 || link == nil || link.OldestTime == 0 {
-		return false
-	}
-	batchAge := g.state.Time.Sub(link.OldestTime)
-	if batchAge <= g.getRoundTrip(stream, failed)+maxCongestionDelay {
-		return false
-	}
-	maxFloor := min(timeout/2, group.Preferred.Floor+batchAge)
-	route, ok := g.findTestRoute(stream, group, maxFloor, func(route routing.Route) bool {
-		return g.checkOutboundShare(route.Path[0], group.Owner, size) == nil
-	})
-	if ok {
-		group.Failover.recordFailure(failed, g.state.Time)
-		g.selectRoute(stream, group, route)
-	}
-	return ok
-}
-
 // confirmCandidate moves a group to its candidate if an acknowledgement took that path.
 func (g *Gateway) confirmCandidate(stream *outStream, group *routeGroup, path ir.Path) {
 	if candidate := group.Failover.Candidate; candidate != nil && path == candidate.Path {

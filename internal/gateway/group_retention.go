@@ -24,6 +24,13 @@ func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
 		shared.Failover.SelectedAt > max(group.Failover.SelectedAt, group.Retry.AcknowledgedAt)
 }
 
+// hasRecentOutcome reports whether the group's route has carried an outcome within the preferred path's round trip.
+// An idle group keeps its route for minutes, and does not notice when that fails.
+func (g *Gateway) hasRecentOutcome(stream *outStream, group *routeGroup) bool {
+	return group.Retry.HighestAcknowledged > 0 &&
+		g.state.Time.Sub(group.Retry.AcknowledgedAt) <= g.getRoundTrip(stream, group.Preferred.Path)
+}
+
 // newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.
 func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
 	// An idle stream holds no share of the pool, because no block may follow to release it.

@@ -7,43 +7,37 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// expectFirstLink sends a message, and requires that its first attempt takes the link to neighbour.
-func (f *fixture) expectFirstLink(send *ir.Send, neighbour string) {
-	f.t.Helper()
-	link := f.getSourceStatus(f.alpha.Send(1, send)[0]).Attempts[0].Path[0]
-	expectEqual(f.t, "the first link", link, f.GetLink("alpha", neighbour).ID)
+// newCongestedFixture returns a fixture whose only working path to beta carries 10 messages/s.
+func newCongestedFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.reviseLink("alpha", "hub", func(link *registry.Link) { link.RateLimit = 10 })
+	f.GetLedger("bypass").IsDown = true
+	return f
 }
 
-// fillOutboxOfDeadHub returns a send that the outbox to hub refuses, and whose group does not exist yet.
-func (f *fixture) fillOutboxOfDeadHub() *ir.Send {
-	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = 1 << 20 })
-	send := newSend(beta)
-	f.hub.IsDown, send.Payload = true, make([]byte, 4000)
-	f.RunUntil(3*ir.Second, "a full outbox", func() bool {
-		return f.alpha.Execute(repeatSend(300, send)...)[0].Err != nil
-	})
-	send.Timeout = ir.Minute
+// limitOutbox sets alpha's outbox_bytes to 1 MB, and returns send with a payload of 4 kB.
+func (f *fixture) limitOutbox(send *ir.Send) *ir.Send {
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Limits.OutboxBytes = 1_000_000 })
+	send.Payload = make([]byte, 4000)
 	return send
 }
 
-func TestFullOutboxOfADeadHubRefusesNoSendThatHasAnotherPath(t *testing.T) {
-	f := newFixture(t)
-	send := f.fillOutboxOfDeadHub()
-	f.Run(20 * ir.Second)
-	expectCode(t, f.alpha.Execute(send)[0].Err, "")
-	f.Run(2 * ir.Second)
-	expectEqual(t, "the count in flight", f.countInFlight(), 0)
-
-	restricted := *send
-	restricted.Policy.ExcludedLedgers = []ir.LedgerID{bypass}
-	expectCode(t, f.alpha.Execute(&restricted)[0].Err, ir.CodeBacklogFull)
-
-	f.hub.IsDown = false
-	f.runLoad(15*ir.Second, 1, send)
-	f.expectFirstLink(send, "hub")
+// trySends executes count copies of send in one transaction on alpha, and returns the IDs of those that it saves.
+func (f *fixture) trySends(count int, send *ir.Send) (ids []ir.MessageID) {
+	for _, result := range f.alpha.Execute(repeatSend(count, send)...) {
+		if result.Err == nil {
+			ids = append(ids, result.Sent...)
+		}
+	}
+	return ids
 }
 
-func TestFullOutboxRefusesSendsUntilItIsOverdue(t *testing.T) {
-	f := newFixture(t)
-	expectCode(t, f.alpha.Execute(f.fillOutboxOfDeadHub())[0].Err, ir.CodeBacklogFull)
+func TestFullOutboxDivertsNoSendToAnUntestedPath(t *testing.T) {
+	f := newCongestedFixture(t)
+	pinned := f.limitOutbox(newPinnedSend(ir.Hour))
+	f.runLoad(40*ir.Second, 3, pinned)
+	send := newTimedSend("", 50*ir.Second)
+	send.Payload = pinned.Payload
+	results := f.alpha.Execute(append(repeatSend(300, pinned), send)...)
+	expectCode(t, results[len(results)-1].Err, ir.CodeBacklogFull)
 }

@@ -58,3 +58,24 @@ func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
 	load.sendMessages(60*ir.Second, 500)
 	knownissue.Expect(t, *maxLatency > 45*ir.Second, "ordered messages wait over 45 s on a working path")
 }
+
+func TestKnownIssuePredecessorWaitsForASlowProbe(t *testing.T) {
+	t.Parallel()
+	getLastVerdict := func(timeouts ...ir.Duration) ir.Verdict {
+		f := newSeededFixture(t, 1)
+		slow := *f.Registry.GetProfile(f.GetLink("gamma", "rollup").ID).Link
+		slow.ID, slow.Between, slow.ChallengeWindow = 100, [2]ir.LedgerID{alpha, beta}, 15*ir.Second
+		f.Revise(registry.Records{Links: []registry.Link{slow}})
+		f.reviseLink("alpha", "bypass", func(link *registry.Link) { link.Removed = true })
+		f.hub.IsDown = true
+		var id ir.MessageID
+		for index := range 30 {
+			id = f.alpha.Send(1, newTimedSend("c", timeouts[index%len(timeouts)]))[0]
+		}
+		f.Settle(5 * ir.Minute)
+		return f.getVerdict(id)
+	}
+	expectEqual(t, "the last verdict with equal timeouts", getLastVerdict(ir.Minute), ir.VerdictExecuted)
+	knownissue.Expect(t, getLastVerdict(ir.Minute, 4*ir.Minute) != ir.VerdictExecuted,
+		"raising every second timeout from 60 s to 240 s closes the channel")
+}

@@ -150,7 +150,7 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 	key.Channel = channel
 	group, ownedCount := g.matchGroup(stream, &key)
 	if group != nil {
-		if group.hasOutdatedRoute(shared) {
+		if group.hasOutdatedRoute(shared) && g.hasRecentOutcome(stream, shared) {
 			group.copyRoute(shared)
 		}
 		return group

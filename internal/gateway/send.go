@@ -54,8 +54,7 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
 			timeout, group.Preferred.Floor)
 	}
-	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil &&
-		!g.avoidStalledOutbox(stream, group, timeout, plan.bytes+size) {
+	if err := g.checkOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
 	if sender != "" && g.isProducerResending { // Nothing would repeat the send of a handler or of another producer.
