@@ -118,7 +118,7 @@ These exemptions exist now, and ea271bc lacked them. Every other one is within o
 | `TestRestoreKeepsTheConfirmedBlockOfALeaderThatFailedAtItsStart` | Stricter for safety. A leader that is cut off may now answer `unavailable`; one that is not must confirm |
 | `TestEqualPayloadDoesNotResumeAChannelPastOtherFailures` | It allows the first payload, which its predecessor counted. A known issue keeps that case |
 | `TestChannelContinuesOnceAnUnknownFateHasExpired` | Stricter: it required a skipped message |
-| `TestExpiredKeyedUnknownFateIsNotSignedAgain` and its TypeScript case | As strict for order. They forbid the renewal that their predecessors required, because [it could save twice](renewed-key-saves-second-message.md) |
+| `TestExpiredKeyedUnknownFateIsNotSignedAgain` and its TypeScript case | As strict for order. They forbid the renewal that their predecessors required, because [it could save twice](renewed-key-saves-second-message.md). resend.ts still required it and failed; it now requires the gap error, and then the same IDs |
 | `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` and three tests of pooled groups | Added after 024518b, and deleted with their fixes by 6d11a88. The pooled group is a known issue again |
 | The raw resolution | Stricter for clients. The state machine alone is no longer tested |
 | The other former known issues, the fixtures of `TestDiagnose`, the unanswered log query, the proposal after a restart, clock.ts and the shared fixture of refused-resend.test.ts | As strict or stricter |

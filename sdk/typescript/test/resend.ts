@@ -43,6 +43,8 @@ test("an ordered channel does not skip a message whose transaction has expired",
   clock.mock.restore();
   for (const command of ["chaos kill --ledger b", "up b"]) await runCommand(command);
   assert.equal(await sendOrdered("unkeyed", "3"), "b/a/inbox/3");
+  await assert.rejects(sendOrdered("keyed", "2"), { code: "transaction_expired", message: /may lack an earlier message/ });
+  assert.equal(await sendOrdered("keyed", "1", key), "b/a/inbox/4");
   assert.equal(await sendOrdered("keyed", "2"), "b/a/inbox/5");
   assert.equal(await sendOrdered("keyed", "1", key), "b/a/inbox/4");
 });
