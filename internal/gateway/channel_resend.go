@@ -22,9 +22,9 @@ func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, 
 }
 
 // isBlockedOnWorkingPath reports whether a channel group's overdue attempt may have waited for a predecessor, and path
-// has carried a drop notice for its owner since the attempt's acknowledgement was expected. Such a timeout is no failure
-// of path. That of a probe without an unsettled predecessor always is, because a hub may drop only some messages.
-// An outcome does not count, because an overloaded hub always passes some.
+// has carried a drop notice for its owner since the attempt's acknowledgement was expected. Such a timeout is no
+// failure of path. That of a probe without an unsettled predecessor always is, because a hub may drop only some
+// messages. An outcome does not count, because an overloaded hub always passes some.
 func (g *Gateway) isBlockedOnWorkingPath(stream *outStream, group *routeGroup, path ir.Path) bool {
 	probe := group.Retry.Probe
 	if !g.hasRulesV3() || !group.isChannelGroup() || path != group.Route.Path || probe != nil && !probe.IsBlocked {
