@@ -12,3 +12,7 @@ the ledger is lost without either. `WasDiskEmpty` would have missed a replica th
 **Tests.** `TestForcedRecoveryIsAdvisedOnlyWithALog`; `TestRemedyRestoresALedgerWithoutAnyDisk` runs the printed commands.
 
 **Cost.** None.
+
+**Two gaps of that fix**, found by a model tester (the operator's tools). A suspended replica with every block counted as empty, and two empty ledgers got separate
+restores, of which the sequencer's was refused. A replica that listens now counts as having data, other silent ones are named, and the commands name every empty ledger.
+`TestSilentReplicaDoesNotCountAsEmpty` and `TestRemedyNamesEveryEmptyLedger` fail without that.

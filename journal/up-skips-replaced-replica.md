@@ -13,3 +13,6 @@ procedure names `processes/` too.
 **Test.** `TestUpFailsIfItsHostLacksTheKeysOfAReplacement`.
 
 **Cost.** None.
+
+**A gap of that fix**, found by a model tester (the operator's tools). If the host was down during the replacement, its first `up` still exited 0, because it checked the
+registry from before its processes had fetched the revision. It now reloads it: `TestFirstUpFailsIfAReplicaHasMovedToItsStoppedHost`.

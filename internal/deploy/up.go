@@ -85,12 +85,13 @@ func (l *launcher) checkSkippedReplacements(ctx context.Context) error {
 	if len(l.Names) > 0 || host == registry.LocalHost || l.directory.IsOperator() {
 		return nil
 	}
-	residency, err := l.directory.LoadResidency(l.current)
+	current := l.refreshRegistry() // The started processes may have fetched the replacement.
+	residency, err := l.directory.LoadResidency(current)
 	if err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(residency.Replacements)) {
-		if process := l.current.GetProcess(name); process.Host == host {
+		if process := current.GetProcess(name); process.Host == host {
 			if err := residency.CheckProcess(process); err != nil && CheckListening(ctx, process) != nil {
 				return fmt.Errorf("%s was skipped: %w", name, err)
 			}

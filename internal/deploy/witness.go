@@ -35,6 +35,8 @@ func SkipWitnesses(
 	query := url.Values{}
 	if keepsClockCheck {
 		query.Set("keep_clock_check", "true")
+	} else if len(ledgers) == 0 { // Evidence of a rollback is dismissed only for a ledger that the operator names.
+		query.Set("keep_evidence", "true")
 	}
 	var selected []registry.Ledger
 	for _, record := range current.Records().Ledgers {

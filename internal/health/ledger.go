@@ -142,22 +142,43 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	)
 }
 
-// explainEmptyDisks returns the problem of a ledger with a majority of empty disks. A forced recovery needs a log.
-func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
-	if slices.ContainsFunc(d.listMembers(record), func(name string) bool {
+// hasOnlyEmptyDisks reports whether the ledger waits for the operator, and each listening replica reports no log.
+func (d *diagnosis) hasOnlyEmptyDisks(record *registry.Ledger) (isWaiting bool) {
+	for _, name := range d.listMembers(record) {
 		process := d.Processes[name]
 		wait := ledger.RecoveryWait(process.Replica.RecoveryWait)
 		isPolling := wait == ledger.WaitOperator || wait == ledger.WaitMembers
-		return process.Version > 0 && (process.Replica.StartIndex > 0 || !isPolling)
-	}) {
+		if process.IsConnected && (process.Replica.StartIndex > 0 || !isPolling) {
+			return false
+		}
+		isWaiting = isWaiting || wait == ledger.WaitOperator
+	}
+	return isWaiting
+}
+
+// explainEmptyDisks returns the problem of a ledger with a majority of empty disks. A forced recovery needs a log.
+func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
+	if !d.hasOnlyEmptyDisks(record) {
 		return newProblem(CauseDiskEmpty,
 			"most replicas started on empty data directories, so final blocks may be lost").
 			setRemedy("put their disks back; if those are gone, accept the loss with %s and %s, "+
 				"and name the replicas that cannot start with --lost-replicas",
 				"down "+record.Name, "up --force-recovery "+record.Name)
 	}
-	return newProblem(CauseDiskEmpty, "no running replica has data, and a ledger never starts anew").
-		setRemedy("start a replica with its disk; if all disks are gone, run %s, copy the replicas' backups to "+
+	var empty []string
+	for _, other := range d.Registry.Records().Ledgers {
+		if d.hasOnlyEmptyDisks(&other) {
+			empty = append(empty, other.Name)
+		}
+	}
+	names, firstStep := strings.Join(empty, " "), "start a replica with its disk"
+	if silent := slices.DeleteFunc(slices.Clone(d.listMembers(record)), func(name string) bool {
+		return d.Processes[name].Version > 0
+	}); len(silent) > 0 {
+		firstStep = "check the disk of " + formatNames(silent) + ", which may have every block, and " + firstStep
+	}
+	return newProblem(CauseDiskEmpty, "no replica that answers has data, and a ledger never starts anew").
+		setRemedy(firstStep+"; if all disks are gone, run %s, copy the replicas' backups to "+
 			"data/, and run %s and %s; without a disk or a backup, the ledger is lost",
-			"down "+record.Name, "ledger restore "+record.Name, "up "+record.Name)
+			"down "+names, "ledger restore "+names, "up "+names)
 }

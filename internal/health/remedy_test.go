@@ -10,6 +10,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
@@ -74,6 +75,32 @@ func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
 	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands)
 	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{})
 	o.checkProblem(t, "B", health.CauseDiskEmpty, restoreCommands)
+}
+
+func TestSilentReplicaDoesNotCountAsEmpty(t *testing.T) {
+	o := newPairObservation(t)
+	o.failReads("B")
+	o.setRecoveryWait(ledger.WaitOperator, 3)
+	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Report = probe.Report{} }) // It is suspended.
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [up --force-recovery B]]")
+	o.failProbe("B-r4", syscall.ETIMEDOUT, health.LocalState{})
+	remedy := o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] [up B]]")
+	if !strings.Contains(remedy, "check the disk of B-r4") {
+		t.Errorf("the remedy %q does not name the silent replica", remedy)
+	}
+}
+
+func TestRemedyNamesEveryEmptyLedger(t *testing.T) {
+	o := newPairObservation(t)
+	for _, name := range []string{"A", "B"} {
+		o.failReads(name)
+		for _, replica := range o.Ledgers[name].Replicas {
+			o.editProcess(replica.Name, func(p *health.ProcessObservation) {
+				p.Replica.RecoveryWait = string(ledger.WaitOperator)
+			})
+		}
+	}
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up A B]]")
 }
 
 func TestMixedReleasesPrecedeRecoveriesAndLostMembers(t *testing.T) {

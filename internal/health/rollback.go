@@ -1,8 +1,10 @@
 package health
 
-import "strings"
+import (
+	"strings"
 
-import "github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/client"
+)
 
 // diagnoseRollback returns the problem of a ledger that has stopped because it lost final blocks, or nil.
 func diagnoseRollback(overview *client.Overview) *Problem {

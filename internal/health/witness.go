@@ -48,15 +48,10 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 	return fallback
 }
 
-// isContradiction reports whether blocker has shown a block that the waiting ledger lacks.
-func isContradiction(blocker ledger.Blocker) bool {
-	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
-}
-
 // diagnoseRolledBackWitness returns the problem of the ledger called name if it or one of its blockers is known to
 // have lost blocks, or nil. That precedes every other cause, whose remedy would skip the check that has found the loss.
 func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blocker) *Problem {
-	if index := slices.IndexFunc(blockers, isContradiction); index >= 0 {
+	if index := slices.IndexFunc(blockers, ledger.Blocker.IsContradiction); index >= 0 {
 		return d.describeBlockers(name, blockers[index:])
 	}
 	var stopped []ledger.Blocker
@@ -65,7 +60,7 @@ func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blo
 		if witness == nil {
 			continue
 		}
-		if others := d.listBlockers(witness); slices.ContainsFunc(others, isContradiction) {
+		if others := d.listBlockers(witness); slices.ContainsFunc(others, ledger.Blocker.IsContradiction) {
 			return d.diagnoseRolledBackWitness(witness.Name, others)
 		}
 		if blocker.Reason == ledger.BlockStopped || d.Ledgers[witness.Name].Overview.GetRollback() != nil {
@@ -98,7 +93,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
 			setRemedy("run %s, with the name of every other ledger that started from old disks",
 				"ledger restore "+strings.Join(names, " "))
-	case isContradiction(first):
+	case first.IsContradiction():
 		return newProblem(CauseWitnessMissing, "%s has restarted, and %s contradicts it: %s",
 			name, listed, first.Refusal.Detail).
 			setContradictionRemedy(name, names...)

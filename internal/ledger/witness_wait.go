@@ -57,6 +57,11 @@ type Blocker struct {
 	Refusal  *ir.Error     `json:"refusal,omitempty"`
 }
 
+// IsContradiction reports whether the ledger has shown a block that the waiting one lacks.
+func (b Blocker) IsContradiction() bool {
+	return b.Refusal != nil && b.Refusal.Code == ir.CodeRolledBack
+}
+
 func newWitnessWait(r *Replica) *witnessWait {
 	isMeasured := r.clock.skipped.getClockStep(r.proposer.lastBlockTime) == 0
 	return &witnessWait{isTimeChecked: isMeasured, progress: progressTable{}}

@@ -33,6 +33,13 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 					ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool { return id == blocker.Ledger })
 				}
 			}
+			if request.URL.Query().Has("keep_evidence") {
+				ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool {
+					return !slices.ContainsFunc(replica.ListBlockers(), func(blocker ledger.Blocker) bool {
+						return blocker.Ledger == id && !blocker.IsContradiction()
+					})
+				})
+			}
 			if keepsClockCheck {
 				isSkipped = replica.SkipRestoredWitnesses(ids)
 			} else {

@@ -80,7 +80,8 @@ func selectSubstituteSequencer(states []*LedgerState, restoredLedgers []string) 
 			name = cmp.Or(name, state.Ledger)
 		} else if !slices.Contains(restoredLedgers, state.Ledger) {
 			return "", ir.Errorf(ir.CodeUnavailable, "the restore of the sequencer needs the revisions of every other "+
-				"ledger, and %s is unreachable (%s); start it", state.Ledger, state.Error)
+				"ledger, and %s is unreachable (%s); start it, or name it too if it has lost its disks",
+				state.Ledger, state.Error)
 		}
 	}
 	return name, nil

@@ -51,6 +51,9 @@ func TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart(t *testing.T) {
 			waitForFinding(t, network, finding)
 			const remedy = "ledger skip-witness b --ledger a"
 			waitForFinding(t, network, "only if it has its current disks, `hopgate "+remedy+"`")
+			if result := network.Run("ledger", "skip-witness", "b"); result.ExitCode == 0 {
+				t.Errorf("a skip without --ledger dismissed the evidence: %s", result.Stdout)
+			}
 			network.MustRun(strings.Fields(remedy)...)
 			send := []string{"send", "--from", "a", "--to", "b", "--payload", "text"}
 			testnet.WaitUntil(t, "a saves a message", func() bool { return network.Run(send...).ExitCode == 0 })

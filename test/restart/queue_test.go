@@ -101,6 +101,15 @@ func TestUpFailsIfItsHostLacksTheKeysOfAReplacement(t *testing.T) {
 	}
 }
 
+func TestFirstUpFailsIfAReplicaHasMovedToItsStoppedHost(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 5)
+	host, hostName := d.getHost("a-r1"), d.LoadRegistry().GetProcess("a-r1").Host
+	host.MustRun("down")
+	d.MustRun("replica", "replace", "a-r2", "--host", hostName, "--allow-shared-host")
+	checkFailure(t, host.Run("up"), "a-r2 was skipped")
+}
+
 // A process publishes whether it is supervised only once it listens. The test's own lock stands for a starting one.
 func TestRestartDoesNotSignalAStartingProcess(t *testing.T) {
 	t.Parallel()

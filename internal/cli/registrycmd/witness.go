@@ -15,8 +15,8 @@ func newSkipWitnessCommand(c *command.Context) *cobra.Command {
 		Use:   "skip-witness WITNESS...",
 		Short: "Let restarted ledgers serve without the rollback check of the named ledgers",
 		Long: `Let restarted ledgers serve without the rollback check of the named ledgers.
-It applies to this start only. But a batch or claim with which they contradict a ledger is dismissed as forged for
-good, also if it has stopped that ledger.
+It applies to this start only. But a batch or claim with which they contradict a ledger of --ledger is dismissed as
+forged for good, also if it has stopped that ledger.
 
 Do it only if the waiting ledgers have their own, current disks and right clocks. A ledger on old disks
 reuses IDs and executes messages again until a witness exposes it; it needs "ledger restore" first.`,
