@@ -98,37 +98,67 @@ func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *ch
 // unless a resubmission of value under that key gets them meanwhile.
 func (c *Client) awaitBarrier(
 	ctx context.Context, ledger ir.LedgerID, value ir.Operation, keyProducer ir.ProducerID,
-) ([]ir.OperationResult, error) {
+) (results []ir.OperationResult, err error) {
 	barrier := c.barriers.findBarrier(ledger, value)
 	if barrier == nil {
 		return nil, nil
 	}
-	blocked, record := &operation{barrier: barrier, blockedAt: time.Now()}, c.Registry().GetLedger(ledger)
-	timeout := time.After(c.config.RequestTimeout + record.FinalityDelay.Std())
 	earlierAnswer, _ := barrier.keyedAnswers.Load(keyProducer) // A restore may have outdated it.
-	for {
-		changed := barrier.watchChanges()
+	err = c.waitAtBarrier(ctx, ledger, barrier, func(blocked *operation) (bool, *ir.Error) {
 		if err := c.getBarrierError(ledger, blocked, barrier.takeGap(keyProducer)); err != nil {
-			return nil, err
+			return false, err
 		}
 		// A resubmission stores its answer before it releases the barrier.
 		isAdmitted := !barrier.isActive() || barrier.admitsRepeat(keyProducer)
 		if answer, _ := barrier.keyedAnswers.Load(keyProducer); answer != earlierAnswer {
 			if final := answer.(*transaction); reflect.DeepEqual(final.Operations[0], value) {
-				return final.results, nil
+				results = final.results
 			}
 		}
-		if isAdmitted {
-			return nil, nil
+		return isAdmitted || results != nil, nil
+	})
+	return results, err
+}
+
+// awaitResubmissions waits until the resubmissions and resends that block a channel of ledger have ended.
+func (c *Client) awaitResubmissions(ctx context.Context, ledger ir.LedgerID) error {
+	for _, barrier := range c.barriers.listBarriers(ledger) {
+		if err := c.waitAtBarrier(ctx, ledger, barrier, func(blocked *operation) (bool, *ir.Error) {
+			if !barrier.isActive() || barrier.referenceCount.Load() == 1 && barrier.gap.Load() != nil {
+				return true, nil
+			}
+			return false, c.getBarrierError(ledger, blocked, nil)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitAtBarrier calls checkCondition after each change of barrier, until it returns true or an error, or until the
+// request timeout.
+func (c *Client) waitAtBarrier(
+	ctx context.Context, ledger ir.LedgerID, barrier *channelBarrier,
+	checkCondition func(blocked *operation) (bool, *ir.Error),
+) error {
+	blocked, record := &operation{barrier: barrier, blockedAt: time.Now()}, c.Registry().GetLedger(ledger)
+	timeout := time.After(c.config.RequestTimeout + record.FinalityDelay.Std())
+	for {
+		changed := barrier.watchChanges()
+		switch isDone, err := checkCondition(blocked); {
+		case err != nil:
+			return err
+		case isDone:
+			return nil
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, blocked.explainUnsent(ctx.Err())
+			return blocked.explainUnsent(ctx.Err())
 		case <-c.lifetime.Done():
-			return nil, errClosed
+			return errClosed
 		case <-timeout:
-			return nil, blocked.explainUnsent(ir.Errorf(ir.CodeUnavailable,
+			return blocked.explainUnsent(ir.Errorf(ir.CodeUnavailable,
 				"ledger %s has not saved that message within the request timeout", record.Name))
 		}
 	}

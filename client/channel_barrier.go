@@ -151,6 +151,18 @@ func (b *channelBarriers) getBarrier(key channelKey) *channelBarrier {
 	return b.active[key]
 }
 
+// listBarriers returns the active barriers of the channels from source.
+func (b *channelBarriers) listBarriers(source ir.LedgerID) (barriers []*channelBarrier) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for key, barrier := range b.active {
+		if key.Source == source {
+			barriers = append(barriers, barrier)
+		}
+	}
+	return barriers
+}
+
 // addGaps makes the next message of each channel in causes fail with the code of its cause.
 func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error, keyProducer ir.ProducerID) {
 	for key, cause := range causes {

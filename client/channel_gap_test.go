@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -265,4 +266,32 @@ func TestImmediateRepeatResumesAChannelAfterARestore(t *testing.T) {
 	expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodeRolledBack)
 	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
 	expectPayloads(t, ledger, "m1")
+}
+
+// The ledger has been restored, and gets m2 again only once the client waits for it or has reconciled.
+func TestReconciliationSavesNoUnknownFateBeforeTheLostMessages(t *testing.T) {
+	var isAwaited atomic.Bool
+	ctx, cancel := context.WithCancel(t.Context())
+	isReconciled := false
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		_, isSend := transaction.Operations[0].(*ir.Send)
+		switch isReconciled = isReconciled || !isSend; {
+		case isReconciled:
+			return fault{}
+		case isAwaited.Load():
+			return fault{operationRefusal: ir.CodeRolledBack}
+		}
+		cancel()
+		return fault{disconnect: true, drop: true}
+	})
+	_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", ""))
+	expectUnknownFate(t, err)
+	go func() {
+		sdk.WaitForBlockedSends()
+		isAwaited.Store(true)
+	}()
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	_, err = sdk.Send(t.Context(), "A", newOrderedMessage("lost", ""))
+	mustSucceed(t, err)
+	expectPayloads(t, ledger, "lost")
 }

@@ -21,7 +21,7 @@ func (c *Client) WaitForGaps() {
 	c.waitForBarriers(func(barrier *channelBarrier) bool { return barrier.gap.Load() != nil })
 }
 
-// WaitForBlockedSends returns once a call of Client.Send waits at each active barrier.
+// WaitForBlockedSends returns once a write waits at each active barrier.
 func (c *Client) WaitForBlockedSends() {
 	c.waitForBarriers(func(barrier *channelBarrier) bool {
 		barrier.mutex.Lock()

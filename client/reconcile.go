@@ -29,10 +29,17 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 	case !hasOwner && !scope.AllOwners:
 		scope.Sender = c.Name()
 	}
+	coversOwnChannels := scope.Channels && (scope.AllOwners || scope.Sender == c.Name())
+	if coversOwnChannels {
+		// After the reconciliation, ledger would save a message of unknown fate before the lost ones.
+		if err := c.awaitResubmissions(ctx, ledger); err != nil {
+			return err
+		}
+	}
 	_, err = c.execute(ctx, ledger, &ir.Reconcile{
 		Sender: scope.Sender, Application: scope.Application, Channels: scope.Channels, Keys: scope.Keys,
 	})
-	if err == nil && scope.Channels && (scope.AllOwners || scope.Sender == c.Name()) {
+	if err == nil && coversOwnChannels {
 		c.reconciledAt.Store(ledger, time.Now())
 	}
 	return err

@@ -11,6 +11,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// refusedResendBytesPerSecond is the rate to which a resendGroup backs off while all its channels are refused.
+const refusedResendBytesPerSecond = 32 << 10
+
 // channelResend holds the messages of one ordered channel that the client sends again.
 type channelResend struct {
 	key      channelKey
@@ -75,16 +78,26 @@ func (g *resendGroups) takeAdded(ledger ir.LedgerID, group *resendGroup, running
 	return running
 }
 
+// canBackOff reports whether each resend of group has a refusal, through which a waiting sender cancels the delay.
+func (g *resendGroups) canBackOff(group *resendGroup, running []*channelResend) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(group.added) == 0 &&
+		!slices.ContainsFunc(running, func(resend *channelResend) bool { return resend.barrier.refusal.Load() == nil })
+}
+
 // runResendGroup submits one transaction at a time, with messages of every unfinished channel of group.
 func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 	builder := c.newProducer(ledger, newProducerID(), ProducerOptions{}) // It does not run.
+	backoff := maxResendDelay
 	for running := c.resends.takeAdded(ledger, group, nil); len(running) > 0; {
 		builder.queue = nil
 		for _, resend := range running {
 			builder.queue = append(builder.queue, resend.messages[:resend.batchLength]...)
 		}
 		signedAt := time.Now()
-		builder.window.push(builder.takeBatch(signedAt))
+		batch := builder.takeBatch(signedAt)
+		builder.window.push(batch)
 		running[0].batchLength -= len(builder.queue) // Only a group with one channel can exceed a transaction.
 		final := c.awaitFinalFates(ledger, builder.window.transactions)
 		if c.lifetime.Err() != nil {
@@ -98,12 +111,17 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 		c.barriers.addGaps(gaps, ir.ProducerID{})
 		delay, cancelDelay := context.WithCancel(c.lifetime)
 		attempt := resendAttempt{signedAt: signedAt, receivedAt: time.Now(), cancelDelay: cancelDelay}
+		backoff = min(2*max(backoff, maxResendDelay), time.Duration(batch.size)*time.Second/refusedResendBytesPerSecond)
 		running = advanceResends(running, refused, gaps, attempt, func() {
+			backoff = 0
 			c.barriers.resentAt.Store(ledger, time.Now())
 		})
 		if len(refused) > 0 {
 			timeutil.Sleep(c.lifetime, minResendDelay)
 			timeutil.Sleep(delay, maxResendDelay-minResendDelay)
+		}
+		for delay.Err() == nil && time.Since(attempt.receivedAt) < backoff && c.resends.canBackOff(group, running) {
+			timeutil.Sleep(delay, maxResendDelay)
 		}
 		cancelDelay()
 		running = c.resends.takeAdded(ledger, group, running)

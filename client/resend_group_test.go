@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,4 +113,30 @@ func TestUnansweredResendReportsNoOutdatedRefusal(t *testing.T) {
 	<-resumed
 	mustSucceed(t, <-startOrderedSend(t, newProducer(t, sdk, client.ProducerOptions{}), "m2"))
 	expectPayloads(t, ledger, "m1", "m2")
+}
+
+func TestLargeRefusedResendBacksOffUntilASenderWaits(t *testing.T) {
+	t.Parallel()
+	const refusalCount = 4
+	payload, transactionCount := strings.Repeat("x", 500<<10), 0
+	refusalTimes := make(chan time.Time, refusalCount)
+	messages := []client.Message{newOrderedMessage(payload, "")}
+	ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
+		if transactionCount++; transactionCount > refusalCount {
+			return fault{}
+		}
+		refusalTimes <- time.Now()
+		return fault{operationRefusal: ir.CodeBacklogFull}
+	})
+	first, _, _, last := <-refusalTimes, <-refusalTimes, <-refusalTimes, <-refusalTimes
+	if duration := last.Sub(first); duration < 7*time.Second {
+		t.Errorf("%d refused resends took %v, expected at least 7s", refusalCount, duration)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second) // The current backoff is 8 s.
+	defer cancel()
+	_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", ""))
+	mustSucceed(t, err)
+	if saved := ledger.getPayloads(); !slices.Equal(saved, []string{payload, "m2"}) {
+		t.Errorf("the ledger saved %.10q, expected the large payload and m2", saved)
+	}
 }

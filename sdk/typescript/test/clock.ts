@@ -2,9 +2,9 @@
 // Arguments: the network directory and the hopgate binary.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { ReplicaSet } from "../src/client/failover.js";
+import { ReplicaSet, UnknownFateError } from "../src/client/failover.js";
 import { LedgerClocks } from "../src/client/ledger-time.js";
-import { Client } from "../src/index.js";
+import { Client, HopgateError } from "../src/index.js";
 import { copyData, directory, restoreLedger, runCommand } from "./commands.js";
 
 const CLOCK_LEAD_MS = 3 * 3_600_000;
@@ -95,4 +95,20 @@ test("a write with a key is not signed again after its expiry", { timeout: 180_0
   });
   context.mock.method(LedgerClocks.prototype, "getSigningTime", () => Date.now() - 4 * 3_600_000, { times: 1 });
   await assert.rejects(client.send("b", { destination: "a", payload: "x" }, { idempotencyKey: "expired" }), { code: "transaction_expired" });
+});
+
+test("a reconciliation saves no unknown fate before the lost messages", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const sendOrdered = (payload: string) => client.send("a", { destination: "b", ordered: true, payload });
+  const getSequence = (id: string) => BigInt(id.slice(id.lastIndexOf("/") + 1));
+  // The earlier tests have restored a.
+  await assert.rejects(sendOrdered("later"), { code: "rolled_back" });
+  const lastId = await client.send("a", { destination: "b", payload: "x" });
+  delayNextSubmission(context, () => Promise.reject(new UnknownFateError(new HopgateError("unavailable", "no answer"))));
+  await assert.rejects(sendOrdered("later"), UnknownFateError);
+  await client.reconcileRestore("a", { channels: true });
+  assert.equal(getSequence(await sendOrdered("lost")), getSequence(lastId) + 1n);
 });

@@ -322,8 +322,12 @@ export class Client {
 
   /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */
   async reconcileRestore(ledger: string, reconciliation: Reconciliation): Promise<void> {
-    getOnlyResult(await this.#execute(ledger, () => [encodeReconcile(this.credentials.name, reconciliation)], {}));
-    if (reconciliation.channels) this.#unknownFates.get(this.#registry.resolveLedger(ledger).id)?.reconcileChannels();
+    const operation = encodeReconcile(this.credentials.name, reconciliation);
+    const { id } = await this.#resolve(ledger, (registry) => registry.resolveLedger(ledger));
+    // After the reconciliation, the ledger would save a message of unknown fate before the lost ones.
+    if (reconciliation.channels) await this.#unknownFates.get(id)?.awaitAllChannels();
+    getOnlyResult(await this.#execute(ledger, () => [operation], {}));
+    if (reconciliation.channels) this.#unknownFates.get(id)?.reconcileChannels();
   }
 
   /** Runs an application's query handler. */

@@ -59,14 +59,8 @@ export class UnknownFates {
     submit: () => Promise<T>,
     getResubmission: () => Resubmission,
   ): Promise<T> {
-    const deadline = performance.now() + this.timeoutMs;
     try {
-      for (const abandoned of [...this.#transactions]) {
-        if (Date.now() > abandoned.expiresAt && !abandoned.running && this.#transactions.delete(abandoned)) {
-          this.#addGaps(abandoned, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
-        }
-        if (this.#isBlocking(abandoned, channels)) await this.#awaitTransaction(abandoned, channels, deadline);
-      }
+      await this.#awaitChannels(channels);
       this.#reportGaps(channels, idempotencyKey);
       const result = await submit();
       if (idempotencyKey !== undefined) this.#removeKey(idempotencyKey, channels);
@@ -81,6 +75,21 @@ export class UnknownFates {
       // Only the response that the ledger stores for a key says whether an earlier try was saved.
       const isRepeat = idempotencyKey !== undefined && this.#idempotencyKeys.has(idempotencyKey);
       throw isRepeat && error instanceof HopgateError && error.code !== "idempotency_conflict" ? new UnknownFateError(error) : error;
+    }
+  }
+
+  /** Resolves once the ledger has applied or excluded every abandoned transaction. */
+  async awaitAllChannels(): Promise<void> {
+    await this.#awaitChannels(new Set([...this.#transactions].flatMap(({ channels }) => [...channels])));
+  }
+
+  async #awaitChannels(channels: Set<string>): Promise<void> {
+    const deadline = performance.now() + this.timeoutMs;
+    for (const abandoned of [...this.#transactions]) {
+      if (Date.now() > abandoned.expiresAt && !abandoned.running && this.#transactions.delete(abandoned)) {
+        this.#addGaps(abandoned, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
+      }
+      if (this.#isBlocking(abandoned, channels)) await this.#awaitTransaction(abandoned, channels, deadline);
     }
   }
 
