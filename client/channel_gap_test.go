@@ -284,7 +284,7 @@ func TestReconciliationSavesNoUnknownFateBeforeTheLostMessages(t *testing.T) {
 		cancel()
 		return fault{disconnect: true, drop: true}
 	})
-	_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", ""))
+	_, err := sdk.Send(ctx, "A", newOrderedMessage("m2", "key 2"))
 	expectUnknownFate(t, err)
 	go func() {
 		sdk.WaitForBlockedSends()

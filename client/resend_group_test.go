@@ -118,7 +118,7 @@ func TestUnansweredResendReportsNoOutdatedRefusal(t *testing.T) {
 func TestLargeRefusedResendBacksOffUntilASenderWaits(t *testing.T) {
 	t.Parallel()
 	const refusalCount = 4
-	payload, transactionCount := strings.Repeat("x", 500<<10), 0
+	payload, transactionCount := strings.Repeat("x", 256<<10), 0
 	refusalTimes := make(chan time.Time, refusalCount)
 	messages := []client.Message{newOrderedMessage(payload, "")}
 	ledger, sdk := startResends(t, messages, func(*ir.ClientTransaction) fault {
