@@ -100,3 +100,13 @@ func TestSenderThatRepeatsInOrderResumesItsChannel(t *testing.T) {
 		sdk.Close()
 	}
 }
+
+func TestKnownIssueGapIsReportedOnce(t *testing.T) {
+	ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeRolledBack)
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
+	expectUnknownFate(t, err)
+	_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+	expectNoEffect(t, err, ir.CodeRolledBack)
+	_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+	knownissue.Expect(t, err == nil && len(ledger.getPayloads()) == 1, "the repeat of m2 is saved without m1")
+}
