@@ -27,8 +27,8 @@ func (d *diagnosis) listReleaseSymptoms(name string) []processSymptom {
 	return nil
 }
 
-// diagnoseMixedReleases returns the problem of a ledger whose replicas on ea271bc lack its rules, or keep the others
-// waiting for a comparison or a truncation of their logs. It returns nil for any other.
+// diagnoseMixedReleases returns the problem of a ledger whose replicas on ea271bc lack its rules, recover after a
+// restore, or keep the others waiting for a comparison or a truncation of their logs. It returns nil for any other.
 func (d *diagnosis) diagnoseMixedReleases(record *registry.Ledger) *Problem {
 	var outdated []string
 	isAwaited := false
@@ -38,6 +38,11 @@ func (d *diagnosis) diagnoseMixedReleases(record *registry.Ledger) *Problem {
 		}
 		wait := ledger.RecoveryWait(d.Processes[name].Replica.RecoveryWait)
 		isAwaited = isAwaited || wait == ledger.WaitComparison || wait == ledger.WaitTruncation
+	}
+	if record.Incarnation > 0 && len(outdated) < len(d.listMembers(record)) {
+		isAwaited = isAwaited || slices.ContainsFunc(outdated, func(name string) bool {
+			return d.Processes[name].Replica.RecoveryWait != ""
+		})
 	}
 	if len(outdated) == 0 || !isAwaited && !record.HasRulesV3() {
 		return nil

@@ -103,6 +103,16 @@ func TestRemedyNamesEveryEmptyLedger(t *testing.T) {
 	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up A B]]")
 }
 
+func TestRecoveringReplicaOfAnEarlierReleaseIsNamedAfterARestore(t *testing.T) {
+	o := newPairObservation(t)
+	o.deactivateRules()
+	o.downgradeBinaries("B-r1")
+	o.setRecoveryWait(ledger.WaitLog, 1)
+	o.checkProblem(t, "B", health.CauseRecovering, "[[up B-r1]]")
+	o.Registry.GetLedgerByName("B").Incarnation = 1
+	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
+}
+
 func TestMixedReleasesPrecedeRecoveriesAndLostMembers(t *testing.T) {
 	const commands = "[[down B-r2] [up B-r2] [down B-r3] [up B-r3]]"
 	o := newPairObservation(t)

@@ -106,6 +106,7 @@ func TestFirstUpFailsIfAReplicaHasMovedToItsStoppedHost(t *testing.T) {
 	d := startDeployment(t, 5)
 	host, hostName := d.getHost("a-r1"), d.LoadRegistry().GetProcess("a-r1").Host
 	host.MustRun("down")
+	d.getHost("a-r2").MustRun("down", "a-r2")
 	d.MustRun("replica", "replace", "a-r2", "--host", hostName, "--allow-shared-host")
 	checkFailure(t, host.Run("up"), "a-r2 was skipped")
 }
