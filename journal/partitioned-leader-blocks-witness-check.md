@@ -14,7 +14,6 @@ start, term and time.
 **Not covered.** A route that needs a follower of both ledgers, and a witness whose leader runs ea271bc. That release counts the proxied queries as
 malformed frames.
 
-**Tests.** All six cases of `TestWitnessAnswersThroughAProxy` fail without the fix, and both of `TestSuspendedProxyDeliversNoOutdatedAnswer` without
-the check of the nonce. On real processes the ledger served after 3 s, in one run.
+**Tests.** All six cases of `TestWitnessAnswersThroughAProxy` fail without the fix, and each of `TestSuspendedProxyDeliversNoOutdatedAnswer` without its check of the nonce. On real processes the ledger served after 3 s, in one run.
 
 **Cost.** While a witness is silent, up to three times as many queries. A follower keeps the connections that it opened as a proxy.

@@ -90,8 +90,9 @@ func (p *witnessPoll) receiveProxiedFrame(route witnessRoute, frame []byte) erro
 	}
 	r := p.replica
 	encodedTime, isOwn := bytes.CutPrefix(nonce, r.appendNoncePrefix(nil))
-	if sentAt := time.Duration(wire.NewReader(encodedTime).Bounded(uint64(never))); !isOwn ||
-		r.env.Elapsed()-sentAt > maxProxiedAnswerAge {
+	now, sentAt := r.env.Elapsed(), time.Duration(wire.NewReader(encodedTime).Bounded(uint64(never)))
+	// An answer after transitEnd completes the check, so its query must not precede that time.
+	if !isOwn || now-sentAt > maxProxiedAnswerAge || sentAt < p.transitEnd && p.transitEnd <= now {
 		return nil
 	}
 	return p.receiveAnswer(route.sender, received, len(frame), true)

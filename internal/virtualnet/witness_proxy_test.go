@@ -53,14 +53,20 @@ func TestWitnessAnswersThroughAProxy(t *testing.T) {
 	}
 }
 
-// The answer for an earlier term arrives within the maximum age, and the one for the same term after it.
+// Only the answer of "maximum age" is too old. That of "transit time" was requested before the end of that time.
 func TestSuspendedProxyDeliversNoOutdatedAnswer(t *testing.T) {
-	for name, isRestarted := range map[string]bool{"earlier start": true, "same term": false} {
+	delays := map[string]time.Duration{
+		"earlier start": 2 * time.Second, "maximum age": 6 * time.Second, "transit time": 4 * time.Second,
+	}
+	for name, delay := range delays {
 		t.Run(name, func(t *testing.T) {
 			n := startPair(t, "light_client")
 			n.exchangeMessages()
 			restart := func() { n.startAll(n.listReplicas(alpha)) }
 			asker, witness := n.restartAlphaInIsolation(restart), n.GetLeader(beta)
+			if name == "maximum age" {
+				n.World.RunFor(delay)
+			}
 			n.World.Heal()
 			n.World.Partition(n.listReplicas(alpha), []string{witness})
 			var proxy string
@@ -73,13 +79,11 @@ func TestSuspendedProxyDeliversNoOutdatedAnswer(t *testing.T) {
 				return !isAnswer
 			}
 			n.waitUntil("a proxy passes an answer", func() bool { return answer != nil })
-			if isRestarted {
+			if name == "earlier start" {
 				asker = n.restartAlphaInIsolation(restart)
-				n.World.RunFor(2 * time.Second)
-			} else {
-				n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
-				n.World.RunFor(6 * time.Second)
 			}
+			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
+			n.World.RunFor(delay)
 			n.World.Post(asker, func() { n.GetReplica(asker).Receive(proxy, answer) })
 			n.requireWait(alpha, ledger.Blocker{Ledger: beta, Reason: ledger.BlockSilent})
 		})
