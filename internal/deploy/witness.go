@@ -3,15 +3,20 @@ package deploy
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// ErrClockAhead is the error of SkipWitnesses for a leader whose unchecked time is ahead of this host's clock.
+var ErrClockAhead = errors.New("it installs no revision until the wrong clocks are corrected")
 
 // SkipWitnesses lets the restarted leaders of ledgers serve without witnesses, and returns the sorted names of the
 // ledgers that waited for one of them. Without ledgers, it applies to all but witnesses. directory must be the
@@ -35,6 +40,7 @@ func SkipWitnesses(
 	query := url.Values{}
 	if keepsClockCheck {
 		query.Set("keep_clock_check", "true")
+		query.Set("operator_time", fmt.Sprint(time.Now().UnixMilli()))
 	} else if len(ledgers) == 0 { // Evidence of a rollback is dismissed only for a ledger that the operator names.
 		query.Set("keep_evidence", "true")
 	}
@@ -49,6 +55,7 @@ func SkipWitnesses(
 		}
 	}
 	var released []string
+	var clockErr error
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	path, requests := netdir.SkipWitnessPath+"?"+query.Encode(), &prober{credentials: credentials}
@@ -57,14 +64,17 @@ func SkipWitnesses(
 			group.Go(func() {
 				var isSkipped bool
 				body, err := requests.sendRequest(ctx, http.MethodPost, current.GetProcess(member), path)
-				if err == nil && json.Unmarshal(body, &isSkipped) == nil && isSkipped {
-					mutex.Lock()
-					defer mutex.Unlock()
+				mutex.Lock()
+				defer mutex.Unlock()
+				var refusal *responseError
+				if errors.As(err, &refusal) && refusal.statusCode == http.StatusConflict {
+					clockErr = fmt.Errorf("ledger %s: %w; %w", record.Name, err, ErrClockAhead)
+				} else if err == nil && json.Unmarshal(body, &isSkipped) == nil && isSkipped {
 					released = append(released, record.Name)
 				}
 			})
 		}
 	}
 	group.Wait()
-	return slices.Compact(slices.Sorted(slices.Values(released))), ctx.Err()
+	return slices.Compact(slices.Sorted(slices.Values(released))), errors.Join(ctx.Err(), clockErr)
 }

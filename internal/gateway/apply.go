@@ -75,7 +75,11 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	result := g.sealBlock()
 	result.Responses, result.HeightOffset = responses, heightOffset
 	g.prune()
+	hadRulesV3 := g.hasRulesV3()
 	g.activateRegistry()
+	if !hadRulesV3 {
+		g.recordRestart(input, 0) // Earlier rules have not recorded when the outage began.
+	}
 	g.resizeOutboxShares()
 	result.Work = g.work.getTotal()
 	g.block = block{events: g.block.events, decisions: resetSlice(g.block.decisions)}

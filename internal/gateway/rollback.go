@@ -23,7 +23,7 @@ const maxRestartCount, maxStreamRestartCount = 64, 16
 type restartPoint struct {
 	Height uint64
 	Time   ir.Time
-	// PreviousTime is the time of the block before it, or 0.
+	// PreviousTime is the time of the block before it, or 0 for the first block and one that activates rules version 3.
 	PreviousTime ir.Time `json:",omitzero"`
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -15,6 +16,21 @@ import (
 func (p *witnessPoll) acceptsRevisions() bool {
 	return p.isWaiting() && len(p.wait.restoreRequest) > 0 && p.wait.isTimeChecked &&
 		len(p.listStageBlockers(stageRegistryConfirmed)) == 0
+}
+
+// checkOperatorTime refuses a restore's request if the ledger's unchecked time is ahead of operatorTime. That request
+// ends the comparison with a silent witness, so operatorTime replaces it unless a witness that serves has answered.
+func (p *witnessPoll) checkOperatorTime(operatorTime ir.Time) *ir.Error {
+	if !p.isCheckingTime() || slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool {
+		return w.report != nil && w.report.time > 0 && w.report.progress[w.Ledger].stage == stageServing
+	}) {
+		return nil
+	}
+	if lead := p.replica.getLedgerTime() - toClockValue(operatorTime); lead > maxWitnessTimeLead {
+		return ir.Errorf(ir.CodeUnavailable, "after a reboot, its clocks are %s ahead of the operator's clock",
+			lead.Round(time.Second))
+	}
+	return nil
 }
 
 // offerStoredAnswers finishes the check of the last answers of restored witnesses, which may have stopped since.

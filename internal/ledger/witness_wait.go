@@ -23,6 +23,8 @@ type witnessWait struct {
 	progress      progressTable
 	// skipped lists the ledgers without which the operator lets this one serve.
 	skipped []ir.LedgerID
+	// timeSkipped lists the witnesses whose time the operator has declared wrong. Their answers must still agree.
+	timeSkipped []ir.LedgerID
 	// restored lists those of skipped whose answers must still agree with this ledger. See SkipRestoredWitnesses.
 	restored []ir.LedgerID
 	// overridden lists those of skipped that contradicted this ledger when the operator skipped them.
@@ -120,7 +122,7 @@ func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
 		case witness.report == nil || stage != stageTimeAgreed && p.isRefusalOutdated(witness):
 			blockers = append(blockers, Blocker{Ledger: id, Reason: BlockSilent})
 		case stage == stageTimeAgreed:
-			if witness.report.time > 0 && lead > maxWitnessTimeLead {
+			if witness.report.time > 0 && lead > maxWitnessTimeLead && !slices.Contains(p.wait.timeSkipped, id) {
 				blockers = append(blockers, Blocker{Ledger: id, Reason: BlockClock, TimeLead: lead})
 			}
 		case !witness.isConfirmed:
@@ -232,6 +234,7 @@ func (r *Replica) ListBlockers() []Blocker {
 // SkipWitnesses lets a waiting leader serve without those of ledgers that it waits for, and reports whether there were
 // any. If the ledger was rolled back, it may then reuse IDs and execute messages again until they answer.
 // It also ends a stop whose only evidence is a batch that one of ledgers accepted.
+// For BlockClock it skips only the comparison of the times, because that answer is not checked yet.
 func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 	r.runEvent(func() {
 		p := r.proposer.witnesses
@@ -241,7 +244,11 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 			isSkipped = true
 		}
 		for _, blocker := range r.ListBlockers() {
-			if wait := p.wait; slices.Contains(ledgers, blocker.Ledger) {
+			switch wait := p.wait; {
+			case !slices.Contains(ledgers, blocker.Ledger):
+			case blocker.Reason == BlockClock:
+				wait.timeSkipped, isSkipped = append(wait.timeSkipped, blocker.Ledger), true
+			default:
 				if witness := p.findWitness(blocker.Ledger); witness != nil && witness.isContradicting() {
 					wait.overridden = append(wait.overridden, witness)
 				}
@@ -255,8 +262,11 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 
 // SkipRestoredWitnesses is SkipWitnesses for ledgers that the operator restores. The leader still needs an agreeing
 // answer of each to serve. Until then it accepts only revisions. See witness_restore.go.
-func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
+func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID, operatorTime ir.Time) (isSkipped bool, err *ir.Error) {
 	r.runEvent(func() {
+		if err = r.proposer.witnesses.checkOperatorTime(operatorTime); err != nil {
+			return
+		}
 		for _, blocker := range r.ListBlockers() {
 			wait, id := r.proposer.witnesses.wait, blocker.Ledger
 			wait.restoreRequest = ledgers
@@ -265,5 +275,5 @@ func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID) (isSkipped bool) 
 			}
 		}
 	})
-	return isSkipped
+	return isSkipped, err
 }

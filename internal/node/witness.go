@@ -27,6 +27,12 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 		}
 		var isSkipped bool
 		keepsClockCheck := request.URL.Query().Has("keep_clock_check")
+		operatorTime, err := strconv.ParseUint(request.URL.Query().Get("operator_time"), 10, 63)
+		if keepsClockCheck && err != nil {
+			http.Error(response, "operator_time: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		var refusal *ir.Error
 		if err := n.runEvent(request.Context(), func() {
 			for _, blocker := range replica.ListBlockers() {
 				if keepsClockCheck && blocker.Reason == ledger.BlockClock {
@@ -41,12 +47,16 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 				})
 			}
 			if keepsClockCheck {
-				isSkipped = replica.SkipRestoredWitnesses(ids)
+				isSkipped, refusal = replica.SkipRestoredWitnesses(ids, ir.Time(operatorTime))
 			} else {
 				isSkipped = replica.SkipWitnesses(ids)
 			}
 		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		if refusal != nil {
+			http.Error(response, refusal.Detail, http.StatusConflict)
 			return
 		}
 		_ = json.NewEncoder(response).Encode(isSkipped) // It fails only if the client has left.

@@ -49,7 +49,9 @@ func (s *simulation) announceRestore(l *ledgerState, name string) {
 	isBehind := func(b ledger.Blocker) bool { return b.Ledger == r.ledger.id && b.Reason == ledger.BlockClock }
 	if slices.ContainsFunc(s.ledgers, lacksRevision) && !slices.ContainsFunc(blockers, isBehind) {
 		s.count("run/witness_skipped_by_restore")
-		s.World.Post(name, func() { replica.SkipRestoredWitnesses([]ir.LedgerID{r.ledger.id}) })
+		s.World.Post(name, func() {
+			_, _ = replica.SkipRestoredWitnesses([]ir.LedgerID{r.ledger.id}, s.getTime()) // A refused one is repeated.
+		})
 	}
 }
 

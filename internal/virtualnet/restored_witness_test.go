@@ -19,7 +19,10 @@ func (n *pair) skipRestoredWitness(id, witness ir.LedgerID) {
 		name, _ = n.findWaitingLeader(id)
 		return name != ""
 	})
-	n.World.Post(name, func() { n.GetReplica(name).SkipRestoredWitnesses([]ir.LedgerID{witness}) })
+	n.World.Post(name, func() {
+		// The callers check the effect.
+		_, _ = n.GetReplica(name).SkipRestoredWitnesses([]ir.LedgerID{witness}, ir.Time(n.World.Now().UnixMilli()))
+	})
 }
 
 func TestRestoreDoesNotSkipAContradictingWitness(t *testing.T) {

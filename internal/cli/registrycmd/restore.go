@@ -2,6 +2,7 @@ package registrycmd
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -76,8 +77,11 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 // and they would wait for the restored ones if they have restarted too. The operator has named every ledger that lost
 // blocks, so the others have lost none. That says nothing about their clocks.
 func skipRestoredWitnesses(ctx context.Context, c *command.Context, names []string) {
+	var warning sync.Once
 	for timeutil.Sleep(ctx, restoreSkipInterval) {
-		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil, true); err != nil {
+		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil, true); errors.Is(err, deploy.ErrClockAhead) {
+			warning.Do(func() { c.Logf("Warning: %v.", err) })
+		} else if err != nil {
 			return // The change fails for the same reason, and reports it.
 		}
 	}
