@@ -32,3 +32,6 @@ stop for one alone. `ledger skip-witness` ends that stop. One proposer's claim s
 Without a limit, a stolen committee could stop its sender at any time. That objection does not hold for a light client, whose witness could push the
 certificate; this was not built. A claim or a cursor alone stops no ledger after a skip, and neither does a batch that is dated after the restart
 because the ledger's clocks went back.
+
+**The simulator reaches that cost.** At 649b4b9, seed 642 of 1,000 fails `false_stop`. A batch that stolen validator keys forged stops a restarted
+ledger, and the stop outlasts their revocation. The simulated operator does not run the skip that ends it, and the check has no exemption for it.
