@@ -16,10 +16,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
 
-## Admitted earlier, and not examined again
-
--
-
 ## Checks on the reference network
 
 `test/promises` ran once in each of these conditions at commit c32be81, with the reference flows at 30,000 messages/s and a 15 s window. Both verdicts were `clean`.
@@ -35,4 +31,11 @@ Model testers and developers reported these from reading, or saw them once.
 
 - A client's deferred messages waited up to 34 s behind another client's 6,000.
 - `health` does not name the disk if the writes of both the data and the log file stall. It prints separate `ledger restore` commands for ledgers that need one together.
-- The archiver exits if the first line of its active segment is damaged.
+- The archiver exits with a clear error if the first line of its active segment is damaged, because a newer format looks the same.
+- A restore can drop a block that only a follower has shown, if that follower and the leader both crash before their next log write.
+- An idle channel can copy a route whose hub died in the last 5 s, so that messages with very short timeouts expire.
+- A Go producer that only an outage stopped can save a failed message before a lost one, if an operator reconciles while it runs.
+- A voter's ledger on governance 2 ignores `resumes`, so a blocked fan-out needs `resume`.
+- Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.
+- A slow check of a resolution delays the later transactions of its stream.
+- On slow links, many queued rolling restarts could keep colliding.
