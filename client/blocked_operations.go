@@ -78,7 +78,8 @@ func (p *Producer) reportBlockedFailures() {
 // getBarrierError returns the error of blocked, or nil if it may wait. gap is that of its barrier, or nil. A refusal
 // from before blocked was accepted may be outdated, so it only starts the next resend early.
 func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *channelGap) *ir.Error {
-	if gap != nil && (gap.err.Code != ir.CodeRolledBack || !c.isReconciled(ledger, blocked.barrier.createdAt)) {
+	if gap != nil &&
+		(gap.err.Code != ir.CodeRolledBack || !c.isReconciled(ledger, gap.err.Code, blocked.barrier.createdAt)) {
 		return gap.err
 	}
 	refusal := blocked.barrier.refusal.Load()

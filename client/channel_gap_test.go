@@ -295,3 +295,55 @@ func TestReconciliationSavesNoUnknownFateBeforeTheLostMessages(t *testing.T) {
 	mustSucceed(t, err)
 	expectPayloads(t, ledger, "lost")
 }
+
+func TestRepeatedReconciliationEndsNoLaterStop(t *testing.T) {
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if send, isSend := transaction.Operations[0].(*ir.Send); isSend && string(send.Payload) == "m1" {
+			return fault{operationRefusal: ir.CodePaused}
+		}
+		return fault{}
+	})
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodePaused)
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), ir.CodePaused)
+	expectPayloads(t, ledger)
+}
+
+func TestReconciledGapHidesNoLaterRefusal(t *testing.T) {
+	type interruption struct {
+		fault
+		cancel   func()
+		returned chan struct{}
+	}
+	interruptions := make(chan interruption, 1)
+	var lastFault fault
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if send, isSend := transaction.Operations[0].(*ir.Send); !isSend || string(send.Payload) != "m1" {
+			return fault{}
+		}
+		select {
+		case next := <-interruptions:
+			next.cancel()
+			<-next.returned
+			lastFault = next.fault
+		default:
+		}
+		return lastFault
+	})
+	sendWithUnknownFate := func(refusal fault) {
+		ctx, cancel := context.WithCancel(t.Context())
+		returned := make(chan struct{})
+		defer close(returned)
+		interruptions <- interruption{refusal, cancel, returned}
+		_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
+		expectUnknownFate(t, err)
+	}
+	sendWithUnknownFate(fault{refusal: ir.CodeRolledBack})
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true, Keys: true}))
+	sendWithUnknownFate(fault{operationRefusal: ir.CodePaused})
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
+	expectNoEffect(t, err, ir.CodePaused)
+	expectPayloads(t, ledger)
+}

@@ -116,7 +116,8 @@ func (p *Producer) takeReportable() []*operation {
 func (p *Producer) checkChannelOrder(value ir.Operation) error {
 	key, isOrdered := getChannelKey(p.ledger, value)
 	stop := cmp.Or(p.stops[key], p.resumingStops[key])
-	if !isOrdered || stop == nil || p.client.isReconciled(p.ledger, stop.createdAt) && p.resumeChannel(key) {
+	if !isOrdered || stop == nil ||
+		p.client.isReconciled(p.ledger, ir.GetCode(stop.err), stop.createdAt) && p.resumeChannel(key) {
 		return nil
 	}
 	hash := hashPayload(value)

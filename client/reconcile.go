@@ -40,14 +40,41 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 		Sender: scope.Sender, Application: scope.Application, Channels: scope.Channels, Keys: scope.Keys,
 	})
 	if err == nil && coversOwnChannels {
-		c.reconciledAt.Store(ledger, time.Now())
+		c.recordReconciliation(ledger, c.RefreshRegistry(ctx, ledger).GetLedger(ledger).Incarnation)
 	}
 	return err
 }
 
-// isReconciled reports whether the client has reconciled its channels of ledger after since.
-func (c *Client) isReconciled(ledger ir.LedgerID, since time.Time) bool {
+// reconciliationTimes are those at which ReconcileRestore covered the client's channels in one incarnation.
+type reconciliationTimes struct {
+	incarnation ir.Incarnation
+	first, last time.Time
+}
+
+func (c *Client) getReconciliationTimes(ledger ir.LedgerID) reconciliationTimes {
 	stored, _ := c.reconciledAt.Load(ledger)
-	reconciledAt, _ := stored.(time.Time)
-	return reconciledAt.After(since)
+	times, _ := stored.(reconciliationTimes)
+	return times
+}
+
+// recordReconciliation also removes the gaps of the restore, which would hide a channel's next gap.
+func (c *Client) recordReconciliation(ledger ir.LedgerID, incarnation ir.Incarnation) {
+	times := c.getReconciliationTimes(ledger)
+	if times.last = time.Now(); times.first.IsZero() || incarnation > times.incarnation {
+		times.incarnation, times.first = incarnation, times.last
+	}
+	c.reconciledAt.Store(ledger, times)
+	for _, barrier := range c.barriers.listBarriers(ledger) {
+		gap := barrier.gap.Load()
+		if gap != nil && gap.err.Code == ir.CodeRolledBack && barrier.gap.CompareAndSwap(gap, nil) {
+			gap.release()
+		}
+	}
+}
+
+// isReconciled reports whether the client has reconciled its channels of ledger after a failure with code at since.
+// Only an incarnation's first reconciliation covers other codes than ir.CodeRolledBack.
+func (c *Client) isReconciled(ledger ir.LedgerID, code ir.Code, since time.Time) bool {
+	times := c.getReconciliationTimes(ledger)
+	return times.first.After(since) || code == ir.CodeRolledBack && times.last.After(since)
 }

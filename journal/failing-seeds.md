@@ -1,12 +1,19 @@
 # Simulator seeds that fail
 
-**Found by** the simulator: seven of seeds 1 to 3,000 at commit 50b57db. No check was relaxed for them. The causes come from each seed's log.
+**Found by** the simulator. Of seeds 1 to 3,000 at commit eeb48b6, only 642 fails, with `false_stop`. A batch that stolen keys forged stops an intact ledger after its restart,
+although the keys are revoked. No check was relaxed for it. Its direct test is `TestKnownIssueForgedBatchStopsARestartedLedger`.
 
-| Seeds | First check | Cause | Direct test |
-|---|---|---|---|
-| 1494, 2210, 2802 | `settlement_timeout` | A link's signers stated a block that the ledger lacks, and it waits after a restart. The simulated operator does not skip that witness. In two seeds all ledgers wait, so none can commit a revocation | [Fixed](revocation-hides-a-lost-batch.md) in the simulated operator. `TestKnownIssueForgedClaimMakesARestartWait` remains |
-| 2360 | `rollback` | The ledger's validator keys were replaced during its rollback, and it served with an uncommitted block. Probably the only evidence had the old keys | [Fixed](revocation-hides-a-lost-batch.md): `TestLostBatchOfRevokedKeysPreventsService` |
-| 2296 | `digest_mismatch` | The checker. A leader served without a reachable majority, and committed none of the blocks that the restore of its successor dropped | None |
-| 36, 1664 | `digest_mismatch` | Probably the checker. A leader that survived the rollback of a majority kept appending until it stepped down. The restore drops those uncommitted blocks, and `isFromBeforeRollback` counts them as served. Seed 36 passes with that bound 1.4 s later | None |
+## Earlier failures
 
-The checker does not follow a fork that it refuses, so these seeds fail further checks afterwards. Seed 1664 ends with a nil dereference, which was not traced.
+At commit 50b57db seven of those seeds failed, and 16 more of 3,001 to 8,000. Later changes have shifted their schedules.
+
+| Seeds | Cause | Resolution |
+|---|---|---|
+| 36, 1664, 2296, 6720 | The checker judged by a block's time whether the ledger had served it. A restore rightly dropped blocks that no serving leader had committed | It records what the ledger has served. These four passed with only that change |
+| 1664 | The checker dereferenced nil for the settlement of a message whose save it had not recorded | That fails a check now |
+| 2360 | The only evidence of a rollback had revoked keys | That evidence counts |
+| 4158 | A follower set an intact disk aside, and never recovered | Both are fixed |
+| 1494, 2210, 2802 and 12 others | A restarted ledger waited because of a forged claim or batch | The wait stays (`TestKnownIssueForgedClaimMakesARestartWait`). The simulated operator follows the printed remedy |
+| 7025, 7722 | Rebooted ledgers waited for a witness whose time was behind | The simulated operator follows the printed remedy |
+
+[changed-tests-rules-3.md](changed-tests-rules-3.md) has the review of these changes, and the exemptions that they amount to.

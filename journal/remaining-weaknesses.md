@@ -12,6 +12,12 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
+| A slow disk stops optimistic links while barriers are required, and `health` blames the leader | A model tester (elections): 47 of 100 messages expired | A regression of b5ab17f and 917ef4d, which stay because they keep confirmed blocks. Agents read only from the leader, whose reads time out behind the barrier. Left to try: no timeout for a confirmed read that waits only for a barrier, and a separate report of that wait |
+| A follower with a stalled disk wins an election | The same tester | Raft asks for votes before its own is written. Left to try: an earlier handover |
+| A repeated key clears another key's gap | A model tester (the SDKs) | A channel has one gap with one key. Left to try: a set of keys |
+| A reconciliation overtakes a producer's buffer, fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | The same tester | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
+| An abandoned proposal blocks a restore | A model tester (the registry) | A regression of the announcements, which stay because they prevent a fork. Left to try: an empty revision at the recipient when the change is abandoned |
+| A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
@@ -39,3 +45,8 @@ Model testers and developers reported these from reading, or saw them once.
 - Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
+- A rollout can wait for ever for a replica that denies every revision. `client add` hung beside such a mock in 6 of 59 runs of `TestRevokedReplicaCertificateIsRefused`,
+  which now adds that client before the mock starts. The cause was not traced.
+- If the newest directory of an archive loses all its segments, a lookup reports no gap.
+- For three empty disks beside a suspended current replica, `health` lists a forced recovery.
+- A dismissal of one witness's evidence also disables the other witnesses' batches for that restart.

@@ -30,6 +30,12 @@ func TestBlocksOfRulesV2KeepTheirEffect(t *testing.T) {
 	replayArchive(t, "testdata/blocks/rules-2.zip", false)
 }
 
+// TestBlocksOfRulesV3KeepTheirEffect does the same for the commit that last changed the archive, with
+// testdata/blocks/record-2.patch applied by `patch -p1 -F3`.
+func TestBlocksOfRulesV3KeepTheirEffect(t *testing.T) {
+	replayArchive(t, "testdata/blocks/rules-3.zip", false)
+}
+
 func replayArchive(t *testing.T, path string, hasRulesV1 bool) {
 	archive := must(zip.OpenReader(path))
 	t.Cleanup(func() { archive.Close() })

@@ -4,10 +4,10 @@
 # promise holds and 2 if its set-up failed. Only a failed set-up fails this script: some bugs are races, so a pass is logged.
 set -euo pipefail
 cd "$(dirname "$0")"
-export HOPGATE_SOURCE="$PWD/../.."
+export HOPGATE_SOURCE="$PWD/../.." PYTHONPATH="$PWD/harness"
 readonly ports_per_case=200 case_timeout_seconds=900
 # The Go tests reserve their ports from 8192 on.
-base_port=${BASE_PORT:-5100}
+base_port=${BASE_PORT:-3100}
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
