@@ -11,7 +11,7 @@ index.
 that tester noticed by reading.
 
 **Not covered.** A directory that an earlier build started has no such file. After two restores without a run of the archiver between them, the first
-backup's position is unknown, so the archiver and lookups can report a gap that does not exist. The file at first [hid a real gap](start-file-hides-archive-gap.md).
+backup's position is unknown, so the archiver and lookups [can report a gap that does not exist](unarchived-incarnation-causes-false-gap.md). The file at first [hid a real gap](start-file-hides-archive-gap.md).
 
 **Tests.** `TestRecordsThatARestoredLedgerPrunedAreAGapUnlessTheyAreTheBackups`, `TestIndexOfAnEarlierIncarnationIsRebuilt`.
 

@@ -47,6 +47,6 @@ Model testers and developers reported these from reading, or saw them once.
 - On slow links, many queued rolling restarts could keep colliding.
 - A rollout can wait for ever for a replica that denies every revision. `client add` hung beside such a mock in 6 of 59 runs of `TestRevokedReplicaCertificateIsRefused`,
   which now adds that client before the mock starts. The cause was not traced.
-- If the newest directory of an archive loses all its segments, a lookup reports no gap.
+- An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
 - For three empty disks beside a suspended current replica, `health` lists a forced recovery.
 - A dismissal of one witness's evidence also disables the other witnesses' batches for that restart.

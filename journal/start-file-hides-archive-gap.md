@@ -12,5 +12,6 @@
 
 **Test.** `TestLostRecordsOfAnEarlierIncarnationAreAGap`. With the fix, the tester's script passed 45 of 46 runs. The output of the other was not kept, so
 its cause is unknown. The script also fails if the ledger has not pruned the record, because the proof then succeeds.
+A later search found [two races](start-file-races.md).
 
 **Cost.** One more scan of a segment for each such file that a lookup passes. The reported range can include records that a still earlier directory has.

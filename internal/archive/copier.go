@@ -29,7 +29,7 @@ const (
 	stallTimeout = time.Minute
 )
 
-// errComplete ends the stream of a run without Follow.
+// errComplete ends a stream after the last record that its reader needs.
 var errComplete = errors.New("every record is fetched")
 
 // transientCodes are the errors that a run with Follow outlasts.
@@ -134,10 +134,10 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 	}
 	offset := bounds.First - bounds.First%ir.IncarnationSpan
 	next := max(c.writer.nextIndex, offset+1)
-	if c.writer.nextIndex == 1 {
+	if next < bounds.First {
 		backupCount := countBackupRecords(string(c.archive.directory), c.ledger, backupNext)
-		next = min(max(next, offset+backupCount+1), bounds.First)
-		if next > offset+1 {
+		if next <= offset+backupCount {
+			next = min(offset+backupCount+1, bounds.First)
 			if err := saveStartIndex(directory, backupNext-backupNext%ir.IncarnationSpan+next-offset); err != nil {
 				return err
 			}
@@ -155,7 +155,8 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 			c.result.Gaps = append(c.result.Gaps, gap)
 		}
 		return c.writer.skipTo(bounds.First)
-	case next > c.writer.nextIndex:
+	case next > c.writer.nextIndex, next == 1 && c.writer.file == nil:
+		// An empty history gets a segment too, because a lookup reports a directory without one.
 		return c.writer.skipTo(next)
 	}
 	return nil
@@ -184,7 +185,11 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	if bounds.Next/ir.IncarnationSpan > uint64(c.incarnation) {
 		return ir.Errorf(ir.CodeRolledBack, "the history's bounds follow a restore")
 	}
-	if err := c.resumeWriter(bounds, restore.GetBackupHistoryNext()); err != nil {
+	backupNext, err := c.selectBackupNext(ctx, bounds, restore.GetBackupHistoryNext())
+	if err != nil {
+		return err
+	}
+	if err := c.resumeWriter(bounds, backupNext); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -44,7 +44,7 @@ func listTailDirectories(directory string) []string {
 func findTailRecord(directory string, id ir.MessageID) *record {
 	for _, tail := range listTailDirectories(directory) {
 		// Every tail has defects. The caller reports what the segments lack.
-		if found, _, err := findRecord(tail, 0, id); found != nil && err == nil {
+		if found, _, err := findRecord(tail, id); found != nil && err == nil {
 			return found
 		}
 	}

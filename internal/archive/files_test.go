@@ -50,7 +50,7 @@ func expectRecords(t *testing.T, directory string, firstIndex, lastIndex uint64)
 	t.Helper()
 	for index := firstIndex; index <= lastIndex; index++ {
 		for _, id := range []ir.MessageID{newID(1, index), newID(2, 1000-index)} {
-			found, _, err := findRecord(directory, 0, id)
+			found, _, err := findRecord(directory, id)
 			if err != nil || found == nil || !bytes.Equal(found.encode(), newRecord(index).encode()) {
 				t.Fatalf("message %v: got %+v, %v; expected record %d", id, found, err, index)
 			}
@@ -60,7 +60,7 @@ func expectRecords(t *testing.T, directory string, firstIndex, lastIndex uint64)
 
 func expectDefect(t *testing.T, directory string, id ir.MessageID, text string) {
 	t.Helper()
-	found, defects, err := findRecord(directory, 0, id)
+	found, defects, err := findRecord(directory, id)
 	if found != nil || !strings.Contains(fmt.Sprint(defects, err), text) {
 		t.Errorf("message %v: got %v, %q, %v; expected %q", id, found, defects, err, text)
 	}
@@ -181,7 +181,7 @@ func BenchmarkLookup(b *testing.B) {
 		requireNoError(b, w.appendRecord(next))
 	}
 	for b.Loop() {
-		if found, _, err := findRecord(directory, 0, newID(59, segmentCount*messagesPerStream)); found == nil {
+		if found, _, err := findRecord(directory, newID(59, segmentCount*messagesPerStream)); found == nil {
 			b.Fatal("not found:", err)
 		}
 	}
@@ -276,7 +276,7 @@ func TestRecordsAfterADamagedFrameHeaderAreSalvaged(t *testing.T) {
 func TestOffsetOfARestoreIsNoDefect(t *testing.T) {
 	directory := t.TempDir()
 	appendUpTo(t, directory, defaultSegmentSize, ir.IncarnationSpan+1, ir.IncarnationSpan+3)
-	if found, defects, err := findRecord(directory, 0, newID(1, 9)); found != nil || len(defects) > 0 || err != nil {
+	if found, defects, err := findRecord(directory, newID(1, 9)); found != nil || len(defects) > 0 || err != nil {
 		t.Errorf("the lookup of an absent message returned %v, %q, %v; expected no defect", found, defects, err)
 	}
 }

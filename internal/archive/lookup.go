@@ -106,8 +106,17 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 	var allDefects []string
 	var firstErr error
 	for incarnation := range ledger.Incarnation + 1 {
-		inheritedCount := countInheritedRecords(r.directory, ledger, incarnation)
-		found, defects, err := findRecord(getLedgerDirectory(r.directory, ledger, incarnation), inheritedCount, id)
+		directory := getLedgerDirectory(r.directory, ledger, incarnation)
+		// The archiver writes a start file before its segment, so the segments must be listed first.
+		segments, err := listSegments(directory)
+		if err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
+		}
+		if len(segments) == 0 && incarnation == ledger.Incarnation {
+			allDefects = append(allDefects, directory+" has no segment (restore it from a backup, or run `hopgate archive`)")
+		}
+		found, defects, err := searchSegments(directory, segments, countInheritedRecords(r.directory, ledger, incarnation), id)
 		if found != nil {
 			return found, nil, err
 		}
@@ -127,12 +136,19 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 }
 
 // findRecord returns the record in directory that holds id. If there is none, it describes the
-// gaps and the damage that it met. The first inheritedCount records are in another directory.
-func findRecord(directory string, inheritedCount uint64, id ir.MessageID) (found *record, defects []string, err error) {
+// gaps and the damage that it met.
+func findRecord(directory string, id ir.MessageID) (found *record, defects []string, err error) {
 	segments, err := listSegments(directory)
 	if err != nil {
 		return nil, nil, err
 	}
+	return searchSegments(directory, segments, 0, id)
+}
+
+// searchSegments is findRecord for the listed segments. The first inheritedCount records are in another directory.
+func searchSegments(
+	directory string, segments []segment, inheritedCount uint64, id ir.MessageID,
+) (found *record, defects []string, err error) {
 	var nextIndex uint64
 	var firstScanErr error
 	for position, current := range segments {

@@ -1,5 +1,6 @@
 #!/bin/bash
-# A complete archive reports a gap after two restores with no archiver run between them. CONTROL=1 runs one. Needs 20 ports.
+# A complete archive reports a gap after two restores with no archiver run between them, if the ledger has then pruned
+# every record from before the first. CONTROL=1 runs the archiver between them. Needs 20 ports.
 [ $# = 3 ] || { echo "usage: $0 BINARY WORKDIR BASE_PORT" >&2; exit 2; }
 binary=$(realpath "$1") base_port=$3
 . "$HOPGATE_SOURCE/test/knownbugs/harness/lib.sh"
@@ -19,6 +20,8 @@ for index in 1 2; do
   run_setup net down b; run_setup net ledger restore b; run_setup net up b; sleep 2
   [ "$CONTROL$index" = 11 ] && run_setup net archive --output archive
 done
+for _ in 1 2 3; do run_setup net send --from a --to b --payload-file payload --wait; done
+sleep 6; run_setup net send --from a --to b --payload x --wait # A block prunes at most every 5 s.
 run_logged net archive --output archive
 for index in {1..7}; do run_setup net proof a/b/inbox/$index --archive archive; done
 run_hopgate net proof a/b/inbox/99 --archive archive 2>&1 | tee proof.log
