@@ -208,7 +208,7 @@ func startFakeNetwork(t testing.TB, description *topology.Topology, options clie
 			server.StartTLS()
 			t.Cleanup(server.Close)
 			current.GetProcess(name).APIAddress = server.Listener.Addr().String()
-			tlsConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+			tlsConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone() // server.Close writes to it.
 		}
 	}
 	options.Name = "admin"
