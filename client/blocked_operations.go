@@ -32,7 +32,7 @@ func (p *Producer) failBlockedOperations() {
 	if len(p.queue) == 0 || !p.queue[0].barrier.isActive() {
 		return
 	}
-	if first := p.queue[0]; first.barrier.gap.Load() == nil && p.client.getBarrierError(p.ledger, first, nil) == nil {
+	if first := p.queue[0]; first.barrier.gap.Load() == nil && getBarrierError(first, nil) == nil {
 		return
 	}
 	gaps := map[*channelBarrier]*channelGap{}
@@ -43,7 +43,7 @@ func (p *Producer) failBlockedOperations() {
 		if _, isTaken := gaps[queued.barrier]; !isTaken {
 			gaps[queued.barrier] = queued.barrier.takeGap(ir.ProducerID{})
 		}
-		err := p.client.getBarrierError(p.ledger, queued, gaps[queued.barrier])
+		err := getBarrierError(queued, gaps[queued.barrier])
 		if err == nil {
 			return false
 		}
@@ -77,10 +77,9 @@ func (p *Producer) reportBlockedFailures() {
 
 // getBarrierError returns the error of blocked, or nil if it may wait. gap is that of its barrier, or nil. A refusal
 // from before blocked was accepted may be outdated, so it only starts the next resend early.
-func (c *Client) getBarrierError(ledger ir.LedgerID, blocked *operation, gap *channelGap) *ir.Error {
-	if gap != nil &&
-		(gap.err.Code != ir.CodeRolledBack || !c.isReconciled(ledger, gap.err.Code, blocked.barrier.createdAt)) {
-		return gap.err
+func getBarrierError(blocked *operation, gap *channelGap) *ir.Error {
+	if gap != nil {
+		return gap.causes[0].err
 	}
 	refusal := blocked.barrier.refusal.Load()
 	if refusal == nil {
@@ -106,7 +105,7 @@ func (c *Client) awaitBarrier(
 	}
 	earlierAnswer, _ := barrier.keyedAnswers.Load(keyProducer) // A restore may have outdated it.
 	err = c.waitAtBarrier(ctx, ledger, barrier, func(blocked *operation) (bool, *ir.Error) {
-		if err := c.getBarrierError(ledger, blocked, barrier.takeGap(keyProducer)); err != nil {
+		if err := getBarrierError(blocked, barrier.takeGap(keyProducer)); err != nil {
 			return false, err
 		}
 		// A resubmission stores its answer before it releases the barrier.
@@ -128,7 +127,7 @@ func (c *Client) awaitResubmissions(ctx context.Context, ledger ir.LedgerID) err
 			if !barrier.isActive() || barrier.referenceCount.Load() == 1 && barrier.gap.Load() != nil {
 				return true, nil
 			}
-			return false, c.getBarrierError(ledger, blocked, nil)
+			return false, getBarrierError(blocked, nil)
 		}); err != nil {
 			return err
 		}

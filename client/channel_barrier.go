@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,12 +54,24 @@ type resendRefusal struct {
 	err *ir.Error
 }
 
-// channelGap keeps a barrier active until a sender gets err, which says that a message of the channel may be missing.
+// channelGap keeps a barrier active until a sender gets the error of one of its causes. It is immutable.
 type channelGap struct {
-	err     *ir.Error
+	// causes is not empty. It has several entries only after concurrent writes or repeats of a key.
+	causes  []gapCause
 	release func()
+}
+
+// gapCause describes a message that its channel may lack.
+type gapCause struct {
+	err *ir.Error
 	// keyProducer is that of the message's idempotency key, or zero. A repeat of the key gets the ledger's answer.
 	keyProducer ir.ProducerID
+}
+
+// hasKey reports whether a message of g has the idempotency key that names keyProducer. g may be nil.
+func (g *channelGap) hasKey(keyProducer ir.ProducerID) bool {
+	return g != nil && keyProducer != (ir.ProducerID{}) &&
+		slices.ContainsFunc(g.causes, func(cause gapCause) bool { return cause.keyProducer == keyProducer })
 }
 
 // setRefusal records err, which may be nil. A rate limit, or a full or expired transaction, only delays later messages.
@@ -91,37 +104,58 @@ func (b *channelBarrier) signalChange() {
 	}
 }
 
-// findKeyGap returns the gap if its message has the idempotency key that names keyProducer, or nil. b may be nil.
-func (b *channelBarrier) findKeyGap(keyProducer ir.ProducerID) *channelGap {
-	if b == nil || keyProducer == (ir.ProducerID{}) {
-		return nil
+// admitsRepeat reports whether only a gap with the key of keyProducer keeps b active.
+func (b *channelBarrier) admitsRepeat(keyProducer ir.ProducerID) bool {
+	return b.referenceCount.Load() == 1 && b.gap.Load().hasKey(keyProducer)
+}
+
+// addGapCause adds added to the gap, and takes ownership of the reference that release ends.
+func (b *channelBarrier) addGapCause(added gapCause, release func()) {
+	for !b.gap.CompareAndSwap(nil, &channelGap{causes: []gapCause{added}, release: release}) {
+		if b.updateGap(func(causes []gapCause) []gapCause {
+			return append(slices.DeleteFunc(causes, func(cause gapCause) bool {
+				return cause.keyProducer == added.keyProducer && cause.err.Code == added.err.Code
+			}), added)
+		}) {
+			release()
+			return
+		}
 	}
-	if gap := b.gap.Load(); gap != nil && gap.keyProducer == keyProducer {
-		return gap
+	b.signalChange()
+}
+
+// removeGapCauses removes the causes for which isResolved is true. b may be nil.
+func (b *channelBarrier) removeGapCauses(isResolved func(gapCause) bool) {
+	if b != nil {
+		b.updateGap(func(causes []gapCause) []gapCause { return slices.DeleteFunc(causes, isResolved) })
+	}
+}
+
+// updateGap applies updateCauses to a copy of the gap's causes, and removes the gap if none remains. It returns false
+// if b has no gap.
+func (b *channelBarrier) updateGap(updateCauses func([]gapCause) []gapCause) bool {
+	for gap := b.gap.Load(); gap != nil; gap = b.gap.Load() {
+		switch causes := updateCauses(slices.Clone(gap.causes)); {
+		case len(causes) == 0 && b.gap.CompareAndSwap(gap, nil):
+			gap.release()
+			return true
+		case len(causes) > 0 && b.gap.CompareAndSwap(gap, &channelGap{causes: causes, release: gap.release}):
+			b.signalChange()
+			return true
+		}
+	}
+	return false
+}
+
+// takeGap removes and returns the gap. It returns nil if there is none, or if it has the key of keyProducer.
+func (b *channelBarrier) takeGap(keyProducer ir.ProducerID) *channelGap {
+	for gap := b.gap.Load(); gap != nil && !gap.hasKey(keyProducer); gap = b.gap.Load() {
+		if b.gap.CompareAndSwap(gap, nil) {
+			gap.release()
+			return gap
+		}
 	}
 	return nil
-}
-
-// admitsRepeat reports whether only the gap of keyProducer keeps b active.
-func (b *channelBarrier) admitsRepeat(keyProducer ir.ProducerID) bool {
-	return b.referenceCount.Load() == 1 && b.findKeyGap(keyProducer) != nil
-}
-
-// removeKeyGap removes the gap of keyProducer, if b has it.
-func (b *channelBarrier) removeKeyGap(keyProducer ir.ProducerID) {
-	if gap := b.findKeyGap(keyProducer); gap != nil && b.gap.CompareAndSwap(gap, nil) {
-		gap.release()
-	}
-}
-
-// takeGap removes and returns the gap. It returns nil if there is none, or only that of a keyProducer other than zero.
-func (b *channelBarrier) takeGap(keyProducer ir.ProducerID) *channelGap {
-	gap := b.gap.Load()
-	if gap == nil || gap == b.findKeyGap(keyProducer) || !b.gap.CompareAndSwap(gap, nil) {
-		return nil
-	}
-	gap.release()
-	return gap
 }
 
 // isActive is false for nil.
@@ -166,14 +200,10 @@ func (b *channelBarriers) listBarriers(source ir.LedgerID) (barriers []*channelB
 // addGaps makes the next message of each channel in causes fail with the code of its cause.
 func (b *channelBarriers) addGaps(causes map[channelKey]*ir.Error, keyProducer ir.ProducerID) {
 	for key, cause := range causes {
-		gap := &channelGap{release: b.blockChannels(key), keyProducer: keyProducer, err: ir.Errorf(cause.Code,
+		release := b.blockChannels(key)
+		b.getBarrier(key).addGapCause(gapCause{keyProducer: keyProducer, err: ir.Errorf(cause.Code,
 			"not sent, because the ordered channel %q may lack an earlier message of unknown fate (%s); "+
-				"check that message before you send again", key.name, cause.Detail)}
-		if barrier := b.getBarrier(key); barrier.gap.CompareAndSwap(nil, gap) {
-			barrier.signalChange()
-		} else {
-			gap.release()
-		}
+				"check that message before you send again", key.name, cause.Detail)}, release)
 	}
 }
 

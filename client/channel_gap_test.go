@@ -343,6 +343,7 @@ func TestReconciledGapHidesNoLaterRefusal(t *testing.T) {
 	sendWithUnknownFate(fault{refusal: ir.CodeRolledBack})
 	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true, Keys: true}))
 	sendWithUnknownFate(fault{operationRefusal: ir.CodePaused})
+	sdk.WaitForGaps() // Before the refusal arrives, m2 would itself remove a reconciled gap.
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
 	expectNoEffect(t, err, ir.CodePaused)
 	expectPayloads(t, ledger)

@@ -16,9 +16,11 @@ func (c *Client) BackdatePolls(age time.Duration) {
 	}
 }
 
-// WaitForGaps returns once each active barrier has a gap.
+// WaitForGaps returns once only its gap keeps each barrier active.
 func (c *Client) WaitForGaps() {
-	c.waitForBarriers(func(barrier *channelBarrier) bool { return barrier.gap.Load() != nil })
+	c.waitForBarriers(func(barrier *channelBarrier) bool {
+		return barrier.referenceCount.Load() == 1 && barrier.gap.Load() != nil
+	})
 }
 
 // WaitForBlockedSends returns once a write waits at each active barrier.

@@ -3,10 +3,13 @@ package client_test
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -101,4 +104,72 @@ func TestResubmissionsToAStalledSourceDoNotDelayAnother(t *testing.T) {
 	abandonMessage("A", "B", "orders", "m1")
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
 	mustSucceed(t, err)
+}
+
+// startLedgerWithConcurrentGaps gives one message per entry of refusals an unknown fate, while all are in flight. The
+// entry's key is the payload and the idempotency key.
+func startLedgerWithConcurrentGaps(t *testing.T, refusals map[string]fault) (*fakeLedger, *client.Client) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isAbandoned atomic.Bool
+	transmitted := map[string]bool{}
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if _, isSend := transaction.Operations[0].(*ir.Send); !isSend {
+			return fault{}
+		}
+		payload := getFirstPayload(transaction)
+		if isAbandoned.Load() {
+			return refusals[payload]
+		}
+		if transmitted[payload] = true; len(transmitted) == len(refusals) {
+			cancel()
+		}
+		return fault{disconnect: true, drop: true}
+	})
+	sendErrors := make(chan error, len(refusals))
+	for key := range refusals {
+		go func() {
+			_, err := sdk.Send(ctx, "A", newOrderedMessage(key, key))
+			sendErrors <- err
+		}()
+	}
+	for range refusals {
+		expectUnknownFate(t, <-sendErrors)
+	}
+	isAbandoned.Store(true)
+	sdk.WaitForGaps()
+	return ledger, sdk
+}
+
+func TestRepeatOfAKeyKeepsTheGapOfAnotherKey(t *testing.T) {
+	for _, repeatedKeys := range [][]string{{"m1"}, {"m2"}, {"m1", "m2"}, {"m2", "m1"}} {
+		t.Run(strings.Join(repeatedKeys, ","), func(t *testing.T) {
+			t.Parallel()
+			codes := map[string]ir.Code{"m1": ir.CodePaused, "m2": ir.CodeBacklogFull}
+			ledger, sdk := startLedgerWithConcurrentGaps(t,
+				map[string]fault{"m1": {operationRefusal: codes["m1"]}, "m2": {operationRefusal: codes["m2"]}})
+			for _, key := range repeatedKeys {
+				_, err := sdk.Send(t.Context(), "A", newOrderedMessage(key, key))
+				expectNoEffect(t, err, codes[key])
+				delete(codes, key)
+			}
+			for _, code := range codes {
+				_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
+				expectNoEffect(t, err, code)
+			}
+			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("next", ""))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, "next")
+		})
+	}
+}
+
+func TestReconciliationKeepsTheGapOfAConcurrentRefusal(t *testing.T) {
+	t.Parallel()
+	ledger, sdk := startLedgerWithConcurrentGaps(t,
+		map[string]fault{"m1": {refusal: ir.CodeRolledBack}, "m2": {operationRefusal: ir.CodePaused}})
+	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true}))
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
+	expectNoEffect(t, err, ir.CodePaused)
+	expectPayloads(t, ledger)
 }

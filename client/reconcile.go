@@ -57,7 +57,7 @@ func (c *Client) getReconciliationTimes(ledger ir.LedgerID) reconciliationTimes 
 	return times
 }
 
-// recordReconciliation also removes the gaps of the restore, which would hide a channel's next gap.
+// recordReconciliation also removes the gaps of the restore, for which the caller has accounted.
 func (c *Client) recordReconciliation(ledger ir.LedgerID, incarnation ir.Incarnation) {
 	times := c.getReconciliationTimes(ledger)
 	if times.last = time.Now(); times.first.IsZero() || incarnation > times.incarnation {
@@ -65,10 +65,7 @@ func (c *Client) recordReconciliation(ledger ir.LedgerID, incarnation ir.Incarna
 	}
 	c.reconciledAt.Store(ledger, times)
 	for _, barrier := range c.barriers.listBarriers(ledger) {
-		gap := barrier.gap.Load()
-		if gap != nil && gap.err.Code == ir.CodeRolledBack && barrier.gap.CompareAndSwap(gap, nil) {
-			gap.release()
-		}
+		barrier.removeGapCauses(func(cause gapCause) bool { return cause.err.Code == ir.CodeRolledBack })
 	}
 }
 

@@ -127,7 +127,8 @@ func (c *Client) executeWithKey(
 		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		if err == nil || result.Err != nil { // The caller gets the result that the ledger stores for the key.
-			c.barriers.findBarrier(ledger, value).removeKeyGap(write.producer)
+			c.barriers.findBarrier(ledger, value).removeGapCauses(
+				func(cause gapCause) bool { return cause.keyProducer == write.producer })
 		}
 		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
 	}

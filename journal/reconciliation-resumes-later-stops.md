@@ -11,7 +11,7 @@ gap and was then ignored.
 **Fix.** Only an incarnation's first reconciliation ends a stop with another code than `rolled_back`. A reconciliation removes the gaps of the
 restore.
 
-**Tests.** `TestRepeatedReconciliationEndsNoLaterStop` fails without the fix. `TestReconciledGapHidesNoLaterRefusal` passes without it too, so only
-the tester's script, on real processes, shows the second case before and after.
+**Tests.** `TestRepeatedReconciliationEndsNoLaterStop` fails without the fix. `TestReconciledGapHidesNoLaterRefusal` at first passed without it too:
+its last message arrived before the refusal, and removed the reconciled gap itself. It now waits for the refusal, and failed 20 of 20 runs without the removal.
 
 **Cost.** One refresh of the registry per reconciliation.

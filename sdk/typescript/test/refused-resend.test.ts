@@ -169,3 +169,36 @@ test("a repeat of a key without the ledger's result keeps the gap", async () => 
   const saveMessage = () => Promise.resolve("saved");
   await assert.rejects(sendOrdered("key 2", saveMessage), { message: /may lack an earlier message/ });
 });
+
+/** Gives concurrent writes of one channel an unknown fate. `codes` has the refusal that the ledger stores for each idempotency key. */
+async function abandonConcurrentKeys(codes: Record<string, string>) {
+  const [fates, channels] = [new UnknownFates(TIMEOUT_MS), new Set(["b"])];
+  const loseResponse = () => Promise.reject(new UnknownFateError(refusal));
+  const abandonKey = ([key, code]: [string, string]) => {
+    const submission = createSubmission([new HopgateError(code, "refused")]);
+    const getResubmission = () => createResubmission([{ channel: "b", encoded: Uint8Array.of() }], submission, undefined);
+    return assert.rejects(fates.submitInOrder(channels, key, loseResponse, getResubmission), UnknownFateError);
+  };
+  await Promise.all(Object.entries(codes).map(abandonKey));
+  return { fates, sendOrdered: (key?: string) => fates.submitInOrder(channels, key, () => Promise.resolve("answered"), forbidResend) };
+}
+
+test("a repeat of a key keeps the gap of another key", async () => {
+  for (const [repeatedKeys, code] of [
+    [["key 1"], "backlog_full"],
+    [["key 2"], "paused"],
+    [["key 1", "key 2"], undefined],
+  ] as const) {
+    const { sendOrdered } = await abandonConcurrentKeys({ "key 1": "paused", "key 2": "backlog_full" });
+    for (const key of repeatedKeys) assert.equal(await sendOrdered(key), "answered");
+    if (code) await assert.rejects(sendOrdered(), { code, message: /may lack an earlier message/ });
+    assert.equal(await sendOrdered(), "answered");
+  }
+});
+
+test("a reconciliation keeps the gap of a concurrent refusal", async () => {
+  const { fates, sendOrdered } = await abandonConcurrentKeys({ "key 1": "paused", "key 2": "rolled_back" });
+  await fates.awaitAllChannels();
+  fates.reconcileChannels();
+  await assert.rejects(sendOrdered(), { code: "paused" });
+});

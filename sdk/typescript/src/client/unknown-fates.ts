@@ -21,6 +21,12 @@ interface AbandonedTransaction {
   running?: Promise<HopgateError | undefined>;
 }
 
+/** A message that its ordered channel may lack. */
+interface Gap {
+  cause: HopgateError;
+  idempotencyKey: string | undefined;
+}
+
 /** A write had no effect, because its ordered channel may lack an earlier message. The client reports each gap once. */
 export class ChannelGapError extends HopgateError {
   constructor({ code, detail }: HopgateError) {
@@ -46,8 +52,8 @@ export class UnknownFates {
   /** The transactions with ordered messages. A delayed transmission stays valid, so a later message could overtake it. */
   readonly #transactions = new Set<AbandonedTransaction>();
   readonly #idempotencyKeys = new Set<string>();
-  /** The cause of each gap that no write has reported yet, by channel. */
-  readonly #gaps = new Map<string, { cause: HopgateError; idempotencyKey: string | undefined }>();
+  /** The gaps that no write has reported yet, by channel. */
+  readonly #gaps = new Map<string, Gap[]>();
 
   /** After `timeoutMs`, a write waits for no further resend of a transaction. */
   constructor(private readonly timeoutMs: number) {}
@@ -96,21 +102,30 @@ export class UnknownFates {
   /** Records that the caller has accounted for the ordered messages that a restore has lost. */
   reconcileChannels(): void {
     for (const abandoned of this.#transactions) abandoned.isReconciled = true;
-    for (const [channel, { cause }] of this.#gaps) if (cause.code === "rolled_back") this.#gaps.delete(channel);
+    this.#removeGaps(this.#gaps.keys(), ({ cause }) => cause.code === "rolled_back");
   }
 
   #addGaps({ channels, idempotencyKey, isReconciled }: AbandonedTransaction, cause: HopgateError): void {
     if (isReconciled && cause.code === "rolled_back") return;
-    for (const channel of channels) this.#gaps.set(channel, { cause, idempotencyKey });
+    this.#removeGaps(channels, (gap) => gap.idempotencyKey === idempotencyKey && gap.cause.code === cause.code);
+    for (const channel of channels) this.#gaps.set(channel, [...(this.#gaps.get(channel) ?? []), { cause, idempotencyKey }]);
   }
 
-  /** Removes the gaps of `channels`, and throws if there was one. A gap of `idempotencyKey` stays until the ledger answers this repeat. */
+  #removeGaps(channels: Iterable<string>, isResolved: (gap: Gap) => boolean): void {
+    for (const channel of channels) {
+      const remaining = this.#gaps.get(channel)?.filter((gap) => !isResolved(gap)) ?? [];
+      if (remaining.length > 0) this.#gaps.set(channel, remaining);
+      else this.#gaps.delete(channel);
+    }
+  }
+
+  /** Removes the gaps of `channels`, and throws if there was one. A channel with a gap of `idempotencyKey` keeps its gaps and admits this repeat. */
   #reportGaps(channels: Set<string>, idempotencyKey: string | undefined): void {
     let cause: HopgateError | undefined;
     for (const channel of channels) {
-      const gap = this.#gaps.get(channel);
-      if (idempotencyKey !== undefined && gap?.idempotencyKey === idempotencyKey) continue;
-      cause ??= gap?.cause;
+      const gaps = this.#gaps.get(channel) ?? [];
+      if (idempotencyKey !== undefined && gaps.some((gap) => gap.idempotencyKey === idempotencyKey)) continue;
+      cause ??= gaps[0]?.cause;
       this.#gaps.delete(channel);
     }
     if (cause) throw new ChannelGapError(cause);
@@ -124,7 +139,7 @@ export class UnknownFates {
   /** Records that the caller gets the results that the ledger stores for `idempotencyKey`. */
   #removeKey(idempotencyKey: string, channels: Set<string>): void {
     this.#idempotencyKeys.delete(idempotencyKey);
-    for (const channel of channels) if (this.#gaps.get(channel)?.idempotencyKey === idempotencyKey) this.#gaps.delete(channel);
+    this.#removeGaps(channels, (gap) => gap.idempotencyKey === idempotencyKey);
   }
 
   #isBlocking(abandoned: AbandonedTransaction, channels: Set<string>): boolean {
