@@ -65,7 +65,7 @@ A third model reader, who wrote none of these changes, compared them by reading.
 
 ## Changes since 5f74bca
 
-A further model reviewer, who wrote none of these changes, compared each test with its predecessor by reading. The reviewer's two additions have had no second reader, and were not seen to fail.
+A further model reviewer, who wrote none of these changes, compared each test with its predecessor by reading. The reviewer's two additions have had a [second reading](#second-reading).
 
 | Test | Verdict |
 |---|---|
@@ -84,7 +84,7 @@ A further model reviewer, who wrote none of these changes, compared each test wi
 
 ## The simulator since 5f74bca
 
-A model reviewer, who wrote none of these changes, read them and planted bugs. The reviewer's edits here and in the next section have had no second reader.
+A model reviewer, who wrote none of these changes, read them and planted bugs. The reviewer's edits here and in the next section have had a [second reading](#second-reading).
 
 | Change | Verdict |
 |---|---|
@@ -122,3 +122,22 @@ These exemptions exist now, and ea271bc lacked them. Every other one is within o
 | `TestBlockedGroupStaysOnAWorkingPathAndBacksOff` and three tests of pooled groups | Added after 024518b, and deleted with their fixes by 6d11a88. The pooled group is a known issue again |
 | The raw resolution | Stricter for clients. The state machine alone is no longer tested |
 | The other former known issues, the fixtures of `TestDiagnose`, the unanswered log query, the proposal after a restart, clock.ts and the shared fixture of refused-resend.test.ts | As strict or stricter |
+
+## Second reading
+
+A model developer, who wrote none of them, read the reviewers' edits (218162e, 395b661) and the changes of existing tests from there to 08e95ba. A verdict without a run is from reading.
+
+| Edit | Verdict |
+|---|---|
+| The key without a lead | Stricter. It fails if every dated key is refused |
+| `TestFourChannelsRecoverFromAFailoverWithASmallEarlyQuota` | An addition that was **not seen to fail**: without drop notices it passes, and so does `TestOrderedLoadRecoversFromAnOverflowOfTheEarlyQuota`. `TestBlockedGroupsDoNotReturnToADeadHub` and three other regular tests catch that defect |
+| `mayTruncate`, `checkUnprovenBlocks`, `recordRead` | Stricter: each run that they accept was accepted before |
+| `with_current_disks` | Stricter. It compares the height or sequence but not the link, and stolen validator keys still excuse every contradiction |
+| The binding test's removed wait, the burst's lower bound, the blocked groups' executed count, `TestIdleChannelsWithShortTimeoutsExecuteAfterEachFailover` | Stricter |
+| resend.ts | As strict for order and IDs. The sender must now repeat the expired key itself |
+| The two tests of a dead hub's full outbox (e4a1c8a) | **Weaker** for availability: they were deleted with their fix, and a known issue has the case. The refusal by a full outbox is still required |
+| `TestRevokedReplicaCertificateIsRefused` (2e5e7d1) | As strict for revocations, but **weaker** for rollouts: `client add` now precedes the mock, which avoids a hang. That hang is [a lead](remaining-weaknesses.md), and had no test at 08e95ba |
+| `TestReconciliationSavesNoUnknownFateBeforeTheLostMessages` (9ddb458) | The same assertions, for a keyed message instead of an unkeyed one. It fails without its fix. The unkeyed form passed 3 of 3 runs |
+| `TestLargeRefusedResendBacksOffUntilASenderWaits` (9ddb458) | As strict. Its first payload exceeded the ledger's limit |
+| `TestSuspendedProxyDeliversNoOutdatedAnswer`, `TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart` | Stricter: the first isolates each of three causes, and the second has one more assertion |
+| `announceRestore`, `skipRestoredWitness`, .ci/run, test/knownbugs/run.sh | As strict: a new argument, another order and other ports. The remaining changes add tests |
