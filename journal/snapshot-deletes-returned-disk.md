@@ -11,12 +11,19 @@ before its base.
 **Fix.** Before its first rejection, a follower has the leader compare its last proven entry. A log that ends before the leader's base with a later
 term than the base's differs too.
 
-**Not fixed.** Any other disk whose proven entries the leader has compacted looks like that of a lagging follower. The ledger must have been rolled
-back, and have served past those indices without a restore. Keeping every replaced generation would cost each lagging follower a second copy of the
-state. A record of all earlier leaders in the state's metadata could tell the two apart, but ea271bc could not install such a snapshot during a
-rolling restart. Neither was built.
+**Second fix.** Any other disk whose proven entries the leader had compacted still looked like that of a lagging follower. The state now has a pair with,
+for each term, the time of its first block and the height of its last. The time tells apart two leaders of a reused term, and the height shows a backup from
+the middle of a term. Unless the sender has accepted its log, a follower sets its data aside if the snapshot's pair does not cover its last committed block.
+The pair is outside the gateway's keys and its digest, and ea271bc stores and transfers it like any other.
 
-**Tests.** `TestSnapshotDoesNotDeleteAReturnedDisk` failed in all 4 seeds. `TestKnownIssueSnapshotDeletesAReturnedDiskBeforeTheLeadersBase` is
-expected to fail.
+**Rejected by reading.** Keeping every replaced generation is unbounded. Keeping the last few costs each lagging follower those copies, and later snapshots
+evict the one that matters. ea271bc could not install a snapshot with the record in its metadata.
 
-**Cost.** One more round trip before a lagging follower catches up with a leader.
+**Not covered.** As for an append, a block counts only if the disk has recorded its commit.
+
+**Tests.** `TestSnapshotDoesNotDeleteAReturnedDisk` failed in all 4 seeds before the first fix. `TestSnapshotKeepsLostBlocksBeforeTheLeadersBase` failed in all
+16 before the second, and so did `TestSnapshotKeepsDataWithoutTermSpans`. `TestSnapshotDeletesTheDataOfALaggingFollower` guards the disk use.
+
+**Cost.** One more round trip before a lagging follower catches up with a leader. Each state commit writes about 10 to 20 bytes per term, for at most 1,024 terms.
+A snapshot sets intact data aside if the follower is further behind than that, or if an earlier release applied blocks of the follower's last term on either side.
+During an upgrade, that is at most one generation per start of the follower or change of the leader.

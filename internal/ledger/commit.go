@@ -51,6 +51,7 @@ func (r *Replica) beginStateCommit() (write func() error, finish func()) {
 	r.committer.isRunning = true
 	r.counters.StateCommits++
 	r.machine.Save()
+	r.log.state.Set([]byte(termSpansKey), r.termSpans.encode())
 	return r.log.state.BeginCommit(r.applied.toPosition())
 }
 

@@ -85,9 +85,3 @@ func TestKnownIssueAllMembersButOneWaitOnIntactDisks(t *testing.T) {
 		knownissue.Expect(t, g.findLeader() == nil, "a group without a current majority waits for all members")
 	})
 }
-
-func TestKnownIssueSnapshotDeletesAReturnedDiskBeforeTheLeadersBase(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, newTestGroup(t, 1, 4, nil).returnDiskToCompactedGroup(1) == 0,
-		"a snapshot deletes lost blocks whose indices the rolled-back group has reused and compacted")
-}

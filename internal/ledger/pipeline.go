@@ -229,6 +229,7 @@ func (r *Replica) applyBlock() {
 		r.applied.time = pending.block.Time
 		r.applied.corrections = pending.corrections
 		r.applied.digest = result.Digest
+		r.termSpans = r.termSpans.addBlock(pending.position.term, pending.block)
 		r.digests.add(r.applied.getHeightDigest())
 		if pending.position.term == r.hardState.Term && !pending.block.PrecedesService {
 			r.recordRunningMembers()

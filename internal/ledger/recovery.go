@@ -99,6 +99,7 @@ func (r *Replica) openSession() {
 	r.session = session{machine: machine, log: log, applied: applied, hardState: disk.Log().GetHardState()}
 	r.hardState.Term = max(r.hardState.Term, log.last.term)
 	r.proof.index = max(applied.index, min(r.hardState.Commit, log.last.index))
+	r.termSpans = decodeTermSpans(disk.State().Get([]byte(termSpansKey)))
 	r.pipeline.deliveredHeight = applied.height
 	r.committer.index = applied.index
 	r.digests.add(applied.getHeightDigest())

@@ -55,6 +55,7 @@ type session struct {
 	hardState storage.HardState
 	leader    *member
 	applied   appliedState
+	termSpans termSpans
 
 	consensus consensus
 	election  election

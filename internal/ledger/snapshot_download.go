@@ -16,6 +16,8 @@ type snapshotDownload struct {
 	isWriting bool
 	// timer ends a download that its leader has given up.
 	timer deadline
+	// encodedSpans is the value of termSpansKey in the sealed snapshot.
+	encodedSpans []byte
 }
 
 // downloadTimeout is twice the time after which a leader ends a silent upload.
@@ -71,6 +73,9 @@ func (r *Replica) writeChunk(peer *member, chunk snapshotChunk) {
 		if err == nil && chunk.isLast {
 			position, err = download.writer.Seal()
 		}
+		if err == nil && chunk.isLast {
+			download.encodedSpans, err = download.writer.GetValue([]byte(termSpansKey))
+		}
 		return err
 	}, func(err error) {
 		download.isWriting = false
@@ -108,10 +113,12 @@ func (r *Replica) installSnapshot(peer *member, position logPosition) {
 		acknowledge()
 		return
 	}
+	isAccepted := r.prefixCheck.leader == download.sender && r.prefixCheck.isAccepted
+	mayHaveLostBlocks := r.comparison.isUnverified ||
+		!isAccepted && !r.isIncludedInSnapshot(decodeTermSpans(download.encodedSpans))
 	download.timer.stop()
 	state := storage.HardState{Term: r.hardState.Term, Vote: r.hardState.Vote, Commit: position.index}
 	r.download = nil
-	mayHaveLostBlocks := r.comparison.isUnverified
 	r.suspend(func() {
 		if mayHaveLostBlocks {
 			r.config.Disk.Abandon()

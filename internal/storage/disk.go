@@ -102,11 +102,13 @@ type Disk interface {
 	Close() error
 }
 
-// SnapshotWriter stages a snapshot. Write and Seal may run on any goroutine.
+// SnapshotWriter stages a snapshot. Write, Seal and GetValue may run on any goroutine.
 type SnapshotWriter interface {
 	io.Writer
 	// Seal verifies that the stream is complete, makes it durable and returns its position.
 	Seal() (Position, error)
+	// GetValue returns the value of key in the sealed snapshot, or nil if there is none.
+	GetValue(key []byte) ([]byte, error)
 	// Install atomically replaces the state with the sealed snapshot and the log with an empty
 	// one based at its position, with the given hard state. No commit may be in progress.
 	Install(state HardState) error

@@ -131,6 +131,17 @@ func (w *fileSnapshotWriter) Seal() (position Position, err error) {
 	return position, err
 }
 
+func (w *fileSnapshotWriter) GetValue(key []byte) (value []byte, err error) {
+	err = w.runStep(func() error {
+		if !w.isSealed {
+			return errSnapshotNotStaged
+		}
+		value = w.state.Get(key)
+		return nil
+	})
+	return value, err
+}
+
 func (w *fileSnapshotWriter) Install(hardState HardState) error {
 	return w.runStep(func() error {
 		if !w.isSealed {

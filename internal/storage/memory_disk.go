@@ -237,6 +237,13 @@ func (w *memorySnapshotWriter) Seal() (Position, error) {
 	return position, w.disk.write(func() { w.isSealed = true })
 }
 
+func (w *memorySnapshotWriter) GetValue(key []byte) ([]byte, error) {
+	if !w.isSealed {
+		return nil, errSnapshotNotStaged
+	}
+	return w.store.Get(key), nil
+}
+
 func (w *memorySnapshotWriter) Install(state HardState) error {
 	if !w.isSealed || w.disk.staged != w {
 		return errSnapshotNotStaged

@@ -222,3 +222,29 @@ func TestResetTermLastsAsLongAsItsMark(t *testing.T) {
 		}
 	}
 }
+
+func TestSealedSnapshotIsReadableBeforeItsInstall(t *testing.T) {
+	t.Parallel()
+	key := []byte("\xffkey")
+	for _, disk := range []Disk{openSmallDisk(t, vfs.NewMem()), NewMemoryDisk(true)} {
+		commitValue := func(value string, index uint64) {
+			disk.State().Set(key, []byte(value))
+			write, finish := disk.State().BeginCommit(Position{Index: index, Term: 1})
+			requireNoError(t, write())
+			finish()
+		}
+		commitValue("snapshot", 1)
+		stream := readSnapshot(t, disk)
+		commitValue("replaced", 2)
+		writer, err := disk.ReceiveSnapshot()
+		requireNoError(t, err)
+		_, writeErr := writer.Write(stream)
+		_, sealErr := writer.Seal()
+		value, err := writer.GetValue(key)
+		requireNoError(t, errors.Join(writeErr, sealErr, err, writer.Install(HardState{Term: 1})))
+		requireEqual(t, "value in the snapshot", string(value), "snapshot")
+		commitValue("later", 3)
+		requireEqual(t, "value after the install", string(disk.State().Get(key)), "later")
+		requireNoError(t, disk.Close())
+	}
+}
