@@ -77,6 +77,7 @@ type Client struct {
 	// resubmissionSlots maps an ir.LedgerID to the chan struct{} that is the semaphore of its resubmissions.
 	resubmissionSlots sync.Map
 	resends           resendGroups
+	pendingSends      pendingSends
 	// reconciledAt maps an ir.LedgerID to its reconciliationTimes.
 	reconciledAt sync.Map
 	// hedges has a delay for each method that a follower can answer without its leader.

@@ -55,6 +55,8 @@ type operation struct {
 	// barrier is that of an ordered message's channel when the message was accepted, at blockedAt, or nil.
 	barrier   *channelBarrier
 	blockedAt time.Time
+	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
+	pendingGroup *sync.WaitGroup
 	// With keepsChannelOrder, result and err are the arguments of done once isFinal is set.
 	result  ir.OperationResult
 	err     error
@@ -172,11 +174,16 @@ func (p *Producer) Send(ctx context.Context, message Message, done func(ir.Messa
 	if err != nil {
 		return err
 	}
-	return p.enqueue(ctx, &operation{
-		value: send,
-		size:  getSizeBound(send),
-		done:  func(result ir.OperationResult, err error) { done(getSentID(result, err)) },
-	})
+	accepted := &operation{
+		value:        send,
+		size:         getSizeBound(send),
+		done:         func(result ir.OperationResult, err error) { done(getSentID(result, err)) },
+		pendingGroup: p.client.pendingSends.addSend(p.ledger, send),
+	}
+	if err = p.enqueue(ctx, accepted); err != nil && accepted.pendingGroup != nil {
+		accepted.pendingGroup.Done()
+	}
+	return err
 }
 
 func (c *Client) buildSend(ctx context.Context, source ir.LedgerID, message *Message) (*ir.Send, error) {

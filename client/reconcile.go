@@ -18,6 +18,7 @@ type Reconciliation struct {
 }
 
 // ReconcileRestore tells the ledger called ledgerName that the writes of its lost blocks are accounted for.
+// Before it reconciles this client's channels, it waits for the results of the client's earlier ordered messages.
 func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope Reconciliation) error {
 	ledger, err := c.resolveLedger(ctx, ledgerName)
 	if err := cmp.Or(err, checkText("sender", scope.Sender), checkText("application", scope.Application)); err != nil {
@@ -31,7 +32,10 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 	}
 	coversOwnChannels := scope.Channels && (scope.AllOwners || scope.Sender == c.Name())
 	if coversOwnChannels {
-		// After the reconciliation, ledger would save a message of unknown fate before the lost ones.
+		// After the reconciliation, ledger would save a pending message, or one of unknown fate, before the lost ones.
+		if err := c.awaitPendingSends(ctx, ledger); err != nil {
+			return err
+		}
 		if err := c.awaitResubmissions(ctx, ledger); err != nil {
 			return err
 		}

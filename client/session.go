@@ -248,6 +248,11 @@ func (p *Producer) reportResults() {
 }
 
 func (p *Producer) runCallbacks(operations []*operation, getResult func(index int) (ir.OperationResult, error)) {
+	for _, finished := range operations {
+		if finished.pendingGroup != nil {
+			finished.pendingGroup.Done() // Before the callbacks, which may call ReconcileRestore.
+		}
+	}
 	for index, finished := range operations {
 		result, err := getResult(index)
 		if err == nil {

@@ -120,6 +120,9 @@ func (c *Client) executeWithKey(
 			"the key's creation time %s needs an idempotency key, and must not be in the future",
 			keyCreatedAt.Format(time.RFC3339))
 	}
+	if pendingGroup := c.pendingSends.addSend(ledger, value); pendingGroup != nil {
+		defer pendingGroup.Done() // An unknown fate has a barrier by then.
+	}
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	if idempotencyKey != "" {
 		write := c.newKeyedWrite(ledger, idempotencyKey)

@@ -112,3 +112,21 @@ test("a reconciliation saves no unknown fate before the lost messages", { timeou
   await client.reconcileRestore("a", { channels: true });
   assert.equal(getSequence(await sendOrdered("lost")), getSequence(lastId) + 1n);
 });
+
+test("a reconciliation overtakes no ordered send in progress", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const completed: string[] = [];
+  let reconciliation: Promise<unknown> | undefined;
+  // An earlier test has restored a. Two sequential writes outlast a reconciliation that does not wait.
+  delayNextSubmission(context, async () => {
+    reconciliation = client.reconcileRestore("a", { channels: true }).then(() => completed.push("reconciliation"));
+    for (let index = 0; index < 2; index++) await client.send("a", { destination: "b", payload: "x" });
+  });
+  await client.send("a", { destination: "b", ordered: true, payload: "earlier" });
+  completed.push("send");
+  await reconciliation;
+  assert.deepEqual(completed, ["send", "reconciliation"]);
+});

@@ -81,6 +81,8 @@ export class Client {
   /** Producers without a transaction in flight, by ledger. Reusing them bounds what a ledger must remember. */
   readonly #idleProducers = new Map<number, Producer[]>();
   readonly #unknownFates = new Map<number, UnknownFates>();
+  /** The batches in progress, each with the name of its source. */
+  readonly #pendingBatches = new Map<Promise<unknown>, string>();
   readonly #sentDigests = new SentDigests();
   readonly #clocks = new LedgerClocks();
 
@@ -311,7 +313,9 @@ export class Client {
   /** Saves up to 4,096 messages or 2 MiB in order, in one transaction. It returns each message's ID or refusal. */
   async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
     if (messages.length === 0) return [];
-    const results = await this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options, messages);
+    const pending = this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options, messages);
+    this.#pendingBatches.set(pending, source);
+    const results = await pending.finally(() => this.#pendingBatches.delete(pending));
     return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
   }
 
@@ -324,8 +328,11 @@ export class Client {
   async reconcileRestore(ledger: string, reconciliation: Reconciliation): Promise<void> {
     const operation = encodeReconcile(this.credentials.name, reconciliation);
     const { id } = await this.#resolve(ledger, (registry) => registry.resolveLedger(ledger));
-    // After the reconciliation, the ledger would save a message of unknown fate before the lost ones.
-    if (reconciliation.channels) await this.#unknownFates.get(id)?.awaitAllChannels();
+    if (reconciliation.channels) {
+      // After the reconciliation, the ledger would save a pending message, or one of unknown fate, before the lost ones.
+      await Promise.allSettled([...this.#pendingBatches].flatMap(([pending, source]) => (source === ledger ? [pending] : [])));
+      await this.#unknownFates.get(id)?.awaitAllChannels();
+    }
     getOnlyResult(await this.#execute(ledger, () => [operation], {}));
     if (reconciliation.channels) this.#unknownFates.get(id)?.reconcileChannels();
   }

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+func reconcileChannels(ctx context.Context, sdk *client.Client) error {
+	return sdk.ReconcileRestore(ctx, "A", client.Reconciliation{Channels: true})
+}
+
+func isReconciliation(transaction *ir.ClientTransaction) bool {
+	_, isReconcile := transaction.Operations[0].(*ir.Reconcile)
+	return isReconcile
+}
+
+// The restored ledger refuses every send for load until isAdmitting is set, and admits a reconciliation at any time.
+func TestReconciliationOvertakesNoEarlierOrderedMessage(t *testing.T) {
+	for _, name := range []string{"buffered", "in flight", "single", "keyed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isAdmitting, isReconciled atomic.Bool
+			transmitted := make(chan struct{})
+			signalTransmission := sync.OnceFunc(func() { close(transmitted) })
+			ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+				switch signalTransmission(); {
+				case isReconciliation(transaction):
+					isReconciled.Store(true)
+				case !isAdmitting.Load():
+					return fault{refusal: ir.CodeOverloaded}
+				case !isReconciled.Load():
+					return fault{operationRefusal: ir.CodeRolledBack}
+				}
+				return fault{}
+			})
+			producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: time.Second})
+			var result <-chan error
+			switch name {
+			case "buffered":
+				mustSucceed(t, producer.Send(t.Context(), client.Message{Destination: "B"}, func(ir.MessageID, error) {}))
+				<-transmitted
+				fallthrough
+			case "in flight":
+				result = startOrderedSend(t, producer, "m2")
+			default:
+				sendErrors := make(chan error, 1)
+				result = sendErrors
+				go func() {
+					_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", map[string]string{"keyed": "key"}[name]))
+					sendErrors <- err
+				}()
+			}
+			<-transmitted
+			for range 2 { // The repeat of a call that has timed out waits too.
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				err := reconcileChannels(ctx, sdk)
+				if cancel(); !errors.Is(err, context.DeadlineExceeded) || isReconciled.Load() {
+					t.Fatalf("the reconciliation has the error %v, expected a timeout without a transmission", err)
+				}
+			}
+			isAdmitting.Store(true)
+			mustSucceed(t, reconcileChannels(t.Context(), sdk))
+			mustSucceed(t, <-startOrderedSend(t, producer, "lost"))
+			expectNoEffect(t, <-result, ir.CodeRolledBack)
+			expectPayloads(t, ledger, "lost")
+		})
+	}
+}
+
+func TestCallbackOfTheLastOrderedMessageCanReconcile(t *testing.T) {
+	_, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeRolledBack})
+	producer, result := newProducer(t, sdk, client.ProducerOptions{}), make(chan error, 1)
+	mustSucceed(t, producer.Send(t.Context(), newOrderedMessage("m1", ""), func(ir.MessageID, error) {
+		result <- reconcileChannels(t.Context(), sdk)
+	}))
+	mustSucceed(t, <-result)
+}
