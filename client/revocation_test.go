@@ -41,14 +41,6 @@ func (m mockReplica) FollowLog(ctx context.Context, _ *connect.Request[hopgatev1
 func TestRevokedReplicaCertificateIsRefused(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{})
 	replica := network.LoadRegistry().GetProcess("bypass-r1")
-	openClient := func() *client.Client {
-		opened, err := client.Open(string(network.Directory), client.Options{FailoverTimeout: 5 * time.Minute})
-		mustSucceed(t, err)
-		t.Cleanup(opened.Close)
-		return opened
-	}
-	connected, unused := openClient(), openClient()
-	network.MustRun("client", "add", "earlier") // The mock would deny this revision to its rollout.
 	network.MustRun("down", replica.Name)
 	authority, err := network.Directory.LoadAuthority()
 	mustSucceed(t, err)
@@ -62,18 +54,26 @@ func TestRevokedReplicaCertificateIsRefused(t *testing.T) {
 	go func() { _ = server.ServeTLS(listener, "", "") }() // It returns http.ErrServerClosed.
 	defer server.Close()
 
+	openClient := func() *client.Client {
+		opened, err := client.Open(string(network.Directory), client.Options{FailoverTimeout: 5 * time.Minute})
+		mustSucceed(t, err)
+		t.Cleanup(opened.Close)
+		return opened
+	}
 	expectLedger := func(subject string, sdk *client.Client, expected string) {
 		t.Helper()
 		if overview, err := sdk.GetOverview(t.Context(), "bypass"); overview.GetLedger() != expected {
 			t.Errorf("%s read ledger %q with the error %v, expected %q", subject, overview.GetLedger(), err, expected)
 		}
 	}
+	connected, unused := openClient(), openClient()
 	expectLedger("a client before the revocation", connected, "mock")
 	go func() { // It returns when the test ends.
 		_ = connected.FollowLog(t.Context(), "bypass", client.LogEvents, 0, func(uint64, []byte) error { return nil })
 	}()
 	stream := <-mock.streams
 
+	network.MustRun("client", "add", "earlier")
 	network.MustRun("certificate", "revoke", replica.Name)
 	expectLedger("a new client", openClient(), "bypass")
 	expectLedger("a client with an old registry", unused, "bypass")

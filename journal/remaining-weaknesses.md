@@ -44,8 +44,6 @@ Model testers and developers reported these from reading, or saw them once.
 - Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
-- A rollout can wait for ever for a replica that denies every revision. `client add` hung beside such a mock in 6 of 59 runs of `TestRevokedReplicaCertificateIsRefused`,
-  which now adds that client before the mock starts. The cause was not traced.
 - An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
 - For three empty disks beside a suspended current replica, `health` lists a forced recovery.
 - A dismissal of one witness's evidence also disables the other witnesses' batches for that restart.

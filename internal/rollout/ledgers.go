@@ -39,6 +39,9 @@ type Ledgers interface {
 	ListReplicaStatuses(ctx context.Context, current *registry.Registry, ledger ir.LedgerID) []netdir.ReplicaStatus
 }
 
+// leaderSearchTimeout bounds the delay that a silent replica adds to each attempt of SubmitRevision.
+const leaderSearchTimeout = time.Second
+
 type apiLedgers struct {
 	credentials *keys.Credentials
 	timeout     time.Duration
@@ -66,6 +69,7 @@ func (l apiLedgers) ListRevisions(ctx context.Context, current *registry.Registr
 func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error {
 	connection := l.newClient(current)
 	defer connection.Close()
+	var firstRefusalAt time.Time
 	for {
 		_, err := connection.SubmitTransaction(ctx, ledgerName, (&ir.RevisionTransaction{Revision: signed}).Encode())
 		if ir.GetCode(err) != ir.CodeDuplicateBatch {
@@ -79,6 +83,18 @@ func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Regist
 		if _, page, err := connection.ListRevisions(ctx, ledgerName, revision.Number-1); err != nil || len(page) > 0 && bytes.Equal(page[0], signed) {
 			return err
 		}
+		if firstRefusalAt.IsZero() {
+			firstRefusalAt = time.Now()
+		}
+		timeout := l.timeout + connection.Registry().GetLedgerByName(ledgerName).FinalityDelay.Std()
+		if time.Since(firstRefusalAt) > timeout {
+			return ir.Errorf(ir.CodeUnavailable, "ledger %s has admitted revision %d, and has not confirmed it within %v",
+				ledgerName, revision.Number, timeout)
+		}
+		// This moves the reads to the leader. Otherwise they stay at the first replica, which may deny the revision.
+		statusCtx, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
+		_, _ = connection.ListReplicas(statusCtx, ledgerName) // ledgerName is in the registry.
+		cancel()
 		time.Sleep(pollInterval)
 	}
 }
