@@ -15,7 +15,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A slow disk stops optimistic links while barriers are required, and `health` blames the leader | A model tester (elections): 47 of 100 messages expired | A regression of b5ab17f and 917ef4d, which stay because they keep confirmed blocks. Agents read only from the leader, whose reads time out behind the barrier. Left to try: no timeout for a confirmed read that waits only for a barrier, and a separate report of that wait |
 | A follower with a stalled disk wins an election | The same tester | Raft asks for votes before its own is written. Left to try: an earlier handover |
 | A reconciliation fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | A model tester (the SDKs) | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
-| An abandoned proposal blocks a restore | A model tester (the registry) | A regression of the announcements, which stay because they prevent a fork. Left to try: an empty revision at the recipient when the change is abandoned |
 | A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 

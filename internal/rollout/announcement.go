@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/probe"
@@ -31,6 +32,12 @@ func (o *Operator) getAnnouncementPath(sequencer string) string {
 // getTombstonePath returns the path of a file that says that the announcement with id is withdrawn.
 func (o *Operator) getTombstonePath(id string) string {
 	return filepath.Join(o.Directory.GetOperatorDirectory(), "withdrawn-announcements", id)
+}
+
+// getAbandonedPath returns the path of a file that says that the announcement with id for sequencer stays valid,
+// and that the directory has discarded its proposal.
+func (o *Operator) getAbandonedPath(sequencer, id string) string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "abandoned-announcements", sequencer, id)
 }
 
 // announceProposal announces the last revision of next, and fails if another sequencer may commit its number. If that
@@ -55,22 +62,42 @@ func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry
 	isReachable := slices.ContainsFunc(ledgers, func(state *LedgerState) bool {
 		return state.Ledger == conflict.Sequencer && state.isReachable()
 	})
-	if o.Sequencer == "" && isReachable && !isRestored && !isSent {
+	isSentElsewhere := slices.ContainsFunc(ledgers, func(state *LedgerState) bool {
+		return state.Ledger != conflict.Sequencer && o.isRecipient(state.Ledger)
+	})
+	if o.Sequencer == "" && isReachable && !isRestored && !isSentElsewhere {
 		o.Logf("Using the sequencer %s, because %s.", conflict.Sequencer, cause)
 		o.Sequencer = conflict.Sequencer
 		return o.announceProposal(ctx, next, description)
-	}
-	remedy := fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's directory",
-		announced.Sequencer)
-	if !isRestored {
-		remedy = fmt.Sprintf("pass --sequencer %s while that ledger runs, or %s", conflict.Sequencer, remedy)
 	}
 	code := ir.CodeInvalidRevision
 	if isSent {
 		code = ir.CodeUnavailable // The recipient may commit the proposal, so it and its keys must not be discarded.
 	}
-	return ir.Errorf(code, "%s; %s. If that is impossible, pass --ignore-proposals, which forks the registry if a "+
-		"disk of %s has that revision", cause, remedy, conflict.Sequencer)
+	return ir.Errorf(code, "%s; %s", cause, o.formatConflictRemedy(conflict, announced.Sequencer))
+}
+
+// formatConflictRemedy returns the steps that decide the number of conflict, which blocks a proposal to sequencer.
+func (o *Operator) formatConflictRemedy(conflict *probe.Proposal, sequencer string) string {
+	var remedies []string
+	switch _, err := os.Stat(o.getAbandonedPath(sequencer, "")); {
+	case err == nil: // That announcement blocks every proposal to conflict.Sequencer.
+	case slices.Contains(o.RestoredLedgers, conflict.Sequencer):
+		remedies = append(remedies, fmt.Sprintf(
+			"if %s has its current disks, start it and make any change with --sequencer %[1]s", conflict.Sequencer))
+	default:
+		remedies = append(remedies, fmt.Sprintf("pass --sequencer %s while that ledger runs", conflict.Sequencer))
+	}
+	if _, err := os.Stat(o.getAbandonedPath(conflict.Sequencer, conflict.ID)); err != nil {
+		remedies = append(remedies, fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's "+
+			"directory if `hopgate registry status` there still lists the change", sequencer))
+	}
+	condition := strings.Join(remedies, ", or ") + ". If that is impossible"
+	if len(remedies) == 0 {
+		condition = fmt.Sprintf("once %s has served for its finality delay", conflict.Sequencer)
+	}
+	return fmt.Sprintf("%s, pass --ignore-proposals, which forks the registry if a disk of %s has that revision",
+		condition, conflict.Sequencer)
 }
 
 // createAnnouncement returns the signed announcement of the last revision of next. A repetition has the same ID.
@@ -150,13 +177,17 @@ func (o *Operator) withdrawProposal(ctx context.Context, undecidedRecipients []s
 	for _, ledger := range o.current.Records().Ledgers {
 		path := o.getAnnouncementPath(ledger.Name)
 		id, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) || slices.Contains(undecidedRecipients, ledger.Name) {
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := errors.Join(err, atomicfile.CreateDirectory(o.getTombstonePath(""))); err != nil {
+		target := o.getTombstonePath(string(id))
+		if slices.Contains(undecidedRecipients, ledger.Name) {
+			target = o.getAbandonedPath(ledger.Name, string(id))
+		}
+		if err := errors.Join(err, atomicfile.CreateDirectory(filepath.Dir(target))); err != nil {
 			return err
 		}
-		if err := os.Rename(path, o.getTombstonePath(string(id))); err != nil {
+		if err := os.Rename(path, target); err != nil {
 			return err
 		}
 	}

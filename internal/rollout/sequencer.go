@@ -113,7 +113,7 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 		return o.discardProposal(ctx, Summary{Number: next.Revision(), Description: description}, err)
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nRevision %d is signed; finish its rollout with `hopgate registry resume`",
+		return fmt.Errorf("%w\nRevision %d is signed; remove that cause, then finish its rollout with `hopgate registry resume`",
 			err, next.Revision())
 	}
 	return o.saveProposal(next, description)
@@ -168,7 +168,9 @@ func (o *Operator) saveProposal(next *registry.Registry, description string) err
 	}
 	o.current, o.signed = next, append(o.signed, Summary{Number: next.Revision(), Description: description})
 	o.Logf("Saved revision %d: %s.", next.Revision(), description)
-	return errors.Join(o.removeProposal(), os.RemoveAll(o.getTombstonePath(""))) // Their number is taken.
+	// The number of the withdrawn and the abandoned announcements is taken.
+	return errors.Join(o.removeProposal(), os.RemoveAll(o.getTombstonePath("")),
+		os.RemoveAll(o.getAbandonedPath("", "")))
 }
 
 // discardProposal removes the proposal file, so that it blocks no later change, and returns cause with the outcome.
@@ -186,6 +188,29 @@ func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause 
 	}
 	return errors.Join(fmt.Errorf("%w\nThe change %q %s", cause, proposal.Description, outcome),
 		o.withdrawProposal(ctx, names), o.removeProposal())
+}
+
+// abandonProposal is discardProposal for a proposal whose number is still unused. Its announcement would block other
+// changes whenever its recipient is down, so that ledger gets an empty revision with the same number.
+func (o *Operator) abandonProposal(ctx context.Context, proposal Summary, cause error) error {
+	recipients := slices.DeleteFunc(o.GetStatus().Ledgers, func(s *LedgerState) bool { return !o.isRecipient(s.Ledger) })
+	discardErr := o.discardProposal(ctx, proposal, cause)
+	// A second recipient may still commit the proposal. A recipient's file remains only if the discard has failed.
+	if len(recipients) != 1 || o.isRecipient(recipients[0].Ledger) ||
+		slices.Contains(o.RestoredLedgers, recipients[0].Ledger) {
+		return discardErr
+	}
+	defer func(configured Config) { o.Config = configured }(o.Config)
+	o.Sequencer, o.IgnoresProposals = recipients[0].Ledger, false
+	err := o.saveRevision(ctx, "abandon an unfinished change", registry.Records{}, nil)
+	if ir.GetCode(err) == ir.CodeInvalidRevision {
+		return discardErr
+	}
+	if err != nil {
+		return errors.Join(discardErr, err) // The empty revision stays pending, because the recipient may commit it.
+	}
+	return errors.Join(fmt.Errorf("%w\nThe change %q is discarded, and revision %d is empty",
+		cause, proposal.Description, proposal.Number), o.install(ctx))
 }
 
 // listUndecidedRecipients returns the ledgers that were sent the proposal signed, and have neither refused it nor
@@ -237,7 +262,7 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 		for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
 			err := o.checkReplaceable(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
 			if err != nil && ctx.Err() == nil {
-				return o.discardProposal(ctx, proposal, err)
+				return o.abandonProposal(ctx, proposal, err)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func TestSubstituteSequencerDoesNotDiscardAReplacement(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-	proposeReplacement(t, network, "a-r1")
+	proposeReplacement(t, network, "a-r1", "")
 	network.MustRun("down", "a")
 	network.MustRun("client", "add", "shop", "--sequencer", "b", "--timeout", "3s")
 	if generation := network.LoadRegistry().GetGeneration("a-r1"); generation != 1 {

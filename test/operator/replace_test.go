@@ -34,12 +34,12 @@ func (readOnlyLedgers) SubmitRevision(context.Context, *registry.Registry, strin
 }
 
 // proposeReplacement leaves the replacement of the replica called name signed and not committed.
-func proposeReplacement(t *testing.T, network *testnet.Network, name string) {
+func proposeReplacement(t *testing.T, network *testnet.Network, name, sequencer string) {
 	t.Helper()
 	credentials, err := network.Directory.LoadProcessCredentials(netdir.OperatorTool)
 	network.RequireNoError(err)
 	operator, err := rollout.Open(t.Context(), rollout.Config{
-		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf,
+		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf, Sequencer: sequencer,
 		Ledgers: readOnlyLedgers{rollout.NewAPILedgers(credentials, time.Minute)},
 	})
 	network.RequireNoError(err)
@@ -64,7 +64,7 @@ func TestInterruptedReplacementResumes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-			proposeReplacement(t, network, "b-r1")
+			proposeReplacement(t, network, "b-r1", "")
 			if entries, err := os.ReadDir(network.Directory.GetDataDirectory("b-r1")); len(entries) == 0 {
 				t.Fatalf("the data of b-r1 is gone before the commit (error %v)", err)
 			}
@@ -149,7 +149,7 @@ func TestRollingRestartDoesNotCountAPausedAgent(t *testing.T) {
 func TestInterruptedReplacementIsDiscardedWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-	proposeReplacement(t, network, "b-r1")
+	proposeReplacement(t, network, "b-r1", "")
 	network.MustRun("down", "b-r2")
 	requireFailure(t, network.Run("client", "add", "shop"), "a replacement needs 3")
 	network.MustRun("client", "add", "shop")
