@@ -8,7 +8,7 @@
 2 s of that for the leader's own stall. Admission took the wait for overload, and the block interval took it for a lack of CPU.
 
 **Fix.** None of the three counts that wait. A leader whose own write of the barrier stalls still hands over, as for any log write. Late uncommitted blocks
-still cause `overloaded`, and the reported apply lag still includes the wait.
+still cause `overloaded`. [Reads](barrier-fails-leader-reads.md) and [the reported lag](barrier-reported-as-leader-lag.md) were fixed later.
 
 **Tests.** `TestLeaderThatWaitsForABarrierDoesNotHandOver` and `TestWaitForABarrierIsNoOverload` failed in all 4 seeds before the fix.
 

@@ -12,7 +12,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
-| A slow disk stops optimistic links while barriers are required, and `health` blames the leader | A model tester (elections): 47 of 100 messages expired | A regression of b5ab17f and 917ef4d, which stay because they keep confirmed blocks. Agents read only from the leader, whose reads time out behind the barrier. Left to try: no timeout for a confirmed read that waits only for a barrier, and a separate report of that wait |
 | A follower with a stalled disk wins an election | The same tester | Raft asks for votes before its own is written. Left to try: an earlier handover |
 | A reconciliation fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | A model tester (the SDKs) | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
 | A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |

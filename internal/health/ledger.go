@@ -93,7 +93,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	return finding
 }
 
-// diagnoseWrites returns the problem of a ledger that serves reads and saves nothing, or nil.
+// diagnoseWrites returns the problem of a ledger that serves reads and saves late or not at all, or nil.
 func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (problem *Problem) {
 	members, workingCount := d.listMembers(record), 0
 	for _, name := range members {
@@ -103,12 +103,14 @@ func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (prob
 			problem = outage
 		}
 	}
+	if problem != nil && workingCount <= len(members)/2 {
+		return problem.addPrefix("ledger %s saves nothing: ", record.Name)
+	}
 	if replica := d.findReplica(leader); replica != nil && replica.ApplyLag > maxApplyLag {
 		problem = cmp.Or(problem, newLagSymptom(replica).describe([]string{leader}))
-	} else if problem == nil || workingCount > len(members)/2 {
-		return nil
+		return problem.addPrefix("ledger %s delays or refuses writes: ", record.Name)
 	}
-	return problem.addPrefix("ledger %s saves nothing: ", record.Name)
+	return nil
 }
 
 // explainUnavailability returns the cause for which a ledger serves no read. A recovery is the cause only if

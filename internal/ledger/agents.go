@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -58,9 +59,9 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			reply(nil, refusal)
 		}
 	case request.Kind == clientwire.KindQuery:
-		r.answerWhenCurrent(from, request.Time, reply, func() { reply(r.machine.Query(request.Payload)) })
+		r.answerWhenCurrent(from, request, reply, func() { reply(r.machine.Query(request.Payload)) })
 	case request.Kind == clientwire.KindCertify:
-		r.answerWhenCurrent(from, request.Time, reply, func() {
+		r.answerWhenCurrent(from, request, reply, func() {
 			r.Certify(request.Payload, func(certificate ir.Quorum, refusal *ir.Error) {
 				reply(certificate.Append(nil), refusal)
 			})
@@ -73,8 +74,19 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 
 // answerWhenCurrent calls answer once this leader has applied every block that any replica has. An older state
 // would, for example, make a watcher challenge the claim of a checkpoint that it lacks.
-func (r *Replica) answerWhenCurrent(from agentRoute, callerTime ir.Time, reply func([]byte, *ir.Error), answer func()) {
-	r.readByLease(callerTime, func(_ statemachine.Machine, err *ir.Error) {
+func (r *Replica) answerWhenCurrent(
+	from agentRoute, request clientwire.Request, reply func([]byte, *ir.Error), answer func(),
+) {
+	var delayTimer actor.Timer
+	if r.mayExtendReads() {
+		delayTimer = r.env.After(readTimeout, func() {
+			r.runEvent(func() { r.sendToAgent(from, clientwire.Delay{ID: request.ID}.Encode()) })
+		})
+	}
+	r.readByLease(request.Time, func(_ statemachine.Machine, err *ir.Error) {
+		if delayTimer != nil {
+			delayTimer.Stop()
+		}
 		switch {
 		case !r.proposer.isActive:
 			r.sendToAgent(from, r.encodeStatus())

@@ -285,6 +285,9 @@ func (g *testGroup) readWith(replica *testReplica, startRead func(*Replica, func
 		expectedHeight := uint64(len(g.blocks))
 		startRead(replica.Replica, func(machine statemachine.Machine, err *ir.Error) {
 			g.finishOutcome(result, err)
+			if witnessed, isWitnessed := machine.(witnessedMachine); isWitnessed {
+				machine = witnessed.testMachine
+			}
 			if err == nil {
 				if result.height = machine.(*testMachine).height; result.height < expectedHeight {
 					g.t.Fatalf("%s reads height %d after height %d was applied", replica.name, result.height, expectedHeight)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -17,6 +18,8 @@ import (
 type proofReplication struct {
 	// storedIndex is on a majority. pendingIndex will be when the entry at barrierIndex is committed, unless that is 0.
 	storedIndex, pendingIndex, barrierIndex uint64
+	// proposedAt is the monotonic time at which the entry at barrierIndex was proposed.
+	proposedAt time.Duration
 	// hasAllReports is set once all responsive followers, and enough for a successor, have sent frameRunning.
 	hasAllReports bool
 	// isRequired is set while a successor might wait for the witnesses.
@@ -65,6 +68,7 @@ func (r *Replica) replicateProvenIndex() {
 	if state.isRequired && state.barrierIndex == 0 && state.storedIndex < r.proof.index &&
 		r.proof.servingTerm == r.hardState.Term {
 		state.pendingIndex, state.barrierIndex = r.proof.index, r.proposeEntries(&pb.Entry{})
+		state.proposedAt = r.env.Elapsed()
 	}
 	if r.isLeading() != wasLeading {
 		r.notifyWatchers()

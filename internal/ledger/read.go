@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -113,12 +114,29 @@ func (r *Replica) confirmRead(state raft.ReadState) {
 	}
 }
 
+// mayExtendReads reports whether this is a leader whose blocks wait for barriers, and not for its own applying. Its
+// followers apply first, so a read waits for up to three replication rounds.
+func (r *Replica) mayExtendReads() bool {
+	return r.proposer.proofReplication.isRequired && r.getLocalApplyLag() <= maxClientApplyLag
+}
+
+// getReadDeadline returns the monotonic time at which the oldest batch of queue expires. No later batch ends before it.
+func (r *Replica) getReadDeadline(queue []*readBatch) time.Duration {
+	switch {
+	case len(queue) == 0:
+		return never
+	case queue[0].isConfirmed && r.mayExtendReads():
+		return queue[0].expiresAt + clientwire.MaxReadExtension
+	}
+	return queue[0].expiresAt
+}
+
 // finishReads ends the oldest batches of queue that have reached their target or have expired.
 func (r *Replica) finishReads(queue *[]*readBatch, now time.Duration) {
 	for len(*queue) > 0 {
 		if batch := (*queue)[0]; batch.isConfirmed && r.hasReached(batch.target) {
 			r.reads.finishBatch(queue, r.machine, nil)
-		} else if now >= batch.expiresAt {
+		} else if now >= r.getReadDeadline(*queue) {
 			r.reads.finishBatch(queue, nil, r.newUnavailableError("has no quorum or is too far behind"))
 		} else {
 			break
@@ -140,11 +158,7 @@ func (r *Replica) advanceReads() {
 	r.finishReads(&b.clockBatches, now)
 	r.finishReads(&b.batches, now)
 	r.finishReads(&b.revisionBatches, now)
-	wake := never
-	if len(b.clockBatches) > 0 {
-		wake = b.clockBatches[0].expiresAt
-	}
-	wake = min(wake, r.requestReadIndex(b.batches, now, (*Replica).newReadContext),
+	wake := min(r.getReadDeadline(b.clockBatches), r.requestReadIndex(b.batches, now, (*Replica).newReadContext),
 		r.requestReadIndex(b.revisionBatches, now, (*Replica).newRevisionReadContext))
 	r.setDeadline(&b.timer, wake, nil)
 }
@@ -153,9 +167,8 @@ func (r *Replica) advanceReads() {
 func (r *Replica) requestReadIndex(
 	batches []*readBatch, now time.Duration, newContext func(*Replica) []byte,
 ) time.Duration {
-	wake := never
+	wake := r.getReadDeadline(batches)
 	for _, batch := range batches {
-		wake = min(wake, batch.expiresAt)
 		if batch.isConfirmed {
 			continue
 		}

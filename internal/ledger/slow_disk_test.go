@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // slowDiskEnvironment delays each log write of replica.
@@ -66,6 +67,83 @@ func TestWaitForABarrierIsNoOverload(t *testing.T) {
 		g.expectCode(g.submitNext(leader), "")
 		if lag := leader.proposer.meanApplyLag; lag > initialLag {
 			t.Fatalf("meanApplyLag is %s, expected at most %s", lag, initialLag)
+		}
+	})
+}
+
+func startSlowBarriers(t *testing.T, seed uint64) (*testGroup, *testReplica) {
+	g, leader, follower := newGroupWithBarriers(t, seed)
+	delayLogWrites(1300*time.Millisecond, follower)
+	g.startLoad(50 * time.Millisecond)
+	g.world.RunFor(10 * time.Second)
+	return g, leader
+}
+
+func TestWaitForABarrierFailsNoRead(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader := startSlowBarriers(t, seed)
+		var results []*outcome
+		stop := g.repeat(500*time.Millisecond, func() { results = append(results, g.read(leader)) })
+		g.world.RunFor(10 * time.Second)
+		stop()
+		for _, result := range results {
+			g.expectCode(result, "")
+		}
+	})
+}
+
+func TestWaitForABarrierFailsNoAgentQuery(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, _ := startSlowBarriers(t, seed)
+		agent := g.startAgent()
+		for range 8 {
+			result := &outcome{}
+			g.world.Post(agent.env.Name(), func() {
+				agent.Query([]byte(g.confirmed[0]), func(_ []byte, err *ir.Error) { g.finishOutcome(result, err) })
+			})
+			g.expectCode(result, "")
+		}
+	})
+}
+
+// stallBarrier returns a leader with a committed block whose barrier the needed follower does not write.
+func stallBarrier(t *testing.T) (g *testGroup, leader, follower *testReplica) {
+	g, leader, follower = newGroupWithBarriers(t, 1)
+	g.commitNext()
+	lastIndex := leader.log.last.index
+	g.submitNext(leader)
+	g.waitUntil("commit", time.Second, func() bool { return leader.hardState.Commit > lastIndex })
+	delayLogWrites(time.Minute, follower)
+	g.waitUntil("late block", time.Second, func() bool { return leader.getApplyLag() > 0 })
+	return g, leader, follower
+}
+
+func TestStalledBarrierFailsReadsAndShowsInTheStatus(t *testing.T) {
+	t.Parallel()
+	g, leader, _ := stallBarrier(t)
+	g.expectCode(g.read(leader), ir.CodeUnavailable)
+	g.waitUntil("reported lag", 2*time.Second, func() bool { return leader.GetStatus().ApplyLag > 3*ir.Second })
+}
+
+func TestReadsBehindABarrierEndWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	g, leader, follower := stallBarrier(t)
+	confirmed := g.read(leader)
+	g.world.RunFor(readTimeout + time.Second)
+	g.world.PowerOff(follower.name)
+	unconfirmed := g.read(leader)
+	g.waitUntil("end of both reads", readTimeout+10*time.Millisecond, func() bool {
+		return confirmed.isDone && unconfirmed.isDone
+	})
+	g.expectCode(unconfirmed, ir.CodeUnavailable)
+}
+
+// `health` calls a ledger stuck if its leader's lag exceeds 3 s.
+func TestWaitForABarrierIsNotTheLeadersLag(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		g, leader := startSlowBarriers(t, seed)
+		if g.world.RunUntil(func() bool { return leader.GetStatus().ApplyLag > 3*ir.Second }, 10*time.Second) {
+			t.Fatalf("ApplyLag is %d ms, expected at most 3000", leader.GetStatus().ApplyLag)
 		}
 	})
 }

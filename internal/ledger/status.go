@@ -75,6 +75,7 @@ type Status struct {
 	// forward step, QuorumTime can be hours behind it for one finality delay.
 	MinBlockTime ir.Time
 	// ApplyLag is how long the oldest block that is not applied has been final, or has waited for a disk.
+	// Of a leader's wait for barriers, only the current one counts.
 	ApplyLag         ir.Duration
 	UncommittedBytes int
 	PendingBytes     int
@@ -126,10 +127,15 @@ func (r *Replica) GetStatus() Status {
 	return status
 }
 
-// getReportedLag is getApplyLag with the blocks that Raft has not delivered, because they are not on this
-// replica's disk or, on a leader, not committed.
-func (r *Replica) getReportedLag() time.Duration {
-	lag := r.getApplyLag()
+// getReportedLag is getLocalApplyLag with the blocks that Raft has not delivered, because they are not on this
+// replica's disk or, on a leader, not committed. An uncommitted barrier counts like a block of the same age.
+func (r *Replica) getReportedLag() (lag time.Duration) {
+	if r.clock.isKnown {
+		lag = r.getLocalApplyLag()
+	}
+	if state := &r.proposer.proofReplication; state.barrierIndex != 0 {
+		lag = max(lag, r.env.Elapsed()-state.proposedAt-r.config.FinalityDelay.Std())
+	}
 	if r.consensus.isWriting {
 		lag = max(lag, r.env.Elapsed()-r.consensus.writeStartedAt)
 	}

@@ -30,7 +30,12 @@ const (
 	KindReply Kind = 0x30 + iota
 	KindStatus
 	KindPublication
+	// KindDelay is ignored by the agents of earlier releases.
+	KindDelay
 )
+
+// MaxReadExtension bounds the time that a leader adds to the timeout of a read.
+const MaxReadExtension = 8 * time.Second
 
 // MaxKind is the highest first byte that is reserved for the ledger.
 const MaxKind = 0x3f
@@ -102,6 +107,19 @@ func DecodeReply(frame []byte) (Reply, error) {
 		reply.Payload = reader.Rest()
 	}
 	return reply, reader.Finish()
+}
+
+// Delay announces that the Reply with the same ID may take up to MaxReadExtension longer.
+type Delay struct{ ID uint64 }
+
+// Encode returns the frame.
+func (d Delay) Encode() []byte { return wire.AppendUint(startFrame(KindDelay, 0), d.ID) }
+
+// DecodeDelay decodes a frame of KindDelay.
+func DecodeDelay(frame []byte) (Delay, error) {
+	_, reader := openFrame(frame)
+	delay := Delay{ID: reader.Uint()}
+	return delay, reader.Finish()
 }
 
 // Status is a leader's keep-alive, or another replica's redirect.

@@ -20,11 +20,13 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(Request{Kind: KindSubmit, Ledger: 1, ID: 2, Payload: []byte("payload")}.Encode())
 	f.Add(Reply{ID: 2, Err: ir.Errorf(ir.CodePaused, "detail")}.Encode())
 	f.Add(Status{Term: 3, Leader: 1}.Encode())
+	f.Add(Delay{ID: 2}.Encode())
 	f.Add(Publication{Height: 4, Statement: []byte("statement"), Data: []byte("data")}.Encode())
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		checkRoundTrip(t, frame, DecodeRequest)
 		checkRoundTrip(t, frame, DecodeReply)
 		checkRoundTrip(t, frame, DecodeStatus)
+		checkRoundTrip(t, frame, DecodeDelay)
 		checkRoundTrip(t, frame, DecodePublication)
 	})
 }

@@ -32,6 +32,8 @@ type request struct {
 	// frame is nil for a submission that was sent: it is never sent twice.
 	frame    []byte
 	deadline time.Duration
+	// extension is added to deadline from a clientwire.Delay until the request ends.
+	extension time.Duration
 	// done is nil once the request has ended, and for a submission without a callback.
 	done func(payload []byte, err *ir.Error)
 }
@@ -159,6 +161,13 @@ func (c *Client) handleFrame(replicaIndex int, proxy string, frame []byte) {
 			c.handleReply(reply)
 			return
 		}
+	case clientwire.KindDelay:
+		if delay, err := clientwire.DecodeDelay(frame); err == nil {
+			if pending := c.findRequest(delay.ID); pending != nil && pending.frame != nil {
+				pending.extension = clientwire.MaxReadExtension
+			}
+			return
+		}
 	case clientwire.KindStatus:
 		if status, err := clientwire.DecodeStatus(frame); err == nil && status.Leader <= uint64(len(c.replicas)) {
 			c.handleStatus(replicaIndex, proxy, status)
@@ -236,19 +245,23 @@ func (c *Client) releaseFrame(pending *request) {
 
 func (c *Client) finishRequest(pending *request, payload []byte, err *ir.Error) {
 	done := pending.done
-	pending.done = nil
+	pending.done, pending.extension = nil, 0
 	c.releaseFrame(pending)
 	if done != nil {
 		done(payload, err)
 	}
 }
 
-func (c *Client) handleReply(reply clientwire.Reply) {
-	if len(c.requests) == 0 || reply.ID-c.requests[0].id >= uint64(len(c.requests)) {
-		return
+func (c *Client) findRequest(id uint64) *request {
+	if len(c.requests) == 0 || id-c.requests[0].id >= uint64(len(c.requests)) {
+		return nil
 	}
-	pending := c.requests[reply.ID-c.requests[0].id]
-	if pending.kind != clientwire.KindSubmit || reply.Err != nil {
+	return c.requests[id-c.requests[0].id]
+}
+
+func (c *Client) handleReply(reply clientwire.Reply) {
+	pending := c.findRequest(reply.ID)
+	if pending != nil && (pending.kind != clientwire.KindSubmit || reply.Err != nil) {
 		c.finishRequest(pending, reply.Payload, reply.Err)
 	}
 }
@@ -258,7 +271,7 @@ func (c *Client) expireRequests() {
 	if now < c.transferDeadline {
 		now -= maxTransferDelay
 	}
-	for len(c.requests) > 0 && c.requests[0].deadline <= now {
+	for len(c.requests) > 0 && c.requests[0].deadline+c.requests[0].extension <= now {
 		expired := c.requests[0]
 		c.requests[0], c.requests = nil, c.requests[1:]
 		if expired.frame != nil {
