@@ -101,8 +101,9 @@ func (p *Producer) takeReportable() []*operation {
 	for ; count < len(p.unreported) && p.unreported[count].isFinal; count++ {
 		final := p.unreported[count]
 		if stop := p.findStop(final.value); stop != nil && final.err != nil {
-			stop.repeats.failed = append(stop.repeats.failed,
-				failedPayload{hash: hashPayload(final.value), isRequired: findStoppingRefusal(final.err) != nil})
+			stop.repeats.failed = append(stop.repeats.failed, failedPayload{
+				hash: hashPayload(final.value), isRequired: final.isUnresendable || findStoppingRefusal(final.err) != nil,
+			})
 		}
 	}
 	reportable := slices.Clone(p.unreported[:count])

@@ -61,6 +61,8 @@ type operation struct {
 	result  ir.OperationResult
 	err     error
 	isFinal bool
+	// isUnresendable is set if the client does not send the message again after an unknown fate.
+	isUnresendable bool
 }
 
 // explainUnsent returns the error of an operation that was in no transaction when cause ended it.

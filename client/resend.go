@@ -6,7 +6,8 @@ import "github.com/fallowmere/hopgate/ir"
 // client sends the ordered message again in a new transaction, so that its channel does not skip it.
 
 // listResendableChannels returns the ordered channels of abandoned whose messages may be sent again. It needs
-// Producer.mutex. A channel with an earlier refusal is excluded, because a resend would skip that message.
+// Producer.mutex. A channel with an earlier refusal is false, because a resend would skip that message.
+// The result is nil with ContinueAfterRefusal.
 func (p *Producer) listResendableChannels(abandoned []*transaction) map[channelKey]bool {
 	if p.options.ContinueAfterRefusal {
 		return nil

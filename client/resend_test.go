@@ -106,6 +106,7 @@ func TestUnknownFateBehindARefusedMessageIsNotResent(t *testing.T) {
 				t.Fatalf("m1 has the error %v, expected no effect", err)
 			}
 			isHealed.Store(true)
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), code) // It reports that m2 may be missing.
 			mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
 			expectPayloads(t, ledger, "m1")
 		})

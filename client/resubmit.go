@@ -46,12 +46,16 @@ func (c *Client) startResubmission(
 		var keyProducer ir.ProducerID
 		if isKeyed { // A new transaction would get the key's stored refusal, or save a pruned key's message again.
 			keyProducer = final[0].Producer
-			for key, messages := range refused {
+		}
+		for key, messages := range refused {
+			if isKeyed || !resendable[key] {
 				gaps[key] = messages[0].result.Err
+				delete(refused, key)
 			}
 		}
-		maps.DeleteFunc(refused, func(key channelKey, _ []*operation) bool { return isKeyed || !resendable[key] })
-		maps.DeleteFunc(gaps, func(key channelKey, _ *ir.Error) bool { return !resendable[key] })
+		if resendable == nil {
+			clear(gaps)
+		}
 		c.startResends(refused)
 		c.barriers.addGaps(gaps, keyProducer)
 		if isKeyed && final[0].results != nil {

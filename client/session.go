@@ -312,6 +312,10 @@ func (p *Producer) abandonAll(cause error) {
 		isConflict := abandoned.refusal != nil && abandoned.refusal.Code == ir.CodeIdempotencyConflict
 		hasUnusedSequence = hasUnusedSequence || abandoned.isExcluded() && !isConflict
 		if abandoned.results != nil || abandoned.unrefusedCount > 0 && !hasUnusedSequence {
+			for _, unanswered := range abandoned.operations {
+				key, _ := getChannelKey(p.ledger, unanswered.value)
+				unanswered.isUnresendable = abandoned.results == nil && !resendable[key]
+			}
 			p.finish(abandoned.operations, abandoned.results, newUnknownFateError(cause))
 		} else {
 			p.finish(abandoned.operations, nil, cause)
