@@ -11,4 +11,4 @@ second repayment for the same recipient stands, because the restore undid the fi
 
 **Test.** `TestPayerOfALoanWhoseCollateralIsGoneIsRefunded`.
 
-**Cost.** A refund waits while the pool is too low. A position that version 1 released has no recipient, so the fault remains for it.
+**Cost.** A refund waits while the pool is too low. A position that version 1 released has no recipient, which is [a bug of its own](loan-repaid-before-upgrade-is-paid-twice.md).

@@ -15,6 +15,7 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A follower with a stalled disk wins an election | The same tester | Raft asks for votes before its own is written. Left to try: an earlier handover |
 | A reconciliation fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | A model tester (the SDKs) | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
 | A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
+| The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.

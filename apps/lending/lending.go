@@ -52,6 +52,8 @@ type payload struct {
 	Collateral uint64 `json:"collateral,omitempty"`
 	Amount     uint64 `json:"amount,omitempty"`
 	Recipient  string `json:"recipient,omitempty"`
+	// IsLiquidation is set only if version 2 took the liquidator's payment, so no release under version 1 was for it.
+	IsLiquidation bool `json:"liquidation,omitempty"`
 }
 
 // Application implements app.Application.
@@ -182,7 +184,9 @@ func (a Application) closeLoan(ctx app.Context, payer string, request Request) (
 func (a Application) sendRelease(ctx app.Context, loan Loan, timeout ir.Duration) error {
 	_, err := ctx.Send(app.Send{
 		Destination: loan.CollateralLedger, Timeout: timeout.Std(),
-		Payload: app.EncodeJSON(payload{Loan: loan.Loan, Recipient: loan.Recipient}),
+		Payload: app.EncodeJSON(payload{
+			Loan: loan.Loan, Recipient: loan.Recipient, IsLiquidation: loan.State == LoanLiquidated && loan.Payer != "",
+		}),
 	})
 	if timeout == 0 && ir.GetCode(err) == ir.CodeDeadlineTooShort && !a.isVersion1 {
 		return a.sendRelease(ctx, loan, ir.MaxTimeout)
@@ -236,6 +240,8 @@ func (a Application) releaseCollateral(ctx app.Context, source string, request p
 	case position.Recipient != "" && position.Recipient != request.Recipient:
 		// The lender was restored from a backup that lacks the first payment.
 		return fmt.Errorf("%s%s", releasedResultPrefix, position.Recipient)
+	case position.Recipient == "" && request.IsLiquidation: // version 1 stored no recipient
+		return errors.New(releasedResultPrefix + "the recipient of an earlier payment")
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
@@ -62,6 +63,14 @@ links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 90000000}]`
 // rewindingLender is lending with the calls "save" and "rewind", which act on its state as a backup and a restore do.
 type rewindingLender struct{ lending.Application }
 
+func (a rewindingLender) GetVersion() app.Version {
+	version := a.Application.GetVersion()
+	if previous, hasPrevious := version.Previous.(lending.Application); hasPrevious {
+		version.Previous = rewindingLender{previous}
+	}
+	return version
+}
+
 func (a rewindingLender) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	switch string(call.Input) {
 	case "save":
@@ -109,4 +118,65 @@ func TestPayerOfALoanWhoseCollateralIsGoneIsRefunded(t *testing.T) {
 	expectEqual(t, "the borrower's collateral", f.getBalance("alpha", "alice"), 150)
 	totals := apptest.QueryJSON[lending.Totals](f.GetLedger("hub"), lending.Name, lending.Request{Method: "totals"})
 	expectEqual(t, "the totals", totals, lending.Totals{Supply: 200, Balances: 100, Pool: 100})
+}
+
+// newUpgradedFixture runs closeLoan under version 1 on a loan that bob may liquidate, upgrades lending, and rewinds
+// the lender to the state that closeLoan has saved.
+func newUpgradedFixture(t *testing.T, closeLoan func(f fixture, loan string)) (_ fixture, loan string) {
+	options := apptest.Options{Clients: accounts, Versions: map[string]uint32{lending.Name: 1}}
+	f := fixture{apptest.New(t, options, rewindingLender{}), t}
+	loan = f.openLoan("alpha", "hub", 0)
+	f.Settle()
+	f.setPrice("hub", "alpha", lending.PriceScale/2)
+	closeLoan(f, loan)
+	f.Settle()
+	f.StartUpgrade(lending.Name)
+	if err := f.WaitForUpgrade(lending.Name); err != nil {
+		t.Fatal(err)
+	}
+	f.GetLedger("hub").MustCall(lending.Name, "rewind")
+	return f, loan
+}
+
+func TestLiquidatorOfCollateralThatVersion1ReleasedIsRefunded(t *testing.T) {
+	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
+		f.GetLedger("hub").MustCall(lending.Name, "save")
+		f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
+	})
+	release := f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan}).Sent[0]
+	f.Settle()
+	expectEqual(t, "the liquidator's balance", f.getBalance("hub", "bob"), 100)
+	expectEqual(t, "the release's result", string(f.GetStatus(release).Result),
+		"the collateral was released to the recipient of an earlier payment")
+
+	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
+	f.Settle()
+	expectEqual(t, "the position", f.checkSettledLoan(loan), lending.PositionReleased)
+	totals := apptest.QueryJSON[lending.Totals](f.GetLedger("hub"), lending.Name, lending.Request{Method: "totals"})
+	expectEqual(t, "the totals", totals, lending.Totals{Supply: 200, Balances: 100, Pool: 100})
+}
+
+func TestRepeatedReleaseOfALiquidationOfVersion1IsNotRefunded(t *testing.T) {
+	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
+		f.CutLink("hub", "alpha")
+		f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
+		f.GetLedger("hub").MustCall(lending.Name, "save")
+		f.RestoreAll()
+	})
+	f.call("hub", "bob", lending.Request{Method: "release", Loan: loan})
+	f.Settle()
+	expectEqual(t, "the liquidator's collateral", f.getBalance("alpha", "bob"), 150)
+	expectEqual(t, "the liquidator's balance", f.getBalance("hub", "bob"), 0)
+	expectEqual(t, "whether the loan is released", f.findLoan("hub", loan).IsReleased, true)
+}
+
+func TestKnownIssueBorrowerRepaysALoanThatVersion1Liquidated(t *testing.T) {
+	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
+		f.GetLedger("hub").MustCall(lending.Name, "save")
+		f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
+	})
+	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
+	f.Settle()
+	knownissue.Expect(t, f.getBalance("hub", "alice")+f.getBalance("alpha", "alice") == 0,
+		"the borrower has paid, and has neither the collateral nor a refund")
 }
