@@ -44,5 +44,4 @@ Model testers and developers reported these from reading, or saw them once.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
 - An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
-- For three empty disks beside a suspended current replica, `health` lists a forced recovery.
 - A dismissal of one witness's evidence also disables the other witnesses' batches for that restart.

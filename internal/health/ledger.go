@@ -120,11 +120,11 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	if problem := d.diagnoseWitnessWait(record); problem != nil {
 		return problem
 	}
+	if d.hasEmptyMajority(record) {
+		return d.explainEmptyDisks(record)
+	}
 	var outage, recovery *Problem
 	for _, name := range members {
-		if d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator) {
-			return d.explainEmptyDisks(record)
-		}
 		if replica := d.findReplica(name); replica != nil && replica.Recovering {
 			recovery = cmp.Or(recovery, d.outages[name])
 		} else {
@@ -144,43 +144,78 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	)
 }
 
-// hasOnlyEmptyDisks reports whether the ledger waits for the operator, and each listening replica reports no log.
-func (d *diagnosis) hasOnlyEmptyDisks(record *registry.Ledger) (isWaiting bool) {
-	for _, name := range d.listMembers(record) {
-		process := d.Processes[name]
-		wait := ledger.RecoveryWait(process.Replica.RecoveryWait)
-		isPolling := wait == ledger.WaitOperator || wait == ledger.WaitMembers
-		if process.IsConnected && (process.Replica.StartIndex > 0 || !isPolling) {
-			return false
-		}
-		isWaiting = isWaiting || wait == ledger.WaitOperator
-	}
-	return isWaiting
+// hasEmptyMajority reports whether a replica of the ledger has found a majority of empty disks.
+func (d *diagnosis) hasEmptyMajority(record *registry.Ledger) bool {
+	return slices.ContainsFunc(d.listMembers(record), func(name string) bool {
+		return d.Processes[name].Replica.RecoveryWait == string(ledger.WaitOperator)
+	})
 }
 
-// explainEmptyDisks returns the problem of a ledger with a majority of empty disks. A forced recovery needs a log.
+// hasLog is false for a replica that started without an entry and still polls the other members.
+func (d *diagnosis) hasLog(name string) bool {
+	replica := d.Processes[name].Replica
+	wait := ledger.RecoveryWait(replica.RecoveryWait)
+	return replica.StartIndex > 0 || wait != ledger.WaitOperator && wait != ledger.WaitMembers
+}
+
+// explainEmptyDisks returns the problem of a ledger with a majority of empty disks. All such ledgers need one restore,
+// because they cannot detect each other's lost blocks. A forced recovery needs a log.
 func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
-	if !d.hasOnlyEmptyDisks(record) {
-		return newProblem(CauseDiskEmpty,
-			"most replicas started on empty data directories, so final blocks may be lost").
-			setRemedy("put their disks back; if those are gone, accept the loss with %s and %s, "+
-				"and name the replicas that cannot start with --lost-replicas",
-				"down "+record.Name, "up --force-recovery "+record.Name)
+	if problem := d.explainUnknownDisks(record); problem != nil {
+		return problem
 	}
-	var empty []string
+	var restored, forced, empty []string
 	for _, other := range d.Registry.Records().Ledgers {
-		if d.hasOnlyEmptyDisks(&other) {
+		if !d.hasEmptyMajority(&other) || d.explainUnknownDisks(&other) != nil {
+			continue
+		}
+		restored = append(restored, other.Name)
+		if slices.ContainsFunc(d.listMembers(&other), d.hasLog) {
+			forced = append(forced, other.Name)
+		} else {
 			empty = append(empty, other.Name)
 		}
 	}
-	names, firstStep := strings.Join(empty, " "), "start a replica with its disk"
-	if silent := slices.DeleteFunc(slices.Clone(d.listMembers(record)), func(name string) bool {
-		return d.Processes[name].Version > 0
-	}); len(silent) > 0 {
-		firstStep = "check the disk of " + formatNames(silent) + ", which may have every block, and " + firstStep
+	remedy, starts := "put the disks back; if those are gone, accept the loss: run %s; ", ""
+	commands := []string{"down " + strings.Join(restored, " "), "ledger restore " + strings.Join(restored, " ")}
+	if len(empty) > 0 {
+		remedy += "copy the backups of " + strings.Join(empty, ", ") + " to data/ (a ledger without a disk or a " +
+			"backup is lost); "
+		starts, commands = "; run %s", append(commands, "up "+strings.Join(empty, " "))
 	}
-	return newProblem(CauseDiskEmpty, "no replica that answers has data, and a ledger never starts anew").
-		setRemedy(firstStep+"; if all disks are gone, run %s, copy the replicas' backups to "+
-			"data/, and run %s and %s; without a disk or a backup, the ledger is lost",
-			"down "+names, "ledger restore "+names, "up "+names)
+	if len(forced) > 0 {
+		starts, commands = starts+"; run %s", append(commands, "up --force-recovery "+strings.Join(forced, " "))
+	}
+	reason := "most replicas started on empty data directories, so final blocks may be lost"
+	if slices.Contains(empty, record.Name) {
+		reason = "no replica has data, and a ledger never starts anew"
+	}
+	return newProblem(CauseDiskEmpty, "%s", reason).
+		setRemedy(remedy+"run %s, and omit a ledger only if one of its disks has every block"+starts, commands...)
+}
+
+// explainUnknownDisks returns the problem of a ledger with a majority of empty disks if a replica gives no report, and
+// otherwise nil. That replica may have the only copy of final blocks, so no listed command continues without it.
+func (d *diagnosis) explainUnknownDisks(record *registry.Ledger) *Problem {
+	var silent, steps []string
+	var commands [][]string
+	for _, name := range d.listMembers(record) {
+		if d.Processes[name].Version > 0 {
+			continue
+		}
+		silent = append(silent, name)
+		if outage := d.outages[name]; outage != nil && !slices.Contains(steps, outage.Remedy) {
+			steps, commands = append(steps, outage.Remedy), append(commands, outage.Commands...)
+		}
+	}
+	if len(silent) == 0 {
+		return nil
+	}
+	problem := newProblem(CauseDiskEmpty, "most replicas started on empty data directories, and the only copy of "+
+		"final blocks may be on %s", formatNames(silent))
+	steps = slices.Insert(steps, 0, "first make "+formatNames(silent)+" answer, and keep the data")
+	steps = append(steps, "then repeat this command. Only if that data is permanently lost, see docs/ledger.md for "+
+		"--lost-replicas or, if no replica has data, docs/operations.md for a restore")
+	problem.Remedy, problem.Commands = strings.Join(steps, "; "), commands
+	return problem
 }

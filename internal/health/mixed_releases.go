@@ -18,6 +18,22 @@ func (d *diagnosis) isOutdated(name string) bool {
 	return d.Processes[name].Version == probe.Version && d.Processes[name].SigningKeys == nil
 }
 
+// correctReportRefusal returns symptom, unless that blames a client which other processes accept during an upgrade.
+// 2c549c8 gives no client a report.
+func (d *diagnosis) correctReportRefusal(symptom processSymptom) processSymptom {
+	if symptom.cause != CauseUnauthorized ||
+		slices.ContainsFunc(d.Registry.Records().Ledgers, func(l registry.Ledger) bool { return l.RulesVersion > 0 }) {
+		return symptom
+	}
+	for _, observed := range d.Processes {
+		if observed.Err == nil {
+			detail := "runs, but gives no report: it runs an earlier release, or lacks this client's revision"
+			return processSymptom{cause: CauseMixedReleases, detail: detail}
+		}
+	}
+	return symptom
+}
+
 // listReleaseSymptoms reports an agent that lacks the registry's rules. diagnoseMixedReleases covers the replicas.
 func (d *diagnosis) listReleaseSymptoms(name string) []processSymptom {
 	if d.ledgersByReplica[name] == nil && d.isOutdated(name) &&

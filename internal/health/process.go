@@ -212,7 +212,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	}
 	switch {
 	case canProbe && observed.Err != nil && !isServing:
-		symptoms = slices.Insert(symptoms, 0, classifyProbeFailure(&observed))
+		symptoms = slices.Insert(symptoms, 0, d.correctReportRefusal(classifyProbeFailure(&observed)))
 	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:
 	case ir.GetCode(replica.Err) == ir.CodeOverloaded:
 		detail := "runs, but gives this client no status: " + replica.Err.Error()

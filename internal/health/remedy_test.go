@@ -2,6 +2,8 @@ package health_test
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -64,7 +66,7 @@ func (o observation) checkProblem(t *testing.T, name string, cause health.Cause,
 
 func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
 	const restoreCommands = "[[down B] [ledger restore B] [up B]]"
-	const forceCommands = "[[down B] [up --force-recovery B]]"
+	const forceCommands = "[[down B] [ledger restore B] [up --force-recovery B]]"
 	o := newPairObservation(t)
 	o.failReads("B")
 	o.setRecoveryWait(ledger.WaitOperator, 3)
@@ -74,19 +76,24 @@ func TestForcedRecoveryIsAdvisedOnlyWithALog(t *testing.T) {
 	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = 7 })
 	o.checkProblem(t, "B", health.CauseDiskEmpty, forceCommands)
 	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{})
-	o.checkProblem(t, "B", health.CauseDiskEmpty, restoreCommands)
+	o.Ledgers["B"].Replicas[3].Err = syscall.ECONNREFUSED
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[up B-r4]]")
 }
 
 func TestSilentReplicaDoesNotCountAsEmpty(t *testing.T) {
 	o := newPairObservation(t)
 	o.failReads("B")
 	o.setRecoveryWait(ledger.WaitOperator, 3)
-	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Report = probe.Report{} }) // It is suspended.
-	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [up --force-recovery B]]")
+	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Report = probe.Report{} }) // Only its API answers.
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[]")
+	o.Ledgers["B"].Replicas[3].Err = os.ErrDeadlineExceeded
+	o.failProbe("B-r4", os.ErrDeadlineExceeded, health.LocalState{})
+	o.editProcess("B-r4", func(p *health.ProcessObservation) { p.IsConnected = true }) // It is suspended.
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B-r4] [up B-r4]]")
 	o.failProbe("B-r4", syscall.ETIMEDOUT, health.LocalState{})
-	remedy := o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] [up B]]")
-	if !strings.Contains(remedy, "check the disk of B-r4") {
-		t.Errorf("the remedy %q does not name the silent replica", remedy)
+	remedy := o.checkProblem(t, "B", health.CauseDiskEmpty, "[]")
+	if !strings.Contains(remedy, "B-r4") || !strings.Contains(remedy, "--lost-replicas") {
+		t.Errorf("the remedy %q does not name the silent replica and --lost-replicas", remedy)
 	}
 }
 
@@ -101,6 +108,12 @@ func TestRemedyNamesEveryEmptyLedger(t *testing.T) {
 		}
 	}
 	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up A B]]")
+	o.editProcess("A-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = 7 })
+	for _, name := range []string{"A", "B"} {
+		o.checkProblem(t, name, health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up B] [up --force-recovery A]]")
+	}
+	o.failProbe("A-r4", syscall.ECONNREFUSED, health.LocalState{}) // Its disk may have every block of A.
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] [up B]]")
 }
 
 func TestRecoveringReplicaOfAnEarlierReleaseIsNamedAfterARestore(t *testing.T) {
@@ -158,4 +171,41 @@ func TestCertificateRemediesIncludeTheInstallation(t *testing.T) {
 			t.Errorf("the remedy %q does not install the certificate", remedy)
 		}
 	}
+}
+
+func TestEverySkipOfAWitnessRequiresRightClocks(t *testing.T) {
+	o := newPairObservation(t)
+	o.failReads("B")
+	for commands, blocker := range map[string]ledger.Blocker{
+		"[[ledger skip-witness A]]": {Reason: ledger.BlockSilent},
+		"[[ledger skip-witness A --ledger B]]": {
+			Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeInternal, "failure"),
+		},
+		"[[ledger restore B] [ledger skip-witness A --ledger B]]": {
+			Reason: ledger.BlockAnswer, Refusal: ir.Errorf(ir.CodeRolledBack, "lost block"),
+		},
+	} {
+		blocker.Ledger = 1
+		o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Blockers = []ledger.Blocker{blocker} })
+		if remedy := o.checkProblem(t, "B", health.CauseWitnessMissing, commands); !strings.Contains(remedy, "clocks") {
+			t.Errorf("the remedy %q has no condition on the clocks", remedy)
+		}
+	}
+}
+
+func TestAgentWithoutReportsIsAnEarlierReleaseDuringAnUpgrade(t *testing.T) {
+	o := newPairObservation(t)
+	refuseReport := func(name string) {
+		o.failProbe(name, io.EOF, health.LocalState{})
+		o.editProcess(name, func(p *health.ProcessObservation) { p.CertificateExpiry = o.Time.AddDate(1, 0, 0) })
+	}
+	refuseReport("relayer-1")
+	o.checkProblem(t, "relayer-1", health.CauseUnauthorized, "[[registry resume]]")
+	o.deactivateRules()
+	o.checkProblem(t, "relayer-1", health.CauseMixedReleases, "[[down relayer-1] [up relayer-1]]")
+	for name := range o.Processes {
+		refuseReport(name)
+	}
+	clear(o.Ledgers)
+	o.checkProblem(t, "relayers", health.CauseUnauthorized, "[[registry resume]]")
 }

@@ -25,7 +25,7 @@ func diagnoseRollback(overview *client.Overview) *Problem {
 
 // setContradictionRemedy is for uncertified evidence that witnesses have against the ledger called name.
 func (p *Problem) setContradictionRemedy(name string, witnesses ...string) *Problem {
-	return p.setRemedy("run %s or, only if it has its current disks, %s",
+	return p.setRemedy("run %s or, only if it has its current disks and right clocks, %s",
 		"ledger restore "+name, "ledger skip-witness "+strings.Join(witnesses, " ")+" --ledger "+name)
 }
 

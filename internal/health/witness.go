@@ -99,12 +99,13 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 			setContradictionRemedy(name, names...)
 	case first.Refusal != nil && first.Refusal.Code != ir.CodeUnavailable:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its check with %s fails: %v",
-			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost, run %s", skip)
+			name, listed, first.Refusal).setRemedy("remove that cause or, only if no block was lost and the clocks are right, run %s",
+			skip)
 	case first.Reason == ledger.BlockAnswer:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and applies the answer of %s", name, listed).
 			setRemedy("wait for the ledger's finality delay")
 	}
 	return newProblem(CauseWitnessMissing, "%s has restarted, and waits for the rollback check of %s", name, listed).
-		setRemedy("make that witness serve or, only if the restarted ledgers have their current disks, run %s",
-			skipForAll)
+		setRemedy("make that witness serve or, only if the restarted ledgers have their current disks and right "+
+			"clocks, run %s", skipForAll)
 }
