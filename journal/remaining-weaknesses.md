@@ -12,7 +12,7 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | The sets of failed sequences only grow | A model tester, by reading | They are the replay state and answer `status` for any old ID. Without an entry, a failed message would read as executed. With 1% of 4 million messages failing, each takes under 3 bytes |
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
-| A follower with a stalled disk wins an election | The same tester | Raft asks for votes before its own is written. Left to try: an earlier handover |
+| A follower with a stalled disk wins an election | A model tester (elections) | Raft asks for votes before its own is written. It now [hands over after 0.4 s](stalled-follower-wins-election.md) |
 | A reconciliation fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | A model tester (the SDKs) | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
 | A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
 | The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |

@@ -22,6 +22,8 @@ const (
 	// maxStalledTickCount is the number of ticks after which a leader hands over if its own log
 	// write has not ended while a majority has committed the entries. It cannot apply them.
 	maxStalledTickCount = 10
+	// maxUnwrittenVoteTickCount is that number for the first handover of a leader whose own vote is not written yet.
+	maxUnwrittenVoteTickCount = 2
 	// campaignStagger separates the members' campaigns when they all lose the leader at once.
 	campaignStagger = 25 * time.Millisecond
 	// campaignRetry is the mean delay of the first repeat of a campaign. Later ones back off.
@@ -202,7 +204,8 @@ func (r *Replica) handleHeartbeatTimer() {
 	}
 	if r.consensus.isWriting && r.hardState.Commit > r.consensus.writtenIndex {
 		r.election.stalledTickCount++
-		if r.election.stalledTickCount%maxStalledTickCount == 0 {
+		if count := r.election.stalledTickCount; count%maxStalledTickCount == 0 ||
+			count == maxUnwrittenVoteTickCount && !hasSameVote(r.consensus.writtenState, r.hardState) {
 			r.handOverAfterStall("a log write")
 		}
 	}

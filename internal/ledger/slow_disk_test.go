@@ -175,3 +175,26 @@ func TestMajorityWithSlowDisksElectsALeader(t *testing.T) {
 		}
 	})
 }
+
+// crashLeaderBeforeStalledFollower stalls the disk of the follower that campaigns first, and kills the leader.
+func crashLeaderBeforeStalledFollower(t *testing.T, seed uint64, size int) (g *testGroup, stalled *testReplica) {
+	g = newWitnessedGroup(t, seed, size)
+	g.waitForService()
+	g.world.RunFor(5 * time.Second)
+	leader := g.findLeader()
+	stalled = g.replicas[(leader.self.index+1)%len(g.replicas)]
+	delayLogWrites(time.Minute, stalled)
+	g.world.Crash(leader.name)
+	return g, stalled
+}
+
+func TestLeaderWithAnUnwrittenVoteHandsOverEarly(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		g, stalled := crashLeaderBeforeStalledFollower(t, seed, 5+int(seed%3))
+		g.waitUntil("serving leader", 700*time.Millisecond, func() bool {
+			successor := g.findLeader()
+			return successor != nil && successor != stalled && successor.isLeading()
+		})
+		g.commitNext()
+	})
+}
