@@ -29,7 +29,8 @@ func getChannelKey(source ir.LedgerID, value ir.Operation) (key channelKey, isOr
 // ErrUnknownFate. Once inactive, it stays so.
 type channelBarrier struct {
 	referenceCount atomic.Int64
-	createdAt      time.Time
+	// isRolledBack is set once the ledger has reported, while the barrier was active, that the client is unreconciled.
+	isRolledBack atomic.Bool
 	// refusal is set while the ledger refuses a resend of that message.
 	refusal atomic.Pointer[resendRefusal]
 	gap     atomic.Pointer[channelGap]
@@ -216,7 +217,7 @@ func (b *channelBarriers) blockChannels(keys ...channelKey) (release func()) {
 	}
 	for _, key := range keys {
 		if b.active[key] == nil {
-			b.active[key] = &channelBarrier{createdAt: time.Now()}
+			b.active[key] = &channelBarrier{}
 		}
 		b.active[key].referenceCount.Add(1)
 	}

@@ -53,6 +53,7 @@ type fakeLedger struct {
 	// omitsHeartbeats limits new streams to their first heartbeat.
 	omitsHeartbeats atomic.Bool
 	streamCount     atomic.Int64
+	restore         atomic.Pointer[hopgatev1.Restore]
 
 	mutex     sync.Mutex
 	responses map[ir.ProducerID][][]byte

@@ -80,6 +80,11 @@ func TestRepeatOfAKeyGetsTheResultOfItsResubmission(t *testing.T) {
 }
 
 func TestResubmissionsToAStalledSourceDoNotDelayAnother(t *testing.T) {
+	t.Run("with keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, true) })
+	t.Run("without keys", func(t *testing.T) { checkResubmissionsToAStalledSource(t, false) })
+}
+
+func checkResubmissionsToAStalledSource(t *testing.T, isKeyed bool) {
 	var cancelFunctions sync.Map // by payload
 	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
 		payload := getFirstPayload(transaction)
@@ -95,7 +100,16 @@ func TestResubmissionsToAStalledSourceDoNotDelayAnother(t *testing.T) {
 		cancelFunctions.Store(payload, cancel)
 		message := newOrderedMessage(payload, payload)
 		message.Destination, message.Channel = destination, channel
-		_, err := sdk.Send(ctx, source, message)
+		if isKeyed {
+			_, err := sdk.Send(ctx, source, message)
+			expectUnknownFate(t, err)
+			return
+		}
+		producer, err := sdk.NewProducer(source)
+		mustSucceed(t, err)
+		message.IdempotencyKey = ""
+		mustSucceed(t, producer.Send(ctx, message, func(_ ir.MessageID, sendErr error) { err = sendErr }))
+		_ = producer.Close(ctx) // The callback gets the error.
 		expectUnknownFate(t, err)
 	}
 	for index := range 100 {
@@ -172,4 +186,35 @@ func TestReconciliationKeepsTheGapOfAConcurrentRefusal(t *testing.T) {
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
 	expectNoEffect(t, err, ir.CodePaused)
 	expectPayloads(t, ledger)
+}
+
+// The ledger answers nothing, as during a long finality delay.
+func TestKeyedResubmissionsAreAsConcurrentAsKeyedWrites(t *testing.T) {
+	const channelCount = 100
+	var cancelFunctions sync.Map // by payload
+	resubmitted := make(chan struct{}, channelCount)
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if cancel, isFirst := cancelFunctions.LoadAndDelete(getFirstPayload(transaction)); isFirst {
+			cancel.(context.CancelFunc)()
+		} else {
+			resubmitted <- struct{}{}
+		}
+		return fault{omitsAnswer: true}
+	})
+	sdk.Registry().GetLedgerByName("A").FinalityDelay = ir.Hour
+	for index := range channelCount {
+		ctx, cancel := context.WithCancel(t.Context())
+		message := newOrderedMessage(strconv.Itoa(index), strconv.Itoa(index))
+		message.Channel = message.IdempotencyKey
+		cancelFunctions.Store(message.Channel, cancel)
+		_, err := sdk.Send(ctx, "A", message)
+		expectUnknownFate(t, err)
+	}
+	for count := range channelCount {
+		select {
+		case <-resubmitted:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("%d resubmissions are in flight, expected %d", count, channelCount)
+		}
+	}
 }

@@ -57,6 +57,19 @@ func (l *keyedLimit) acquire(ctx context.Context, size int) (release func(error)
 	if err != nil {
 		return nil, err
 	}
+	return l.newReleaseFunction(weight), nil
+}
+
+// tryAcquire is like acquire, but returns nil instead of waiting.
+func (l *keyedLimit) tryAcquire(size int) (release func(error)) {
+	weight := int64(max(size, minKeyedWriteSize))
+	if !l.bytes.TryAcquire(weight) {
+		return nil
+	}
+	return l.newReleaseFunction(weight)
+}
+
+func (l *keyedLimit) newReleaseFunction(weight int64) func(error) {
 	return func(writeErr error) {
 		defer l.bytes.Release(weight)
 		if cause := ir.AsError(writeErr, ir.CodeInternal); cause != nil && (&replicaError{cause: cause}).isRetryable() {
@@ -65,5 +78,5 @@ func (l *keyedLimit) acquire(ctx context.Context, size int) (release func(error)
 			l.reportOutage(cause)
 			l.outage, l.reportOutage = context.WithCancelCause(context.Background())
 		}
-	}, nil
+	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -36,7 +37,12 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 		if err := c.awaitPendingSends(ctx, ledger); err != nil {
 			return err
 		}
-		if err := c.awaitResubmissions(ctx, ledger); err != nil {
+		err := c.awaitResubmissions(ctx, ledger)
+		if code := ir.GetCode(err); (code == ir.CodePaused || code == ir.CodeBacklogFull) &&
+			c.markRolledBackBarriers(ctx, ledger, ledgerName) {
+			err = c.awaitResubmissions(ctx, ledger)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -47,6 +53,20 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 		c.recordReconciliation(ledger, c.RefreshRegistry(ctx, ledger).GetLedger(ledger).Incarnation)
 	}
 	return err
+}
+
+// markRolledBackBarriers makes the current resends to ledger end at their next refusal, if ledger reports that the
+// client is unreconciled. Without that refusal, it would end them with ir.CodeRolledBack. It reports whether it did.
+func (c *Client) markRolledBackBarriers(ctx context.Context, ledger ir.LedgerID, ledgerName string) bool {
+	barriers := c.barriers.listBarriers(ledger) // A later barrier may follow another process's reconciliation.
+	overview, err := c.GetOverview(ctx, ledgerName)
+	if err != nil || !slices.Contains(overview.GetRestore().GetUnreconciledOwners(), c.Name()) {
+		return false
+	}
+	for _, barrier := range barriers {
+		barrier.isRolledBack.Store(true)
+	}
+	return true
 }
 
 // reconciliationTimes are those at which ReconcileRestore covered the client's channels in one incarnation.

@@ -3,13 +3,17 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 func reconcileChannels(ctx context.Context, sdk *client.Client) error {
@@ -81,4 +85,60 @@ func TestCallbackOfTheLastOrderedMessageCanReconcile(t *testing.T) {
 		result <- reconcileChannels(t.Context(), sdk)
 	}))
 	mustSucceed(t, <-result)
+}
+
+func (l *fakeLedger) GetOverview(
+	context.Context, *connect.Request[hopgatev1.GetOverviewRequest],
+) (*connect.Response[hopgatev1.GetOverviewResponse], error) {
+	return connect.NewResponse(&hopgatev1.GetOverviewResponse{Restore: l.restore.Load()}), nil
+}
+
+// The ledger refuses the resend of m2 with paused, which hides whether it would refuse it with rolled_back.
+func TestReconciliationEndsARefusedResendOnlyOfAnUnreconciledClient(t *testing.T) {
+	for _, unreconciledOwner := range []string{"admin", "other"} {
+		t.Run(unreconciledOwner, func(t *testing.T) {
+			t.Parallel()
+			var isResumed atomic.Bool
+			ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m2", "")}, func(*ir.ClientTransaction) fault {
+				if isResumed.Load() {
+					return fault{}
+				}
+				return fault{operationRefusal: ir.CodePaused}
+			})
+			ledger.restore.Store(&hopgatev1.Restore{Incarnation: 1, UnreconciledOwners: []string{unreconciledOwner}})
+			err, expected := reconcileChannels(t.Context(), sdk), []string{"next"}
+			if unreconciledOwner == sdk.Name() {
+				mustSucceed(t, err)
+			} else {
+				expectNoEffect(t, err, ir.CodePaused)
+				expected = []string{"m2", "next"}
+			}
+			isResumed.Store(true)
+			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("next", ""))
+			mustSucceed(t, err)
+			expectPayloads(t, ledger, expected...)
+		})
+	}
+}
+
+func TestIdleProducerSavesTheLostMessagesAfterAReconciliation(t *testing.T) {
+	var producers []ir.ProducerID
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if !isReconciliation(transaction) && !slices.Contains(producers, transaction.Producer) {
+			producers = append(producers, transaction.Producer)
+		}
+		if transaction.Producer == producers[0] && transaction.Sequence > 1 {
+			return fault{refusal: ir.CodeRolledBack}
+		}
+		return fault{}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+	for _, payload := range []string{"lost 1", "lost 2"} {
+		mustSucceed(t, reconcileChannels(t.Context(), sdk))
+		mustSucceed(t, <-startOrderedSend(t, producer, payload))
+	}
+	if expectPayloads(t, ledger, "m1", "lost 1", "lost 2"); len(producers) != 2 {
+		t.Errorf("the producer used %d IDs, expected 2", len(producers))
+	}
 }

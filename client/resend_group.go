@@ -99,7 +99,7 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 		batch := builder.takeBatch(signedAt)
 		builder.window.push(batch)
 		running[0].batchLength -= len(builder.queue) // Only a group with one channel can exceed a transaction.
-		final := c.awaitFinalFates(ledger, builder.window.transactions)
+		final := c.awaitFinalFates(ledger, builder.window.transactions, false)
 		if c.lifetime.Err() != nil {
 			return
 		}
@@ -108,6 +108,12 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 			builder.window.reset()
 		}
 		refused, gaps := selectRefusedMessages(ledger, final)
+		for _, resend := range running {
+			if len(refused[resend.key]) > 0 && resend.barrier.isRolledBack.Load() {
+				delete(refused, resend.key)
+				gaps[resend.key] = ir.Errorf(ir.CodeRolledBack, "its source was restored")
+			}
+		}
 		c.barriers.addGaps(gaps, ir.ProducerID{})
 		delay, cancelDelay := context.WithCancel(c.lifetime)
 		attempt := resendAttempt{signedAt: signedAt, receivedAt: time.Now(), cancelDelay: cancelDelay}

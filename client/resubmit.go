@@ -10,7 +10,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// maxConcurrentResubmissions bounds the streams that a client uses for abandoned transactions of one ledger.
+// maxConcurrentResubmissions bounds the streams that a client uses for abandoned transactions of one ledger, outside
+// its keyedLimit.
 const maxConcurrentResubmissions = 64
 
 // minProducerRetention is ir.ProducerRetention minus a margin for an error in the estimate of a ledger's time.
@@ -38,7 +39,7 @@ func (c *Client) startResubmission(
 	}
 	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
-		final := c.awaitFinalFates(ledger, abandoned[:count])
+		final := c.awaitFinalFates(ledger, abandoned[:count], isKeyed)
 		if c.lifetime.Err() != nil {
 			return
 		}
@@ -67,10 +68,12 @@ func (c *Client) startResubmission(
 
 // awaitFinalFates submits transactions until ledger has applied or excluded them, or the client is closed. It returns
 // copies of them, each with results or a refusal.
-func (c *Client) awaitFinalFates(ledger ir.LedgerID, transactions []*transaction) []*transaction {
+func (c *Client) awaitFinalFates(ledger ir.LedgerID, transactions []*transaction, isKeyed bool) []*transaction {
 	validUntil := transactions[len(transactions)-1].ValidUntil
 	for hasExpired := false; ; {
+		release := c.acquireResubmissionSlot(ledger, transactions[0].size, isKeyed)
 		copies, err := c.resubmitTransactions(ledger, transactions)
+		release(err)
 		switch {
 		case ir.GetCode(err) == ir.CodeTransactionExpired && !hasExpired:
 			// That leader may have been deposed before the expiry. The next stream confirms a leader after it.
@@ -119,14 +122,24 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 	return !isUnreachable(err) && now.Sub(validUntil).Std() > maxKeyClockSkew
 }
 
+// acquireResubmissionSlot waits until a resubmission may open a stream. A keyed one, of size bytes, prefers free
+// capacity of the keyedLimit. It must not wait for that, because the writes that hold it may wait for its barrier.
+func (c *Client) acquireResubmissionSlot(ledger ir.LedgerID, size int, isKeyed bool) (release func(error)) {
+	if isKeyed {
+		if release = c.getKeyedLimit(ledger).tryAcquire(size); release != nil {
+			return release
+		}
+	}
+	stored, _ := c.resubmissionSlots.LoadOrStore(ledger, make(chan struct{}, maxConcurrentResubmissions))
+	slots := stored.(chan struct{})
+	slots <- struct{}{}
+	return func(error) { <-slots }
+}
+
 // resubmitTransactions submits copies of transactions with consecutive sequences. lastErr is the last unknown fate.
 func (c *Client) resubmitTransactions(
 	ledger ir.LedgerID, transactions []*transaction,
 ) (copies []*transaction, lastErr error) {
-	stored, _ := c.resubmissionSlots.LoadOrStore(ledger, make(chan struct{}, maxConcurrentResubmissions))
-	slots := stored.(chan struct{})
-	slots <- struct{}{}
-	defer func() { <-slots }()
 	p := c.newProducer(ledger, transactions[0].Producer, ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	p.isResubmission, p.progressAt = true, time.Now()
 	observer := &operation{done: func(_ ir.OperationResult, err error) {

@@ -84,6 +84,10 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if delay := p.throttle.nextBatchAt.Sub(now); delay > 0 {
 			return nil, 0, delay
 		}
+		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.lastSequence > 0 &&
+			p.client.getReconciliationTimes(p.ledger).first.After(w.startedAt) {
+			w.reset() // The restored ledger would refuse the old ID, which would stop the reconciled channels.
+		}
 		s.batchedAt = now
 		batch := p.takeBatch(now)
 		p.chargeSendRate(batch, now)

@@ -36,6 +36,8 @@ type window struct {
 	lastSequence uint64
 	transactions []*transaction
 	bytes        int
+	// startedAt is when producer got its first transaction.
+	startedAt time.Time
 	// next is the index of the next transaction to transmit, not before resumeAt.
 	next        int
 	resumeAt    time.Time
@@ -53,6 +55,9 @@ func (w *window) getAcknowledged() uint64 { return w.lastSequence - uint64(len(w
 
 // push gives added the next sequence.
 func (w *window) push(added *transaction) {
+	if w.lastSequence == 0 {
+		w.startedAt = time.Now()
+	}
 	added.Producer = w.producer
 	added.Sequence = w.lastSequence + 1
 	added.Acknowledged = w.getAcknowledged()

@@ -13,7 +13,7 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A short timeout ends during the search for a path | The simulator | A source cannot tell which link failed. Probing all paths at once would multiply every group's retries whenever a destination is down or overloaded. Argued, not built |
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
 | A follower with a stalled disk wins an election | A model tester (elections) | Raft asks for votes before its own is written. It now [hands over after 0.4 s](stalled-follower-wins-election.md) |
-| A reconciliation fails behind a refused resend or with a slow clock, or leaves an idle producer stopped | A model tester (the SDKs) | The failure behind a resend is a regression of 27549fd, which stays because it prevents a reordering. No fix was tried |
+| A client with a slow clock cannot write after a restore | A model tester (the SDKs) | Not built: dating a first transaction by the ledger's time alone. It would change every producer's first validity and every key's date, and a leader of ea271bc does not refuse a date that is ahead, so a wrong estimate could repeat a write after a restore |
 | A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
 | The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
@@ -38,6 +38,7 @@ Model testers and developers reported these from reading, or saw them once.
 - The archiver exits with a clear error if the first line of its active segment is damaged, because a newer format looks the same.
 - A restore can drop a block that only a follower has shown, if that follower and the leader both crash before their next log write.
 - An idle channel can copy a route whose hub died in the last 5 s, so that messages with very short timeouts expire.
+- If the registry refresh after a Go reconciliation fails, a repeated reconciliation can count as the incarnation's first, and resume a later stop.
 - A Go producer that only an outage stopped can save a failed message before a lost one, if an operator reconciles while it runs.
 - A voter's ledger on governance 2 ignores `resumes`, so a blocked fan-out needs `resume`.
 - Under a leader of ea271bc, an upgraded follower that catches up may hold the state of earlier terms in memory.

@@ -130,3 +130,24 @@ test("a reconciliation overtakes no ordered send in progress", { timeout: 180_00
   await reconciliation;
   assert.deepEqual(completed, ["send", "reconciliation"]);
 });
+
+test("a reconciliation ends a refused resend only of an unreconciled client", { timeout: 180_000 }, async (context) => {
+  await copyData("a", "data", "backup");
+  await restoreLedger("a", "b");
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const sendMessage = async (ordered: boolean) =>
+    BigInt((await client.send("a", { destination: "b", ordered, channel: "paused", payload: "x" })).replace(/.*\//, ""));
+  for (const isReconciled of [false, true]) {
+    const lastSequence = await sendMessage(false);
+    await runCommand("ledger pause a");
+    delayNextSubmission(context, () => Promise.reject(new UnknownFateError(new HopgateError("unavailable", "no answer"))));
+    await assert.rejects(sendMessage(true), UnknownFateError);
+    const reconciliation = client.reconcileRestore("a", { channels: true });
+    await (isReconciled ? assert.rejects(reconciliation, { code: "paused" }) : reconciliation);
+    await runCommand("ledger resume a");
+    assert.equal(await sendMessage(true), lastSequence + (isReconciled ? 2n : 1n));
+  }
+});

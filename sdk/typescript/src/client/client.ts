@@ -331,7 +331,14 @@ export class Client {
     if (reconciliation.channels) {
       // After the reconciliation, the ledger would save a pending message, or one of unknown fate, before the lost ones.
       await Promise.allSettled([...this.#pendingBatches].flatMap(([pending, source]) => (source === ledger ? [pending] : [])));
-      await this.#unknownFates.get(id)?.awaitAllChannels();
+      const unknownFates = this.#unknownFates.get(id);
+      const fetchIsUnreconciled = async () =>
+        (await this.#read(ledger, "GetOverview", {})).restore?.unreconciledOwners?.includes(this.credentials.name) ?? false;
+      await unknownFates?.awaitAllChannels().catch(async (error: unknown) => {
+        const isRefusal = error instanceof HopgateError && ["paused", "backlog_full"].includes(error.code);
+        if (!isRefusal || !(await unknownFates.markRolledBack(fetchIsUnreconciled))) throw error;
+        await unknownFates.awaitAllChannels();
+      });
     }
     getOnlyResult(await this.#execute(ledger, () => [operation], {}));
     if (reconciliation.channels) this.#unknownFates.get(id)?.reconcileChannels();

@@ -56,6 +56,7 @@ export interface Responses {
     deferralReason?: string;
     released?: boolean;
   };
+  GetOverview: { restore?: { unreconciledOwners?: string[] } };
   GetProof: { proof?: string };
   Query: { response?: string };
   FollowInbox: { entries?: RawInboxEntry[] };

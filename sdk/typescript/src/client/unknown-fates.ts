@@ -17,6 +17,8 @@ interface AbandonedTransaction {
   resubmit: Resubmission;
   /** Whether the client has reconciled its channels since it abandoned the transaction. */
   isReconciled?: boolean;
+  /** Whether the ledger has since reported that the client is unreconciled. A refusal of the resend then only hides `rolled_back`. */
+  isRolledBack?: boolean;
   /** The resubmission in progress. */
   running?: Promise<HopgateError | undefined>;
 }
@@ -87,6 +89,14 @@ export class UnknownFates {
   /** Resolves once the ledger has applied or excluded every abandoned transaction. */
   async awaitAllChannels(): Promise<void> {
     await this.#awaitChannels(new Set([...this.#transactions].flatMap(({ channels }) => [...channels])));
+  }
+
+  /** Makes the current resends end at their next refusal, if `fetchIsUnreconciled` resolves to true. Returns its result. */
+  async markRolledBack(fetchIsUnreconciled: () => Promise<boolean>): Promise<boolean> {
+    const transactions = [...this.#transactions]; // A later one may follow another process's reconciliation.
+    if (!(await fetchIsUnreconciled())) return false;
+    for (const abandoned of transactions) abandoned.isRolledBack = true;
+    return true;
   }
 
   async #awaitChannels(channels: Set<string>): Promise<void> {
@@ -165,7 +175,8 @@ export class UnknownFates {
       const remaining = await abandoned.resubmit();
       if (remaining) {
         [abandoned.channels, abandoned.expiresAt] = [remaining.channels, Date.now() + PRODUCER_RETENTION_MS];
-        const { refusal } = remaining;
+        let { refusal } = remaining;
+        if (abandoned.isRolledBack && abandoned.idempotencyKey === undefined) refusal &&= new HopgateError("rolled_back", "its source was restored");
         if (!refusal || (refusal.code !== "rolled_back" && abandoned.idempotencyKey === undefined)) return refusal;
         this.#addGaps(abandoned, refusal);
       }
