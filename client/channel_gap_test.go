@@ -397,3 +397,25 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 		}
 	}
 }
+
+// The refusal of m2 stops the channel, which also fails the rate-limited m1, so no later answer ends the overload.
+func TestIdleProducerIsNotOverloaded(t *testing.T) {
+	secondCount, transmitted := 0, make(chan struct{}, 1)
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		switch transaction.Sequence {
+		case 1:
+			transmitted <- struct{}{}
+			return fault{operationRefusal: ir.CodeRateLimited, omitsAnswer: secondCount == 0}
+		case 2:
+			secondCount++
+			return fault{operationRefusal: ir.CodePaused, disconnect: secondCount == 1}
+		}
+		return fault{}
+	})
+	producer := newProducer(t, sdk, client.ProducerOptions{RefuseWhenOverloaded: true})
+	startOrderedSend(t, producer, "m1")
+	<-transmitted
+	expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), ir.CodePaused)
+	mustSucceed(t, producer.Flush(t.Context()))
+	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
+}

@@ -205,6 +205,9 @@ func getSentID(result ir.OperationResult, err error) (ir.MessageID, error) {
 func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.acceptedCount == p.finishedCount {
+		p.window.overload = nil // No answer would end it.
+	}
 	if refusal := p.window.overload; refusal != nil && p.options.RefuseWhenOverloaded && !p.closed {
 		return ir.Errorf(refusal.cause.Code, "the message was not sent: %s", refusal.cause.Detail)
 	}

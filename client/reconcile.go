@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -46,9 +47,13 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 			return err
 		}
 	}
-	_, err = c.execute(ctx, ledger, &ir.Reconcile{
+	reconcile := &ir.Reconcile{
 		Sender: scope.Sender, Application: scope.Application, Channels: scope.Channels, Keys: scope.Keys,
-	})
+	}
+	_, err = c.execute(ctx, ledger, reconcile)
+	if ir.GetCode(err) == ir.CodeRolledBack && !errors.Is(err, ErrUnknownFate) {
+		_, err = c.execute(ctx, ledger, reconcile) // The shared producer has replaced its ID from before the restore.
+	}
 	if err == nil && coversOwnChannels {
 		c.recordReconciliation(ledger, c.RefreshRegistry(ctx, ledger).GetLedger(ledger).Incarnation)
 	}

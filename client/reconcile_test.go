@@ -142,3 +142,15 @@ func TestIdleProducerSavesTheLostMessagesAfterAReconciliation(t *testing.T) {
 		t.Errorf("the producer used %d IDs, expected 2", len(producers))
 	}
 }
+
+func TestReconciliationReplacesAProducerFromBeforeTheRestore(t *testing.T) {
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if transaction.Sequence > 1 {
+			return fault{refusal: ir.CodeRolledBack}
+		}
+		return fault{}
+	})
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
+	mustSucceed(t, err)
+	mustSucceed(t, reconcileChannels(t.Context(), sdk))
+}

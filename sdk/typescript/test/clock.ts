@@ -151,3 +151,34 @@ test("a reconciliation ends a refused resend only of an unreconciled client", { 
     assert.equal(await sendMessage(true), lastSequence + (isReconciled ? 2n : 1n));
   }
 });
+
+test("a batch does not change with its caller's array", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  const message = { destination: "b", ordered: true, channel: "cleared", payload: "x" };
+  const sendAndClear = (options = {}) => {
+    const payload = Buffer.from(message.payload);
+    const buffer = [{ ...message, payload }];
+    const pending = client.sendBatch("a", buffer, options);
+    payload.fill(0);
+    buffer.length = 0;
+    return pending;
+  };
+  await context.test("during a refresh of the registry", async () => {
+    const failLookup = () => {
+      throw new HopgateError("unknown_ledger", "the registry is outdated");
+    };
+    context.mock.method(client.registry, "resolveLedger", failLookup, { times: 1 });
+    const options = { idempotencyKey: "cleared", keyCreatedAt: new Date() };
+    assert.deepEqual(await sendAndClear(options), [await client.send("a", message, options)]);
+  });
+  await context.test("before an unknown fate", async () => {
+    await runCommand("ledger pause a");
+    delayNextSubmission(context, () => Promise.reject(new UnknownFateError(new HopgateError("unavailable", "no answer"))));
+    await assert.rejects(sendAndClear(), UnknownFateError);
+    await assert.rejects(client.send("a", message), { code: "paused", message: /has an unknown fate/ });
+  });
+  await runCommand("ledger resume a");
+});

@@ -11,7 +11,7 @@ import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests 
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
 import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
-import { checkKeys, convertCursor, convertToBytes } from "./input.js";
+import { checkKeys, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
 import { createResubmission, PRODUCER_RETENTION_MS, type Submission } from "./resend.js";
@@ -246,10 +246,11 @@ export class Client {
     checkKeys("the options", options, ["idempotencyKey", "keyCreatedAt"]);
     const { idempotencyKey, keyCreatedAt } = options;
     checkRule(!keyCreatedAt || idempotencyKey !== undefined, "invalid_argument", "keyCreatedAt needs idempotencyKey");
-    const { ledger, operations, channels } = await this.#resolve(ledgerName, (registry) => ({
+    const { ledger, operations, channels, operationChannels } = await this.#resolve(ledgerName, (registry) => ({
       ledger: registry.resolveLedger(ledgerName),
       operations: encode(registry),
       channels: listOrderedChannels(messages),
+      operationChannels: messages.map((message) => [...listOrderedChannels([message])][0]),
     }));
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
@@ -273,7 +274,7 @@ export class Client {
       if (producer.sequence === 1n) await this.#pollRevisions(ledger);
       const submission = createSubmission(producer, operations);
       const getResubmission = () => {
-        const sends = operations.map((encoded, index) => ({ encoded, channel: [...listOrderedChannels(messages.slice(index, index + 1))][0] }));
+        const sends = operations.map((encoded, index) => ({ encoded, channel: operationChannels[index] }));
         // Each resend acknowledges the last response, which would otherwise count against the client's share for a day.
         let { sequence } = producer;
         const createResend = (refused: Uint8Array[]) => createSubmission({ id: producer.id, sequence: ++sequence }, refused);
@@ -313,7 +314,8 @@ export class Client {
   /** Saves up to 4,096 messages or 2 MiB in order, in one transaction. It returns each message's ID or refusal. */
   async sendBatch(source: string, messages: readonly Message[], options: WriteOptions = {}): Promise<(string | HopgateError)[]> {
     if (messages.length === 0) return [];
-    const pending = this.#execute(source, (registry) => messages.map((message) => encodeSend(registry, message)), options, messages);
+    const copies = copyInput(messages); // A refresh of the registry delays the encoding.
+    const pending = this.#execute(source, (registry) => copies.map((message) => encodeSend(registry, message)), options, copies);
     this.#pendingBatches.set(pending, source);
     const results = await pending.finally(() => this.#pendingBatches.delete(pending));
     return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
@@ -321,7 +323,8 @@ export class Client {
 
   /** Runs an application's call handler, and returns once that is final. */
   async call(ledger: string, application: string, input: Uint8Array | string, options: WriteOptions = {}): Promise<CallResult> {
-    return getOnlyResult(await this.#execute(ledger, () => [encodeCall(application, input)], options));
+    const operation = encodeCall(application, input);
+    return getOnlyResult(await this.#execute(ledger, () => [operation], options));
   }
 
   /** Tells a restored ledger that this client has accounted for its writes in the lost blocks. */

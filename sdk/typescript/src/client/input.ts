@@ -12,6 +12,15 @@ export function checkKeys<T extends object>(name: string, value: T, knownKeys: r
   }
 }
 
+/** Copies the byte arrays, arrays and plain objects in `value`, down to `maxDepth` levels. The default covers a batch's policies. */
+export function copyInput<T>(value: T, maxDepth = 4): T {
+  if (maxDepth === 0 || typeof value !== "object" || value === null) return value;
+  if (value instanceof Uint8Array) return new Uint8Array(value) as T;
+  if (Array.isArray(value)) return value.map((element: unknown) => copyInput(element, maxDepth - 1)) as T;
+  if (Object.getPrototypeOf(value) !== Object.prototype) return value;
+  return Object.fromEntries(Object.entries(value).map(([key, element]) => [key, copyInput(element, maxDepth - 1)])) as T;
+}
+
 export function convertToBytes(field: string, data: Uint8Array | string): Uint8Array {
   if (data instanceof Uint8Array) return data;
   checkRule(typeof data === "string", "invalid_argument", `${field} must be a string or a Uint8Array`);
