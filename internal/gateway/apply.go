@@ -19,6 +19,7 @@ type block struct {
 	batch        *verifier.Batch
 	nextRegistry *registry.Registry
 	decisions    []ir.Decision
+	clockLag     ir.Duration
 	// historyErr is the result of checkHistoryLimit at the start of the block.
 	historyErr *ir.Error
 	// events holds the block's header and eventCount events.
@@ -53,8 +54,9 @@ func (g *Gateway) Apply(input statemachine.Block, value any) statemachine.Result
 	g.block = block{
 		batch: prepared.batch, nextRegistry: g.registry, effects: sha256.New(), historyErr: g.checkHistoryLimit(),
 		events:    event.AppendBlockHeader(g.block.events[:0], g.events.Next(), g.state.Height, input.Time),
-		decisions: g.block.decisions,
+		decisions: g.block.decisions, clockLag: input.ClockLag,
 	}
+	g.updateMaxLostTime(input)
 	if !g.hasRulesV1() { // an idle ledger has no other block that gives the producers' shares back
 		g.expireProducers()
 	}

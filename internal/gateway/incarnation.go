@@ -13,6 +13,11 @@ import (
 type restoreState struct {
 	// Time is 0 in incarnation 0.
 	Time ir.Time
+	// WallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
+	// blocks may have accepted that step.
+	WallTime ir.Time `json:",omitempty"`
+	// SteppedTime is Time plus the forward steps of block time since then, or 0 if there was none.
+	SteppedTime ir.Time `json:",omitempty"`
 	// CursorOffset is added to the queue indices of each app.CursorProvider.
 	CursorOffset uint64
 	// LogOffset is added to the indices of the event log, the history and the refusal log outside this package.
@@ -37,6 +42,9 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 	}
 	g.block.isIncarnationEnded = true
 	g.state.Restore.Time, g.state.Restore.PendingSources = g.state.Time, nil
+	if g.state.Restore.WallTime = 0; g.block.clockLag > 0 && next.GetLedger(id).HasRulesV3() {
+		g.state.Restore.WallTime = g.state.Time.Add(g.block.clockLag)
+	}
 	for _, source := range next.Records().Ledgers {
 		if source.ID != id {
 			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)

@@ -12,7 +12,7 @@ import (
 // then report their unanswered transactions and start another producer. Such a producer's record has expired
 // after MaxValidity plus ProducerRetention, and so has every transaction that it signed before the restore.
 func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	if restoredAt := g.state.Restore.Time; restoredAt == 0 ||
+	if restoredAt := g.state.Restore.getMaxLostTime(); restoredAt == 0 ||
 		now.Sub(restoredAt) > ir.MaxValidity+ir.ProducerRetention {
 		return nil
 	}
@@ -21,7 +21,13 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
 	if isFirst {
-		return g.checkFirstTransaction(transaction, now)
+		err := g.checkFirstTransaction(transaction, now)
+		if err != nil && g.state.Time < g.state.Restore.WallTime {
+			// WallTime can still decrease, and the SDKs treat rolled_back as permanent.
+			return ir.Errorf(ir.CodeRateLimited, "%s was restored with a block time that is behind its clocks; correct them "+
+				"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", g.ledger.Name)
+		}
+		return err
 	}
 	if isRepeat || incarnation == uint64(g.ledger.Incarnation) {
 		return nil
@@ -38,7 +44,7 @@ func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now i
 	if g.hasRulesV3() && transaction.KeyCreatedAt == 0 && restore.Unreconciled.Keys[transaction.Sender] {
 		validity = ir.MaxValidity
 	}
-	keyErr, limit := g.checkUnknownKey(transaction, now), restore.Time.Add(validity)
+	keyErr, limit := g.checkUnknownKey(transaction, now), restore.getMaxLostTime().Add(validity)
 	// An SDK dates a transaction without a key by its signing, and the error must not speak of a key then.
 	hasKey := !g.hasRulesV3() || transaction.KeyCreatedAt.Add(ir.DefaultValidity) != transaction.ValidUntil
 	if keyErr != nil && hasKey || transaction.ValidUntil > limit {

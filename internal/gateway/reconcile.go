@@ -41,14 +41,14 @@ func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
 
 // checkUnknownKey refuses a transaction whose idempotency key, if the ledger lacks it, a lost block may have had.
 func (g *Gateway) checkUnknownKey(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	restore := &g.state.Restore
-	if transaction.KeyCreatedAt == 0 || transaction.KeyCreatedAt > restore.Time ||
-		now.Sub(restore.Time) > lostKeyRetention || !restore.Unreconciled.Keys[transaction.Sender] {
+	restoredAt := g.state.Restore.getMaxLostTime()
+	if transaction.KeyCreatedAt == 0 || transaction.KeyCreatedAt > restoredAt ||
+		now.Sub(restoredAt) > lostKeyRetention || !g.state.Restore.Unreconciled.Keys[transaction.Sender] {
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored at %[2]s, and a lost block may have applied this "+
 		"idempotency key; give a newer key's creation time, or reconcile and run "+
-		"`hopgate ledger reconcile %[1]s --keys`", g.ledger.Name, restore.Time.Std().UTC())
+		"`hopgate ledger reconcile %[1]s --keys`", g.ledger.Name, restoredAt.Std().UTC())
 }
 
 func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {

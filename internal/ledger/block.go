@@ -56,7 +56,7 @@ func scanBlock(data []byte, block *statemachine.Block) (clockCorrections, error)
 	blockTime, count := ir.ReadTime(reader), reader.Count(1)
 	if block != nil && reader.Err() == nil {
 		block.Time, block.HasRulesV1 = blockTime, data[0] <= lastRulesV1Format
-		block.Transactions = make([][]byte, count)
+		block.Transactions, block.ClockLag = make([][]byte, count), corrections.getClockLag()
 	}
 	for index := range count {
 		if transaction := reader.Blob(); block != nil {

@@ -150,6 +150,19 @@ func (s *sortedBounds) setAll(low, high time.Duration) {
 
 // hasStep reports whether the wall clock with medianRank is more than maxClockStep from block time.
 func (c clockCorrections) hasStep(medianRank int) bool {
-	// The slowest clock has the highest correction.
-	return slices.Sorted(slices.Values(c))[len(c)-1-medianRank].Abs() > maxClockStep
+	return c.getByClockRank(medianRank).Abs() > maxClockStep
+}
+
+// getByClockRank returns the correction of the wall clock with rank. The slowest clock has the highest correction.
+func (c clockCorrections) getByClockRank(rank int) time.Duration {
+	return slices.Sorted(slices.Values(c))[len(c)-1-rank]
+}
+
+// getClockLag returns the ClockLag of the block that stores c.
+func (c clockCorrections) getClockLag() ir.Duration {
+	medianRank := (len(c) - 1) / 2
+	if len(c) == 0 || !c.hasStep(medianRank) {
+		return 0
+	}
+	return ir.Duration(max(-c.getByClockRank(medianRank), 0).Milliseconds())
 }

@@ -15,6 +15,8 @@ type Block struct {
 	// ClockStep bounds how much of the time since the previous block has not passed, because block time
 	// stepped forward: at an operator's request, or after the leader's clock had stopped.
 	ClockStep ir.Duration
+	// ClockLag is how far Time is behind the median of the wall clocks while the ledger refuses that step, or else 0.
+	ClockLag ir.Duration
 	// PrecedesService marks a block of a leader that still waits for its witnesses. The state may be
 	// rolled back, so the machine applies only the block's transactions.
 	PrecedesService bool

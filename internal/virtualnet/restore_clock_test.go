@@ -1,0 +1,122 @@
+package virtualnet_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+const restoreClockStep = time.Minute
+
+// setAlphaClocks returns once a block with the new corrections is final.
+func (n *pair) setAlphaClocks(offset time.Duration) {
+	n.setClocks(alpha, offset)
+	n.World.RunFor(2 * time.Second)
+}
+
+func (n *pair) acceptAlphaClocks(step time.Duration) {
+	n.t.Helper()
+	n.waitForLeader(alpha)
+	leader := n.GetLeader(alpha)
+	n.World.Post(leader, func() {
+		if err := n.GetReplica(leader).AcceptClockOffset(step); err != nil {
+			n.t.Errorf("AcceptClockOffset(%s) returned %v", step, err)
+		}
+	})
+	n.World.RunFor(2 * time.Second)
+}
+
+// loseAcceptedStep rolls alpha back to a backup whose block time is restoreClockStep behind. The clocks have offset
+// at the backup and at the restore. It returns a transaction of a lost block after the accepted step.
+func loseAcceptedStep(t *testing.T, offset time.Duration) (*pair, *ir.ClientTransaction) {
+	t.Helper()
+	n := startPair(t, "light_client")
+	n.powerOff(n.listReplicas(alpha))
+	n.World.RunFor(restoreClockStep + time.Second)
+	n.setClocks(alpha, -restoreClockStep)
+	n.startAll(n.listReplicas(alpha))
+	n.waitForLeader(alpha)
+	n.saveMessage(alpha, "kept")
+	n.setAlphaClocks(offset)
+	disks := n.backUpAlpha()
+	n.setAlphaClocks(0)
+	n.acceptAlphaClocks(restoreClockStep)
+	lost := n.signSend(alpha, "lost")
+	n.requireCode("", alpha, lost)
+	n.setClocks(alpha, offset)
+	n.powerOff(n.listReplicas(alpha))
+	n.signRestore(beta)
+	n.restartFrom(disks)
+	n.waitForLeader(alpha)
+	n.World.RunFor(2 * time.Second)
+	return n, lost
+}
+
+func TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep(t *testing.T) {
+	t.Parallel()
+	for name, advanceTime := range map[string]func(*pair){
+		"accepted step": func(n *pair) { n.acceptAlphaClocks(restoreClockStep) },
+		"elapsed time": func(n *pair) {
+			n.World.RunFor(restoreClockStep)
+			n.saveMessage(alpha, "new")
+		},
+		"restart and accepted step": func(n *pair) {
+			n.startAll(n.listReplicas(alpha))
+			n.acceptAlphaClocks(restoreClockStep)
+		},
+		"one slow clock and accepted step": func(n *pair) {
+			n.World.SetClockOffset(n.GetLeader(alpha), -time.Hour)
+			n.World.RunFor(2 * time.Second)
+			n.acceptAlphaClocks(restoreClockStep)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, lost := loseAcceptedStep(t, 0)
+			n.requireCode(ir.CodeRateLimited, alpha, lost)
+			advanceTime(n)
+			n.requireCode(ir.CodeRolledBack, alpha, lost)
+			n.saveMessage(alpha, "new")
+		})
+	}
+}
+
+func TestLostTransactionIsRefusedAfterSlowClocksOfARestoreAreCorrected(t *testing.T) {
+	t.Parallel()
+	n, lost := loseAcceptedStep(t, -restoreClockStep)
+	saved := n.signSend(alpha, "before the steps")
+	n.requireCode("", alpha, saved)
+	for _, offset := range []time.Duration{-restoreClockStep / 2, 0} {
+		n.setAlphaClocks(offset)
+		n.acceptAlphaClocks(restoreClockStep / 2)
+	}
+	n.requireCode(ir.CodeRolledBack, alpha, lost)
+	n.requireCode("", alpha, saved)
+	n.saveMessage(alpha, "after the steps")
+}
+
+func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.setAlphaClocks(48 * time.Hour)
+	n.restoreAlpha()
+	n.requireCode(ir.CodeRateLimited, alpha, n.signSend(alpha, "before the correction"))
+	n.setAlphaClocks(0)
+	n.saveMessage(alpha, "after the correction")
+}
+
+func TestRefusedStepAndRebootAfterARestoreRefuseNoNewTransaction(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.restoreAlpha()
+	beforeStep, beforeReboot := n.signSend(alpha, "step"), n.signSend(alpha, "reboot")
+	n.setAlphaClocks(48 * time.Hour)
+	n.requireCode("", alpha, beforeStep)
+	n.setAlphaClocks(0)
+	n.powerOff(n.listReplicas(alpha))
+	n.World.RunFor(time.Minute)
+	n.startAll(n.listReplicas(alpha))
+	n.requireCode("", alpha, beforeReboot)
+}
