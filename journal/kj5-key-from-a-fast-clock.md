@@ -28,3 +28,4 @@ If the ledger's own clocks are behind at the restore by more than the outage, th
 The backup does not bound the time of the last lost block, and no witness need have seen it. `TestKnownIssueLostKeyIsNewAfterARestoreWithClocksThatAreBehind` shows that.
 No rule of the ledger separates that run from one without the lost block, in which the same bytes are a new key. A time in the restore's revision would help only if the operator's clock is right and the lost
 blocks were not ahead, and it would refuse every new producer until the ledger reaches it. That was not built.
+[restore-undoes-accepted-clock-step.md](restore-undoes-accepted-clock-step.md) narrows this limit.
