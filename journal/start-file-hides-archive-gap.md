@@ -14,4 +14,4 @@
 its cause is unknown. The script also fails if the ledger has not pruned the record, because the proof then succeeds.
 A later search found [two races](start-file-races.md).
 
-**Cost.** One more scan of a segment for each such file that a lookup passes. The reported range can include records that a still earlier directory has.
+**Cost.** One more scan of a segment for each such file that a lookup passes.

@@ -6,12 +6,14 @@
 
 **Cause.** The ledger reports only its last backup's position, and that backup's incarnation had no directory.
 
-**Fix, in part.** The archiver reads the checkpoint of the oldest retained record. The incarnation that wrote it had all its predecessors, so that incarnation's
+**First fix.** The archiver reads the checkpoint of the oldest retained record. The incarnation that wrote it had all its predecessors, so that incarnation's
 directory covers them as far as it reaches. The start file names it, and each lookup checks it again.
 
-**Not fixed.** If the ledger retains no record of an archived incarnation, the false gap remains. The case in `test/knownbugs` now shows that. Neither the end of a
-directory nor the cursor is evidence: the directory may have the records of lost blocks, and another archive may have moved the cursor. The ledger would have to
-keep the earlier `BackupHistoryNext` while it has a cursor that has not passed it. That changes the state of rules version 3, and was not tried.
+**Second fix.** The false gap remained if the ledger retained no record of an archived incarnation. A restore now keeps the earlier `BackupHistoryNext` while the archive cursor has
+not passed it, or [the history has not grown](newer-backup-hides-archive-gap.md). `TestBackupHistoryNextSkipsAnIncarnationWithoutArchivedRecords` and
+`TestUnarchivedIncarnationCausesNoGapAfterAllArchivedRecordsArePruned` show it.
+
+**Not fixed.** The ledger reports one index. If it prunes without a cursor after two restores, the reported range can still include archived records. That needs one index per incarnation in the API.
 
 **Test.** `TestTwoRestoresWithoutAnArchiverRunCauseOnlyTrueGaps`, which also requires the gaps of lost segments and of an outdated archive. The original script passes.
 

@@ -121,7 +121,7 @@ func (c *copier) selectIncarnation(ctx context.Context, current ir.Incarnation) 
 }
 
 // resumeWriter makes the writer's next record one that the ledger retains or will have.
-func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err error) {
+func (c *copier) resumeWriter(bounds client.LogBounds, startIndexes ...uint64) (err error) {
 	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
 	if c.writer == nil {
 		if err := atomicfile.CreateDirectory(directory); err != nil {
@@ -134,14 +134,15 @@ func (c *copier) resumeWriter(bounds client.LogBounds, backupNext uint64) (err e
 	}
 	offset := bounds.First - bounds.First%ir.IncarnationSpan
 	next := max(c.writer.nextIndex, offset+1)
-	if next < bounds.First {
-		backupCount := countBackupRecords(string(c.archive.directory), c.ledger, backupNext)
-		if next <= offset+backupCount {
-			next = min(offset+backupCount+1, bounds.First)
-			if err := saveStartIndex(directory, backupNext-backupNext%ir.IncarnationSpan+next-offset); err != nil {
-				return err
-			}
+	// A new directory needs its start indexes even without a gap, because a later incarnation may inherit from it.
+	if c.writer.nextIndex == 1 || next < bounds.First {
+		if err := saveStartIndexes(directory, startIndexes); err != nil {
+			return err
 		}
+	}
+	if next < bounds.First {
+		inheritedCount := countInheritedRecords(string(c.archive.directory), c.ledger, c.incarnation)
+		next = max(next, min(offset+inheritedCount+1, bounds.First))
 	}
 	switch {
 	case next > bounds.Next:
@@ -185,11 +186,11 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	if bounds.Next/ir.IncarnationSpan > uint64(c.incarnation) {
 		return ir.Errorf(ir.CodeRolledBack, "the history's bounds follow a restore")
 	}
-	backupNext, err := c.selectBackupNext(ctx, bounds, restore.GetBackupHistoryNext())
+	startIndexes, err := c.fetchStartIndexes(ctx, bounds, restore.GetBackupHistoryNext())
 	if err != nil {
 		return err
 	}
-	if err := c.resumeWriter(bounds, backupNext); err != nil {
+	if err := c.resumeWriter(bounds, startIndexes...); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
@@ -116,7 +117,8 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 		if len(segments) == 0 && incarnation == ledger.Incarnation {
 			allDefects = append(allDefects, directory+" has no segment (restore it from a backup, or run `hopgate archive`)")
 		}
-		found, defects, err := searchSegments(directory, segments, countInheritedRecords(r.directory, ledger, incarnation), id)
+		countInherited := sync.OnceValue(func() uint64 { return countInheritedRecords(r.directory, ledger, incarnation) })
+		found, defects, err := searchSegments(directory, segments, countInherited, id)
 		if found != nil {
 			return found, nil, err
 		}
@@ -142,18 +144,21 @@ func findRecord(directory string, id ir.MessageID) (found *record, defects []str
 	if err != nil {
 		return nil, nil, err
 	}
-	return searchSegments(directory, segments, 0, id)
+	return searchSegments(directory, segments, func() uint64 { return 0 }, id)
 }
 
-// searchSegments is findRecord for the listed segments. The first inheritedCount records are in another directory.
+// searchSegments is findRecord for the listed segments. The first countInherited() records are in another directory.
 func searchSegments(
-	directory string, segments []segment, inheritedCount uint64, id ir.MessageID,
+	directory string, segments []segment, countInherited func() uint64, id ir.MessageID,
 ) (found *record, defects []string, err error) {
 	var nextIndex uint64
 	var firstScanErr error
 	for position, current := range segments {
 		// A restore adds an offset to the history's indices.
-		nextIndex = max(nextIndex, current.firstIndex-current.firstIndex%ir.IncarnationSpan+inheritedCount+1)
+		offset := current.firstIndex - current.firstIndex%ir.IncarnationSpan
+		if nextIndex = max(nextIndex, offset+1); current.firstIndex > nextIndex {
+			nextIndex = max(nextIndex, offset+countInherited()+1)
+		}
 		if current.firstIndex > nextIndex {
 			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/atomicfile"
@@ -11,69 +12,109 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// startSuffix ends the name of an empty file in an incarnation's directory. The name starts with the index of the first
-// record that the directory of an earlier incarnation does not cover, with the offset of that earlier incarnation.
+// startSuffix ends the name of an empty file in an incarnation's directory. The name begins with a start index: an
+// index of an earlier incarnation, below whose position both incarnations have the same records.
 const startSuffix = ".start"
 
-func saveStartIndex(directory string, index uint64) error {
-	return atomicfile.Write(segment{directory: directory, firstIndex: index}.getPath(startSuffix), nil, fileMode)
+// saveStartIndexes skips an index of 0, which means unknown.
+func saveStartIndexes(directory string, indexes []uint64) (err error) {
+	for _, index := range indexes {
+		if index > 0 && err == nil {
+			err = atomicfile.Write(segment{directory: directory, firstIndex: index}.getPath(startSuffix), nil, fileMode)
+		}
+	}
+	return err
 }
 
-// countInheritedRecords returns how many of the first records of incarnation the archiver has skipped, and the
-// directory of an earlier incarnation still reaches.
-func countInheritedRecords(root string, ledger *registry.Ledger, incarnation ir.Incarnation) (count uint64) {
-	// The caller reports an unreadable directory.
-	markers, _ := listNumberedFiles(getLedgerDirectory(root, ledger, incarnation), startSuffix)
+// getStartIndex returns the start index that follows the record with checkpoint and index. The incarnation that wrote
+// the record had all its predecessors.
+func getStartIndex(checkpoint ir.Checkpoint, index uint64) uint64 {
+	return checkpoint.GetIncarnation().GetOffset() + index%ir.IncarnationSpan + 1
+}
+
+// loadStartIndexes returns the start indexes of directory's start files and of its first record. A lookup reports the
+// files that cannot be read.
+func loadStartIndexes(directory string) (indexes []uint64) {
+	markers, _ := listNumberedFiles(directory, startSuffix)
 	for _, marker := range markers {
-		count = max(count, countBackupRecords(root, ledger, marker.firstIndex))
+		indexes = append(indexes, marker.firstIndex)
 	}
-	return count
+	segments, _ := listSegments(directory)
+	if len(segments) == 0 {
+		return indexes
+	}
+	if first, err := segments[0].readRecord(int64(len(segmentHeader))); err == nil {
+		if checkpoint, err := ir.DecodeHistoryCheckpoint(first.history); err == nil {
+			indexes = append(indexes, getStartIndex(checkpoint, first.index))
+		}
+	}
+	return indexes
 }
 
-// countBackupRecords returns how many of the ledger's first records the directory of an earlier incarnation reaches.
-// That directory's records from backupNext on are those of lost blocks, whose positions the ledger has reused.
-func countBackupRecords(root string, ledger *registry.Ledger, backupNext uint64) uint64 {
-	incarnation := ir.Incarnation(backupNext / ir.IncarnationSpan)
-	segments, err := listSegments(getLedgerDirectory(root, ledger, incarnation))
-	if err != nil || len(segments) == 0 || backupNext == 0 {
-		return 0
+// computeCommonPrefixes returns, for each incarnation before current, a position below which it has the records of
+// current. Equality of prefixes is symmetric and transitive. unsaved has further start indexes of current.
+func computeCommonPrefixes(root string, ledger *registry.Ledger, current ir.Incarnation, unsaved []uint64) []uint64 {
+	startIndexes := map[ir.Incarnation][]uint64{current: unsaved}
+	for later := current; later > 0; later-- {
+		startIndexes[later] = append(loadStartIndexes(getLedgerDirectory(root, ledger, later)), startIndexes[later]...)
 	}
-	last := segments[len(segments)-1]
-	scan, err := last.scanRecords()
-	if err != nil {
-		return 0
+	ends := make([]uint64, current+1)
+	ends[current] = ir.IncarnationSpan
+	for range current { // A path between two incarnations has at most this many start indexes.
+		for later, indexes := range startIndexes {
+			for _, index := range indexes {
+				if earlier, end := ir.Incarnation(index/ir.IncarnationSpan), index%ir.IncarnationSpan; earlier < later {
+					ends[earlier] = max(ends[earlier], min(ends[later], end))
+					ends[later] = max(ends[later], min(ends[earlier], end))
+				}
+			}
+		}
 	}
-	return min(last.getNextIndex(scan.entries)%ir.IncarnationSpan, backupNext%ir.IncarnationSpan) - 1
+	return ends[:current]
 }
 
-// selectBackupNext returns an index of an earlier incarnation below which the ledger's records are that incarnation's.
-// The ledger reports only backupNext, whose incarnation may never have been archived. The oldest retained record gives
-// another such index, because the incarnation that wrote it had all its predecessors.
-func (c *copier) selectBackupNext(ctx context.Context, bounds client.LogBounds, backupNext uint64) (uint64, error) {
-	root, prunedCount := string(c.archive.directory), bounds.First%ir.IncarnationSpan-1
-	if backupNext < ir.IncarnationSpan || prunedCount+1 >= backupNext%ir.IncarnationSpan {
-		return backupNext, nil // No retained record precedes the backup's incarnation.
+// countInheritedRecords returns how many of the first records of current the directory of an earlier incarnation
+// reaches. A lookup reports that directory's own gaps. Its records after the common prefix are those of lost blocks,
+// whose positions the ledger has reused.
+func countInheritedRecords(root string, ledger *registry.Ledger, current ir.Incarnation, unsaved ...uint64) uint64 {
+	next := uint64(1)
+	for earlier, end := range slices.Backward(computeCommonPrefixes(root, ledger, current, unsaved)) {
+		segments, err := listSegments(getLedgerDirectory(root, ledger, ir.Incarnation(earlier)))
+		if err != nil || len(segments) == 0 || end <= next {
+			continue
+		}
+		last := segments[len(segments)-1]
+		if scan, err := last.scanRecords(); err == nil {
+			next = max(next, min(last.getNextIndex(scan.entries)%ir.IncarnationSpan, end))
+		}
 	}
-	backupCount := countBackupRecords(root, c.ledger, backupNext)
-	if backupCount >= prunedCount {
-		return backupNext, nil
+	return next - 1
+}
+
+// fetchStartIndexes returns backupNext, which the ledger reports, and the start index of the oldest retained record if
+// backupNext does not account for all pruned records.
+func (c *copier) fetchStartIndexes(ctx context.Context, bounds client.LogBounds, backupNext uint64) ([]uint64, error) {
+	indexes, prunedCount := []uint64{backupNext}, bounds.First%ir.IncarnationSpan-1
+	if c.incarnation == 0 || prunedCount == 0 || bounds.First == bounds.Next ||
+		c.writer != nil && c.writer.nextIndex >= bounds.First ||
+		countInheritedRecords(string(c.archive.directory), c.ledger, c.incarnation, backupNext) >= prunedCount {
+		return indexes, nil
 	}
 	checkpoint, err := c.readCheckpoint(ctx, bounds.First)
-	if err != nil {
-		return 0, err
+	if err == nil && checkpoint.GetIncarnation() < c.incarnation {
+		indexes = append(indexes, getStartIndex(checkpoint, bounds.First))
 	}
-	earlierNext := checkpoint.GetIncarnation().GetOffset() + prunedCount + 1
-	if earlierNext < backupNext && countBackupRecords(root, c.ledger, earlierNext) > backupCount {
-		return earlierNext, nil
-	}
-	return backupNext, nil
+	return indexes, err
 }
 
 // readCheckpoint returns the checkpoint of the ledger's history record at index.
 func (c *copier) readCheckpoint(ctx context.Context, index uint64) (checkpoint ir.Checkpoint, err error) {
 	readCtx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	err = c.Client.FollowLog(readCtx, c.ledger.Name, client.LogHistory, index-1, func(_ uint64, encoded []byte) (err error) {
+	err = c.Client.FollowLog(readCtx, c.ledger.Name, client.LogHistory, index-1, func(received uint64, encoded []byte) (err error) {
+		if received != index {
+			return ir.Errorf(ir.CodePruned, "history record %d is pruned", index)
+		}
 		checkpoint, err = ir.DecodeHistoryCheckpoint(encoded)
 		return cmp.Or(err, errComplete)
 	})

@@ -18,7 +18,7 @@ import (
 // Incarnation 0 has 20 records, of which the backup has 5. Incarnation 1 adds 4, and incarnation 2 starts after them.
 func TestLostRecordsOfAnEarlierIncarnationAreAGap(t *testing.T) {
 	const span = ir.IncarnationSpan
-	gaps := []Gap{{First: span + 1, Last: span + 5}, {First: 2*span + 1, Last: 2*span + 9}}
+	gaps := []Gap{{First: span + 1, Last: span + 5}, {First: 2*span + 6, Last: 2*span + 9}}
 	for lostIncarnation, expected := range gaps {
 		root, ledger := t.TempDir(), &registry.Ledger{ID: 1, Name: "a", Incarnation: 2}
 		for incarnation, step := range []struct{ backupNext, first, last uint64 }{

@@ -87,10 +87,28 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 // pruned. The archive may have moved since the backup, so the next archiver becomes the cursor's owner.
 func (g *Gateway) skipLostRecords(backup ir.Incarnation) {
 	if restore := &g.state.Restore; g.hasRulesV3() {
-		restore.BackupHistoryNext = backup.GetOffset() + g.history.Next()
+		restore.BackupHistoryNext = g.computeBackupHistoryNext(backup)
 		restore.LogOffset, g.state.ArchiveOwner = g.ledger.Incarnation.GetOffset(), ""
 		restore.AwaitsArchive = g.state.ArchiveCursor == 0
 	}
+}
+
+// computeBackupHistoryNext returns an index of an earlier incarnation below which the history is that incarnation's.
+// A backup also applies the restores that followed it, so it may lack the records of the incarnation previous.
+func (g *Gateway) computeBackupHistoryNext(previous ir.Incarnation) uint64 {
+	saved, cursor, next := g.state.Restore.BackupHistoryNext, g.state.ArchiveCursor, g.history.Next()
+	switch position := saved % ir.IncarnationSpan; {
+	case position == next, cursor > 0 && cursor <= position:
+		return saved // No record from position on exists, or none is archived.
+	case saved > 0 || previous == 0:
+		return previous.GetOffset() + next
+	case g.history.First() == next:
+		return 0
+	}
+	// A restore under rules version 2 saved no index, so only the last record identifies the incarnation.
+	checkpoint, err := ir.DecodeHistoryCheckpoint(g.history.Read(next - 1))
+	checkStored(err)
+	return checkpoint.GetIncarnation().GetOffset() + next
 }
 
 // skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.

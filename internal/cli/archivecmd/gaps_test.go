@@ -100,3 +100,18 @@ func TestTwoRestoresWithoutAnArchiverRunCauseOnlyTrueGaps(t *testing.T) {
 	f.expectResult(f.Run("proof", ids[1], "--archive", f.output), 1,
 		fmt.Sprintf("records %d to %d are missing", offset+2, offset+2))
 }
+
+func TestUnarchivedIncarnationCausesNoGapAfterAllArchivedRecordsArePruned(t *testing.T) {
+	f := startFixture(t)
+	ids := []string{f.sendMessage(largePayloadSize)}
+	f.runArchiver()
+	f.restoreLedger(1)
+	ids = append(ids, f.sendMessage(largePayloadSize))
+	f.restoreLedger(2)
+	f.waitForPruning(2*ir.IncarnationSpan + 2)
+	f.runArchiver()
+	f.expectNoDefect()
+	for _, id := range ids {
+		f.expectProof("journey", id, "--archive", f.output)
+	}
+}
