@@ -13,4 +13,4 @@ the loss of a later one, because the archiver writes it before it creates that s
 
 **Tests.** `TestNewestDirectoryWithoutSegmentsIsADefect`, `TestLookupDistinguishesLostSegmentsFromAnEmptyHistory`.
 
-**Cost.** An empty history that an earlier release has archived reads as incomplete until the archiver's next run.
+**Cost.** An empty history that an earlier release has archived read as incomplete, until [a later fix](released-empty-archive-reads-as-incomplete.md).

@@ -155,12 +155,15 @@ func (c *copier) resumeWriter(bounds client.LogBounds, startIndexes ...uint64) (
 				gap.First, gap.Last)
 			c.result.Gaps = append(c.result.Gaps, gap)
 		}
-		return c.writer.skipTo(bounds.First)
+		err = c.writer.skipTo(bounds.First)
 	case next > c.writer.nextIndex, next == 1 && c.writer.file == nil:
-		// An empty history gets a segment too, because a lookup reports a directory without one.
-		return c.writer.skipTo(next)
+		// An empty history gets a segment too, so that the segment marker precedes the first record.
+		err = c.writer.skipTo(next)
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	return c.saveSegmentMarkers()
 }
 
 // rebuildEarlierIndexes only warns of a failure, because a lookup scans a segment that has no index.

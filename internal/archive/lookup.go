@@ -108,14 +108,19 @@ func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*rec
 	var firstErr error
 	for incarnation := range ledger.Incarnation + 1 {
 		directory := getLedgerDirectory(r.directory, ledger, incarnation)
-		// The archiver writes a start file before its segment, so the segments must be listed first.
+		// The archiver writes a start file, a segment and a marker in that order, so they are read in reverse.
+		hadSegments := hasSegmentMarker(r.directory, ledger.ID, incarnation)
 		segments, err := listSegments(directory)
 		if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
-		if len(segments) == 0 && incarnation == ledger.Incarnation {
-			allDefects = append(allDefects, directory+" has no segment (restore it from a backup, or run `hopgate archive`)")
+		if len(segments) == 0 && hadSegments {
+			remedy := "restore it from a backup"
+			if incarnation == ledger.Incarnation {
+				remedy += ", or run `hopgate archive`"
+			}
+			allDefects = append(allDefects, fmt.Sprintf("%s has no segment (%s)", directory, remedy))
 		}
 		countInherited := sync.OnceValue(func() uint64 { return countInheritedRecords(r.directory, ledger, incarnation) })
 		found, defects, err := searchSegments(directory, segments, countInherited, id)

@@ -153,7 +153,8 @@ func (w *writer) writeFrame(next *record) error {
 	}
 	w.buffer = appendFrame(w.buffer[:0], body)
 	if _, err := w.file.Write(w.buffer); err != nil {
-		return err
+		// The next run does not repair this segment if the ledger is restored before it.
+		return errors.Join(err, w.file.Truncate(w.size))
 	}
 	w.entries = append(w.entries, entry{contents: next.contents, offset: w.size})
 	w.size += int64(len(w.buffer))
