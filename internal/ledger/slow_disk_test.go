@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/actor"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -90,6 +92,19 @@ func TestWaitForABarrierFailsNoRead(t *testing.T) {
 			g.expectCode(result, "")
 		}
 	})
+}
+
+func TestKnownIssueVerySlowBarrierFailsReads(t *testing.T) {
+	t.Parallel()
+	g, leader, follower := newGroupWithBarriers(t, 1)
+	delayLogWrites(4*time.Second, follower)
+	g.startLoad(50 * time.Millisecond)
+	g.world.RunFor(20 * time.Second)
+	var results []*outcome
+	g.repeat(500*time.Millisecond, func() { results = append(results, g.read(leader)) })
+	g.world.RunFor(30 * time.Second)
+	knownissue.Expect(t, slices.ContainsFunc(results, func(result *outcome) bool { return result.err != nil }),
+		"a leader's read fails behind a barrier whose log writes take 4 s")
 }
 
 func TestWaitForABarrierFailsNoAgentQuery(t *testing.T) {

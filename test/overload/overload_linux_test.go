@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -90,6 +91,9 @@ func (f *fixture) runRound(random *rand.Rand, drawn []workload) {
 }
 
 func TestClientsAtTheirLimitsDoNotDisturbALedger(t *testing.T) {
+	if runtime.NumCPU() <= 2 {
+		t.Skip("it needs more than 2 cores: with another package's tests beside the load, the replicas run short of CPU")
+	}
 	seed, passCount := getSetting(t, "HOPGATE_OVERLOAD_SEED", "1"), getSetting(t, "HOPGATE_OVERLOAD_PASSES", "1")
 	f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 	pids, expectedTerms := f.listReplicas()
