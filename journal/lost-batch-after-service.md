@@ -35,3 +35,11 @@ because the ledger's clocks went back.
 
 **The simulator reaches that cost.** At 649b4b9, seed 642 of 1,000 fails `false_stop`. A batch that stolen validator keys forged stops a restarted
 ledger, and the stop outlasts their revocation. The simulated operator does not run the skip that ends it, and the check has no exemption for it.
+
+**A longer limit, tried and dropped.** With an hour instead of the minute, the late lost batch stops its ledger, and so does the forged one in the case
+"accepted after a minute" of `TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart`. Both are a committee's batch on an idle link, dated in the outage.
+Any finite limit leaves the bug, and without one every leader polls for ever.
+
+**Why a revocation does not end that stop.** Argued, not built. In seed 642 the revocation is signed 15 s before the stop, and installed after it. A
+ledger that has really lost the batch's block sees the same order of events, and would resume and reuse IDs. A revision does not record whether the
+operator passed `--no-rollback`, nor which evidence that flag was about.

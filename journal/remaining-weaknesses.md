@@ -14,7 +14,6 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A dead archiver stops a ledger's decisions | The notes of ea271bc | The disk is finite, so the ledger must either stop or drop history that it has promised to the archive. `archive detach` lets the operator choose the second |
 | A follower with a stalled disk wins an election | A model tester (elections) | Raft asks for votes before its own is written. It now [hands over after 0.4 s](stalled-follower-wins-election.md) |
 | A client with a slow clock cannot write after a restore | A model tester (the SDKs) | Not built: dating a first transaction by the ledger's time alone. It would change every producer's first validity and every key's date, and a leader of ea271bc does not refuse a date that is ahead, so a wrong estimate could repeat a write after a restore |
-| A forged claim makes a restart wait after its revocation | The script of that earlier find | A regression of counting the evidence of revoked keys, which stays because it prevents reused IDs |
 | The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
@@ -45,4 +44,4 @@ Model testers and developers reported these from reading, or saw them once.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
 - An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
-- A dismissal of one witness's evidence also disables the other witnesses' batches for that restart.
+- The clock remedy `ledger skip-witness WITNESS --ledger LEDGER` lets the rollback check run. If that finds a contradiction, a second run of the same command dismisses it.

@@ -29,7 +29,7 @@ Such a witness now counts as silent (`TestRestoredLedgerReportsNoEarlierContradi
 **A changed test.** `TestForgedCheckpointWithoutCertificateOnlyDelaysARestart` expected a revocation to end the wait, which is this bug. It now
 requires the wait, and that the next restart after a skip needs none.
 
-**Cost.** After a theft, a restart can need `ledger skip-witness` although the keys are revoked.
+**Cost.** After a theft, a restart can need `ledger skip-witness` although the keys are revoked. [Some claims are released](revoked-claim-makes-a-restart-wait.md).
 
 **A related fault of the simulated operator.** In seeds 7025 and 7722 at b9f9f31, it did not skip a witness with a slow time although the waiting ledger's clocks were right, because that ledger's
 block time was over 250 ms behind them. It now requires only that this time is not ahead, and both seeds pass at that commit.

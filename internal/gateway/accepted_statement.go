@@ -42,6 +42,18 @@ type acceptedStatement struct {
 	AcceptedAt  ir.Time
 	// Earlier is empty unless Origin is originDelivery.
 	Earlier earlierDeliveries `json:",omitzero"`
+	// Claim is zero unless Origin is originProtocol.
+	Claim claimDetails `json:",omitzero"`
+}
+
+// claimDetails has what isClaimRefuted needs.
+type claimDetails struct {
+	// KeySet and Epoch identify the signer's keys.
+	KeySet string
+	Epoch  uint32
+	// MaxTime is the latest time of the checkpoints for which the statement stands: those of its transaction, and those
+	// of the claims that it has displaced. A forged height with an early time therefore hides no true claim.
+	MaxTime ir.Time
 }
 
 // acceptedStatements has the newest statement for each Ledger, Link and Origin.
@@ -63,8 +75,16 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 	})
 	if index < 0 {
 		*retained = append(*retained, added)
-	} else if previous := &(*retained)[index]; added.Height >= previous.Height ||
-		now.Sub(previous.AcceptedAt) > maxStatementDisorder {
+		return
+	}
+	previous := &(*retained)[index]
+	if added.Origin == originProtocol {
+		if !g.isStatementObsolete(*previous) {
+			added.Claim.MaxTime = max(added.Claim.MaxTime, previous.Claim.MaxTime, previous.Time)
+		}
+		previous.Claim.MaxTime = added.Claim.MaxTime
+	}
+	if added.Height >= previous.Height || now.Sub(previous.AcceptedAt) > maxStatementDisorder {
 		added.Earlier = previous.extendEarlierDeliveries(&added)
 		*previous = added
 	}
@@ -85,7 +105,14 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 			return cmp.Compare(a.Height, b.Height)
 		})
 		sender := g.registry.GetProfile(transaction.Link).From.ID
-		return acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}, highest
+		key = acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}
+		if attestations := prepared.linkChange.Attestations(); len(attestations) == 1 {
+			key.Claim = claimDetails{KeySet: attestations[0].KeySet.Name, Epoch: attestations[0].Quorum.Epoch}
+		}
+		for _, checkpoint := range claim.ListClaimedCheckpoints() {
+			key.Claim.MaxTime = max(key.Claim.MaxTime, checkpoint.Time)
+		}
+		return key, highest
 	case *ir.CursorTransaction:
 		link := transaction.Cursor.Link
 		key = acceptedStatement{Ledger: g.registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
@@ -100,11 +127,24 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 	return key, nil
 }
 
-// isStatementObsolete reports whether accepted is of an earlier incarnation, or a checkpoint that a retained certified
-// one covers. A revocation of its signers does not show that it is false.
+// isStatementObsolete reports whether accepted is of an earlier incarnation, a checkpoint that a retained certified one
+// covers, or a refuted claim. A revocation of its signers alone does not show that it is false.
 func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
 	return accepted.Incarnation < g.registry.GetLedger(accepted.Ledger).Incarnation ||
-		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height
+		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height || g.isClaimRefuted(accepted)
+}
+
+// isClaimRefuted reports whether accepted is a claim of revoked keys that is dated before the retained certified
+// checkpoint of its incarnation. Block time never decreases, so the claimed block does not follow that checkpoint, and a
+// rollback that loses the former loses the latter too. A ledger certifies nothing while it waits for its witnesses.
+func (g *Gateway) isClaimRefuted(accepted acceptedStatement) bool {
+	certified, keySet := g.state.Witness[accepted.Ledger], g.registry.GetKeySet(accepted.Claim.KeySet)
+	if keySet == nil || accepted.Claim.MaxTime >= certified.Time ||
+		accepted.Height/ir.IncarnationSpan != certified.Height/ir.IncarnationSpan {
+		return false
+	}
+	epoch := keySet.GetEpoch(accepted.Claim.Epoch)
+	return epoch != nil && epoch.Revoked
 }
 
 // CanAnswerWitnessQuery implements statemachine.Witnessed.

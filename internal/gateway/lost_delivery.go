@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -20,6 +21,8 @@ const (
 	minRestartGap = ir.Second / 4
 	// maxEarlierDeliveryCount bounds each list of earlierDeliveries.
 	maxEarlierDeliveryCount = 8
+	// longOutageClassCount is the length of earlierDeliveries.BeforeLongOutages.
+	longOutageClassCount = 7
 	// maxDismissedCount bounds dismissedEvidence.StatementHashes.
 	maxDismissedCount = 128
 )
@@ -31,10 +34,17 @@ type earlierDeliveries struct {
 	BeforeGaps [][]byte `json:",omitzero"`
 	// BeforeOutages precede a gap in the times of acceptance, so one backlog cannot evict them.
 	BeforeOutages [][]byte `json:",omitzero"`
+	// BeforeLongOutages replaces BeforeOutages for gaps of at least 2, 4, 8... times minGapDuration, so that shorter
+	// pauses of the link cannot evict them.
+	BeforeLongOutages [longOutageClassCount][][]byte `json:",omitzero"`
 }
 
-// dismissedEvidence is the effect of every ir.EvidenceDismissal. No delivery stops the ledger for a restart up to Time.
+// dismissedEvidence is the effect of every ir.EvidenceDismissal.
 type dismissedEvidence struct {
+	// WitnessTimes has the time of each witness's last dismissal. None of its deliveries stops the ledger for a restart
+	// up to that time.
+	WitnessTimes map[ir.LedgerID]ir.Time `json:",omitzero"`
+	// Time is that of the last dismissal that named no witness, which applies to all.
 	Time            ir.Time
 	StatementHashes []ir.Hash `json:",omitzero"`
 }
@@ -46,9 +56,12 @@ func (s *acceptedStatement) encodeDelivery() []byte {
 // extendEarlierDeliveries returns the value of Earlier for next, which replaces s.
 func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) earlierDeliveries {
 	earlier := s.Earlier
-	switch {
+	switch gap := next.AcceptedAt.Sub(s.AcceptedAt); {
 	case s.Origin != originDelivery:
-	case next.AcceptedAt.Sub(s.AcceptedAt) >= minGapDuration:
+	case gap >= 2*minGapDuration:
+		class := &earlier.BeforeLongOutages[min(bits.Len64(uint64(gap/(4*minGapDuration))), longOutageClassCount-1)]
+		*class = appendBounded(*class, s.encodeDelivery(), maxEarlierDeliveryCount)
+	case gap >= minGapDuration:
 		earlier.BeforeOutages = appendBounded(earlier.BeforeOutages, s.encodeDelivery(), maxEarlierDeliveryCount)
 	case next.Time.Sub(s.Time) >= minRestartGap:
 		earlier.BeforeGaps = appendBounded(earlier.BeforeGaps, s.encodeDelivery(), maxEarlierDeliveryCount)
@@ -62,20 +75,29 @@ func (g *Gateway) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]b
 	for _, accepted := range slices.Concat(g.admission.statements, g.state.Statements) {
 		if accepted.Ledger == query.ledger && accepted.Origin == originDelivery {
 			deliveries = slices.Concat(deliveries, [][]byte{accepted.encodeDelivery()},
-				accepted.Earlier.BeforeGaps, accepted.Earlier.BeforeOutages)
+				accepted.Earlier.BeforeGaps, accepted.Earlier.BeforeOutages,
+				slices.Concat(accepted.Earlier.BeforeLongOutages[:]...))
 		}
 	}
 	return deliveries
 }
 
-// isLostDelivery reports whether a batch with checkpoint, which a witness accepted at acceptedAt, stops the ledger.
-func (g *Gateway) isLostDelivery(checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
+// isLostDelivery reports whether a batch with checkpoint, which witness accepted at acceptedAt, stops the ledger.
+func (g *Gateway) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
+	dismissedAt := max(g.state.Dismissed.Time, g.state.Dismissed.WitnessTimes[witness])
 	isInOutage := func(restart restartPoint) bool {
 		return restart.PreviousTime <= checkpoint.Time && checkpoint.Time < restart.Time &&
-			restart.Time > g.state.Dismissed.Time && acceptedAt <= restart.Time.Add(maxDeliveryDelay)
+			restart.Time > dismissedAt && acceptedAt <= restart.Time.Add(maxDeliveryDelay)
 	}
-	return !g.isStopped() && slices.ContainsFunc(g.state.Restarts, isInOutage) &&
+	return g.needsEvidence(witness) && slices.ContainsFunc(g.state.Restarts, isInOutage) &&
 		g.describeMissingBlock(checkpoint) != "" && !g.isDismissed(checkpoint.Encode())
+}
+
+// needsEvidence reports whether a lost delivery of witness would be recorded. A ledger that deliveries have stopped keeps
+// one per witness, because each witness is dismissed alone.
+func (g *Gateway) needsEvidence(witness ir.LedgerID) bool {
+	return !g.isStopped() || g.GetStoppingWitness() != 0 &&
+		!slices.ContainsFunc(g.state.Rollbacks, func(known rollbackEvidence) bool { return known.Witness == witness })
 }
 
 // GetDeliveryDeadline implements statemachine.Witnessed.
@@ -92,7 +114,7 @@ func (g *Gateway) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) [
 		reader := wire.NewReader(encoded)
 		acceptedAt := ir.ReadTime(reader)
 		statement, _ := ir.DecodeStatement(reader.Blob()) // A malformed one is no evidence.
-		if checkpoint, ok := statement.(ir.Checkpoint); ok && g.isLostDelivery(checkpoint, acceptedAt) {
+		if checkpoint, ok := statement.(ir.Checkpoint); ok && g.isLostDelivery(witness, checkpoint, acceptedAt) {
 			return (&ir.LostDeliveryReport{Witness: witness, Checkpoint: checkpoint}).Encode()
 		}
 	}
@@ -101,8 +123,9 @@ func (g *Gateway) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) [
 
 // applyLostDelivery checks report again, because a dismissal or a restore may have preceded it in the log.
 func (g *Gateway) applyLostDelivery(report *ir.LostDeliveryReport) {
-	if g.isLostDelivery(report.Checkpoint, 0) {
-		g.state.Rollbacks = []rollbackEvidence{{Checkpoint: report.Checkpoint, Witness: report.Witness}}
+	if g.isLostDelivery(report.Witness, report.Checkpoint, 0) {
+		added := rollbackEvidence{Checkpoint: report.Checkpoint, Witness: report.Witness}
+		g.state.Rollbacks = append(g.state.Rollbacks, added)
 	}
 }
 
@@ -118,15 +141,24 @@ func (g *Gateway) isDismissed(statement []byte) bool {
 	return slices.Contains(g.state.Dismissed.StatementHashes, sha256.Sum256(statement))
 }
 
+// hashWitness returns the element of ir.EvidenceDismissal.StatementHashes that stands for all deliveries of witness.
+func hashWitness(witness ir.LedgerID) ir.Hash {
+	return sha256.Sum256(wire.AppendUint([]byte("deliveries of witness "), witness))
+}
+
 // DismissEvidence implements statemachine.Witnessed.
-func (g *Gateway) DismissEvidence(statements [][]byte) []byte {
+func (g *Gateway) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) []byte {
 	if !g.hasRulesV3() {
 		return nil
 	}
 	if g.GetStoppingWitness() != 0 {
+		witnesses = slices.Compact(append(slices.Clip(witnesses), g.GetStoppingWitness()))
 		statements = append(slices.Clip(statements), g.state.Rollbacks[0].Checkpoint.Encode())
 	}
 	var hashes []ir.Hash
+	for _, witness := range witnesses {
+		hashes = append(hashes, hashWitness(witness))
+	}
 	for _, encoded := range statements {
 		hash := sha256.Sum256(encoded)
 		if g.CheckWitnessedStatements([][]byte{encoded}) != nil && !slices.Contains(hashes, hash) {
@@ -138,11 +170,24 @@ func (g *Gateway) DismissEvidence(statements [][]byte) []byte {
 
 func (g *Gateway) applyDismissal(dismissal *ir.EvidenceDismissal) {
 	dismissed := &g.state.Dismissed
-	dismissed.Time = g.state.Time
 	for _, hash := range dismissal.StatementHashes {
 		dismissed.StatementHashes = appendBounded(dismissed.StatementHashes, hash, maxDismissedCount)
 	}
+	if dismissed.WitnessTimes == nil {
+		dismissed.WitnessTimes = map[ir.LedgerID]ir.Time{}
+	}
+	var witnesses []ir.LedgerID
+	for _, record := range g.registry.Records().Ledgers {
+		if slices.Contains(dismissal.StatementHashes, hashWitness(record.ID)) {
+			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), g.state.Time
+		}
+	}
+	if len(witnesses) == 0 {
+		dismissed.Time = g.state.Time
+	}
 	if g.GetStoppingWitness() != 0 {
-		g.state.Rollbacks = nil
+		g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
+			return len(witnesses) == 0 || slices.Contains(witnesses, known.Witness)
+		})
 	}
 }

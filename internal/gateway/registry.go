@@ -115,6 +115,10 @@ func countInvalidations(current *registry.Registry) (count int) {
 	for _, record := range current.Records().Ledgers {
 		count += int(record.Incarnation)
 	}
+	return count + countRevokedEpochs(current)
+}
+
+func countRevokedEpochs(current *registry.Registry) (count int) {
 	for _, keySet := range current.Records().KeySets {
 		count += keySet.CountRevokedEpochs()
 	}

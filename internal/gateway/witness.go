@@ -102,8 +102,11 @@ func (g *Gateway) isWitnessDue() bool {
 	return g.isBlockObserved() && g.state.Time.Sub(g.state.PublishedAt) >= witnessInterval
 }
 
+// countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint for isClaimRefuted.
 func (g *Gateway) countUnobservedBlock(hasBatch bool) {
-	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.isIncarnationEnded {
+	next := g.block.nextRegistry
+	hasRevocation := next != g.registry && countRevokedEpochs(next) > countRevokedEpochs(g.registry)
+	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.isIncarnationEnded || hasRevocation {
 		g.unobservedCount = 0
 	}
 }

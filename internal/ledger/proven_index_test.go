@@ -42,7 +42,7 @@ func (witnessedMachine) ListWitnessedDeliveries([]byte) [][]byte         { retur
 func (witnessedMachine) ReportLostDelivery(ir.LedgerID, [][]byte) []byte { return nil }
 func (witnessedMachine) GetDeliveryDeadline() ir.Time                    { return 0 }
 func (witnessedMachine) GetStoppingWitness() ir.LedgerID                 { return 0 }
-func (witnessedMachine) DismissEvidence([][]byte) []byte                 { return nil }
+func (witnessedMachine) DismissEvidence([]ir.LedgerID, [][]byte) []byte  { return nil }
 
 func (m witnessedMachine) AnswerWitnessQuery([]byte) [][]byte {
 	if applied, _ := m.GetIncarnations(); applied == 0 && m.hasRestore {

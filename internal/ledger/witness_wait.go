@@ -214,13 +214,14 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 
 // dismissEvidence records that the operator has declared forged what witnesses have against this ledger.
 func (p *witnessPoll) dismissEvidence(witnesses ...*polledWitness) {
+	var ids []ir.LedgerID
 	var statements [][]byte
 	for _, witness := range witnesses {
 		if witness != nil && witness.report != nil {
-			statements = append(statements, witness.report.statements...)
+			ids, statements = append(ids, witness.Ledger), append(statements, witness.report.statements...)
 		}
 	}
-	p.includeTransaction(p.machine.DismissEvidence(statements), nil)
+	p.includeTransaction(p.machine.DismissEvidence(ids, statements), nil)
 }
 
 // ListBlockers returns the ledgers for which this replica waits as a restarted leader.

@@ -37,9 +37,10 @@ type Witnessed interface {
 	GetDeliveryDeadline() ir.Time
 	// GetStoppingWitness returns the witness whose delivery has stopped the machine, or 0.
 	GetStoppingWitness() ir.LedgerID
-	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore those of
-	// statements that contradict it. It returns nil if the machine's rules have no such transaction.
-	DismissEvidence(statements [][]byte) (transaction []byte)
+	// DismissEvidence returns the leader's transaction that ends such a stop, and makes the machine ignore the deliveries
+	// of witnesses for its past restarts, and those of statements that contradict it. It returns nil if the machine's
+	// rules have no such transaction.
+	DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) (transaction []byte)
 	// IsStopped reports whether the machine has found that the ledger lost final blocks.
 	IsStopped() bool
 }

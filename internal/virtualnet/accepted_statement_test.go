@@ -212,10 +212,12 @@ func (n *pair) forgeDelivery() *registry.KeySet {
 }
 
 // forgeClaim is forgeDelivery for the claim of one proposer.
-func (n *pair) forgeClaim() *registry.KeySet {
+func (n *pair) forgeClaim() *registry.KeySet { return n.forgeClaimAt(n.getOverview(beta).Time) }
+
+func (n *pair) forgeClaimAt(blockTime ir.Time) *registry.KeySet {
 	profile := n.getAlphaProfile()
 	keySet := profile.KeySets[optimistic.RoleProposer]
-	forged := ir.Checkpoint{Ledger: alpha, Height: 1e6, Time: n.getOverview(beta).Time, Root: ir.Hash{1}}
+	forged := ir.Checkpoint{Ledger: alpha, Height: 1e6, Time: blockTime, Root: ir.Hash{1}}
 	body, signer := optimistic.NewClaim(0, []ir.Checkpoint{forged}), ir.Quorum{Epoch: 1}
 	key := n.ProcessKeys[keySet.Members[1]][keySet.Epochs[0].Keys[1]]
 	signer.Add(1, key.Sign(body.Hash(n.Registry.Network(), profile.ID)))

@@ -8,9 +8,9 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 )
 
-// detectsRollbackAfterBatches reports whether alpha stops if its skipped witness accepts batchCount new batches, 5 s
-// apart, after the lost one and before its first answer.
-func detectsRollbackAfterBatches(t *testing.T, batchCount int) bool {
+// detectsRollbackAfterBatches reports whether alpha stops if its skipped witness accepts batchCount new batches,
+// interval apart, after the lost one and before its first answer. alpha's outage lasts about a minute.
+func detectsRollbackAfterBatches(t *testing.T, batchCount int, interval time.Duration) bool {
 	t.Helper()
 	n, disks := startWithoutCheckpoints(t, "committee")
 	n.waitForVerdict(n.saveMessage(alpha, "lost"))
@@ -23,17 +23,26 @@ func detectsRollbackAfterBatches(t *testing.T, batchCount int) bool {
 	n.startAll(n.listRelayers())
 	for range batchCount {
 		n.saveMessage(alpha, "other")
-		n.World.RunFor(5 * time.Second)
+		n.World.RunFor(interval)
 	}
 	n.World.Heal()
 	return n.World.RunUntil(n.isAlphaStopped, time.Minute)
 }
 
+func TestBatchesAfterShorterPausesDoNotEvictALostBatch(t *testing.T) {
+	t.Parallel()
+	for _, batchCount := range []int{4, 12, 80} {
+		if !detectsRollbackAfterBatches(t, batchCount, 5*time.Second) {
+			t.Errorf("alpha serves after %d later batches, expected a stop", batchCount)
+		}
+	}
+}
+
 func TestKnownIssueLaterBatchesEvictALostBatch(t *testing.T) {
 	t.Parallel()
-	if !detectsRollbackAfterBatches(t, 4) {
+	if !detectsRollbackAfterBatches(t, 4, 130*time.Second) {
 		t.Fatal("alpha serves after 4 later batches, expected a stop")
 	}
-	knownissue.Expect(t, !detectsRollbackAfterBatches(t, 12),
+	knownissue.Expect(t, !detectsRollbackAfterBatches(t, 12, 130*time.Second),
 		"a rolled-back ledger keeps serving, because its skipped witness has evicted the lost batch")
 }

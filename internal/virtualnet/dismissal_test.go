@@ -1,0 +1,106 @@
+package virtualnet_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// rollBackWithSilentGamma returns when alpha has lost a block whose batch only gamma has. alpha and gamma are off, and
+// beta is alpha's other witness. outageTime is after the last block of disks.
+func rollBackWithSilentGamma(t *testing.T) (n *pair, disks backup, outageTime ir.Time) {
+	t.Helper()
+	n = startTopology(t, `
+ledgers:
+  - {name: alpha, replicas: 4, finality_delay_ms: 200}
+  - {name: beta, replicas: 4, finality_delay_ms: 200}
+  - {name: gamma, replicas: 4, finality_delay_ms: 200}
+links: [{between: [alpha, beta], protocol: committee}, {between: [alpha, gamma], protocol: committee}]`)
+	n.exchangeMessages()
+	n.World.RunFor(time.Minute)
+	n.World.Filter = dropCheckpoints
+	disks, outageTime = n.backUpAlpha(), n.getOverview(alpha).Time.Add(ir.Second)
+	send := n.SignOperations(alpha, &ir.Send{Destination: gamma, Application: inbox.Name})
+	n.waitForVerdict(n.submitTransaction(alpha, send).Results[0].Sent[0])
+	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
+	return n, disks, outageTime
+}
+
+func (n *pair) isAlphaWaiting() bool {
+	name, _ := n.findWaitingLeader(alpha)
+	return name != ""
+}
+
+// skipAlphaWitnesses waits until a replica of alpha accepts a skip of witnesses.
+func (n *pair) skipAlphaWitnesses(witnesses ...ir.LedgerID) {
+	n.t.Helper()
+	isSkipped := false
+	for _, name := range n.listReplicas(alpha) {
+		n.World.Post(name, func() { isSkipped = n.GetReplica(name).SkipWitnesses(witnesses) || isSkipped })
+	}
+	n.waitUntil("alpha accepts the skip", func() bool { return isSkipped })
+}
+
+// stopAlphaWithForgedBatch is rollBackWithSilentGamma, followed by a skip of gamma and a stop by a forged batch at beta.
+func stopAlphaWithForgedBatch(t *testing.T) *pair {
+	t.Helper()
+	n, disks, outageTime := rollBackWithSilentGamma(t)
+	n.restartFrom(disks)
+	n.waitUntil("alpha waits", n.isAlphaWaiting)
+	n.skipWitness(alpha, gamma)
+	n.forgeDeliveryAt(outageTime)
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	return n
+}
+
+func TestDismissalOfAStopKeepsTheLaterEvidenceOfAnotherWitness(t *testing.T) {
+	t.Parallel()
+	n := stopAlphaWithForgedBatch(t)
+	n.skipAlphaWitnesses(beta)
+	n.waitUntil("the stop ends", func() bool { return !n.isAlphaStopped() })
+	n.startAll(n.listReplicas(gamma))
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
+}
+
+func TestDismissalOfAStopKeepsTheEarlierEvidenceOfAnotherWitness(t *testing.T) {
+	t.Parallel()
+	n := stopAlphaWithForgedBatch(t)
+	n.startAll(n.listReplicas(gamma))
+	n.World.RunFor(2 * time.Minute)
+	n.skipAlphaWitnesses(beta)
+	if n.World.RunUntil(func() bool { return !n.isAlphaStopped() }, 10*time.Second) {
+		t.Fatal("alpha serves after the skip of beta, expected a stop for the batch that gamma accepted")
+	}
+	if witness := n.GetGateway(alpha).GetStoppingWitness(); witness != gamma {
+		t.Fatalf("the stopping witness is %d, expected %d", witness, gamma)
+	}
+	n.skipAlphaWitnesses(gamma)
+	n.waitUntil("the stop ends", func() bool { return !n.isAlphaStopped() })
+	n.callAlpha()
+}
+
+func TestDismissalDuringTheWaitAppliesOnlyToItsWitness(t *testing.T) {
+	t.Parallel()
+	n, disks, outageTime := rollBackWithSilentGamma(t)
+	n.forgeDeliveryAt(outageTime)
+	n.restartFrom(disks)
+	n.waitUntil("alpha waits", n.isAlphaWaiting)
+	n.skipAlphaWitnesses(gamma)
+	n.waitUntil("beta contradicts alpha", func() bool {
+		_, blockers := n.findWaitingLeader(alpha)
+		return slices.ContainsFunc(blockers, isContradiction)
+	})
+	n.skipAlphaWitnesses(beta)
+	n.callAlpha()
+	n.forgeDeliveryAt(outageTime + 1)
+	if n.World.RunUntil(n.isAlphaStopped, 10*time.Second) {
+		t.Fatal("alpha stops for a batch that beta accepted, expected the skip to dismiss it")
+	}
+	n.startAll(n.listReplicas(gamma))
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
+}
