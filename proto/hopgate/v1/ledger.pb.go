@@ -2227,8 +2227,8 @@ type Restore struct {
 	PendingSources []string `protobuf:"bytes,3,rep,name=pending_sources,json=pendingSources,proto3" json:"pending_sources,omitempty"`
 	// The outbound sequences that lost blocks may have saved, and the inbound ones that they may have executed.
 	UnknownRanges []*SequenceRange `protobuf:"bytes,4,rep,name=unknown_ranges,json=unknownRanges,proto3" json:"unknown_ranges,omitempty"`
-	// The index that follows the backup's last history record, with the offset of the backup's incarnation. It is 0
-	// after a restore under rules version 2.
+	// An index of an earlier incarnation, below whose position the history is
+	// that incarnation's. It is 0 if unknown, as after a restore under rules version 2.
 	BackupHistoryNext uint64 `protobuf:"varint,5,opt,name=backup_history_next,json=backupHistoryNext,proto3" json:"backup_history_next,omitempty"`
 	// The clients, and applications as "application/NAME", whose ordered sends are refused until they are reconciled.
 	UnreconciledOwners []string `protobuf:"bytes,6,rep,name=unreconciled_owners,json=unreconciledOwners,proto3" json:"unreconciled_owners,omitempty"`
