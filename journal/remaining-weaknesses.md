@@ -44,4 +44,3 @@ Model testers and developers reported these from reading, or saw them once.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
 - An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
-- The clock remedy `ledger skip-witness WITNESS --ledger LEDGER` lets the rollback check run. If that finds a contradiction, a second run of the same command dismisses it.

@@ -18,11 +18,24 @@ import (
 // ErrClockAhead is the error of SkipWitnesses for a leader whose unchecked time is ahead of this host's clock.
 var ErrClockAhead = errors.New("it installs no revision until the wrong clocks are corrected")
 
+// SkipScope selects the checks that SkipWitnesses ends.
+type SkipScope int
+
+// Values of SkipScope.
+const (
+	// SkipAnyCheck ends the check for which a leader waits.
+	SkipAnyCheck SkipScope = iota
+	// SkipForRestore skips no witness whose time or answer contradicts a leader.
+	SkipForRestore
+	// SkipClockCheck ends only a failed comparison of the times, so a repeat has no effect.
+	SkipClockCheck
+)
+
 // SkipWitnesses lets the restarted leaders of ledgers serve without witnesses, and returns the sorted names of the
 // ledgers that waited for one of them. Without ledgers, it applies to all but witnesses. directory must be the
-// operator's. With keepsClockCheck, a witness whose time or answer contradicts a leader is not skipped.
+// operator's.
 func SkipWitnesses(
-	ctx context.Context, directory netdir.Directory, witnesses, ledgers []string, keepsClockCheck bool,
+	ctx context.Context, directory netdir.Directory, witnesses, ledgers []string, scope SkipScope,
 ) ([]string, error) {
 	current, err := directory.LoadRegistry()
 	if err != nil {
@@ -38,10 +51,13 @@ func SkipWitnesses(
 		return nil, fmt.Errorf("skipping a witness needs the operator's directory, not a bundle: %w", err)
 	}
 	query := url.Values{}
-	if keepsClockCheck {
+	switch {
+	case scope == SkipForRestore:
 		query.Set("keep_clock_check", "true")
 		query.Set("operator_time", fmt.Sprint(time.Now().UnixMilli()))
-	} else if len(ledgers) == 0 { // Evidence of a rollback is dismissed only for a ledger that the operator names.
+	case scope == SkipClockCheck:
+		query.Set("clock_only", "true")
+	case len(ledgers) == 0: // Evidence of a rollback is dismissed only for a ledger that the operator names.
 		query.Set("keep_evidence", "true")
 	}
 	var selected []registry.Ledger

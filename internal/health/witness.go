@@ -88,7 +88,7 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 	case first.Reason == ledger.BlockClock:
 		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and its clocks are %s the time of %s",
 			name, formatOffset(first.TimeLead), listed).
-			setRemedy("correct the clocks or, only if those of the restarted ledger are right, run %s", skip)
+			setRemedy("correct the clocks or, only if those of the restarted ledger are right, run %s", skip+" --clock-only")
 	case first.Reason == ledger.BlockStopped:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
 			setRemedy("run %s, with the name of every other ledger that started from old disks",

@@ -20,10 +20,10 @@ ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}, {name: C, replicas: 4}
 links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: light_client}]`}).LoadRegistry()
 	conflict := ir.Errorf(ir.CodeRolledBack, "a block is missing")
 	for expected, blocker := range map[string]ledger.Blocker{
-		"ledger skip-witness C":            {Ledger: 3, Reason: ledger.BlockSilent},
-		"ledger skip-witness C --ledger B": {Ledger: 3, Reason: ledger.BlockClock, TimeLead: time.Hour},
-		"ledger restore C":                 {Ledger: 3, Reason: ledger.BlockStopped},
-		"ledger restore B":                 {Ledger: 3, Reason: ledger.BlockAnswer, Refusal: conflict},
+		"ledger skip-witness C":                         {Ledger: 3, Reason: ledger.BlockSilent},
+		"ledger skip-witness C --ledger B --clock-only": {Ledger: 3, Reason: ledger.BlockClock, TimeLead: time.Hour},
+		"ledger restore C":                              {Ledger: 3, Reason: ledger.BlockStopped},
+		"ledger restore B":                              {Ledger: 3, Reason: ledger.BlockAnswer, Refusal: conflict},
 	} {
 		observed := newHealthyObservation(current)
 		blockers := map[string]ledger.Blocker{"A": {Ledger: 2, Reason: ledger.BlockWaiting}, "B": blocker}

@@ -39,10 +39,10 @@ func (n *node) newSkipWitnessHandler(replica *ledger.Replica) http.Handler {
 					ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool { return id == blocker.Ledger })
 				}
 			}
-			if request.URL.Query().Has("keep_evidence") {
+			if isClockOnly := request.URL.Query().Has("clock_only"); isClockOnly || request.URL.Query().Has("keep_evidence") {
 				ids = slices.DeleteFunc(ids, func(id ir.LedgerID) bool {
 					return !slices.ContainsFunc(replica.ListBlockers(), func(blocker ledger.Blocker) bool {
-						return blocker.Ledger == id && !blocker.IsContradiction()
+						return blocker.Ledger == id && !blocker.IsContradiction() && (!isClockOnly || blocker.Reason == ledger.BlockClock)
 					})
 				})
 			}

@@ -1,6 +1,9 @@
 package operator_test
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +53,7 @@ func TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart(t *testing.T) {
 			network.Run("up", "a", "--timeout", "1s") // It does not become ready.
 			waitForFinding(t, network, finding)
 			const remedy = "ledger skip-witness b --ledger a"
-			waitForFinding(t, network, "only if it has its current disks, `hopgate "+remedy+"`")
+			waitForFinding(t, network, "only if it has its current disks and right clocks, `hopgate "+remedy+"`")
 			if result := network.Run("ledger", "skip-witness", "b"); result.ExitCode == 0 {
 				t.Errorf("a skip without --ledger dismissed the evidence: %s", result.Stdout)
 			}
@@ -62,4 +65,30 @@ func TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart(t *testing.T) {
 			network.MustRun(send...)
 		})
 	}
+}
+
+func TestRepeatedRemedyForClocksDismissesNoEvidence(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("down", "a")
+	submitForgedBatch(t, network, ir.Time(time.Now().UnixMilli()))
+	for _, name := range []string{"a-r1", "a-r2", "a-r3", "a-r4"} { // A reboot invalidates the file TIME.
+		network.RequireNoError(os.RemoveAll(filepath.Join(string(network.Directory), "data", name, "TIME")))
+	}
+	network.MustRun("chaos", "clock", "--ledger", "a", "--offset", "1h")
+	network.Run("up", "a", "--timeout", "1s") // It does not become ready.
+	var remedy string
+	testnet.WaitUntil(t, "health prints the remedy for the clocks", func() bool {
+		_, finding, _ := strings.Cut(network.Run("health", "--json").Stdout, "after a reboot")
+		remedy = regexp.MustCompile("ledger skip-witness [^`]+").FindString(finding)
+		return remedy != ""
+	})
+	testnet.WaitUntil(t, "the remedy lets b contradict a", func() bool {
+		network.Run(strings.Fields(remedy)...)
+		return strings.Contains(network.Run("health", "--json").Stdout, "contradicts it")
+	})
+	if result := network.Run(strings.Fields(remedy)...); result.ExitCode == 0 {
+		t.Fatalf("the repeat of `%s` dismissed the evidence: %s", remedy, result.Stdout)
+	}
+	waitForFinding(t, network, "contradicts it")
 }

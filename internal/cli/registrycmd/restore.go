@@ -79,7 +79,7 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 func skipRestoredWitnesses(ctx context.Context, c *command.Context, names []string) {
 	var warning sync.Once
 	for timeutil.Sleep(ctx, restoreSkipInterval) {
-		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil, true); errors.Is(err, deploy.ErrClockAhead) {
+		if _, err := deploy.SkipWitnesses(ctx, c.Directory, names, nil, deploy.SkipForRestore); errors.Is(err, deploy.ErrClockAhead) {
 			warning.Do(func() { c.Logf("Warning: %v.", err) })
 		} else if err != nil {
 			return // The change fails for the same reason, and reports it.

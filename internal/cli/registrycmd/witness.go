@@ -23,20 +23,29 @@ reuses IDs and executes messages again until a witness exposes it; it needs "led
 		Args: cobra.MinimumNArgs(1),
 	}
 	ledgers := skip.Flags().StringSlice("ledger", nil, "the waiting ledgers to which it applies (default all others)")
+	isClockOnly := skip.Flags().Bool("clock-only", false,
+		"skip only the comparison with a witness whose time is behind, and keep its rollback check")
 	skip.RunE = func(running *cobra.Command, witnesses []string) error {
 		if running.Flags().Changed("ledger") && len(*ledgers) == 0 {
 			return command.UsageErrorf("--ledger is empty, expected the name of a ledger")
 		}
-		released, err := deploy.SkipWitnesses(running.Context(), c.Directory, witnesses, *ledgers, false)
+		scope := deploy.SkipAnyCheck
+		if *isClockOnly {
+			scope = deploy.SkipClockCheck
+		}
+		released, err := deploy.SkipWitnesses(running.Context(), c.Directory, witnesses, *ledgers, scope)
 		if err != nil {
 			return err
 		}
+		awaited := strings.Join(witnesses, ", ")
+		if *isClockOnly {
+			awaited = "the time of " + awaited
+		}
 		if len(released) == 0 {
-			return ir.Errorf(ir.CodeUnavailable, "no leader that answers waits for %s; check `hopgate health`",
-				strings.Join(witnesses, ", "))
+			return ir.Errorf(ir.CodeUnavailable, "no leader that answers waits for %s; check `hopgate health`", awaited)
 		}
 		return c.Print(map[string]any{"ledgers": released, "skipped": witnesses}, "No longer waiting for %s: %s.",
-			strings.Join(witnesses, ", "), strings.Join(released, ", "))
+			awaited, strings.Join(released, ", "))
 	}
 	return skip
 }
