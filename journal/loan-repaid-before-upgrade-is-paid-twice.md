@@ -12,7 +12,11 @@ an earlier payment. The release fails, and the liquidator is refunded.
 **Rejected by argument.** Refunding a second repayment too. If the first payment was a repayment, the usual case, the borrower would keep both the collateral and the amount, and the loan could never be closed.
 
 **Limits.** The application's state does not say who received the collateral, so no rule is right in every case. A borrower who repays after a lost liquidation gets nothing
-(`TestKnownIssueBorrowerRepaysALoanThatVersion1Liquidated`). A liquidator who repeats their own lost liquidation is refunded, and the loan stays active.
+(`TestKnownIssueBorrowerRepaysALoanThatVersion1Liquidated`). A liquidator who repeats their own lost liquidation is refunded, and the loan stays active (`TestKnownIssueRepeatedLiquidationOfVersion1IsRefunded`).
+That is new. The fix stays, because the loan's `refund_reason` shows that case, while a payment that was kept left no trace.
+
+**A regression.** A second model tester found that the late failure of a repeated release refunded the same client's later repayment.
+The lender now ignores a liquidation's outcome unless the loan is `liquidated`. `TestLateFailureOfALiquidationRefundsNoRepayment` failed before.
 
 **Tests.** `TestLiquidatorOfCollateralThatVersion1ReleasedIsRefunded` failed before. `TestRepeatedReleaseOfALiquidationOfVersion1IsNotRefunded` guards the repeat.
 

@@ -276,6 +276,7 @@ func (a Application) settleRelease(ctx app.Context, release payload, outcome app
 	case err != nil || loan.IsReleased:
 		return err
 	case loan.Recipient != release.Recipient && !a.isVersion1: // its payment was refunded
+	case release.IsLiquidation && loan.State != LoanLiquidated: // so was this one, and its recipient has repaid since
 	case outcome.Verdict == ir.VerdictApplicationError && !a.isVersion1:
 		// Otherwise the position is lost or refunded, so the borrower has the collateral and owes the repayment.
 		if reason := string(outcome.Result); loan.State == LoanLiquidated || strings.HasPrefix(reason, releasedResultPrefix) {

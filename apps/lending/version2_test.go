@@ -138,11 +138,18 @@ func newUpgradedFixture(t *testing.T, closeLoan func(f fixture, loan string)) (_
 	return f, loan
 }
 
+func repayAfterBackup(f fixture, loan string) {
+	f.GetLedger("hub").MustCall(lending.Name, "save")
+	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
+}
+
+func liquidateAfterBackup(f fixture, loan string) {
+	f.GetLedger("hub").MustCall(lending.Name, "save")
+	f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
+}
+
 func TestLiquidatorOfCollateralThatVersion1ReleasedIsRefunded(t *testing.T) {
-	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
-		f.GetLedger("hub").MustCall(lending.Name, "save")
-		f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
-	})
+	f, loan := newUpgradedFixture(t, repayAfterBackup)
 	release := f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan}).Sent[0]
 	f.Settle()
 	expectEqual(t, "the liquidator's balance", f.getBalance("hub", "bob"), 100)
@@ -171,12 +178,31 @@ func TestRepeatedReleaseOfALiquidationOfVersion1IsNotRefunded(t *testing.T) {
 }
 
 func TestKnownIssueBorrowerRepaysALoanThatVersion1Liquidated(t *testing.T) {
-	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
-		f.GetLedger("hub").MustCall(lending.Name, "save")
-		f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
-	})
+	f, loan := newUpgradedFixture(t, liquidateAfterBackup)
 	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
 	f.Settle()
 	knownissue.Expect(t, f.getBalance("hub", "alice")+f.getBalance("alpha", "alice") == 0,
 		"the borrower has paid, and has neither the collateral nor a refund")
+}
+
+func TestKnownIssueRepeatedLiquidationOfVersion1IsRefunded(t *testing.T) {
+	f, loan := newUpgradedFixture(t, liquidateAfterBackup)
+	f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
+	f.Settle()
+	knownissue.Expect(t, f.getBalance("hub", "bob") == 100 && f.getBalance("alpha", "bob") == 150,
+		"the liquidator has both the collateral and the payment")
+}
+
+func TestLateFailureOfALiquidationRefundsNoRepayment(t *testing.T) {
+	f, loan := newUpgradedFixture(t, repayAfterBackup)
+	f.call("hub", "alice", lending.Request{Method: "liquidate", Loan: loan})
+	for err := error(nil); err == nil; { // It ends once the first release has failed, with repeats in flight.
+		_, err = f.GetLedger("hub").Call(lending.Name, lending.Request{Method: "release", Loan: loan})
+	}
+	f.CutLink("hub", "alpha")
+	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
+	f.RestoreAll()
+	f.Settle()
+	expectEqual(t, "the loan's state", f.findLoan("hub", loan).State, lending.LoanRepaid)
+	expectEqual(t, "the borrower's balance", f.getBalance("hub", "alice"), 0)
 }
