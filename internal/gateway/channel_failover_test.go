@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/fallowmere/hopgate/event"
@@ -141,4 +142,80 @@ func TestIdleChannelsWithShortTimeoutsExecuteAfterEachFailover(t *testing.T) {
 			f.expectVerdict(ir.VerdictExecuted, result.Sent[0])
 		}
 	}
+}
+
+func TestChannelsWithMixedTimeoutsDoNotCycleThroughDeadHubs(t *testing.T) {
+	f := newFixture(t)
+	f.addPathOverGamma()
+	random, maxLatency := rand.New(rand.NewPCG(5, 1)), f.trackLatency()
+	for step := range 750 {
+		f.hub.IsDown, f.GetLedger("gamma").IsDown = step >= 50, step >= 200
+		var sends []ir.Operation
+		for range 5 {
+			sends = append(sends, newTimedSend(fmt.Sprint("c", random.IntN(10)), 30*ir.Second<<random.IntN(6)))
+		}
+		f.alpha.Post(sends...)
+		if f.Run(100); step == 500 {
+			*maxLatency = 0
+		}
+	}
+	f.Settle(ir.Minute)
+	expectAtMost(t, "the latency in ms", uint64(*maxLatency), 2000)
+	expectEqual(t, "the count in flight", f.countInFlight(), 0)
+}
+
+func TestBlockedChannelGroupStaysOffALossyHubAfterItsProbe(t *testing.T) {
+	f := newFixture(t)
+	f.GetLink("hub", "beta").Filter = func(packet *ir.Packet) bool { return readHeader(packet).Channel == "" }
+	f.alpha.Execute(newTimedSend("c", ir.Minute), newTimedSend("c", ir.Hour))
+	f.runLoad(15*ir.Second, 1, newSend(beta))
+	f.expectChannelToExecute(ir.Minute, ir.Hour)
+}
+
+func TestNewChannelsDoNotStartOnADeadHub(t *testing.T) {
+	for _, timeout := range []ir.Duration{3 * ir.Second, 10 * ir.Second, 10 * ir.Minute} {
+		t.Run(fmt.Sprint("second timeout of ", int64(timeout), " ms"), func(t *testing.T) {
+			f := newFixture(t)
+			maxLatency := f.trackLatency()
+			openChannels := func(prefix string, count int) (ids []ir.MessageID) {
+				for index := range count {
+					for _, timeout := range []ir.Duration{ir.Minute, timeout} {
+						ids = append(ids, f.alpha.Send(1, newTimedSend(fmt.Sprint(prefix, index), timeout))...)
+						f.Run(400)
+					}
+				}
+				return ids
+			}
+			openChannels("healthy", 3)
+			f.hub.IsDown = true
+			openChannels("failover", 25)
+			*maxLatency = 0
+			ids := openChannels("outage", 25)
+			f.Settle(ir.Minute)
+			f.expectVerdict(ir.VerdictExecuted, ids...)
+			expectAtMost(t, "the latency in ms", uint64(*maxLatency), 2000)
+
+			f.hub.IsDown = false
+			openChannels("return", 25)
+			bypassedCount := f.getBypassedCount()
+			openChannels("recovered", 25)
+			expectEqual(t, "the bypass's forwards after the hub's return", f.getBypassedCount(), bypassedCount)
+		})
+	}
+}
+
+func TestChannelsThatOverflowedTheEarlyQuotaStayOffADeadHub(t *testing.T) {
+	f := newFixture(t)
+	f.addPathOverGamma()
+	f.reviseLink("alpha", "bypass", func(link *registry.Link) { link.Removed = true })
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 2_000_000 })
+	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
+	load.sendMessages(8*ir.Second, 1500)
+	f.hub.IsDown = true
+	load.sendMessages(32*ir.Second, 1500)
+	*maxLatency = 0
+	load.sendMessages(50*ir.Second, 1500)
+	f.Settle(10 * ir.Second)
+	expectAtMost(t, "the latency in ms", uint64(*maxLatency), 2000)
+	expectEqual(t, "the count in flight", f.countInFlight(), 0)
 }

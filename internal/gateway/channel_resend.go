@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -30,10 +31,48 @@ func (g *Gateway) isBlockedOnWorkingPath(stream *outStream, group *routeGroup, p
 	if !g.hasRulesV3() || !group.isChannelGroup() || path != group.Route.Path || probe != nil && !probe.IsBlocked {
 		return false
 	}
+	return g.hasTimelyAnswer(stream, group, func(retry *retryState) ir.Time { return retry.DroppedAt })
+}
+
+// hasTimelyAnswer reports whether getTime is within the overdue slack for any group with the owner and path of group.
+func (g *Gateway) hasTimelyAnswer(stream *outStream, group *routeGroup, getTime func(*retryState) ir.Time) bool {
 	g.work.addWork(stepWork * len(stream.Groups))
+	path := group.Route.Path
 	expectedAt := g.state.Time.Add(-getOverdueSlack(path, group.Route.Floor))
 	return slices.ContainsFunc(stream.Groups, func(other *routeGroup) bool {
-		return other.Route.Path == path && other.hasSameOwner(&group.groupKey) && other.Retry.DroppedAt > expectedAt
+		return other.Route.Path == path && other.hasSameOwner(&group.groupKey) && getTime(&other.Retry) > expectedAt
+	})
+}
+
+// keepsRouteDuringProbe reports whether a channel group that has timed out sends its new messages over its present
+// route while it probes next. It does if it may only wait for a predecessor, and that route still carries its owner's
+// outcomes. New messages that took a dead path would make the groups of their successors time out in turn.
+func (g *Gateway) keepsRouteDuringProbe(
+	stream *outStream, group *routeGroup, next routing.Route, oldest *savedMessage,
+) bool {
+	probe := group.Retry.Probe
+	isBlocked := probe != nil && probe.IsBlocked || g.hasUnsettledPredecessor(stream, group, oldest)
+	// The timer waits for the probe, so one over a much slower path would hide a failure of the present route.
+	return isBlocked && next.Path != group.Route.Path && !g.isMuchSlower(stream, next, group.Route) &&
+		!g.isMuchSlower(stream, group.Route, next) && g.canWaitForProbe(stream, group, next, oldest) &&
+		g.hasTimelyOutcome(stream, group)
+}
+
+// selectPendingRoute moves the group to the PendingRoute of its probe, if path is that of the route.
+func (g *Gateway) selectPendingRoute(stream *outStream, group *routeGroup, path ir.Path) {
+	if probe := group.Retry.Probe; probe != nil && probe.PendingRoute != nil && probe.PendingRoute.Path == path {
+		g.selectRoute(stream, group, *probe.PendingRoute)
+		probe.PendingRoute, probe.Through = nil, group.Unsettled.Maximum()
+	}
+}
+
+// hasTimelyOutcome is hasTimelyAnswer for outcomes.
+func (g *Gateway) hasTimelyOutcome(stream *outStream, group *routeGroup) bool {
+	return g.hasTimelyAnswer(stream, group, func(retry *retryState) ir.Time {
+		if retry.HighestAcknowledged == 0 { // AcknowledgedAt concerns an earlier route
+			return 0
+		}
+		return retry.AcknowledgedAt
 	})
 }
 
@@ -70,7 +109,7 @@ func (g *Gateway) resendPredecessor(stream *outStream, group *routeGroup, messag
 	if other.Retry.Resend == nil || other.Retry.Resend.Attempt.Path != path || predecessor > other.Retry.getResendEnd() {
 		return true
 	}
-	return g.resendThrough(stream, other, predecessor) && g.canRetry(group.Owner)
+	return g.resendThrough(stream, other, predecessor) && g.canRetry(stream, group.Owner)
 }
 
 // resumeResend continues the group's completed resend over path if that ended before sequence, and the destination

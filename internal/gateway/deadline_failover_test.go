@@ -248,3 +248,19 @@ func TestIdleStreamLeavesASlowDetour(t *testing.T) {
 	f.Settle(40 * ir.Second)
 	f.expectVerdict(ir.VerdictExecuted, id)
 }
+
+func TestPinnedShortTimeoutLeavesADeadLinkForAParallelOne(t *testing.T) {
+	f, send := newFixture(t), newPinnedSend(4*ir.Second)
+	dead := f.GetLink("alpha", "hub")
+	parallel := *f.Registry.GetProfile(f.GetLink("alpha", "bypass").ID).Link
+	parallel.ID, parallel.Between = 100, [2]ir.LedgerID{alpha, hub}
+	f.Revise(registry.Records{Links: []registry.Link{parallel}})
+	dead.IsCut = true
+	first := f.alpha.Send(1, send)[0]
+	f.runLoad(10*ir.Second, 1, send)
+	last := f.alpha.Send(1, send)[0]
+	f.Settle(ir.Minute)
+	f.expectVerdict(ir.VerdictExpired, first)
+	f.expectVerdict(ir.VerdictExecuted, last)
+	expectEqual(t, "the count of forwards outside the pinned path", f.getBypassedCount(), 0)
+}

@@ -60,6 +60,11 @@ func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, mes
 		group.NoPath, group.IsRouteStale = origin.NoPath, origin.IsRouteStale
 		g.addGroup(stream, group, g.getPoolCost(&key, ownedCount))
 	}
+	g.moveMessage(stream, origin, group, message, deadline)
+}
+
+// moveMessage moves message from origin to group, which has the same send options.
+func (g *Gateway) moveMessage(stream *outStream, origin, group *routeGroup, message *savedMessage, deadline ir.Time) {
 	// addToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
 	expiry := &group.Expiry
 	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)

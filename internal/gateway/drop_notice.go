@@ -49,7 +49,7 @@ func (g *Gateway) hasRecentDrops(stream *outStream, group *routeGroup) bool {
 func (g *Gateway) resendDropped(stream *outStream, group *routeGroup, probe *retryPass) {
 	group.Dropped.And(&group.Unsettled.Bitmap)
 	group.Dropped.RemoveRange(0, probe.Next)
-	for count := 0; count < maxRetriesPerBlock && !group.Dropped.IsEmpty() && g.canRetry(group.Owner); count++ {
+	for count := 0; count < maxRetriesPerBlock && !group.Dropped.IsEmpty() && g.canRetry(stream, group.Owner); count++ {
 		if group.NextDropped > group.Dropped.Maximum() {
 			group.NextDropped = 0
 		}

@@ -41,7 +41,7 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		switch {
 		case deadline >= now:
 			expiry.Earliest = min(expiry.Earliest, deadline)
-		case !g.hasRetryTokens(group.Owner):
+		case !g.hasStreamRetryTokens(stream, group.Owner):
 			return
 		default:
 			settlement := g.openSettlementGroup(stream, group)

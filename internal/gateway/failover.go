@@ -102,10 +102,10 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 	}
 }
 
-// avoidPath records that an attempt over failed timed out, and chooses the group's next path. A slower
+// avoidPath records that an attempt over failed timed out, and returns the group's next route. A slower
 // path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
-func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) {
+func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) routing.Route {
 	failover, now := &group.Failover, g.state.Time
 	failover.recordFailure(failed, now)
 	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
@@ -132,7 +132,7 @@ func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path
 	if !ok {
 		route = group.Preferred
 	}
-	g.selectRoute(stream, group, route)
+	return route
 }
 
 func (d *failoverState) recordFailure(failed ir.Path, now ir.Time) {
@@ -163,8 +163,7 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 		g.work.addWork(stepWork)
 		failover := &group.Failover
 		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
-			!group.acceptsDeferral() || group.IsRouteStale || len(group.Via) > 0 ||
-			failover.isTestingCandidate(g.state.Time) ||
+			!group.acceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(g.state.Time) ||
 			message.first.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.sequence {
 			continue
 		}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"slices"
+
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // maxRetainedGroups is the number of an owner's groups in a stream above which no empty pooled one is retained.
@@ -13,7 +15,7 @@ const maxRetainedGroups = maxGroups * 3 / 4
 func (g *Gateway) needsFailoverState(group *routeGroup) bool {
 	failover, now := &group.Failover, g.state.Time
 	isFailedOver := group.Route != group.Preferred || failover.Candidate != nil
-	return g.hasRulesV3() && (now <= failover.ExpiryDueAt ||
+	return g.hasRulesV3() && !group.isBlockedGroup() && (now <= max(failover.ExpiryDueAt, group.RetainedUntil) ||
 		isFailedOver && now <= max(failover.ForgetAt, failover.TestAt.Add(failureMemory)))
 }
 
@@ -22,6 +24,23 @@ func (g *Gateway) needsFailoverState(group *routeGroup) bool {
 func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
 	return group.Unsettled.IsEmpty() && group.Route != shared.Route &&
 		shared.Failover.SelectedAt > max(group.Failover.SelectedAt, group.Retry.AcknowledgedAt)
+}
+
+// shareFailover copies a channel group's new route, at its first outcome, to the empty group from which new channel
+// groups take theirs. That outcome shows that their timeouts leave the time to fail over from that route too.
+func (g *Gateway) shareFailover(stream *outStream, group *routeGroup, path ir.Path) {
+	if group.Retry.FailureCount == 0 || group.Retry.HighestAcknowledged > 0 || !g.hasRulesV3() ||
+		!group.isChannelGroup() || group.IsRouteStale || path != group.Route.Path ||
+		g.isMuchSlower(stream, group.Route, group.Preferred) {
+		return
+	}
+	key := group.groupKey
+	key.Channel = ""
+	if shared, _ := g.matchGroup(stream, &key); shared != nil && shared.hasOutdatedRoute(group) &&
+		group.Failover.getFailureCount(shared.Route.Path) > 0 && !g.hasTimelyOutcome(stream, shared) {
+		shared.copyRoute(group)
+		shared.Retry.HighestAcknowledged = 0
+	}
 }
 
 // hasRecentOutcome reports whether the group's route has carried an outcome within the preferred path's round trip.

@@ -35,6 +35,8 @@ type outStream struct {
 	Matched []ir.OutcomeRange `json:",omitempty"`
 	// IsSpilling is set while releaseSettled has work left.
 	IsSpilling bool `json:",omitempty"`
+	// IsUnreachable is set from the timeout of an expire attempt until the stream's next acknowledgement.
+	IsUnreachable bool `json:",omitempty"`
 	// Restarts has the first sequence after each of the ledger's last restarts.
 	Restarts []streamRestart `json:",omitempty"`
 

@@ -79,3 +79,23 @@ func TestKnownIssuePredecessorWaitsForASlowProbe(t *testing.T) {
 	knownissue.Expect(t, getLastVerdict(ir.Minute, 4*ir.Minute) != ir.VerdictExecuted,
 		"raising every second timeout from 60 s to 240 s closes the channel")
 }
+
+func TestKnownIssueManyBlockedChannelsShareAGroup(t *testing.T) {
+	t.Parallel()
+	getVerdictAfterLoss := func(blockedCount int) ir.Verdict {
+		f := newSeededFixture(t, 1)
+		load, _ := f.newOverflowLoad(blockedCount)
+		f.sendOnChannels(blockedCount, newTimedSend("", 4*ir.Minute))
+		link := f.GetLink("hub", "beta")
+		link.Filter = func(packet *ir.Packet) bool { return readHeader(packet).Channel != "lost" }
+		f.alpha.Send(1, newTimedSend("lost", ir.Minute))
+		id := f.alpha.Send(1, newTimedSend("lost", 4*ir.Minute))[0]
+		load.sendMessages(8*ir.Second, 400)
+		link.Filter = nil
+		f.Run(30 * ir.Second)
+		return f.getVerdict(id)
+	}
+	expectEqual(t, "the verdict beside 1 blocked channel", getVerdictAfterLoss(1), ir.VerdictExecuted)
+	knownissue.Expect(t, getVerdictAfterLoss(60) != ir.VerdictExecuted,
+		"a lost message is not resent while 60 other channels wait for a predecessor")
+}

@@ -57,6 +57,8 @@ type retryPass struct {
 	Oldest uint64 `json:",omitempty"`
 	// IsBlocked marks a probe whose first message had an unsettled predecessor at its start.
 	IsBlocked bool `json:",omitempty"`
+	// PendingRoute is the route of a probe that the group selects only once it is confirmed; see keepsRouteDuringProbe.
+	PendingRoute *routing.Route `json:",omitempty"`
 }
 
 func (r *retryState) isResending(now ir.Time) bool {
@@ -161,9 +163,15 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		group.CheckAt = g.scheduleCheck(stream, group, due)
 		return
 	}
+	if g.moveBlockedMessages(stream, group) {
+		return // the timer stays due
+	}
 	retry.FailureCount++
 	if retry.OverdueSince == 0 {
 		retry.OverdueSince = now
+	}
+	if group.IsSettlement && g.hasRulesV3() {
+		stream.IsUnreachable = true
 	}
 	if group.NoPath != nil {
 		retry.Probe, group.CheckAt = nil, ir.Never // refreshRoute restarts the timer
@@ -183,35 +191,42 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		if g.hasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
 			retry.Extension.FailedPath = group.Route.Path
 		}
-		g.avoidPath(stream, group, attempt.Path, oldest)
-		if g.hasRulesV3() && group.Route.Path != attempt.Path && !g.canWaitForProbe(stream, group, oldest) {
+		route := g.avoidPath(stream, group, attempt.Path, oldest)
+		if g.keepsRouteDuringProbe(stream, group, route, oldest) {
+			g.selectRoute(stream, group, group.Route)
+			g.startProbe(stream, group, route.Path, oldest)
+			retry.Probe.PendingRoute = &route
+			return
+		}
+		g.selectRoute(stream, group, route)
+		if g.hasRulesV3() && route.Path != attempt.Path && !g.canWaitForProbe(stream, group, route, oldest) {
 			g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
 			return
 		}
 	}
-	if g.startProbe(stream, group, oldest); isAnswered {
+	if g.startProbe(stream, group, group.Route.Path, oldest); isAnswered {
 		g.resendDropped(stream, group, retry.Probe)
 	}
 }
 
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
-func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
-	needed := g.getRoundTrip(stream, group.Route.Path) + group.Route.Floor + overdueSlack
-	if g.isMuchSlower(stream, group.Route, group.Preferred) {
+func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route routing.Route, oldest *savedMessage) bool {
+	needed := g.getRoundTrip(stream, route.Path) + route.Floor + overdueSlack
+	if g.isMuchSlower(stream, route, group.Preferred) {
 		needed += group.estimateResendTime(oldest)
 	}
 	return group.getEarliestDeadline(oldest).Sub(g.state.Time) > needed
 }
 
-func (g *Gateway) startProbe(stream *outStream, group *routeGroup, oldest *savedMessage) {
-	probe := &retryPass{Attempt: g.startAttempt(stream, group.Route.Path), Through: group.Unsettled.Maximum()}
+func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path, oldest *savedMessage) {
+	probe := &retryPass{Attempt: g.startAttempt(stream, path), Through: group.Unsettled.Maximum()}
 	probe.IsBlocked = g.hasUnsettledPredecessor(stream, group, oldest)
 	size := maxProbeSize
 	if group.Retry.FailureCount != 1 {
-		size = int(min(max(g.getRoundTrip(stream, group.Route.Path)/probeMessageTime, 1), maxProbeSize))
+		size = int(min(max(g.getRoundTrip(stream, path)/probeMessageTime, 1), maxProbeSize))
 	}
 	for index, sequence := range group.Unsettled.list(0, size) {
-		if index > 0 && !g.canRetry(group.Owner) {
+		if index > 0 && !g.canRetry(stream, group.Owner) {
 			break
 		}
 		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
@@ -284,7 +299,7 @@ func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through ui
 		if !iterator.HasNext() || iterator.PeekNext() > through {
 			return true
 		}
-		if !g.canRetry(group.Owner) {
+		if !g.canRetry(stream, group.Owner) {
 			return false
 		}
 		message := g.loadMessage(stream, iterator.Next())

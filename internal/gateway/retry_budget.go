@@ -14,8 +14,19 @@ var retryRate = rateLimit{perSecond: 250, burst: 1000}
 
 func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
 
-// canRetry reports whether the block's budget and the tokens of owner allow another attempt.
-func (g *Gateway) canRetry(owner string) bool { return !g.work.isSpent() && g.hasRetryTokens(owner) }
+// canRetry reports whether the block's budget and the tokens of owner allow another attempt in stream.
+func (g *Gateway) canRetry(stream *outStream, owner string) bool {
+	return !g.work.isSpent() && g.hasStreamRetryTokens(stream, owner)
+}
+
+// hasStreamRetryTokens reports whether owner has tokens that stream may spend. An unreachable destination earns
+// none back, so its stream leaves the credits and half of the burst to the owner's other streams.
+func (g *Gateway) hasStreamRetryTokens(stream *outStream, owner string) bool {
+	if stream.IsUnreachable {
+		return g.state.Shares.Retries.hasTokensAbove(retryRate.burst/2, owner, g.state.Time, retryRate)
+	}
+	return g.hasRetryTokens(owner)
+}
 
 func (g *Gateway) hasRetryTokens(owner string) bool {
 	if budget := &g.state.RetryBudget; g.hasRulesV1() {

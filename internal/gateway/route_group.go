@@ -26,7 +26,8 @@ type groupKey struct {
 	Policy        ir.Policy
 	Via           []ir.LedgerID
 	TimeoutClass  int
-	// Channel is "sender/channel" or overflowChannel in a group of openChannelGroup, and otherwise empty.
+	// Channel is "sender/channel" or overflowChannel in a group of openChannelGroup, and empty in one of openGroup.
+	// See also deferredChannel and blockedPrefix.
 	Channel string
 }
 
@@ -54,6 +55,9 @@ type routeGroup struct {
 	IsRouteStale bool `json:",omitempty"`
 	// FormerPaths has the paths that a revision has replaced without a resend.
 	FormerPaths []formerPath `json:",omitempty"`
+
+	// RetainedUntil is until when a failover of the group's channel groups may still change its route.
+	RetainedUntil ir.Time `json:",omitempty"`
 
 	// CheckAt is when checkGroup next has work to do, or ir.Never.
 	CheckAt  ir.Time
@@ -122,6 +126,12 @@ func (g *Gateway) getPoolCost(key *groupKey, ownedCount int) uint64 {
 	return 1 + policyCost
 }
 
+// canAddGroup reports whether owner stays within limit groups, and within the same fraction of groupPoolSize.
+func (g *Gateway) canAddGroup(owner string, ownedCount int, poolCost uint64, limit int) bool {
+	return ownedCount < limit &&
+		(poolCost == 0 || g.state.Shares.Groups.Allows(owner, poolCost, uint64(groupPoolSize*limit/maxGroups)))
+}
+
 func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64) {
 	group.PoolCost, stream.Groups = poolCost, append(stream.Groups, group)
 	g.state.Shares.Groups.Add(group.Owner, poolCost)
@@ -146,6 +156,9 @@ func (g *Gateway) dropIdleGroups(stream *outStream) {
 // another group would keep all others in shared from being retried. Such groups take at most half of
 // each limit, to leave room for those without which a send is refused. Further channels share one.
 func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
+	if g.hasRulesV3() {
+		shared.RetainedUntil = g.state.Time.Add(2 * (g.getRoundTrip(stream, shared.Preferred.Path) + maxCongestionDelay))
+	}
 	key := shared.groupKey
 	key.Channel = channel
 	group, ownedCount := g.matchGroup(stream, &key)
@@ -156,8 +169,7 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 		return group
 	}
 	poolCost := g.getPoolCost(&key, ownedCount)
-	hasRoom := ownedCount < maxGroups/2 &&
-		(poolCost == 0 || g.state.Shares.Groups.Allows(key.Owner, poolCost, groupPoolSize/2))
+	hasRoom := g.canAddGroup(key.Owner, ownedCount, poolCost, maxGroups/2)
 	switch {
 	case !hasRoom && g.hasRulesV1():
 		return shared
@@ -290,6 +302,9 @@ func (g *Gateway) refreshRoutes() {
 	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
 			group.Failover.Candidate = nil
+			if probe := group.Retry.Probe; probe != nil && probe.PendingRoute != nil { // it may be forbidden now
+				group.Retry.Probe, group.CheckAt = nil, g.state.Time
+			}
 			if group.IsRouteStale = true; !g.work.isSpent() {
 				g.refreshRoute(stream, group)
 			}

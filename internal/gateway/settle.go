@@ -18,9 +18,11 @@ func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (is
 		}
 		var ranges []ir.OutcomeRange
 		if ranges, refusal = g.matchAcknowledgement(stream, packet); refusal == nil && stream != nil {
+			stream.IsUnreachable = false
 			// An expiry may have settled the messages already.
 			for _, group := range stream.Groups {
 				g.confirmCandidate(stream, group, packet.Attempt.Path.Reverse())
+				g.selectPendingRoute(stream, group, packet.Attempt.Path.Reverse())
 			}
 		}
 		if ranges == nil {
@@ -73,6 +75,8 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 				continue
 			}
 			group := groups[index]
+			// This needs the group's retry state, which the settlement of its last message clears.
+			g.shareFailover(stream, group, path)
 			if err := g.settleMessage(stream, group, sequence, outcomes.Outcome, packet); err != nil {
 				refusal, groups, index = err, slices.Delete(groups, index, index+1), -1
 			}

@@ -23,11 +23,16 @@ type sharedRate struct {
 
 // hasTokens reports whether owner may take tokens at now. It does not modify r.
 func (r *sharedRate) hasTokens(owner string, now ir.Time, limit rateLimit) bool {
-	if total := r.Total; total.refill(now, limit.perSecond, limit.burst) > 0 {
+	return r.hasTokensAbove(0, owner, now, limit)
+}
+
+// hasTokensAbove is hasTokens for a caller that must leave reserve tokens in the bucket.
+func (r *sharedRate) hasTokensAbove(reserve int64, owner string, now ir.Time, limit rateLimit) bool {
+	if total := r.Total; total.refill(now, limit.perSecond, limit.burst) > reserve {
 		return true
 	}
 	guarantee := r.Owners[owner]
-	return guarantee.refill(now, limit.perSecond, limit.burst) > 0
+	return guarantee.refill(now, limit.perSecond, limit.burst) > reserve
 }
 
 // takeTokens charges owner. As in a tokenBucket, an excess is paid for afterwards.
