@@ -30,10 +30,12 @@ Exempting every waiting group [had failed before](mixed-timeout-channels-never-r
 
 **Cost.** A channel group leaves a selective hub later while the destination drops early messages too. While its owner gets no drop notice over the path, a waiting group still tries the others.
 
-**Still open.** With drop notices alone, the original case fails again on real processes: the latency reached 17.8 s in one run, and no message failed.
-`waiting-groups-return-to-dead-hub` in `test/knownbugs` shows it. The wider exemption removed that delay, but let messages expire.
+**Second fix.** With drop notices alone, the original case still reached a latency of 15 to 18 s on real processes. Since a waiting group
+[keeps its route during a probe](mixed-channels-cycle-through-dead-hubs.md), that was at most 0.9 s in three runs.
+`TestChannelsThatOverflowedTheEarlyQuotaStayOffADeadHub` has the case in virtual time: 18.8 s before, 0.6 s after.
 
-In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
+**Still open.** In the table's last row the groups stay on the working path, but the latency of some channels grows to their timeout of 60 s, as it did before.
 In one interval of 5 s, they made about 30 resends per settled message. Probably the resends of a channel's groups are out of phase.
 Restarting a predecessor's completed resend after 2, 3 or 4 timeouts left latencies of 46 to 56 s, and each variant delayed another case's recovery.
 `TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota` shows it.
+One failover can suffice: with 667 kB and 500 messages/s, the latency reached 33 s, with and without the second fix.
