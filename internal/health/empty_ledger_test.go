@@ -24,7 +24,7 @@ func TestRemedyRestoresALedgerWithoutAnyDisk(t *testing.T) {
 	}
 	network.Run("up", "B", "--timeout", "5s") // The replicas start, and cannot become ready.
 	commands := waitForLedgerFinding(t, network, func(f health.Finding) bool {
-		return strings.Contains(f.Remedy, "backups")
+		return strings.Contains(f.Remedy, "backups") && strings.Contains(f.Reason, "no replica has data")
 	}).Commands
 	network.MustRun(commands[0]...)
 	for _, name := range replicas {

@@ -176,11 +176,11 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 			empty = append(empty, other.Name)
 		}
 	}
-	remedy, starts := "put the disks back; if those are gone, accept the loss: run %s; ", ""
+	remedy, starts := "put the disks back; if those are gone, accept the loss: run %s; in data/, replace the "+
+		"empty replicas' directories with their backups, if any, and keep the others", ""
 	commands := []string{"down " + strings.Join(restored, " "), "ledger restore " + strings.Join(restored, " ")}
 	if len(empty) > 0 {
-		remedy += "copy the backups of " + strings.Join(empty, ", ") + " to data/ (a ledger without a disk or a " +
-			"backup is lost); "
+		remedy += " (a ledger without a disk is lost unless it has a backup: " + strings.Join(empty, ", ") + ")"
 		starts, commands = "; run %s", append(commands, "up "+strings.Join(empty, " "))
 	}
 	if len(forced) > 0 {
@@ -190,13 +190,43 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 	if slices.Contains(empty, record.Name) {
 		reason = "no replica has data, and a ledger never starts anew"
 	}
+	if problem := d.diagnoseBlockedRestore(restored); problem != nil {
+		return problem.addPrefix("%s; ", reason)
+	}
 	return newProblem(CauseDiskEmpty, "%s", reason).
-		setRemedy(remedy+"run %s, and omit a ledger only if one of its disks has every block"+starts, commands...)
+		setRemedy(remedy+"; run %s, and omit a ledger only if one of its disks has every block; on several hosts, "+
+			"then copy revisions/ to the restored replicas' hosts"+starts, commands...)
+}
+
+// diagnoseBlockedRestore returns a problem if silent replicas of another ledger would fail the restore of restored,
+// and otherwise nil. A restore needs the sequencer, and that of the sequencer needs every other ledger.
+func (d *diagnosis) diagnoseBlockedRestore(restored []string) *Problem {
+	sequencer := d.Registry.Genesis().Records().Ledgers[0].Name
+	for _, other := range d.Registry.Records().Ledgers {
+		isRequired := other.Name == sequencer || slices.Contains(restored, sequencer)
+		// A leader that waits for its witnesses still lists its revisions.
+		isReachable := d.Ledgers[other.Name].Err == nil || len(d.listBlockers(&other)) > 0
+		if !isRequired || isReachable || slices.Contains(restored, other.Name) {
+			continue
+		}
+		reason := "a restore needs ledger " + other.Name + ", which is unavailable without"
+		if problem := d.explainSilentReplicas(&other, reason); problem != nil {
+			return problem
+		}
+	}
+	return nil
 }
 
 // explainUnknownDisks returns the problem of a ledger with a majority of empty disks if a replica gives no report, and
 // otherwise nil. That replica may have the only copy of final blocks, so no listed command continues without it.
 func (d *diagnosis) explainUnknownDisks(record *registry.Ledger) *Problem {
+	return d.explainSilentReplicas(record,
+		"most replicas started on empty data directories, and the only copy of final blocks may be on")
+}
+
+// explainSilentReplicas returns a problem whose commands start the replicas of record that give no report, or nil if
+// there is none. It appends their names to reason.
+func (d *diagnosis) explainSilentReplicas(record *registry.Ledger, reason string) *Problem {
 	var silent, steps []string
 	var commands [][]string
 	for _, name := range d.listMembers(record) {
@@ -211,8 +241,7 @@ func (d *diagnosis) explainUnknownDisks(record *registry.Ledger) *Problem {
 	if len(silent) == 0 {
 		return nil
 	}
-	problem := newProblem(CauseDiskEmpty, "most replicas started on empty data directories, and the only copy of "+
-		"final blocks may be on %s", formatNames(silent))
+	problem := newProblem(CauseDiskEmpty, "%s %s", reason, formatNames(silent))
 	steps = slices.Insert(steps, 0, "first make "+formatNames(silent)+" answer, and keep the data")
 	steps = append(steps, "then repeat this command. Only if that data is permanently lost, see docs/ledger.md for "+
 		"--lost-replicas or, if no replica has data, docs/operations.md for a restore")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -36,6 +37,27 @@ func (o observation) setRecoveryWait(wait ledger.RecoveryWait, replicaCount int)
 		replica := &o.Ledgers["B"].Replicas[index]
 		replica.Recovering = true
 		o.editProcess(replica.Name, func(p *health.ProcessObservation) { p.Replica.RecoveryWait = string(wait) })
+	}
+}
+
+// eraseDisks gives every replica of the ledgers called names the report of a start without data.
+func (o observation) eraseDisks(names ...string) {
+	for _, name := range names {
+		o.failReads(name)
+		for _, replica := range o.Ledgers[name].Replicas {
+			o.editProcess(replica.Name, func(p *health.ProcessObservation) {
+				p.Replica.RecoveryWait = string(ledger.WaitOperator)
+			})
+		}
+	}
+}
+
+// stopReplicas fails the probe and the API of the replicas at indices of the ledger called name.
+func (o observation) stopReplicas(name string, indices ...int) {
+	for _, index := range indices {
+		replica := &o.Ledgers[name].Replicas[index]
+		replica.Err = syscall.ECONNREFUSED
+		o.failProbe(replica.Name, syscall.ECONNREFUSED, health.LocalState{})
 	}
 }
 
@@ -99,21 +121,55 @@ func TestSilentReplicaDoesNotCountAsEmpty(t *testing.T) {
 
 func TestRemedyNamesEveryEmptyLedger(t *testing.T) {
 	o := newPairObservation(t)
-	for _, name := range []string{"A", "B"} {
-		o.failReads(name)
-		for _, replica := range o.Ledgers[name].Replicas {
-			o.editProcess(replica.Name, func(p *health.ProcessObservation) {
-				p.Replica.RecoveryWait = string(ledger.WaitOperator)
-			})
-		}
-	}
+	o.eraseDisks("A", "B")
 	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up A B]]")
 	o.editProcess("A-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = 7 })
 	for _, name := range []string{"A", "B"} {
 		o.checkProblem(t, name, health.CauseDiskEmpty, "[[down A B] [ledger restore A B] [up B] [up --force-recovery A]]")
 	}
-	o.failProbe("A-r4", syscall.ECONNREFUSED, health.LocalState{}) // Its disk may have every block of A.
+	o.stopReplicas("A", 3) // Its disk may have every block of A.
+	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[up A-r4]]")
+}
+
+// A is the sequencer. Its restore needs every other ledger, and any other restore needs only A.
+func TestRestoreIsListedOnlyIfTheRequiredLedgersRun(t *testing.T) {
+	current := testnet.Init(t, testnet.Options{Topology: `
+ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}, {name: C, replicas: 4}]
+links: [{between: [A, B], protocol: light_client}, {between: [B, C], protocol: light_client}]
+`}).LoadRegistry()
+	o := newHealthyObservation(current)
+	o.eraseDisks("B", "C")
+	o.stopReplicas("C", 3)
 	o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] [up B]]")
+	o.eraseDisks("A")
+	for _, name := range []string{"A", "B", "C"} {
+		o.checkProblem(t, name, health.CauseDiskEmpty, "[[up C-r4]]")
+	}
+
+	o = newHealthyObservation(current)
+	o.eraseDisks("A")
+	o.stopReplicas("B", 3)
+	o.checkProblem(t, "A", health.CauseDiskEmpty, "[[down A] [ledger restore A] [up A]]")
+	o.failReads("B")
+	o.editProcess("B-r1", func(p *health.ProcessObservation) {
+		p.Replica.Blockers = []ledger.Blocker{{Ledger: 1, Reason: ledger.BlockSilent}}
+	})
+	o.checkProblem(t, "A", health.CauseDiskEmpty, "[[down A] [ledger restore A] [up A]]")
+	o.stopReplicas("B", 0)
+	o.checkProblem(t, "A", health.CauseDiskEmpty, "[[up B-r1 B-r4]]")
+}
+
+func TestRestoreRemedyCopiesBackupsAndRevisionsBeforeTheStart(t *testing.T) {
+	expected := regexp.MustCompile("hopgate down B.*backups.*hopgate ledger restore B.*copy revisions/.*hopgate up ")
+	o := newPairObservation(t)
+	o.eraseDisks("B")
+	for startIndex, command := range map[uint64]string{0: "up B", 7: "up --force-recovery B"} {
+		o.editProcess("B-r4", func(p *health.ProcessObservation) { p.Replica.StartIndex = startIndex })
+		remedy := o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] ["+command+"]]")
+		if !expected.MatchString(remedy) {
+			t.Errorf("the remedy %q does not match %q", remedy, expected)
+		}
+	}
 }
 
 func TestRecoveringReplicaOfAnEarlierReleaseIsNamedAfterARestore(t *testing.T) {
