@@ -22,18 +22,25 @@ func (n *fakeNetwork) proposeToLedger(name string) (signed []byte) {
 	return signed
 }
 
+// openWithoutResuming is Open, but leaves the proposal pending.
+func (n *fakeNetwork) openWithoutResuming(ledgers Ledgers) *Operator {
+	n.t.Helper()
+	o, err := lockDirectory(n.t.Context(), Config{
+		Directory: n.directory, Protocols: standard.NewSet(), Ledgers: ledgers, Logf: n.t.Logf,
+	})
+	requireNoError(n.t, err)
+	o.states = map[ir.LedgerID]*LedgerState{}
+	requireNoError(n.t, o.catchUp(n.t.Context()))
+	return o
+}
+
 // abandonProposal abandons the pending proposal in a command with the sequencer a, and checks its error.
 func (n *fakeNetwork) abandonProposal(ledgers Ledgers, expectedText string) {
 	n.t.Helper()
-	o, err := lockDirectory(n.t.Context(), Config{
-		Directory: n.directory, Sequencer: "a", IgnoresProposals: true, Protocols: standard.NewSet(), Ledgers: ledgers,
-		Logf: n.t.Logf,
-	})
-	requireNoError(n.t, err)
+	o := n.openWithoutResuming(ledgers)
 	defer o.Close()
-	o.states = map[ir.LedgerID]*LedgerState{}
-	requireNoError(n.t, o.catchUp(n.t.Context()))
-	err = o.abandonProposal(n.t.Context(), Summary{Number: 1}, ir.Errorf(ir.CodeInvalidArgument, "no quorum"))
+	o.Sequencer, o.IgnoresProposals = "a", true
+	err := o.abandonProposal(n.t.Context(), Summary{Number: 1}, ir.Errorf(ir.CodeInvalidArgument, "no quorum"))
 	requireCode(n.t, err, ir.CodeInvalidArgument)
 	if !strings.Contains(err.Error(), expectedText) {
 		n.t.Fatalf("the error is %q, expected it to contain %q", err, expectedText)
@@ -54,12 +61,12 @@ func (n interceptingNetwork) SubmitRevision(
 }
 
 // abandonDuringOutage abandons a proposal to b, which stops before it confirms the empty revision.
-func (n *fakeNetwork) abandonDuringOutage() (empty []byte) {
-	n.proposeToLedger("b")
+func (n *fakeNetwork) abandonDuringOutage() (original, empty []byte) {
+	original = n.proposeToLedger("b")
 	stopLedger := func(signed []byte) { empty, n.isDown["b"] = signed, true }
 	n.abandonProposal(interceptingNetwork{n, stopLedger}, "b may still install it")
 	n.sequencer = ""
-	return empty
+	return original, empty
 }
 
 func TestEmptyRevisionTakesTheNumberOfAnAbandonedProposal(t *testing.T) {
@@ -100,15 +107,118 @@ func TestEmptyRevisionDoesNotIgnoreTheProposalOfAnotherCopy(t *testing.T) {
 }
 
 func TestUnconfirmedEmptyRevisionIsNotForkedAfterARestart(t *testing.T) {
+	for _, finalRevision := range []string{"original", "empty"} {
+		t.Run(finalRevision, func(t *testing.T) {
+			n := newFakeNetwork(t, 0)
+			signed, empty := n.abandonDuringOutage()
+			if finalRevision == "empty" {
+				signed = empty
+			}
+			n.proposalTables.Clear() // Every replica restarts.
+			requireCode(t, n.addClient("second"), ir.CodeUnavailable)
+			n.finalizeRevision("b", signed)
+			n.isDown = nil
+			if finalRevision == "original" {
+				requireCode(t, n.addClient("second"), ir.CodeInvalidRevision) // This discards the empty revision.
+			}
+			requireNoError(t, n.addClient("second"))
+			n.requireAgreement(2)
+		})
+	}
+}
+
+func (n *fakeNetwork) finalizeRevision(name string, signed []byte) {
+	n.t.Helper()
+	final, err := n.registries[name].Apply(signed)
+	requireNoError(n.t, err)
+	n.registries[name] = final
+}
+
+// interruptAbandonment leaves the files of a command that crashes after it has discarded a proposal to the ledger
+// called name, and before it signs the empty revision. Then every replica restarts.
+func (n *fakeNetwork) interruptAbandonment(name string) (signed []byte) {
+	signed = n.proposeToLedger(name)
+	o := n.openWithoutResuming(n)
+	defer o.Close()
+	cause := ir.Errorf(ir.CodeInvalidArgument, "no quorum")
+	requireCode(n.t, o.discardProposal(n.t.Context(), Summary{Number: 1}, cause), ir.CodeInvalidArgument)
+	n.proposalTables.Clear()
+	n.sequencer = ""
+	return signed
+}
+
+func TestInterruptedAbandonmentReservesOnlyItsNumber(t *testing.T) {
 	n := newFakeNetwork(t, 0)
-	final, err := n.registries["b"].Apply(n.abandonDuringOutage())
-	requireNoError(t, err)
-	n.registries["b"] = final
-	n.proposalTables.Clear() // Every replica restarts.
+	signed := n.interruptAbandonment("b")
+	n.isDown["b"] = true
+	requireCode(t, n.addClient("second"), ir.CodeInvalidRevision)
+	requireCode(t, n.restoreLedgers("b"), ir.CodeInvalidRevision)
+	n.finalizeRevision("b", signed)
+	n.finalizeRevision("a", signed)
 	requireNoError(t, n.addClient("second"))
+}
+
+func TestChangeUsesTheRecipientAfterAnInterruptedAbandonment(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.interruptAbandonment("b")
+	n.sequencer = "b" // SubmitRevision checks which ledger gets a proposal.
+	o := n.openWithoutResuming(n)
+	defer o.Close()
+	requireNoError(t, os.WriteFile(o.getAbandonedPath("b", ".partial"), nil, 0o600))
+	requireNoError(t, o.AddClient(t.Context(), "second", registry.ClientWriter))
+	n.requireAgreement(1)
+}
+
+func TestOfflineRestoreKeepsTheNumberOfAnAbandonedProposal(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.interruptAbandonment("a")
+	n.isDown = map[string]bool{"a": true, "b": true}
+	if err := n.restoreLedgers("a", "b"); err == nil || !strings.Contains(err.Error(), "any change with --sequencer a") {
+		t.Fatalf("the error is %v, expected a refusal that names the sequencer a", err)
+	}
+	n.requireSavedIncarnation("a", 0)
+	o, err := Open(t.Context(), Config{
+		Directory: n.directory, RestoredLedgers: []string{"a", "b"}, IgnoresProposals: true,
+		Protocols: standard.NewSet(), Ledgers: n, Logf: t.Logf,
+	})
+	requireNoError(t, err)
+	defer o.Close()
+	requireNoError(t, o.Revise(t.Context(), "restore", registry.Records{}))
+}
+
+// refusingNetwork refuses each revision, like a ledger on which another with its number waits for finality.
+type refusingNetwork struct{ *fakeNetwork }
+
+func (refusingNetwork) SubmitRevision(context.Context, *registry.Registry, string, []byte) error {
+	return ir.Errorf(ir.CodeInvalidRevision, "the revision has number 1, expected 2")
+}
+
+func TestProposalStaysPendingIfItsRecipientRefusesTheEmptyRevision(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	signed := n.proposeToLedger("a")
+	o := n.openWithoutResuming(refusingNetwork{n})
+	cause := ir.Errorf(ir.CodeInvalidArgument, "no quorum")
+	requireCode(t, o.abandonProposal(t.Context(), Summary{Number: 1}, cause), ir.CodeInvalidArgument)
+	requireNoError(t, o.Close())
+	n.proposalTables.Clear() // Every replica restarts.
+	n.sequencer, n.isDown["a"] = "b", true
+	requireNoError(t, n.restoreLedgers("a"))
+	n.finalizeRevision("a", signed)
 	n.isDown = nil
 	n.resume(false)
 	n.requireAgreement(2)
+}
+
+func TestProposalStaysPendingIfItsAbandonmentCannotBeRecorded(t *testing.T) {
+	n := newFakeNetwork(t, 0)
+	n.proposeToLedger("b")
+	o := n.openWithoutResuming(n)
+	defer o.Close()
+	requireNoError(t, os.WriteFile(o.getAbandonedPath("", ""), nil, 0o600)) // Writes below it fail with ENOTDIR.
+	cause := ir.Errorf(ir.CodeInvalidArgument, "no quorum")
+	requireCode(t, o.abandonProposal(t.Context(), Summary{Number: 1}, cause), ir.CodeInvalidArgument)
+	_, err := os.Stat(n.directory.GetProposalPath())
+	requireNoError(t, err)
 }
 
 func TestResumeSendsAnUnconfirmedEmptyRevisionToItsRecipient(t *testing.T) {

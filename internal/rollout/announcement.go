@@ -34,10 +34,45 @@ func (o *Operator) getTombstonePath(id string) string {
 	return filepath.Join(o.Directory.GetOperatorDirectory(), "withdrawn-announcements", id)
 }
 
-// getAbandonedPath returns the path of a file that says that the announcement with id for sequencer stays valid,
-// and that the directory has discarded its proposal.
-func (o *Operator) getAbandonedPath(sequencer, id string) string {
-	return filepath.Join(o.Directory.GetOperatorDirectory(), "abandoned-announcements", sequencer, id)
+// getAbandonedPath returns the path of the signed revision with digest, which the directory has discarded and
+// sequencer may still commit. Unlike the announcement, the file survives a restart of the replicas.
+func (o *Operator) getAbandonedPath(sequencer, digest string) string {
+	return filepath.Join(o.Directory.GetOperatorDirectory(), "abandoned-announcements", sequencer, digest)
+}
+
+// findAbandonedConflict returns a discarded proposal of another revision with the number of announced to another
+// sequencer, or nil. No sequencer orders an offline restore, so that conflicts with a proposal to any.
+func (o *Operator) findAbandonedConflict(announced probe.Proposal) (*probe.Proposal, error) {
+	for _, ledger := range o.current.Records().Ledgers {
+		if ledger.Name == announced.Sequencer && !o.isOffline {
+			continue
+		}
+		entries, err := os.ReadDir(o.getAbandonedPath(ledger.Name, ""))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), ".") { // An interrupted atomicfile.Write left it.
+				continue
+			}
+			path := o.getAbandonedPath(ledger.Name, entry.Name())
+			signed, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			revision, err := registry.DecodeRevision(signed)
+			if err != nil {
+				// The decoder's ir.CodeInvalidRevision would discard the pending proposal.
+				return nil, ir.Errorf(ir.CodeInvalidArgument, "%s: %v", path, err)
+			}
+			if digest := sha256.Sum256(signed); revision.Number == announced.Number && digest != announced.Digest {
+				return &probe.Proposal{
+					Number: revision.Number, Digest: digest, Description: revision.Description, Sequencer: ledger.Name,
+				}, nil
+			}
+		}
+	}
+	return nil, nil
 }
 
 // announceProposal announces the last revision of next, and fails if another sequencer may commit its number. If that
@@ -48,6 +83,9 @@ func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry
 		return err
 	}
 	conflict, err := o.exchangeProposals(ctx, announced)
+	if err == nil && conflict == nil {
+		conflict, err = o.findAbandonedConflict(announced)
+	}
 	if err != nil || conflict == nil {
 		return err
 	}
@@ -81,14 +119,14 @@ func (o *Operator) announceProposal(ctx context.Context, next *registry.Registry
 func (o *Operator) formatConflictRemedy(conflict *probe.Proposal, sequencer string) string {
 	var remedies []string
 	switch _, err := os.Stat(o.getAbandonedPath(sequencer, "")); {
-	case err == nil: // That announcement blocks every proposal to conflict.Sequencer.
+	case err == nil && !o.isOffline: // That announcement blocks every proposal to conflict.Sequencer.
 	case slices.Contains(o.RestoredLedgers, conflict.Sequencer):
 		remedies = append(remedies, fmt.Sprintf(
 			"if %s has its current disks, start it and make any change with --sequencer %[1]s", conflict.Sequencer))
 	default:
 		remedies = append(remedies, fmt.Sprintf("pass --sequencer %s while that ledger runs", conflict.Sequencer))
 	}
-	if _, err := os.Stat(o.getAbandonedPath(conflict.Sequencer, conflict.ID)); err != nil {
+	if _, err := os.Stat(o.getAbandonedPath(conflict.Sequencer, conflict.Digest.String())); err != nil {
 		remedies = append(remedies, fmt.Sprintf("run `hopgate registry resume --sequencer %s` in that command's "+
 			"directory if `hopgate registry status` there still lists the change", sequencer))
 	}
@@ -177,13 +215,10 @@ func (o *Operator) withdrawProposal(ctx context.Context, undecidedRecipients []s
 	for _, ledger := range o.current.Records().Ledgers {
 		path := o.getAnnouncementPath(ledger.Name)
 		id, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || slices.Contains(undecidedRecipients, ledger.Name) {
 			continue
 		}
 		target := o.getTombstonePath(string(id))
-		if slices.Contains(undecidedRecipients, ledger.Name) {
-			target = o.getAbandonedPath(ledger.Name, string(id))
-		}
 		if err := errors.Join(err, atomicfile.CreateDirectory(filepath.Dir(target))); err != nil {
 			return err
 		}

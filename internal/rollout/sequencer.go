@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -105,9 +106,6 @@ func (o *Operator) getSequencer() (*LedgerState, error) {
 // commitProposal has the sequencer commit the last revision of next, which is in the proposal file,
 // and then saves it. Until then no process can read it, so a refused one can be discarded.
 func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, description string) error {
-	if o.isOffline {
-		return o.saveProposal(next, description)
-	}
 	err := o.submitProposal(ctx, next, description)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
 		return o.discardProposal(ctx, Summary{Number: next.Revision(), Description: description}, err)
@@ -119,8 +117,12 @@ func (o *Operator) commitProposal(ctx context.Context, next *registry.Registry, 
 	return o.saveProposal(next, description)
 }
 
-// submitProposal returns nil once the sequencer has committed the last revision of next.
+// submitProposal returns nil once the sequencer has committed the last revision of next. An offline restore has no
+// sequencer, and is only checked for conflicts.
 func (o *Operator) submitProposal(ctx context.Context, next *registry.Registry, description string) error {
+	if o.isOffline {
+		return o.announceProposal(ctx, next, description)
+	}
 	if _, err := o.getSequencer(); err != nil {
 		return err
 	}
@@ -181,6 +183,12 @@ func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause 
 	}
 	outcome := "is discarded; check `hopgate registry show` and repeat it"
 	names := o.listUndecidedRecipients(ctx, proposal.Number, signed)
+	for _, name := range names {
+		path := o.getAbandonedPath(name, ir.Hash(sha256.Sum256(signed)).String())
+		if err := atomicfile.Write(path, signed, 0o600); err != nil {
+			return errors.Join(cause, err)
+		}
+	}
 	if len(names) > 0 {
 		outcome = fmt.Sprintf("will not be sent again, but %s may still install it as revision %d; check "+
 			"`hopgate registry status` and `hopgate registry show` before you repeat it",
@@ -194,23 +202,45 @@ func (o *Operator) discardProposal(ctx context.Context, proposal Summary, cause 
 // changes whenever its recipient is down, so that ledger gets an empty revision with the same number.
 func (o *Operator) abandonProposal(ctx context.Context, proposal Summary, cause error) error {
 	recipients := slices.DeleteFunc(o.GetStatus().Ledgers, func(s *LedgerState) bool { return !o.isRecipient(s.Ledger) })
+	signed, err := os.ReadFile(o.Directory.GetProposalPath())
+	if err != nil {
+		return errors.Join(cause, err)
+	}
 	discardErr := o.discardProposal(ctx, proposal, cause)
 	// A second recipient may still commit the proposal. A recipient's file remains only if the discard has failed.
 	if len(recipients) != 1 || o.isRecipient(recipients[0].Ledger) ||
 		slices.Contains(o.RestoredLedgers, recipients[0].Ledger) {
 		return discardErr
 	}
-	defer func(configured Config) { o.Config = configured }(o.Config)
+	configured := o.Config
+	defer func() { o.Config = configured }()
 	o.Sequencer, o.IgnoresProposals = recipients[0].Ledger, false
-	err := o.saveRevision(ctx, "abandon an unfinished change", registry.Records{}, nil)
+	err = o.saveRevision(ctx, "abandon an unfinished change", registry.Records{}, nil)
 	if ir.GetCode(err) == ir.CodeInvalidRevision {
-		return discardErr
+		if configured.IgnoresProposals { // Otherwise no flag could end a permanent refusal.
+			return discardErr
+		}
+		// The recipient probably has the proposal in its log. If it stops, another ledger must commit the same revision.
+		if err := o.reinstateProposal(signed, o.Sequencer); err != nil {
+			return errors.Join(discardErr, err)
+		}
+		return fmt.Errorf("%w\nThe change %q stays pending, because %s may still install it; run `hopgate registry "+
+			"resume` after that ledger's finality delay. An empty revision %d was refused: %w",
+			cause, proposal.Description, o.Sequencer, proposal.Number, err)
 	}
 	if err != nil {
 		return errors.Join(discardErr, err) // The empty revision stays pending, because the recipient may commit it.
 	}
 	return errors.Join(fmt.Errorf("%w\nThe change %q is discarded, and revision %d is empty",
 		cause, proposal.Description, proposal.Number), o.install(ctx))
+}
+
+// reinstateProposal makes the discarded revision signed, which was sent to recipient, the pending proposal again.
+func (o *Operator) reinstateProposal(signed []byte, recipient string) error {
+	if err := atomicfile.Write(o.getRecipientPath(recipient), nil, 0o600); err != nil {
+		return err
+	}
+	return atomicfile.Write(o.Directory.GetProposalPath(), signed, 0o600)
 }
 
 // listUndecidedRecipients returns the ledgers that were sent the proposal signed, and have neither refused it nor
