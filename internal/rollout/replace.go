@@ -123,6 +123,16 @@ func (o *Operator) prepareReplacement(ctx context.Context, previous, moved *regi
 	return err
 }
 
+// retainDisk lets the local replica moved start on its present data, which may be the ledger's last log. It is for
+// a replacement that has failed its check with cause, and may be committed nevertheless.
+func (o *Operator) retainDisk(moved *registry.Process, cause error) error {
+	if !isLocal(moved) || !o.Directory.HasProcessRun(moved.Name) {
+		return nil
+	}
+	o.Logf("%s keeps its data if it is replaced: %v", moved.Name, cause)
+	return o.Directory.SaveDiskGeneration(moved.Name, moved.Generation)
+}
+
 func (o *Operator) restartReplica(ctx context.Context, name string) error {
 	o.Logf("Starting %s.", name)
 	return o.addStartRemedy(deploy.RestartProcess(ctx, o.Directory, name))

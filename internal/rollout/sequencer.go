@@ -224,9 +224,10 @@ func (o *Operator) abandonProposal(ctx context.Context, proposal Summary, cause 
 		if err := o.reinstateProposal(signed, o.Sequencer); err != nil {
 			return errors.Join(discardErr, err)
 		}
+		refusal, _, _ := strings.Cut(err.Error(), "\n") // The next line advises to repeat the empty revision.
 		return fmt.Errorf("%w\nThe change %q stays pending, because %s may still install it; run `hopgate registry "+
-			"resume` after that ledger's finality delay. An empty revision %d was refused: %w",
-			cause, proposal.Description, o.Sequencer, proposal.Number, err)
+			"resume` after that ledger's finality delay. An empty revision %d was refused: %s",
+			cause, proposal.Description, o.Sequencer, proposal.Number, refusal)
 	}
 	if err != nil {
 		return errors.Join(discardErr, err) // The empty revision stays pending, because the recipient may commit it.
@@ -288,12 +289,22 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 	if err != nil {
 		return o.discardProposal(ctx, proposal, err)
 	}
-	if o.isProposalUncommitted() {
-		for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
-			err := o.checkReplaceable(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
-			if err != nil && ctx.Err() == nil {
-				return o.abandonProposal(ctx, proposal, err)
+	for _, moved := range netdir.ListReplacedReplicas(&revision.Records) {
+		check, canAbandon := o.probeReplacement, o.isProposalUncommitted()
+		if canAbandon {
+			check = o.checkReplaceable
+		}
+		cause := check(ctx, netdir.MapReplicasToLedgers(o.current)[moved.Name], moved)
+		if cause == nil || ctx.Err() != nil {
+			continue
+		}
+		if canAbandon {
+			if err = o.abandonProposal(ctx, proposal, cause); o.current.Revision() == proposal.Number {
+				return err
 			}
+		}
+		if err = errors.Join(err, o.retainDisk(&moved, cause)); err != nil {
+			return err
 		}
 	}
 	return o.commitProposal(ctx, next, revision.Description)

@@ -173,3 +173,53 @@ func TestUpNamesTheWitnessThatALedgerWaitsFor(t *testing.T) {
 		t.Errorf("up printed %q, expected only the wait for the witness a", output)
 	}
 }
+
+func TestReplacementWithoutAQuorumKeepsTheLastLog(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	id := sendMessage(network)
+	proposeReplacement(t, network, "a-r4", "")
+	network.MustRun("down", "a-r1", "a-r2", "a-r3")
+	for _, name := range []string{"a-r1", "a-r2", "a-r3"} {
+		network.RequireNoError(os.RemoveAll(network.Directory.GetDataDirectory(name)))
+	}
+	network.MustRun("client", "add", "shop", "--sequencer", "b", "--timeout", "3s")
+	network.MustRun("down", "a")
+	network.MustRun("up", "--force-recovery", "a", "--timeout", "1m")
+	network.MustRun("registry", "resume")
+	network.MustRun("status", id, "--wait")
+	if id := sendMessage(network); id != "a/b/inbox/2" {
+		t.Errorf("the second message is %s, expected a/b/inbox/2", id)
+	}
+	waitUntilAllServe(t, network)
+	network.MustRun("replica", "replace", "a-r4")
+	requireEmptyStart(t, network, "a-r4")
+}
+
+func TestUndecidedAbandonedReplacementKeepsItsDisk(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	proposeReplacement(t, network, "b-r1", "")
+	signed, err := os.ReadFile(network.Directory.GetProposalPath())
+	network.RequireNoError(err)
+	network.MustRun("down", "b-r2")
+	credentials, err := network.Directory.LoadProcessCredentials(netdir.OperatorTool)
+	network.RequireNoError(err)
+	ledgers := rollout.NewAPILedgers(credentials, time.Minute)
+	_, err = rollout.Open(t.Context(), rollout.Config{
+		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf, Ledgers: readOnlyLedgers{ledgers},
+	})
+	if err == nil || !strings.Contains(err.Error(), "a may still install it") {
+		t.Fatalf("Open returned %v, expected an undecided proposal", err)
+	}
+	network.RequireNoError(ledgers.SubmitRevision(t.Context(), network.LoadRegistry(), "a", signed))
+	requireFailure(t, network.Run("registry", "resume"), `"abandon an unfinished change" is discarded`)
+	network.MustRun("down", "b-r1")
+	network.MustRun("up")
+	waitUntilAllServe(t, network)
+	log, err := os.ReadFile(network.Directory.GetLogPath("b-r1"))
+	network.RequireNoError(err)
+	if strings.Contains(string(log), "on an empty disk") {
+		t.Error("b-r1 has emptied its disk after a failed quorum check")
+	}
+}
