@@ -203,6 +203,9 @@ func (g *Gateway) GetNextWake() ir.Time {
 		return g.state.Time
 	}
 	wake := g.getApplicationWake()
+	if g.isBeforeRestoreWallTime() {
+		wake = min(wake, g.state.Restore.WallTime)
+	}
 	for _, stream := range g.state.OutStreams {
 		if stream.isSettling() || stream.IsSpilling {
 			return g.state.Time

@@ -13,8 +13,10 @@ import (
 type restoreState struct {
 	// Time is 0 in incarnation 0.
 	Time ir.Time
-	// WallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
+	// MaxWallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
 	// blocks may have accepted that step.
+	MaxWallTime ir.Time `json:",omitempty"`
+	// WallTime is MaxWallTime, or less while the clocks contradict it.
 	WallTime ir.Time `json:",omitempty"`
 	// SteppedTime is Time plus the forward steps of block time since then, or 0 if there was none.
 	SteppedTime ir.Time `json:",omitempty"`
@@ -45,6 +47,7 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 	if g.state.Restore.WallTime = 0; g.block.clockLag > 0 && next.GetLedger(id).HasRulesV3() {
 		g.state.Restore.WallTime = g.state.Time.Add(g.block.clockLag)
 	}
+	g.state.Restore.MaxWallTime = g.state.Restore.WallTime
 	for _, source := range next.Records().Ledgers {
 		if source.ID != id {
 			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)
@@ -247,7 +250,7 @@ func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
 
 func (g *Gateway) describeRestore() inspect.Restore {
 	return inspect.Restore{
-		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.Time,
+		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
 		BackupHistoryNext:  g.state.Restore.BackupHistoryNext,
 		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),

@@ -22,7 +22,7 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
 	if isFirst {
 		err := g.checkFirstTransaction(transaction, now)
-		if err != nil && g.state.Time < g.state.Restore.WallTime {
+		if err != nil && g.isBeforeRestoreWallTime() {
 			// WallTime can still decrease, and the SDKs treat rolled_back as permanent.
 			return ir.Errorf(ir.CodeRateLimited, "%s was restored with a block time that is behind its clocks; correct them "+
 				"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", g.ledger.Name)

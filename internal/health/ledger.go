@@ -44,7 +44,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if rollback != nil && mixedReleases != nil {
 		rollback = mixedReleases.addPrefix("%s; ", rollback.Reason) // That release cannot install a restore.
 	}
-	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader)); problem != nil {
+	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader), d.diagnoseRestoreTime(record.Name, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding
@@ -69,8 +69,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if offset := d.Processes[leader].Replica.ClockOffset; offset != 0 {
 		problems = append(problems, newProblem(CauseClockOffset,
 			"most replicas' wall clocks are %s the ledger's time, which does not follow them", formatOffset(offset),
-		).setRemedy("correct the clocks or, only if they are right, run %s",
-			fmt.Sprintf("ledger accept-clock %s --offset=%s", record.Name, offset)))
+		).setClockRemedy(record.Name, offset))
 	}
 	if revision := observed.Overview.GetRevision(); revision < d.Registry.Revision() {
 		problems = append(problems, newProblem(CauseRevisionMissing, "the ledger has registry revision %d of %d",

@@ -5,7 +5,8 @@ import "github.com/fallowmere/hopgate/ir"
 // Restore describes the start of a ledger's current incarnation. It is zero in incarnation 0.
 type Restore struct {
 	Incarnation ir.Incarnation
-	Time        ir.Time
+	// Time bounds the times of the lost blocks. No new producer starts while Overview.Time is before it.
+	Time ir.Time
 	// PendingSources are the ledgers whose messages are refused until their stream ends arrive.
 	PendingSources []ir.LedgerID
 	// UnknownRanges are the outbound sequences that lost blocks may have saved, and the inbound ones

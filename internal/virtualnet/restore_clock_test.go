@@ -27,6 +27,13 @@ func (n *pair) acceptAlphaClocks(step time.Duration) {
 	n.World.RunFor(2 * time.Second)
 }
 
+func (n *pair) rebootAlphaWithCorrectClocks() {
+	n.powerOff(n.listReplicas(alpha))
+	n.setClocks(alpha, 0)
+	n.startAll(n.listReplicas(alpha))
+	n.waitForLeader(alpha)
+}
+
 // loseAcceptedStep rolls alpha back to a backup whose block time is restoreClockStep behind. The clocks have offset
 // at the backup and at the restore. It returns a transaction of a lost block after the accepted step.
 func loseAcceptedStep(t *testing.T, offset time.Duration) (*pair, *ir.ClientTransaction) {
@@ -60,6 +67,27 @@ func TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep(t *testin
 		"elapsed time": func(n *pair) {
 			n.World.RunFor(restoreClockStep)
 			n.saveMessage(alpha, "new")
+		},
+		"elapsed time without a write": func(n *pair) { n.World.RunFor(restoreClockStep) },
+		"clocks that are behind for 2 s": func(n *pair) {
+			n.setAlphaClocks(-restoreClockStep)
+			n.setAlphaClocks(0)
+			n.World.RunFor(restoreClockStep)
+		},
+		"clocks that are behind until after the restore's date": func(n *pair) {
+			n.setAlphaClocks(-time.Hour)
+			n.World.RunFor(restoreClockStep)
+			n.setAlphaClocks(0)
+		},
+		"clocks that are behind until a reboot": func(n *pair) {
+			n.setAlphaClocks(-restoreClockStep)
+			n.rebootAlphaWithCorrectClocks()
+		},
+		"accepted part of the step": func(n *pair) {
+			n.setAlphaClocks(-restoreClockStep / 2)
+			n.acceptAlphaClocks(restoreClockStep / 2)
+			n.setAlphaClocks(0)
+			n.World.RunFor(restoreClockStep)
 		},
 		"restart and accepted step": func(n *pair) {
 			n.startAll(n.listReplicas(alpha))
@@ -96,6 +124,37 @@ func TestLostTransactionIsRefusedAfterSlowClocksOfARestoreAreCorrected(t *testin
 	n.saveMessage(alpha, "after the steps")
 }
 
+func TestLostTransactionIsRefusedAfterARebootCorrectsSlowClocksOfARestore(t *testing.T) {
+	t.Parallel()
+	n, lost := loseAcceptedStep(t, -restoreClockStep)
+	saved := n.signSend(alpha, "before the reboot")
+	n.requireCode("", alpha, saved)
+	n.rebootAlphaWithCorrectClocks()
+	n.requireCode(ir.CodeRolledBack, alpha, lost)
+	n.requireCode("", alpha, saved)
+	n.saveMessage(alpha, "after the reboot")
+}
+
+// The SDKs sign a write again after rolled_back, so no change of the clocks may admit the refused transaction.
+func TestRolledBackTransactionStaysRefusedWhenClocksChange(t *testing.T) {
+	t.Parallel()
+	n, _ := loseAcceptedStep(t, 0)
+	refused := n.signSend(alpha, "refused")
+	n.setAlphaClocks(-restoreClockStep)
+	n.setAlphaClocks(0)
+	n.requireCode(ir.CodeRateLimited, alpha, refused)
+	for _, offset := range []time.Duration{-restoreClockStep, -time.Hour} {
+		n.setAlphaClocks(offset)
+		n.requireCode(ir.CodeRolledBack, alpha, refused)
+		n.saveMessage(alpha, "new")
+		n.setAlphaClocks(time.Hour)
+		n.requireCode(ir.CodeRateLimited, alpha, refused)
+	}
+	n.World.RunFor(restoreClockStep)
+	n.requireCode(ir.CodeRolledBack, alpha, refused)
+	n.saveMessage(alpha, "after the restore's date")
+}
+
 func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "light_client")
@@ -107,7 +166,8 @@ func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.
 	n.saveMessage(alpha, "after the correction")
 }
 
-func TestRefusedStepAndRebootAfterARestoreRefuseNoNewTransaction(t *testing.T) {
+// Alpha's blocks do not distinguish this outage from a correction of clocks that were behind at the restore.
+func TestRestoreDateMovesByAnUnmeasuredOutageAndNotByARefusedStep(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "light_client")
 	n.restoreAlpha()
@@ -115,6 +175,20 @@ func TestRefusedStepAndRebootAfterARestoreRefuseNoNewTransaction(t *testing.T) {
 	n.setAlphaClocks(48 * time.Hour)
 	n.requireCode("", alpha, beforeStep)
 	n.setAlphaClocks(0)
+	n.powerOff(n.listReplicas(alpha))
+	n.World.RunFor(time.Minute)
+	n.startAll(n.listReplicas(alpha))
+	n.requireCode(ir.CodeRolledBack, alpha, beforeReboot)
+	n.saveMessage(alpha, "after the reboot")
+}
+
+func TestRebootRefusesNoTransactionThatFollowsARestoreByMoreThanTheOutage(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.restoreAlpha()
+	n.World.RunFor(2 * time.Minute)
+	n.saveMessage(alpha, "last block")
+	beforeReboot := n.signSend(alpha, "reboot")
 	n.powerOff(n.listReplicas(alpha))
 	n.World.RunFor(time.Minute)
 	n.startAll(n.listReplicas(alpha))

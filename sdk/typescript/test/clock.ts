@@ -74,6 +74,31 @@ test("a new producer's write is signed again if its machine was suspended during
   assert.match(await client.send("a", { destination: "b", payload: "x" }), /^a\/b\/inbox\//);
 });
 
+test("the refusal of a key renews a time sample from before a forward step", { timeout: 180_000 }, async (context) => {
+  const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+  });
+  // An earlier test has restored a. Until a poll follows the first submission, each sample is from before a step of stepMs.
+  const stepMs = 30 * 60_000;
+  // eslint-disable-next-line @typescript-eslint/unbound-method -- The mock passes its receiver.
+  const { recordTime } = LedgerClocks.prototype;
+  const { mock } = context.mock.method(LedgerClocks.prototype, "recordTime", function (this: LedgerClocks, ledger: number, timeMs?: string) {
+    recordTime.call(this, ledger, String(Number(timeMs) - stepMs));
+  });
+  delayNextSubmission(context, () => {
+    const poll = context.mock.method(ReplicaSet.prototype, "poll", function (this: ReplicaSet, ...parameters: Parameters<ReplicaSet["poll"]>) {
+      mock.restore();
+      poll.mock.restore();
+      return this.poll(...parameters);
+    });
+  });
+  const sendNewKey = async (idempotencyKey: string) =>
+    client.send("a", { destination: "b", payload: "x" }, { idempotencyKey, keyCreatedAt: await client.getKeyTime("a") });
+  await assert.rejects(sendNewKey("outdated sample"), { code: "rolled_back" });
+  await sendNewKey("current sample");
+});
+
 test("a reused producer's write is signed again if it expired before its transmission", { timeout: 180_000 }, async (context) => {
   const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
   context.after(() => {

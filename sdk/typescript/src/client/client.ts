@@ -295,9 +295,11 @@ export class Client {
         if (nowMs < signedAtMs || (idempotencyKey === undefined && nowMs > signedAtMs + VALIDITY_MS)) return submitAs(firstProducer);
       }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
-      if (idempotencyKey !== undefined || error.code !== "rolled_back") throw error;
-      idle.length = 0;
+      if (error.code !== "rolled_back") throw error;
+      if (idempotencyKey === undefined) idle.length = 0;
+      // The time sample may precede a forward step, and would then date every new key before the restore.
       await this.#pollReplicas(ledger);
+      if (idempotencyKey !== undefined) throw error;
       return submitAs(createProducer(this.credentials.name));
     });
     for (const { sent = [], digests = [] } of results) {
