@@ -25,4 +25,4 @@ Each figure is the sum of 24 runs of 4,000 sends, with 5, 40 or 200 channels and
 | Drops 75% of packets at random | 15 s | 2,661 | 364 |
 
 The third row's increase is systematic: 96 further runs had 41,414 before and 49,487 after. Each of the three fixes contributes, and the mechanism was not found.
-Disabling a fix for such timeouts removed its part. That was rejected, because it brings back expiries after a plain hub failure, while this case fails in any version.
+Disabling a fix for such timeouts removed its part. That was rejected, because it brings back expiries after a plain hub failure, while this case fails in any version (`TestKnownIssueOrderedMessagesExpireBesideALossyHub`).

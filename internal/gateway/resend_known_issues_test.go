@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -98,4 +100,21 @@ func TestKnownIssueManyBlockedChannelsShareAGroup(t *testing.T) {
 	expectEqual(t, "the verdict beside 1 blocked channel", getVerdictAfterLoss(1), ir.VerdictExecuted)
 	knownissue.Expect(t, getVerdictAfterLoss(60) != ir.VerdictExecuted,
 		"a lost message is not resent while 60 other channels wait for a predecessor")
+}
+
+func TestKnownIssueOrderedMessagesExpireBesideALossyHub(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	for step := range 400 {
+		if step == 50 {
+			f.GetLink("hub", "beta").Filter = func(*ir.Packet) bool { return random.IntN(4) == 0 }
+		}
+		sends := repeatSend(20, newPinnedSend(ir.Hour))
+		for range 10 {
+			sends = append(sends, newTimedSend(fmt.Sprint("c", random.IntN(40)), 10*ir.Second<<random.IntN(3)))
+		}
+		f.alpha.Post(sends...)
+		f.Run(100)
+	}
+	failedCount := f.beta.GetOverview(f.Now).Totals.Failed
+	knownissue.Expect(t, failedCount > 0, fmt.Sprint(failedCount, " ordered messages failed although the bypass works"))
 }
