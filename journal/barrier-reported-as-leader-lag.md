@@ -9,7 +9,7 @@
 **Fix.** Only the age of the uncommitted barrier counts, like that of an uncommitted block, so a stalled majority still shows. `health` says "saves nothing" only
 if a stalled disk leaves no majority. For a leader's lag it says "delays or refuses writes".
 
-**Not changed.** If a single replication round exceeds the finality delay by 3 s, that still counts as the leader's lag, whichever disk is slow.
+**Not changed.** If a single replication round exceeds the finality delay by 3 s, that still counts as the leader's lag, whichever disk is slow. `health` [names that disk](health-omits-slow-barriers.md).
 
 **Tests.** `TestWaitForABarrierIsNotTheLeadersLag` and `TestOnlyALedgerWithoutAWritingMajoritySavesNothing` failed before the fix.
 

@@ -106,7 +106,7 @@ func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (prob
 		return problem.addPrefix("ledger %s saves nothing: ", record.Name)
 	}
 	if replica := d.findReplica(leader); replica != nil && replica.ApplyLag > maxApplyLag {
-		problem = cmp.Or(problem, newLagSymptom(replica).describe([]string{leader}))
+		problem = cmp.Or(problem, d.diagnoseSlowDisks(record), newLagSymptom(replica).describe([]string{leader}))
 		return problem.addPrefix("ledger %s delays or refuses writes: ", record.Name)
 	}
 	return nil

@@ -63,7 +63,8 @@ func (d *diagnosis) diagnoseLink(profile *registry.Profile) Finding {
 		if inbound.GetWindowEnd() != nil && inbound.Cursor < outbound.First {
 			problem = cmp.Or(problem, d.findExtendedWindow(profile, inbound.WindowEnd.AsTime()))
 		}
-		problem = cmp.Or(problem, describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
+		problem = cmp.Or(problem, d.diagnoseSlowDisks(profile.To), d.diagnoseSlowDisks(profile.From),
+			describeLateRelay(profile, inbound.GetCursor()+1 >= outbound.Next))
 	}
 	if problem == nil {
 		finding.Condition = OK

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -82,7 +84,36 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 			return ledger.Name, o.observeLedger(ctx, ledger.Name)
 		})
 	group.Wait()
+	resampleDisks(observed, func(process registry.Process) time.Duration {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		timeutil.Sleep(ctx, slowDiskJobAge) // Fetch fails if ctx has ended.
+		return probe.Fetch(ctx, process.Address, o.newTLSConfig(process.Name)).Replica.OldestDiskJobAge
+	})
 	return observed
+}
+
+// resampleDisks raises OldestDiskJobAge to the result of fetchJobAge for the replicas of each link that is late without
+// a known cause. Their first reports may be from the start of a slow write.
+func resampleDisks(observed Observation, fetchJobAge func(registry.Process) time.Duration) {
+	var ledgerNames []string
+	for _, finding := range Diagnose(observed) {
+		if finding.Kind == KindLink && finding.Cause == CauseRelayLate {
+			ledgerNames = append(ledgerNames, finding.Ledgers...)
+		}
+	}
+	var replicas []registry.Process
+	for name, ledger := range netdir.MapReplicasToLedgers(observed.Registry) {
+		if slices.Contains(ledgerNames, ledger.Name) && observed.Processes[name].Version > 0 {
+			replicas = append(replicas, *observed.Registry.GetProcess(name))
+		}
+	}
+	maps.Copy(observed.Processes, collectByName(replicas, processConcurrency,
+		func(process registry.Process) (string, ProcessObservation) {
+			sample := observed.Processes[process.Name]
+			sample.Replica.OldestDiskJobAge = max(sample.Replica.OldestDiskJobAge, fetchJobAge(process))
+			return process.Name, sample
+		}))
 }
 
 func (o *Observer) observeLedger(ctx context.Context, name string) (observed LedgerObservation) {

@@ -223,8 +223,10 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	case observed.Replica.OldestDiskJobAge > maxDiskJobAge:
 		detail := "has waited over " + maxDiskJobAge.String() + " for its disk"
 		symptoms = append(symptoms, processSymptom{cause: CauseDiskStalled, detail: detail, isOutage: true})
-	case replica.ApplyLag > maxApplyLag && !replica.Recovering:
+	case replica.ApplyLag > maxApplyLag && !replica.Recovering && !d.isWaitingForFollowers(replica):
 		symptoms = append(symptoms, newLagSymptom(replica))
+	case d.isDelayingLedger(name):
+		symptoms = append(symptoms, slowDiskSymptom)
 	default:
 		symptoms = append(symptoms, d.listDiskSymptoms(replica, &observed)...)
 	}

@@ -1,0 +1,4 @@
+package health
+
+// ResampleDisks exports resampleDisks to the tests.
+var ResampleDisks = resampleDisks
