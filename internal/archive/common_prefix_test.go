@@ -57,6 +57,11 @@ func TestDirectoryInheritsExactlyTheCommonPrefix(t *testing.T) {
 			[]Gap{{First: 2*span + 3, Last: 2*span + 8}},
 		},
 		"rules version 2 with a record of the backup": {[]archiverRun{{0, 0, 0, 1, 8}, {1, 0, 0, 7, 9}}, nil},
+		// The backup of incarnation 1 ends at record 7, so record 8 of incarnation 0 is that of a lost block.
+		"the successor of a directory's first record": {
+			[]archiverRun{{0, 0, 0, 1, 12}, {1, 0, 0, 7, 8}, {2, 2, span + 9, 2*span + 9, 2*span + 10}},
+			[]Gap{{First: 2*span + 8, Last: 2*span + 8}},
+		},
 		"rules version 2 with an outdated archive": {
 			[]archiverRun{{0, 0, 0, 1, 4}, {1, 0, 0, 7, 9}}, []Gap{{First: 4, Last: 6}},
 		},
@@ -78,6 +83,16 @@ func TestDirectoryInheritsExactlyTheCommonPrefix(t *testing.T) {
 // The backup has the records 1 to 7. With a backup that has fewer, the archiver gets the same input, and the gap is true.
 func TestKnownIssueRestoreOfRulesVersion2CausesAFalseGap(t *testing.T) {
 	c := buildArchive(t, archiverRun{first: 1, next: 8}, archiverRun{incarnation: 1, author: 1, first: 8, next: 9})
+	knownissue.Expect(t, len(c.listDefects(t)) > 0, "a complete archive reports the backup's records as missing")
+}
+
+// The second backup has the records 1 to 9, but its cursor has not passed the first backup's end, so the ledger reports
+// that end. With a backup that has fewer records, the archiver gets the same input, and the gap is true.
+func TestKnownIssueRecordsArchivedAfterTheirBackupCauseAFalseGap(t *testing.T) {
+	const span = ir.IncarnationSpan
+	c := buildArchive(t, archiverRun{first: 1, next: 3},
+		archiverRun{incarnation: 1, author: 1, backupNext: 3, first: span + 3, next: span + 10},
+		archiverRun{incarnation: 2, author: 2, backupNext: 3, first: 2*span + 10, next: 2*span + 11})
 	knownissue.Expect(t, len(c.listDefects(t)) > 0, "a complete archive reports the backup's records as missing")
 }
 

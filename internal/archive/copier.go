@@ -27,6 +27,8 @@ const (
 	retryInterval = time.Second
 	// stallTimeout ends a run without Follow that gets no record from a ledger.
 	stallTimeout = time.Minute
+	// minRollbackDuration is less than a ledger needs to stop, start from old disks and finalize new records.
+	minRollbackDuration = 500 * time.Millisecond
 )
 
 // errComplete ends a stream after the last record that its reader needs.
@@ -107,8 +109,8 @@ func (c *copier) selectIncarnation(ctx context.Context, current ir.Incarnation) 
 	if known.GetLedger(c.ledger.ID).Incarnation < current {
 		known = c.Client.RefreshRegistry(ctx, c.ledger.ID)
 	}
-	if expected := known.GetLedger(c.ledger.ID).Incarnation; current != expected {
-		return ir.Errorf(ir.CodeRolledBack, "the ledger runs incarnation %d, expected %d", current, expected)
+	if err := checkIncarnation(current, known.GetLedger(c.ledger.ID).Incarnation); err != nil {
+		return err
 	}
 	if current != c.incarnation && c.writer != nil {
 		if err := c.writer.sealSegment(); err != nil {
@@ -189,7 +191,15 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	if bounds.Next/ir.IncarnationSpan > uint64(c.incarnation) {
 		return ir.Errorf(ir.CodeRolledBack, "the history's bounds follow a restore")
 	}
-	startIndexes, err := c.fetchStartIndexes(ctx, bounds, restore.GetBackupHistoryNext())
+	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
+	last, lastPosition := findLastCheckpoint(directory, bounds.Next%ir.IncarnationSpan-1)
+	lastIndex := bounds.First - bounds.First%ir.IncarnationSpan + lastPosition
+	if lastIndex < bounds.First {
+		lastIndex = 0
+	} else if err := c.checkOverlap(ctx, lastIndex, last); err != nil {
+		return err
+	}
+	startIndexes, err := c.fetchStartIndexes(ctx, bounds, restore.GetBackupHistoryNext(), lastPosition)
 	if err != nil {
 		return err
 	}
@@ -203,7 +213,7 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	var syncedIndex atomic.Uint64
 	group.Go(func() error {
 		defer close(pending)
-		return c.fetchRecords(ctx, firstIndex, bounds.Next, pending)
+		return c.fetchRecords(ctx, firstIndex, bounds.Next, c.newRollbackCheck(ctx, lastIndex, last), pending)
 	})
 	group.Go(func() error {
 		defer close(synced)
@@ -232,13 +242,34 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	return group.Wait()
 }
 
-func (c *copier) fetchRecords(ctx context.Context, nextIndex, endIndex uint64, pending chan<- pendingRecord) error {
+// newRollbackCheck returns a function for each record of a stream, which reconnects without an error. After a pause, it
+// calls checkOverlap for the previous record. That is at first the one with lastIndex and last, unless lastIndex is 0.
+func (c *copier) newRollbackCheck(ctx context.Context, lastIndex uint64, last ir.Checkpoint) func(uint64, []byte) error {
+	receivedAt := time.Now()
+	return func(index uint64, encoded []byte) (err error) {
+		if lastIndex > 0 && time.Since(receivedAt) >= minRollbackDuration {
+			if err := c.checkOverlap(ctx, lastIndex, last); err != nil && ir.GetCode(err) != ir.CodePruned {
+				return err
+			}
+		}
+		lastIndex, receivedAt = index, time.Now()
+		last, err = ir.DecodeHistoryCheckpoint(encoded)
+		return err
+	}
+}
+
+func (c *copier) fetchRecords(
+	ctx context.Context, nextIndex, endIndex uint64, checkRollback func(uint64, []byte) error, pending chan<- pendingRecord,
+) error {
 	if !c.Follow && nextIndex == endIndex {
 		return nil
 	}
 	err := c.Client.FollowLog(ctx, c.ledger.Name, client.LogHistory, nextIndex-1, func(index uint64, encoded []byte) error {
 		if index != nextIndex {
 			return ir.Errorf(ir.CodePruned, "history record %d is pruned", nextIndex)
+		}
+		if err := checkRollback(index, encoded); err != nil {
+			return err
 		}
 		certify := sync.OnceValues(func() (*record, error) { return c.certifyRecord(ctx, index, encoded) })
 		select {

@@ -16,6 +16,10 @@ import (
 // index of an earlier incarnation, below whose position both incarnations have the same records.
 const startSuffix = ".start"
 
+// matchSuffix replaces startSuffix if the archiver has compared the record before the start index. A checkpoint's
+// root covers the ledger's state, so equal records have equal predecessors, even after a fork.
+const matchSuffix = ".match"
+
 // saveStartIndexes skips an index of 0, which means unknown.
 func saveStartIndexes(directory string, indexes []uint64) (err error) {
 	for _, index := range indexes {
@@ -43,10 +47,8 @@ func loadStartIndexes(directory string) (indexes []uint64) {
 	if len(segments) == 0 {
 		return indexes
 	}
-	if first, err := segments[0].readRecord(int64(len(segmentHeader))); err == nil {
-		if checkpoint, err := ir.DecodeHistoryCheckpoint(first.history); err == nil {
-			indexes = append(indexes, getStartIndex(checkpoint, first.index))
-		}
+	if checkpoint, index, err := segments[0].readCheckpoint(int64(len(segmentHeader))); err == nil {
+		indexes = append(indexes, getStartIndex(checkpoint, index))
 	}
 	return indexes
 }
@@ -55,8 +57,16 @@ func loadStartIndexes(directory string) (indexes []uint64) {
 // current. Equality of prefixes is symmetric and transitive. unsaved has further start indexes of current.
 func computeCommonPrefixes(root string, ledger *registry.Ledger, current ir.Incarnation, unsaved []uint64) []uint64 {
 	startIndexes := map[ir.Incarnation][]uint64{current: unsaved}
+	minIndex := findFirstUnforkedIncarnation(root, ledger.ID, current).GetOffset()
 	for later := current; later > 0; later-- {
-		startIndexes[later] = append(loadStartIndexes(getLedgerDirectory(root, ledger, later)), startIndexes[later]...)
+		directory := getLedgerDirectory(root, ledger, later)
+		indexes := append(loadStartIndexes(directory), startIndexes[later]...)
+		indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return index < minIndex })
+		matches, _ := listNumberedFiles(directory, matchSuffix)
+		for _, match := range matches {
+			indexes = append(indexes, match.firstIndex)
+		}
+		startIndexes[later] = indexes
 	}
 	ends := make([]uint64, current+1)
 	ends[current] = ir.IncarnationSpan
@@ -91,20 +101,19 @@ func countInheritedRecords(root string, ledger *registry.Ledger, current ir.Inca
 	return next - 1
 }
 
-// fetchStartIndexes returns backupNext, which the ledger reports, and the start index of the oldest retained record if
-// backupNext does not account for all pruned records.
-func (c *copier) fetchStartIndexes(ctx context.Context, bounds client.LogBounds, backupNext uint64) ([]uint64, error) {
-	indexes, prunedCount := []uint64{backupNext}, bounds.First%ir.IncarnationSpan-1
-	if c.incarnation == 0 || prunedCount == 0 || bounds.First == bounds.Next ||
-		c.writer != nil && c.writer.nextIndex >= bounds.First ||
-		countInheritedRecords(string(c.archive.directory), c.ledger, c.incarnation, backupNext) >= prunedCount {
+// fetchStartIndexes returns backupNext, which the ledger reports. If the ledger has pruned records after lastPosition,
+// at which the directory ends, it adds the start index of the oldest retained record, and compares that record.
+func (c *copier) fetchStartIndexes(ctx context.Context, bounds client.LogBounds, backupNext, lastPosition uint64) ([]uint64, error) {
+	indexes, position := []uint64{backupNext}, bounds.First%ir.IncarnationSpan
+	if c.incarnation == 0 || position <= lastPosition+1 || bounds.First == bounds.Next {
 		return indexes, nil
 	}
 	checkpoint, err := c.readCheckpoint(ctx, bounds.First)
-	if err == nil && checkpoint.GetIncarnation() < c.incarnation {
-		indexes = append(indexes, getStartIndex(checkpoint, bounds.First))
+	if err != nil || checkpoint.GetIncarnation() >= c.incarnation {
+		return indexes, err
 	}
-	return indexes, err
+	indexes = append(indexes, getStartIndex(checkpoint, bounds.First))
+	return indexes, c.compareEarlierDirectories(ctx, position, checkpoint, indexes)
 }
 
 // readCheckpoint returns the checkpoint of the ledger's history record at index.
