@@ -93,31 +93,33 @@ func (l *fakeLedger) GetOverview(
 	return connect.NewResponse(&hopgatev1.GetOverviewResponse{Restore: l.restore.Load()}), nil
 }
 
-// The ledger refuses the resend of m2 with paused, which hides whether it would refuse it with rolled_back.
+// The ledger refuses the resend of m2 with code, which hides whether it would refuse it with rolled_back.
 func TestReconciliationEndsARefusedResendOnlyOfAnUnreconciledClient(t *testing.T) {
-	for _, unreconciledOwner := range []string{"admin", "other"} {
-		t.Run(unreconciledOwner, func(t *testing.T) {
-			t.Parallel()
-			var isResumed atomic.Bool
-			ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m2", "")}, func(*ir.ClientTransaction) fault {
-				if isResumed.Load() {
-					return fault{}
+	for _, code := range []ir.Code{ir.CodePaused, ir.CodeBacklogFull} {
+		for _, unreconciledOwner := range []string{"admin", "other"} {
+			t.Run(string(code)+", "+unreconciledOwner, func(t *testing.T) {
+				t.Parallel()
+				var isResumed atomic.Bool
+				ledger, sdk := startResends(t, []client.Message{newOrderedMessage("m2", "")}, func(*ir.ClientTransaction) fault {
+					if isResumed.Load() {
+						return fault{}
+					}
+					return fault{operationRefusal: code}
+				})
+				ledger.restore.Store(&hopgatev1.Restore{Incarnation: 1, UnreconciledOwners: []string{unreconciledOwner}})
+				err, expected := reconcileChannels(t.Context(), sdk), []string{"next"}
+				if unreconciledOwner == sdk.Name() {
+					mustSucceed(t, err)
+				} else {
+					expectNoEffect(t, err, code)
+					expected = []string{"m2", "next"}
 				}
-				return fault{operationRefusal: ir.CodePaused}
-			})
-			ledger.restore.Store(&hopgatev1.Restore{Incarnation: 1, UnreconciledOwners: []string{unreconciledOwner}})
-			err, expected := reconcileChannels(t.Context(), sdk), []string{"next"}
-			if unreconciledOwner == sdk.Name() {
+				isResumed.Store(true)
+				_, err = sdk.Send(t.Context(), "A", newOrderedMessage("next", ""))
 				mustSucceed(t, err)
-			} else {
-				expectNoEffect(t, err, ir.CodePaused)
-				expected = []string{"m2", "next"}
-			}
-			isResumed.Store(true)
-			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("next", ""))
-			mustSucceed(t, err)
-			expectPayloads(t, ledger, expected...)
-		})
+				expectPayloads(t, ledger, expected...)
+			})
+		}
 	}
 }
 
