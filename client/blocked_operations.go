@@ -48,7 +48,8 @@ func (p *Producer) failBlockedOperations() {
 			return false
 		}
 		if key, _ := getChannelKey(p.ledger, queued.value); p.options.keepsChannelOrder {
-			p.stopChannel(key, err, gaps[queued.barrier] != nil)
+			gap := gaps[queued.barrier]
+			p.stopChannel(key, err, gap != nil && (!queued.precedesUnknownFate || !gap.followsRefusal()))
 		}
 		queued.err, queued.isFinal = err, true
 		p.queueBytes -= queued.size

@@ -75,6 +75,15 @@ func (g *channelGap) hasKey(keyProducer ir.ProducerID) bool {
 		slices.ContainsFunc(g.causes, func(cause gapCause) bool { return cause.keyProducer == keyProducer })
 }
 
+// followsRefusal reports whether the ledger has refused each message of g, and only another refused message of its
+// producer prevented a resend. Every other cause has an idempotency key, or a fate that stays unknown.
+func (g *channelGap) followsRefusal() bool {
+	return !slices.ContainsFunc(g.causes, func(cause gapCause) bool {
+		return cause.keyProducer != (ir.ProducerID{}) ||
+			cause.err.Code == ir.CodeRolledBack || cause.err.Code == ir.CodeTransactionExpired
+	})
+}
+
 // setRefusal records err, which may be nil. A rate limit, or a full or expired transaction, only delays later messages.
 func (b *channelBarrier) setRefusal(err *ir.Error, attempt resendAttempt) {
 	if err == nil || err.Code == ir.CodeRateLimited || err.Code == ir.CodeTooLarge ||

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -348,54 +347,6 @@ func TestReconciledGapHidesNoLaterRefusal(t *testing.T) {
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
 	expectNoEffect(t, err, ir.CodePaused)
 	expectPayloads(t, ledger)
-}
-
-// The ledger refuses m1 while m2 is in flight, and answers m2 only after the producer has abandoned it.
-func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
-	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
-		for _, usesFlush := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, usesFlush=%t", code, usesFlush), func(t *testing.T) {
-				t.Parallel()
-				var original ir.ProducerID
-				var isAbandoned atomic.Bool
-				secondCount, transmitted := 0, make(chan struct{})
-				ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-					if original == (ir.ProducerID{}) {
-						original = transaction.Producer
-						close(transmitted)
-					}
-					if transaction.Producer != original {
-						return fault{}
-					}
-					if transaction.Sequence == 1 {
-						return fault{operationRefusal: code, omitsAnswer: secondCount == 0}
-					}
-					secondCount++
-					return fault{operationRefusal: code, disconnect: secondCount == 1, omitsAnswer: !isAbandoned.Load()}
-				})
-				producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
-				first := startOrderedSend(t, producer, "m1")
-				<-transmitted
-				expectUnknownFate(t, <-startOrderedSend(t, producer, "m2"))
-				isAbandoned.Store(true)
-				if err := <-first; err == nil || errors.Is(err, client.ErrUnknownFate) {
-					t.Fatalf("the error of m1 is %v, expected one without an effect", err)
-				}
-				if usesFlush {
-					mustSucceed(t, producer.Flush(t.Context()))
-				}
-				expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), code)
-				mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
-				if !usesFlush {
-					expectNoEffect(t, <-startOrderedSend(t, producer, "m3"), code)
-				}
-				for _, payload := range []string{"m2", "m3"} {
-					mustSucceed(t, <-startOrderedSend(t, producer, payload))
-				}
-				expectPayloads(t, ledger, "m1", "m2", "m3")
-			})
-		}
-	}
 }
 
 // The refusal of m2 stops the channel, which also fails the rate-limited m1, so no later answer ends the overload.

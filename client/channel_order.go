@@ -20,6 +20,8 @@ type channelStop struct {
 	repeats   *repeatQueue
 	// hasGap is set if the channel may lack messages from before the failed ones.
 	hasGap bool
+	// hasUnknownFate is set if a message of unknown fate was reported during the stop.
+	hasUnknownFate bool
 }
 
 // recordResults gives operations their results, or err if results is nil.
@@ -101,9 +103,9 @@ func (p *Producer) takeReportable() []*operation {
 	for ; count < len(p.unreported) && p.unreported[count].isFinal; count++ {
 		final := p.unreported[count]
 		if stop := p.findStop(final.value); stop != nil && final.err != nil {
-			stop.repeats.failed = append(stop.repeats.failed, failedPayload{
-				hash: hashPayload(final.value), isRequired: final.isUnresendable || findStoppingRefusal(final.err) != nil,
-			})
+			stop.repeats.failed = append(stop.repeats.failed,
+				failedPayload{hash: hashPayload(final.value), isRequired: findStoppingRefusal(final.err) != nil})
+			stop.hasUnknownFate = stop.hasUnknownFate || errors.Is(final.err, ErrUnknownFate)
 		}
 	}
 	reportable := slices.Clone(p.unreported[:count])

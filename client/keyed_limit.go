@@ -60,13 +60,26 @@ func (l *keyedLimit) acquire(ctx context.Context, size int) (release func(error)
 	return l.newReleaseFunction(weight), nil
 }
 
-// tryAcquire is like acquire, but returns nil instead of waiting.
-func (l *keyedLimit) tryAcquire(size int) (release func(error)) {
+// acquireCapacityOrSlot waits for size bytes of l or for one of slots, whichever is free first. An outage does not end
+// the wait.
+func (l *keyedLimit) acquireCapacityOrSlot(size int, slots chan struct{}) (release func(error)) {
 	weight := int64(max(size, minKeyedWriteSize))
-	if !l.bytes.TryAcquire(weight) {
-		return nil
+	if l.bytes.TryAcquire(weight) {
+		return l.newReleaseFunction(weight)
 	}
-	return l.newReleaseFunction(weight)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	isAcquired := make(chan bool, 1)
+	go func() { isAcquired <- l.bytes.Acquire(ctx, weight) == nil }()
+	select {
+	case <-isAcquired:
+		return l.newReleaseFunction(weight)
+	case slots <- struct{}{}:
+		if cancel(); <-isAcquired {
+			l.bytes.Release(weight)
+		}
+		return func(error) { <-slots }
+	}
 }
 
 func (l *keyedLimit) newReleaseFunction(weight int64) func(error) {

@@ -61,8 +61,8 @@ type operation struct {
 	result  ir.OperationResult
 	err     error
 	isFinal bool
-	// isUnresendable is set if the client does not send the message again after an unknown fate.
-	isUnresendable bool
+	// precedesUnknownFate is set if the message resumed a stop with hasUnknownFate.
+	precedesUnknownFate bool
 }
 
 // explainUnsent returns the error of an operation that was in no transaction when cause ended it.
@@ -92,6 +92,8 @@ type Producer struct {
 	queue      []*operation
 	queueBytes int
 	window     window
+	// hasRulesV3 is set once the ledger has reported a revision in which it has rules version 3.
+	hasRulesV3 bool
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.
 	unreported []*operation
 	throttle   throttle
@@ -222,6 +224,9 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	}
 	if p.closed {
 		return errClosed
+	}
+	if stop := p.findStop(accepted.value); stop != nil {
+		accepted.precedesUnknownFate = stop.hasUnknownFate
 	}
 	if err := p.checkChannelOrder(accepted.value); err != nil {
 		return err

@@ -19,7 +19,7 @@ func hashPayload(send ir.Operation) uint64 {
 // failedPayload describes a message whose callback got an error.
 type failedPayload struct {
 	hash uint64
-	// isRequired is false after a permanent refusal or an unknown fate that the client resends if necessary.
+	// isRequired is false after a permanent refusal or an unknown fate, which the sender need not repeat.
 	isRequired bool
 }
 

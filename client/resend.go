@@ -42,6 +42,7 @@ func selectRefusedMessages(
 			}
 			switch key, isOrdered := getChannelKey(ledger, value); {
 			case !isOrdered || gaps[key] != nil:
+			case final.isFenced[index]: // Its sender was told that it had no effect.
 			case result.Err.IsTransientRefusal() && (final.results != nil || final.isExcluded()):
 				refused[key] = append(refused[key], &operation{value: value, size: getSizeBound(value), result: result})
 			case result.Err.StopsOrderedChannel():

@@ -101,12 +101,11 @@ func TestUnknownFateBehindARefusedMessageIsNotResent(t *testing.T) {
 			producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 5 * time.Second})
 			first := startOrderedSend(t, producer, "m1")
 			<-transmitted
-			expectUnknownFate(t, <-startOrderedSend(t, producer, "m2"))
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), ir.CodeUnavailable)
 			if err := <-first; err == nil || errors.Is(err, client.ErrUnknownFate) {
 				t.Fatalf("m1 has the error %v, expected no effect", err)
 			}
 			isHealed.Store(true)
-			expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), code) // It reports that m2 may be missing.
 			mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
 			expectPayloads(t, ledger, "m1")
 		})

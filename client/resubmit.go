@@ -43,6 +43,9 @@ func (c *Client) startResubmission(
 		if c.lifetime.Err() != nil {
 			return
 		}
+		for index := range final {
+			final[index].isFenced = abandoned[index].isFenced
+		}
 		refused, gaps := selectRefusedMessages(ledger, final)
 		var keyProducer ir.ProducerID
 		if isKeyed { // A new transaction would get the key's stored refusal, or save a pruned key's message again.
@@ -122,16 +125,14 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 	return !isUnreachable(err) && now.Sub(validUntil).Std() > maxKeyClockSkew
 }
 
-// acquireResubmissionSlot waits until a resubmission may open a stream. A keyed one, of size bytes, prefers free
-// capacity of the keyedLimit. It must not wait for that, because the writes that hold it may wait for its barrier.
+// acquireResubmissionSlot waits until a resubmission may open a stream. A keyed one, of size bytes, prefers
+// capacity of the keyedLimit. It must not wait for that alone, because the writes that hold it may wait for its barrier.
 func (c *Client) acquireResubmissionSlot(ledger ir.LedgerID, size int, isKeyed bool) (release func(error)) {
-	if isKeyed {
-		if release = c.getKeyedLimit(ledger).tryAcquire(size); release != nil {
-			return release
-		}
-	}
 	stored, _ := c.resubmissionSlots.LoadOrStore(ledger, make(chan struct{}, maxConcurrentResubmissions))
 	slots := stored.(chan struct{})
+	if isKeyed {
+		return c.getKeyedLimit(ledger).acquireCapacityOrSlot(size, slots)
+	}
 	slots <- struct{}{}
 	return func(error) { <-slots }
 }

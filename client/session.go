@@ -91,6 +91,7 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	if err == nil {
 		onLeader()
 		p.client.clocks.recordTime(p.ledger, response.TimeMs)
+		p.recordLedgerRevision(response.Revision)
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
 	isEndedByClient := false
@@ -145,6 +146,7 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	if response.Tag == 0 {
 		p.client.clocks.recordTime(p.ledger, response.TimeMs)
 		p.client.observeRevision(p.ledger, response.Revision)
+		p.recordLedgerRevision(response.Revision)
 		p.client.startPoll(p.ledger)
 		p.reportBlockedFailures()
 		return p.checkProgress(s)
@@ -300,6 +302,9 @@ func (p *Producer) finishRefused() {
 func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
 	resendable := p.listResendableChannels(p.window.transactions)
+	if p.options.keepsChannelOrder && !p.options.ContinueAfterRefusal {
+		p.window.markFencedOperations()
+	}
 	transactions, queue := p.window.reset(), slices.Concat(p.throttle.takeRefused(), p.queue)
 	p.queue, p.queueBytes = nil, 0
 	if !p.isResubmission {
@@ -311,14 +316,17 @@ func (p *Producer) abandonAll(cause error) {
 	for _, abandoned := range transactions {
 		isConflict := abandoned.refusal != nil && abandoned.refusal.Code == ir.CodeIdempotencyConflict
 		hasUnusedSequence = hasUnusedSequence || abandoned.isExcluded() && !isConflict
-		if abandoned.results != nil || abandoned.unrefusedCount > 0 && !hasUnusedSequence {
-			for _, unanswered := range abandoned.operations {
-				key, _ := getChannelKey(p.ledger, unanswered.value)
-				unanswered.isUnresendable = abandoned.results == nil && !resendable[key]
+		if abandoned.results != nil || abandoned.unrefusedCount == 0 || hasUnusedSequence {
+			p.finish(abandoned.operations, abandoned.results, cause)
+			continue
+		}
+		unknownFate := newUnknownFateError(cause)
+		for index := range abandoned.operations {
+			if abandoned.isFenced[index] {
+				p.finish(abandoned.operations[index:index+1], nil, cause)
+			} else {
+				p.finish(abandoned.operations[index:index+1], nil, unknownFate)
 			}
-			p.finish(abandoned.operations, abandoned.results, newUnknownFateError(cause))
-		} else {
-			p.finish(abandoned.operations, nil, cause)
 		}
 	}
 	for index, unsent := range queue {

@@ -35,7 +35,7 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 	if p.window.getAcknowledged() == 0 || signedAt.Sub(ledgerTime) > maxSigningLead {
 		signedAt = ledgerTime
 	}
-	batch := &transaction{ClientTransaction: ir.ClientTransaction{
+	batch := &transaction{hasRulesV3: p.hasRulesV3, ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: signedAt.Add(ir.DefaultValidity),
 		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, signedAt),
 		Operations:   make([]ir.Operation, 0, maxCount),

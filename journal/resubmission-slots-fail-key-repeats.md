@@ -15,4 +15,4 @@ The tester's script now returns all 700 IDs in 4.1 s.
 
 **Cost.** During an outage, up to 768 more resubmissions retry, and a new keyed write can wait behind them and fail with them.
 
-**Limits.** While keyed writes queue for that limit, resubmissions have only the 64 slots, as before.
+**Limits.** While keyed writes queue for that limit, resubmissions had only the 64 slots; see [key-repeats-fail-above-keyed-limit.md](key-repeats-fail-above-keyed-limit.md).

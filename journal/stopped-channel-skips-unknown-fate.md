@@ -18,3 +18,5 @@ and a wrong "no effect" would save 2 twice.
 Exempting that repeat from the gap would let the calls "1, `Flush`, 3" skip 2 without an error.
 
 **Cost.** In this case the repeat of 1 fails once, and a sender that neither repeats 2 nor calls `Flush` stays stopped, even if the ledger has saved 2.
+
+**Replaced.** This fix caused two regressions; see [flushed-producer-skips-refused-unknown-fate.md](flushed-producer-skips-refused-unknown-fate.md).

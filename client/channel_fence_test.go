@@ -1,0 +1,175 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// stoppedProducer is the result of startStoppedProducer.
+type stoppedProducer struct {
+	ledger   *fakeLedger
+	producer *client.Producer
+	// secondErr is the error of m2.
+	secondErr error
+}
+
+// startStoppedProducer makes the ledger refuse m1 with code while m2 is in flight. The transaction of m2 gets
+// secondFault, but only after the producer has abandoned it.
+func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secondFault fault) stoppedProducer {
+	var original ir.ProducerID
+	var isAbandoned atomic.Bool
+	hasSecond, transmitted := false, make(chan struct{})
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if original == (ir.ProducerID{}) {
+			original = transaction.Producer
+			close(transmitted)
+		}
+		switch {
+		case transaction.Producer != original:
+			return fault{}
+		case transaction.Sequence == 1:
+			return fault{operationRefusal: code, omitsAnswer: !hasSecond}
+		case isAbandoned.Load():
+			return secondFault
+		}
+		hasSecond = true
+		return fault{disconnect: true, drop: true}
+	})
+	sdk.Registry().GetLedgerByName("A").RulesVersion = rulesVersion
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
+	first := startOrderedSend(t, producer, "m1")
+	<-transmitted
+	secondErr := <-startOrderedSend(t, producer, "m2")
+	isAbandoned.Store(true)
+	if err := <-first; err == nil || errors.Is(err, client.ErrUnknownFate) {
+		t.Fatalf("the error of m1 is %v, expected one without an effect", err)
+	}
+	return stoppedProducer{ledger: ledger, producer: producer, secondErr: secondErr}
+}
+
+func (s stoppedProducer) savePayloads(t *testing.T, payloads ...string) {
+	t.Helper()
+	for _, payload := range payloads {
+		mustSucceed(t, <-startOrderedSend(t, s.producer, payload))
+	}
+}
+
+func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
+	t.Parallel()
+	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
+		for _, usesFlush := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, usesFlush=%t", code, usesFlush), func(t *testing.T) {
+				t.Parallel()
+				s := startStoppedProducer(t, 3, code, fault{operationRefusal: code})
+				expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
+				if usesFlush {
+					mustSucceed(t, s.producer.Flush(t.Context()))
+				}
+				s.savePayloads(t, "m1")
+				if !usesFlush {
+					if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
+						t.Fatalf("the error of m3 is %v, expected one without an effect", err)
+					}
+				}
+				s.savePayloads(t, "m2", "m3")
+				expectPayloads(t, s.ledger, "m1", "m2", "m3")
+			})
+		}
+	}
+}
+
+func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
+	t.Parallel()
+	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			s := startStoppedProducer(t, 3, ir.CodePaused, fault{refusal: code})
+			s.savePayloads(t, "m1", "m2")
+			expectPayloads(t, s.ledger, "m1", "m2")
+		})
+	}
+}
+
+func TestStoppedChannelRequiresNoRepeatOfASavedMessage(t *testing.T) {
+	t.Parallel()
+	s := startStoppedProducer(t, 2, ir.CodePaused, fault{})
+	expectUnknownFate(t, s.secondErr)
+	s.savePayloads(t, "m1", "m3")
+	expectPayloads(t, s.ledger, "m2", "m1", "m3")
+}
+
+func TestRepeatsResumeAChannelAfterARefusedUnknownFate(t *testing.T) {
+	t.Parallel()
+	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			s := startStoppedProducer(t, 2, code, fault{operationRefusal: code})
+			expectUnknownFate(t, s.secondErr)
+			for _, payload := range []string{"m1", "m2"} {
+				expectNoEffect(t, <-startOrderedSend(t, s.producer, payload), code)
+			}
+			s.savePayloads(t, "m1", "m2")
+			expectPayloads(t, s.ledger, "m1", "m2")
+		})
+	}
+}
+
+// The second transaction has m2, a message of another channel, and an unordered one of the same channel.
+func TestFenceExcludesOnlyTheOrderedMessagesOfItsChannel(t *testing.T) {
+	t.Parallel()
+	messages := []client.Message{newOrderedMessage("m2", ""), newOrderedMessage("x", ""), newOrderedMessage("y", "")}
+	messages[1].Channel, messages[2].Ordered = "other", false
+	transmitted, signalTransmission := context.WithCancel(t.Context())
+	defer signalTransmission()
+	hasLast := false
+	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if signalTransmission(); transaction.Sequence == 1 {
+			return fault{operationRefusal: ir.CodeBacklogFull, omitsAnswer: !hasLast}
+		}
+		last := transaction.Operations[len(transaction.Operations)-1].(*ir.Send)
+		chosen := fault{omitsAnswer: true, disconnect: !hasLast && !last.Ordered}
+		hasLast = hasLast || !last.Ordered
+		return chosen
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	mustSucceed(t, producer.Send(ctx, newOrderedMessage("m1", ""), func(ir.MessageID, error) { cancel() }))
+	<-transmitted.Done()
+	var sendErrors []error
+	for _, message := range messages {
+		mustSucceed(t, producer.Send(ctx, message, func(_ ir.MessageID, err error) { sendErrors = append(sendErrors, err) }))
+	}
+	_ = producer.Close(ctx) // The callbacks get the error.
+	for index, err := range sendErrors {
+		if err == nil || errors.Is(err, client.ErrUnknownFate) != (index > 0) {
+			t.Errorf("the error of message %d is %v, expected an unknown fate: %t", index, err, index > 0)
+		}
+	}
+}
+
+func TestRepeatsResumeNoChannelAfterAFateThatStaysUnknown(t *testing.T) {
+	t.Parallel()
+	s := startStoppedProducer(t, 2, ir.CodePaused, fault{refusal: ir.CodeRolledBack})
+	for _, payload := range []string{"m1", "lost", "m1"} {
+		expectNoEffect(t, <-startOrderedSend(t, s.producer, payload), ir.CodeRolledBack)
+	}
+	expectPayloads(t, s.ledger)
+}
+
+func TestKnownIssueRefusedUnknownFateIsReportedOnceWithoutFences(t *testing.T) {
+	t.Parallel()
+	s := startStoppedProducer(t, 2, ir.CodePaused, fault{operationRefusal: ir.CodePaused})
+	expectNoEffect(t, <-startOrderedSend(t, s.producer, "m1"), ir.CodePaused)
+	s.savePayloads(t, "m1")
+	err := <-startOrderedSend(t, s.producer, "m3")
+	knownissue.Expect(t, err == nil && len(s.ledger.getPayloads()) == 2, "m3 is saved without m2")
+}
