@@ -44,3 +44,8 @@ Model testers and developers reported these from reading, or saw them once.
 - A slow check of a resolution delays the later transactions of its stream.
 - On slow links, many queued rolling restarts could keep colliding.
 - An archive directory that loses only its last segments looks like one that is behind. The archiver's next run copies or reports those records, except those of blocks that a restore has lost.
+- A proposal that ea271bc left pending has no record of its recipient, so abandoning it reserves no revision number.
+- `ledger restore` activates rules version 3 while agents still run ea271bc, which `activate-rules` refuses. `health` then names them.
+- `health` does not report an expired certificate of the operator's tool.
+- A step of over 24 hours that is accepted after a restore may end the wait for the archiver at once.
+- 5 of 1,809 archive lookups that ran beside `archive --follow` briefly reported an incomplete archive.

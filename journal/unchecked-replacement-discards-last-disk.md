@@ -12,7 +12,7 @@ The replica then gets its new keys and ports, and keeps its data, as in a restar
 **Rejected by argument.** A check before the command's restart of the replica: a replica empties its disk itself, at any start with the revision. A refusal of the commit would block every change, including the restore.
 
 **Limits.** By reading: the command cannot write that record on another host, where the operator starts the replacement from a bundle. Disks can also fail after the last check has passed.
-In both cases the data [stays in `.discarded`](../docs/storage.md#data-that-is-set-aside), which `health` does not mention.
+In both cases the data [stays in `.discarded`](../docs/storage.md#data-that-is-set-aside), which the remedy of `health` names before a restore (`TestRestoreRemedyNamesDataThatIsSetAside`).
 
 **Tests.** `TestReplacementWithoutAQuorumKeepsTheLastLog`, `TestUndecidedAbandonedReplacementKeepsItsDisk`.
 

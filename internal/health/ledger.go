@@ -175,7 +175,8 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 			empty = append(empty, other.Name)
 		}
 	}
-	remedy, starts := "put the disks back; if those are gone, accept the loss: run %s; in data/, replace the "+
+	remedy, starts := "put the disks back, or any *.discarded data in data/ (docs/storage.md); "+
+		"if those are gone, accept the loss: run %s; in data/, replace the "+
 		"empty replicas' directories with their backups, if any, and keep the others", ""
 	commands := []string{"down " + strings.Join(restored, " "), "ledger restore " + strings.Join(restored, " ")}
 	if len(empty) > 0 {

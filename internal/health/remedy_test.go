@@ -172,6 +172,15 @@ func TestRestoreRemedyCopiesBackupsAndRevisionsBeforeTheStart(t *testing.T) {
 	}
 }
 
+func TestRestoreRemedyNamesDataThatIsSetAside(t *testing.T) {
+	o := newPairObservation(t)
+	o.eraseDisks("B")
+	remedy := o.checkProblem(t, "B", health.CauseDiskEmpty, "[[down B] [ledger restore B] [up B]]")
+	if !strings.Contains(remedy, ".discarded") {
+		t.Errorf("the remedy %q does not name the suffix .discarded", remedy)
+	}
+}
+
 func TestRecoveringReplicaOfAnEarlierReleaseIsNamedAfterARestore(t *testing.T) {
 	o := newPairObservation(t)
 	o.deactivateRules()
