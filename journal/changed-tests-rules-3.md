@@ -141,3 +141,18 @@ A model developer, who wrote none of them, read the reviewers' edits (218162e, 3
 | `TestLargeRefusedResendBacksOffUntilASenderWaits` (9ddb458) | As strict. Its first payload exceeded the ledger's limit |
 | `TestSuspendedProxyDeliversNoOutdatedAnswer`, `TestPrintedRemedyForAForgedBatchOutlastsTheNextRestart` | Stricter: the first isolates each of three causes, and the second has one more assertion |
 | `announceRestore`, `skipRestoredWitness`, .ci/run, test/knownbugs/run.sh | As strict: a new argument, another order and other ports. The remaining changes add tests |
+
+## Changes since 08e95ba
+
+Model testers who wrote none of these changes compared them, mostly by reading.
+
+| Test | Verdict |
+|---|---|
+| `TestRefusedStepAndRebootAfterARestoreRefuseNoNewTransaction` | **It was not wrong, and e614bf3 inverted it.** It is now `TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction` |
+| `TestUnconfirmedEmptyRevisionIsNotForkedAfterARestart` | Wrong before. Stricter for forks, and weaker for availability, which a known issue lists |
+| own-proposal-blocks-restore | Its successor has stricter assertions, but a mock instead of a crash |
+| refused-resend-blocks-reconciliation | Its successors lacked `backlog_full`. The Go test has it again, and the TypeScript test does not |
+| `TestRevokedReplicaCertificateIsRefused` | Has its original order again |
+| `TestKnownIssueLaterBatchesEvictALostBatch` | Longer pauses. Its former workload is a regular test |
+| `TestLostRecordsOfAnEarlierIncarnationAreAGap`, and the tests of `health`'s remedies | Wrong before, and as strict |
+| `TestClientsAtTheirLimitsDoNotDisturbALedger` | [Skipped on 2 cores](overload-test-on-two-cores.md), and unchanged in CI |

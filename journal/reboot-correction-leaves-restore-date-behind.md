@@ -10,8 +10,8 @@
 
 **Tests.** `TestLostTransactionIsRefusedAfterARebootCorrectsSlowClocksOfARestore` fails without the fix.
 `TestRefusedStepAndRebootAfterARestoreRefuseNoNewTransaction` expected the admission of a transaction that the ledger's blocks do not distinguish from this lost one.
-As `TestRestoreDateMovesByAnUnmeasuredOutageAndNotByARefusedStep` it has the same steps and expects `rolled_back`.
-`TestRebootRefusesNoTransactionThatFollowsARestoreByMoreThanTheOutage` limits the refusals.
+As `TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction` it has the same steps and expects `rolled_back`.
+`TestRebootRefusesNothingIfItsLastBlockFollowsARestoreByMoreThanTheOutage` limits the refusals.
 
 **Cost.** With correct clocks too, a reboot of all machines moves the date by the time since the last block. An unused key or a first transaction that is dated
 within that duration after the restore fails with `rolled_back`. The refusal of an unreconciled client's undated writes ends later by as much.

@@ -15,6 +15,11 @@ The README lists the bugs that have been shown. This page has the reasons for th
 | A follower with a stalled disk wins an election | A model tester (elections) | Raft asks for votes before its own is written. It now [hands over after 0.4 s](stalled-follower-wins-election.md) |
 | A client with a slow clock cannot write after a restore | A model tester (the SDKs) | Not built: dating a first transaction by the ledger's time alone. It would change every producer's first validity and every key's date, and a leader of ea271bc does not refuse a date that is ahead, so a wrong estimate could repeat a write after a restore |
 | The source's proof fails `verify --digest` | A model tester (the clients) | The manual promises that proof while the destination is down, and its statement has no digest. Binding one needs a new proof format. No fix was tried |
+| A forged claim of a low height erases a true claim | A model tester (rollback detection) | A lower claim replaces the statement after 5 s, and is then obsolete by its height. No fix was tried. Left to try: retain the displaced claim until a checkpoint covers it |
+| A revocation after a skip hides a true claim, and a skip of two witnesses dismisses one | The same tester | Regressions of 0c10de3, which stays because one witness's dismissal disabled the evidence of all others. No fix was tried |
+| A dismissal covers the same block at another witness | The same tester | Statement hashes do not name a witness. No fix was tried |
+| A reboot, or a second forward step, soon after a restore refuses new producers | A model tester (the restore's date): 17 to 20 of 150 failed | Regressions of e614bf3, which stays because a lost key executed twice. Left to try: sign the operator's time into the restore, and count a reboot only if block time was behind it |
+| A fork marker outlives a rollback that was undone | A model tester (the archive) | A regression of 5fda98c, which stays because it reports true gaps. Removing the marker could hide one after a restore from the second history |
 | A leader change loses refusal counts | A model tester (the core under load) | They wait in the leader's memory for the next report, and a crash loses them in any case. No fix was tried |
 
 [trust-model-verdicts.md](trust-model-verdicts.md) has the suspected weaknesses of security, with a verdict for each.
@@ -49,3 +54,5 @@ Model testers and developers reported these from reading, or saw them once.
 - `health` does not report an expired certificate of the operator's tool.
 - A step of over 24 hours that is accepted after a restore may end the wait for the archiver at once.
 - 5 of 1,809 archive lookups that ran beside `archive --follow` briefly reported an incomplete archive.
+- While the sequencer is down, one failed probe lets a resumed replacement keep its disk. If that disk is damaged, the replica may not start.
+- Unreleased builds before 36a88ba ignore `--clock-only`, so it dismisses evidence there (shown in 4 of 4 runs). They also apply rules version 3 differently, and must not run in one group with this release.

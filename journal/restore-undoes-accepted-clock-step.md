@@ -24,7 +24,7 @@ conclude from `rolled_back` that no copy of the transaction is applied later.
 - Only adding the steps: without an operator, block time reaches a lost key's date by itself.
 
 **Tests.** `TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep` and `TestLostTransactionIsRefusedAfterSlowClocksOfARestoreAreCorrected` fail without the fix.
-`TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers` and `TestRestoreDateMovesByAnUnmeasuredOutageAndNotByARefusedStep` limit the refusals.
+`TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers` and `TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction` limit the refusals.
 
 **Cost.** A ledger that refuses a forward step at its restore admits no new producer, and so no `ledger reconcile`, until the clocks are corrected, the step is accepted,
 or its size has elapsed. A write that is pending at that moment can fail with `rolled_back`. A step that is accepted after a restore also refuses the unused

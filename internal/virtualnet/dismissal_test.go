@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/apps/inbox"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -103,4 +104,14 @@ func TestDismissalDuringTheWaitAppliesOnlyToItsWitness(t *testing.T) {
 	n.startAll(n.listReplicas(gamma))
 	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireStop()
+}
+
+func TestKnownIssueSkipOfTwoWitnessesDismissesOne(t *testing.T) {
+	t.Parallel()
+	n := stopAlphaWithForgedBatch(t)
+	n.startAll(n.listReplicas(gamma))
+	n.World.RunFor(2 * time.Minute)
+	n.skipAlphaWitnesses(beta, gamma)
+	knownissue.Expect(t, !n.World.RunUntil(func() bool { return !n.isAlphaStopped() }, 10*time.Second),
+		"alpha stays stopped after a skip of both stopping witnesses")
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -167,7 +168,7 @@ func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.
 }
 
 // Alpha's blocks do not distinguish this outage from a correction of clocks that were behind at the restore.
-func TestRestoreDateMovesByAnUnmeasuredOutageAndNotByARefusedStep(t *testing.T) {
+func TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "light_client")
 	n.restoreAlpha()
@@ -178,11 +179,13 @@ func TestRestoreDateMovesByAnUnmeasuredOutageAndNotByARefusedStep(t *testing.T) 
 	n.powerOff(n.listReplicas(alpha))
 	n.World.RunFor(time.Minute)
 	n.startAll(n.listReplicas(alpha))
-	n.requireCode(ir.CodeRolledBack, alpha, beforeReboot)
+	err := n.submitTransaction(alpha, beforeReboot).Err
 	n.saveMessage(alpha, "after the reboot")
+	knownissue.Expect(t, err != nil && err.Code == ir.CodeRolledBack,
+		"a reboot with correct clocks refuses a transaction that was signed after the restore")
 }
 
-func TestRebootRefusesNoTransactionThatFollowsARestoreByMoreThanTheOutage(t *testing.T) {
+func TestRebootRefusesNothingIfItsLastBlockFollowsARestoreByMoreThanTheOutage(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "light_client")
 	n.restoreAlpha()
