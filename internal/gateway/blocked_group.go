@@ -24,6 +24,10 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 	if !g.hasRulesV3() || origin.Channel != overflowChannel || origin.NoPath != nil || len(origin.Requests) > 0 {
 		return false
 	}
+	// Without a recent outcome the path may be dead, and a move would keep origin from counting that failure.
+	if g.hasRulesV4() && !g.hasTimelyOutcome(stream, origin) {
+		return false
+	}
 	now := g.state.Time
 	for _, sequence := range origin.Unsettled.list(0, maxSweepLength) {
 		message := g.loadMessage(stream, sequence)

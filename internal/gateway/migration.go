@@ -16,6 +16,9 @@ func (g *Gateway) hasRulesV1() bool { return g.state.Version == stateVersionV1 }
 // text, must depend on such a test.
 func (g *Gateway) hasRulesV3() bool { return g.ledger.HasRulesV3() }
 
+// hasRulesV4 is hasRulesV3 for rules version 4.
+func (g *Gateway) hasRulesV4() bool { return g.ledger.HasRulesV4() }
+
 // needsMigration reports whether a previous release wrote the last applied block.
 func (g *Gateway) needsMigration() bool { return g.hasRulesV1() && g.state.Height > 0 }
 
