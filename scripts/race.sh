@@ -9,8 +9,8 @@ trap 'rm -rf "$report_directory"' EXIT
 export GOFLAGS="$(go env GOFLAGS) -race" GORACE="log_path=$report_directory/race"
 
 status=0
-go test ./client ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,storage,transport} \
-  ./internal/audit/... ./internal/cli/{archivecmd,messagecmd} || status=$?
+go test ./client/... ./signature ./internal/{api,archive,bench,explorer,keys,metrics,netdir,node,transport} \
+  ./internal/{audit,storage}/... ./internal/cli/{archivecmd,messagecmd} || status=$?
 for report in "$report_directory"/race.*; do
   [ ! -e "$report" ] || { cat "$report"; status=1; }
 done

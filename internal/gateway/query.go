@@ -36,6 +36,12 @@ func (g *Gateway) ReadBatch(link ir.LinkID, sequence uint64) []byte {
 	return nil
 }
 
+// IsBatchCold implements linkquery.Server.
+func (g *Gateway) IsBatchCold(link ir.LinkID, sequence uint64) bool {
+	outbound := g.outbound[link]
+	return outbound != nil && outbound.batches.NeedsLogRead(sequence)
+}
+
 // PrefetchBatches implements linkquery.Server.
 func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
 	if outbound := g.outbound[link]; outbound != nil {

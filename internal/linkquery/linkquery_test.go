@@ -56,6 +56,8 @@ func (s *stubServer) QueryProtocol(_ ir.LinkID, request []byte) ([]byte, *ir.Err
 	return request, nil
 }
 
+func (*stubServer) IsBatchCold(ir.LinkID, uint64) bool { return false }
+
 func (s *stubServer) ReadBatch(_ ir.LinkID, sequence uint64) []byte {
 	if sequence-1 >= uint64(len(s.deliveries)) {
 		return nil

@@ -103,11 +103,20 @@ func Serve(server Server, request []byte) ([]byte, *ir.Error) {
 
 func readItemCount(reader *wire.Reader) uint64 { return reader.Bounded(MaxItemCount) }
 
+// maxColdCount bounds the disk reads of one page of batches, which block the replica's event loop.
+const maxColdCount = 8
+
 func serveBatches(server Server, reader *wire.Reader, response []byte, isPositionOnly bool) ([]byte, *ir.Error) {
 	link := ir.LinkID(reader.Uint32())
 	sequence := reader.Uint()
 	count := readItemCount(reader)
+	coldCount := 0
 	for readBytes, first := 0, sequence; sequence-first < count && readBytes < maxReadBytes; sequence++ {
+		if !isPositionOnly && server.IsBatchCold(link, sequence) {
+			if coldCount++; coldCount > maxColdCount {
+				break
+			}
+		}
 		encoded := server.ReadBatch(link, sequence)
 		if encoded == nil {
 			break

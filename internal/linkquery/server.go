@@ -31,6 +31,8 @@ type Server interface {
 	ListOutboxes() []Outbox
 	// ReadBatch returns an encoded ir.Delivery without evidence, or nil outside the outbox.
 	ReadBatch(link ir.LinkID, sequence uint64) []byte
+	// IsBatchCold reports whether ReadBatch may wait for the disk for this batch alone.
+	IsBatchCold(link ir.LinkID, sequence uint64) bool
 	// PrefetchBatches starts to load count batches from the sequence first on, for ReadBatch.
 	PrefetchBatches(link ir.LinkID, first, count uint64)
 	// GetCheckpoint returns the checkpoint at height. It fails with CodePruned if every batch and
