@@ -11,10 +11,7 @@ import (
 
 // The networks are killed before their first state commit, and the ledger called idle has no transaction.
 func TestUpgradeRefusesUnnamedDirectoryOfAnotherLedger(t *testing.T) {
-	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
-	}
+	previous := getReleaseBinary(t, "2c549c8")
 	topology := testnet.WriteFile(t, "topology.yaml", `
 ledgers:
   - {name: a, replicas: 4, finality_delay_ms: 100}
@@ -43,10 +40,7 @@ links: [{between: [a, b], protocol: light_client}, {between: [b, idle], protocol
 
 // The other ledger's log has only a revision, which names no ledger, and it has the highest term.
 func TestUnnamedLogWithOnlyRevisionsOverwritesNoLedger(t *testing.T) {
-	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
-	}
+	previous := getReleaseBinary(t, "2c549c8")
 	network, current := startEarlierPair(t, previous)
 	network.MustRun("profile", "rotate", "--ledger", "a")
 	network.MustRun("call", "--ledger", "a", "--app", "lending",

@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,10 +12,7 @@ import (
 
 // The backups of the replicas that still run ea271bc are the newer ones, so one of them leads.
 func TestRestoreDuringARollingUpgradeEndsWithTheUpgrade(t *testing.T) {
-	previous := os.Getenv("HOPGATE_RULES_V2_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_RULES_V2_BINARY is not set")
-	}
+	previous := getReleaseBinary(t, "ea271bc")
 	t.Parallel()
 	network, current := startEarlierPair(t, previous)
 	send := func(payload string) {

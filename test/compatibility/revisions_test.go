@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -19,10 +18,7 @@ links:
 
 // startPreviousNetwork starts two ledgers with the previous binary. upgrade restarts them with the current one.
 func startPreviousNetwork(t *testing.T) (n *testnet.Network, upgrade func()) {
-	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
-	}
+	previous := getReleaseBinary(t, "2c549c8")
 	basePort := testnet.ReservePorts(t, 64)
 	n = testnet.New(t, "")
 	current := n.Executable

@@ -8,15 +8,30 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/registry"
 )
 
-// TestUpgradeFromRulesV2WithMessagesInFlight follows the changelog's steps on a network of ea271bc.
-// HOPGATE_RULES_V2_BINARY is the path of that release's binary; .ci/run builds it.
-func TestUpgradeFromRulesV2WithMessagesInFlight(t *testing.T) {
-	previous := os.Getenv("HOPGATE_RULES_V2_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_RULES_V2_BINARY is not set")
+// getReleaseBinary returns the path of the binary of the release with that commit. It skips the test unless
+// HOPGATE_RELEASE_DIRECTORY names the directory of those binaries, which .ci/run builds.
+func getReleaseBinary(t *testing.T, commit string) string {
+	directory := os.Getenv("HOPGATE_RELEASE_DIRECTORY")
+	if directory == "" {
+		t.Skip("HOPGATE_RELEASE_DIRECTORY is not set")
 	}
+	return filepath.Join(directory, "hopgate-"+commit)
+}
+
+// TestUpgradeWithoutAStop follows the changelog's steps on a network of each release that has rolling upgrades.
+func TestUpgradeWithoutAStop(t *testing.T) {
+	for _, commit := range []string{"ea271bc", "635ed7f"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			testUpgradeWithoutAStop(t, getReleaseBinary(t, commit))
+		})
+	}
+}
+
+func testUpgradeWithoutAStop(t *testing.T, previous string) {
 	for name, replaceBinaries := range map[string]func(run *upgradeRun){
 		"rolling": func(run *upgradeRun) {
 			// Each group first has members of both releases.
@@ -64,8 +79,9 @@ func (r *upgradeRun) finishUpgrade(proofs []string, archive string) {
 	for _, application := range []string{"lending", "governance"} {
 		r.MustRun("application", "upgrade", application)
 	}
-	if ledgers := r.MustRun("--json", "ledger", "list"); strings.Count(ledgers, `"rules_version":3`) != 5 {
-		r.t.Fatalf("not every ledger has rules version 3:\n%s", ledgers)
+	ledgers := r.MustRun("--json", "ledger", "list")
+	if strings.Count(ledgers, fmt.Sprint(`"rules_version":`, registry.RulesVersion)) != 5 {
+		r.t.Fatalf("not every ledger has rules version %d:\n%s", registry.RulesVersion, ledgers)
 	}
 	r.settleAndCheckMessages(proofs, archive)
 }

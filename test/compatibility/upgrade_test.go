@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -40,12 +39,8 @@ type upgradeRun struct {
 }
 
 // TestUpgradeWithMessagesInFlight stops a network of 2c549c8 and starts it with this one.
-// HOPGATE_PREVIOUS_BINARY is the path of that release's binary; .ci/run builds it.
 func TestUpgradeWithMessagesInFlight(t *testing.T) {
-	previous := os.Getenv("HOPGATE_PREVIOUS_BINARY")
-	if previous == "" {
-		t.Skip("HOPGATE_PREVIOUS_BINARY is not set")
-	}
+	previous := getReleaseBinary(t, "2c549c8")
 	for name, stop := range map[string][]string{"stopped": {"down"}, "killed": {"chaos", "kill", "--all"}} {
 		for suffix, finishRun := range map[string]func(*upgradeRun, []string, string){
 			"": (*upgradeRun).settleAndCheckMessages, " and activated": (*upgradeRun).finishUpgrade,

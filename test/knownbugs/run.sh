@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the cases in testdata on real processes. Each shows an open bug of the README's known issues, and is expected to fail.
+# Runs the cases in testdata on real processes. Each shows an open bug of docs/known-issues.md, and is expected to fail.
 # Usage: run.sh [CASE...]. A case's run.sh takes BINARY WORKDIR BASE_PORT, and exits 1 while its bug exists, 0 if the
 # promise holds and 2 if its set-up failed. Only a failed set-up fails this script: some bugs are races, so a pass is logged.
 set -euo pipefail
