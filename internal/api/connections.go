@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/transport"
+	"github.com/fallowmere/hopgate/internal/transport/rawsocket"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -91,7 +93,11 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &connection{PendingConnection: l.handshakes.AddConnection(socket)}
+	wrapped, err := rawsocket.New(socket.(*net.TCPConn))
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	accepted := &connection{PendingConnection: l.handshakes.AddConnection(wrapped)}
 	accepted.owner.Store(l.anonymous)
 	return newPlaintextStream(accepted, l.tlsConfig), nil
 }
@@ -123,6 +129,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if owner := c.owner.Load(); count > 0 && !owner.unpacedRate.AllowN(time.Now(), count+socketReadOverhead) {
 		turn := &reservation{account: &owner.socketReads}
 		<-turn.enqueue(1)
+		rawsocket.EnablePreemption()
 		runtime.Gosched()
 		turn.close()
 	}

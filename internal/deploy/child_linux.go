@@ -10,8 +10,8 @@ import (
 )
 
 // timerSlack lets the kernel end a sleep this much later. The Go runtime's monitor thread sleeps for
-// 20 microseconds at a time while a process works; with the slack it causes half as many context
-// switches (journal/cpu.md). The systemd units set the same value.
+// 20 microseconds at a time while a process works; the slack saves a replica 5 to 12% of its CPU
+// (journal/host-measures.md). It does not delay an actor's timers. The systemd units set the same value.
 const timerSlack = time.Millisecond
 
 // startChild starts child with timerSlack, which it inherits from the starting thread.

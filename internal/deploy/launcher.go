@@ -48,11 +48,10 @@ type Options struct {
 // launcher starts the selected processes of one directory.
 type launcher struct {
 	Options
-	directory  netdir.Directory
-	current    *registry.Registry
-	processes  []registry.Process
-	probe      *prober
-	scheduling map[string]scheduling
+	directory netdir.Directory
+	current   *registry.Registry
+	processes []registry.Process
+	probe     *prober
 
 	newestMutex sync.Mutex
 	newest      *registry.Registry
@@ -85,7 +84,6 @@ func newLauncher(directory netdir.Directory, options Options) (*launcher, error)
 				"--lost-replicas has %q, expected the names of replicas, together with --force-recovery", lost)
 		}
 	}
-	l.scheduling = planScheduling(l.current)
 	if l.probe, err = newProber(directory, l.current); err != nil {
 		return nil, err
 	}
@@ -148,7 +146,7 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 	}
 	child.Stdout = stderr
 	child.Stderr = stderr
-	child.SysProcAttr = l.scheduling[name].getAttributes()
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // A terminal's signals then do not reach the child.
 	if err := startChild(child); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
@@ -157,9 +155,6 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 		_ = child.Wait() // checkRunning reports child.ProcessState.
 		markExited()
 	}()
-	if err := l.scheduling[name].setPriority(child.Process.Pid); err != nil {
-		return nil, fmt.Errorf("start %s: %w", name, err)
-	}
 	checkRunning = func() error {
 		if exited.Err() == nil {
 			return nil

@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/timeutil"
 )
 
 const (
@@ -16,56 +18,24 @@ const (
 	idleAllocationBytes = 2 << 20
 	// An idle process returns memory if it has allocated releaseAllocationBytes since it last did.
 	releaseAllocationBytes = 4 << 20
-	// reservedHeapFactor times the heap's floor gets huge pages as soon as it is used.
-	reservedHeapFactor  = 8
-	untouchedBlockBytes = 1 << 20
-	collapseInterval    = 2 * time.Minute
 	// minMemoryLimit keeps a process below 1 GiB while its live memory is below about 600 MiB.
 	minMemoryLimit = 768 << 20
 )
 
-// allocateUntouched returns size bytes that are not resident. It uses blocks, because the runtime
-// clears a whole allocation if any of its pages was used before.
-func allocateUntouched(size int) [][]byte {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	blocks := make([][]byte, size/untouchedBlockBytes)
-	for index := range blocks {
-		blocks[index] = make([]byte, untouchedBlockBytes)
-	}
-	return blocks
-}
-
-// manageMemory runs until ctx ends. Unless GOGC is set, the process allocates at least heapFloorBytes
-// between two garbage collections. It uses huge pages while it is busy, and returns memory when it is idle.
-func manageMemory(ctx context.Context, heapFloorBytes int) {
+// manageMemory configures the garbage collector unless GOGC does. Until ctx ends, it returns the memory of an
+// idle process.
+func manageMemory(ctx context.Context, heapGrowthPercent int) {
 	if os.Getenv("GOGC") == "" {
-		ballast := allocateUntouched(heapFloorBytes) // The collector counts it as live.
-		defer runtime.KeepAlive(ballast)
+		debug.SetGCPercent(heapGrowthPercent)
+		if os.Getenv("GOMEMLIMIT") == "" {
+			updateMemoryLimit(ctx)
+		}
 	}
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		updateMemoryLimit(ctx)
-	}
-	heap := reserveHeap(reservedHeapFactor * heapFloorBytes)
-	heap.setHugePages(true)
-	collapseDensePages()
 	allocatedAtTick := readAllocatedBytes()
 	var allocatedAtRelease uint64
-	var collapsedAt time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(memoryInterval/2 + rand.N(memoryInterval)):
-		}
+	for timeutil.Sleep(ctx, memoryInterval/2+rand.N(memoryInterval)) {
 		allocated := readAllocatedBytes()
-		isBusy := allocated-allocatedAtTick >= idleAllocationBytes
-		// With the advice, the kernel would refill the ranges that an idle process has released.
-		heap.setHugePages(isBusy)
-		if isBusy && time.Since(collapsedAt) >= collapseInterval {
-			collapseDensePages()
-			collapsedAt = time.Now()
-		}
-		if !isBusy && allocated-allocatedAtRelease > releaseAllocationBytes {
+		if allocated-allocatedAtTick < idleAllocationBytes && allocated-allocatedAtRelease > releaseAllocationBytes {
 			debug.FreeOSMemory()
 			allocatedAtRelease = allocated
 		}

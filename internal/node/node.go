@@ -53,7 +53,6 @@ type node struct {
 	credentials *keys.Credentials
 	signatures  *signature.Verifier
 	runtime     *transport.Runtime
-	jobs        jobRunner
 	reports     *reporter
 	// diskGeneration is the replica's netdir.Directory.LoadDiskGeneration.
 	diskGeneration uint32
@@ -185,8 +184,8 @@ func (n *node) runRole(ctx context.Context) error {
 	defer cancel()
 	limits := chooseResources(n.newest.Load(), n.process)
 	n.signatures = signature.NewVerifier(limits.signatureCacheSize)
-	n.configureThreads(limits)
-	n.background.Go(func() { manageMemory(ctx, limits.heapFloorBytes) })
+	n.background.Go(func() { scaleThreads(ctx, limits.threadCount) })
+	n.background.Go(func() { manageMemory(ctx, limits.heapGrowthPercent) })
 	if n.process.Role == registry.RoleReplica {
 		return n.runReplica(ctx, limits)
 	}
@@ -218,7 +217,8 @@ func (n *node) startTransport(create func(actor.Environment) actor.Actor, onPart
 		ServeClient: n.reports.serveReport, OnPartialFrame: onPartialFrame,
 		ServeStatus: n.reports.serveStatus, StatusProtocol: probe.StatusProtocol,
 		Name: n.Name, ListenAddress: netdir.GetListenAddress(n.process.Address),
-		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, RunJob: n.jobs.runJob, Logger: n.logger,
+		Credentials: n.credentials, Resolve: n.resolvePeer, GetGeneration: n.getGeneration, Logger: n.logger,
+		CoalescesWrites: n.process.Role == registry.RoleRelayer,
 	}, func(env actor.Environment) actor.Actor {
 		monitored := n.reports.createActor(offsetEnvironment{Environment: env, offset: &n.clockOffset}, create)
 		return linkFilter{Actor: monitored, env: env, haltedLinks: &n.haltedLinks}

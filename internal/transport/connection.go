@@ -81,7 +81,7 @@ func (r *Runtime) receiveFrames(remote *peer, current *connection) {
 	}
 	for err == nil {
 		frames, err = readFrames(reader, frames[:0], reportPart)
-		r.runEvent(func() {
+		r.runInputEvent(func() {
 			r.closeIfRevoked(remote)
 			r.deliverFrames(remote, current, frames)
 			if err != nil && remote.connection == current {

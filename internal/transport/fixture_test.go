@@ -48,6 +48,8 @@ type testNetwork struct {
 	addresses   sync.Map
 	generations sync.Map // name to its lowest valid generation, with which new certificates are issued
 	idleTimeout time.Duration
+	// coalescesWrites applies to the processes that start from now on.
+	coalescesWrites bool
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
@@ -72,6 +74,7 @@ func (n *testNetwork) createConfig(name, listenAddress string) Config {
 	return Config{
 		Name: name, ListenAddress: listenAddress, Credentials: n.issueCredentials(name, keys.KindProcess),
 		Logger: slog.New(slog.DiscardHandler), IdleTimeout: n.idleTimeout, GetGeneration: n.getGeneration,
+		CoalescesWrites: n.coalescesWrites,
 		Resolve: func(name string) (string, bool) {
 			value, ok := n.addresses.Load(name)
 			address, _ := value.(string)

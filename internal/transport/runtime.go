@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,8 +43,6 @@ type Config struct {
 	// GetGeneration returns the lowest valid certificate generation of the peer called name. It is
 	// called from any goroutine, also before each read and write, so it must be fast. Nil is always 0.
 	GetGeneration func(name string) uint32
-	// RunJob calls the work of Environment.Offload on its goroutine. It is optional.
-	RunJob func(slack time.Duration, work func())
 	// ServeClient, if set, gets each connection with a client's certificate, on a goroutine of its own. ctx ends
 	// with the runtime. runEvent runs a callback as an event and waits for it, or skips it after that end.
 	ServeClient func(ctx context.Context, client keys.Identity, stream net.Conn, runEvent func(func()))
@@ -53,6 +52,10 @@ type Config struct {
 	StatusProtocol string
 	// OnPartialFrame, if set, runs as an event now and then while a large frame from a peer arrives slowly.
 	OnPartialFrame func(from string)
+	// CoalescesWrites delays the frames that an event sends until the other connections with input have had their
+	// events, so that a process that falls behind makes fewer and larger writes. It suits an actor with only short
+	// events and no offloaded work. Any other actor's frames would wait for those (journal/runtime-port.md).
+	CoalescesWrites bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// IdleTimeout is the least time without frames after which a connection is closed, with no
@@ -94,6 +97,7 @@ type Runtime struct {
 	jobs        chan func()
 	// idleWorkerCount is the number of goroutines that wait for jobs.
 	idleWorkerCount atomic.Int32
+	runningJobCount atomic.Int32
 	failure         atomic.Pointer[error]
 	blocked         atomic.Pointer[blockedPeers]
 	counters        counters
@@ -117,29 +121,31 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	if config.RunJob == nil {
-		config.RunJob = func(_ time.Duration, work func()) { work() }
+	alarm, err := newAlarm()
+	if err != nil {
+		return nil, fmt.Errorf("start the transport of %s: %w", config.Name, err)
 	}
 	r := &Runtime{
 		config: config, startTime: time.Now(), incarnation: rand.Uint64(),
 		posts:  make(chan func(), postQueueSize),
 		jobs:   make(chan func()),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		timers: newTimerQueue(),
+		timers: timerQueue{alarm: alarm, alarmTime: notArmed},
 		peers:  map[string]*peer{},
 		writer: bufio.NewWriterSize(nil, maxRecordSize),
 	}
 	if config.ListenAddress != "" {
-		var err error
 		listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
 		listenConfig.SetMultipathTCP(false) // Multipath sockets lack TCP_USER_TIMEOUT.
 		if r.listener, err = listenConfig.Listen(context.Background(), "tcp", config.ListenAddress); err != nil {
+			alarm.close()
 			return nil, fmt.Errorf("start the transport of %s: %w", config.Name, err)
 		}
 	}
 	r.context, r.cancel = context.WithCancel(context.Background())
 	r.runEvent(func() {
-		r.goroutines.Go(r.runScheduler)
+		r.goroutines.Go(r.runTimers)
+		r.goroutines.Go(r.runPosts)
 		if r.listener != nil {
 			r.goroutines.Go(r.acceptConnections)
 			r.addTimer(config.IdleTimeout, r.closeIdleConnections)
@@ -222,6 +228,25 @@ func (r *Runtime) runEvent(handle func()) {
 	}
 }
 
+// runInputEvent is runEvent for the frames of a connection.
+func (r *Runtime) runInputEvent(handle func()) {
+	if !r.config.CoalescesWrites {
+		r.runEvent(func() {
+			handle()
+			r.runImmediateTimers()
+		})
+		return
+	}
+	r.mutex.Lock()
+	if !r.isStopped {
+		handle()
+	}
+	r.mutex.Unlock()
+	// The connections that are ready run their events now. The first goroutine to return flushes for all.
+	runtime.Gosched()
+	r.runEvent(r.runImmediateTimers)
+}
+
 // environment implements actor.Environment. Its methods run with the mutex held.
 type environment struct{ runtime *Runtime }
 
@@ -238,10 +263,10 @@ func (e environment) After(delay time.Duration, callback func()) actor.Timer {
 	return e.runtime.addTimer(delay, callback)
 }
 
-func (e environment) Offload(slack time.Duration, work, done func()) {
+func (e environment) Offload(_ time.Duration, work, done func()) {
 	if r := e.runtime; !r.isStopped {
 		r.startJob(func() {
-			r.config.RunJob(slack, work)
+			work()
 			r.runEvent(done)
 		})
 	}

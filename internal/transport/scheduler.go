@@ -2,6 +2,7 @@ package transport
 
 import (
 	"container/heap"
+	"context"
 	"math"
 	"time"
 )
@@ -29,16 +30,12 @@ func (t *timer) Stop() {
 	}
 }
 
-// timerQueue is a heap of timers by due time, then by order of creation, behind one Go timer.
+// timerQueue is a heap of timers by due time, then by order of creation, behind one alarm.
 type timerQueue struct {
 	pending   []*timer
 	sequence  uint64
-	alarm     *time.Timer
+	alarm     *alarm
 	alarmTime time.Duration
-}
-
-func newTimerQueue() timerQueue {
-	return timerQueue{alarm: time.NewTimer(maxDelay), alarmTime: notArmed}
 }
 
 func (q *timerQueue) Len() int { return len(q.pending) }
@@ -79,21 +76,25 @@ func (r *Runtime) addTimer(delay time.Duration, callback func()) *timer {
 	return added
 }
 
-// armAlarm sets the Go timer to the earliest due time, at most once per event.
+// armAlarm sets the alarm to the earliest due time, at most once per event.
 func (r *Runtime) armAlarm() {
 	if timers := &r.timers; timers.Len() > 0 && timers.pending[0].dueTime != timers.alarmTime {
 		timers.alarmTime = timers.pending[0].dueTime
-		timers.alarm.Reset(timers.alarmTime - r.getElapsed())
+		timers.alarm.setDelay(timers.alarmTime - r.getElapsed())
 	}
 }
 
-// runScheduler runs timers and posted callbacks on one goroutine, whose stack stays grown.
-func (r *Runtime) runScheduler() {
+// runTimers runs the timers until the runtime stops.
+func (r *Runtime) runTimers() {
+	context.AfterFunc(r.context, r.timers.alarm.close)
+	r.timers.alarm.serveExpiries(func() { r.runEvent(r.runDueTimers) })
+}
+
+// runPosts runs the posted callbacks on one goroutine, whose stack stays grown.
+func (r *Runtime) runPosts() {
 	done := r.Done()
 	for {
 		select {
-		case <-r.timers.alarm.C:
-			r.runEvent(r.runDueTimers)
 		case callback := <-r.posts:
 			r.runEvent(func() {
 				callback()
@@ -104,6 +105,14 @@ func (r *Runtime) runScheduler() {
 		case <-done:
 			return
 		}
+	}
+}
+
+// runImmediateTimers ends an event with the timers that are due already, which saves the alarm's interrupt.
+func (r *Runtime) runImmediateTimers() {
+	if !r.isStopped && r.timers.Len() > 0 && r.timers.pending[0].dueTime <= r.getElapsed() {
+		r.flushPeers()
+		r.runDueTimers()
 	}
 }
 

@@ -2,13 +2,12 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/fallowmere/hopgate/internal/transport/rawsocket"
 )
 
 const (
@@ -16,8 +15,6 @@ const (
 	unacknowledgedTimeout = 5 * time.Second
 	// maxCorkedSize is the number of bytes after which a corked socket writes anyway.
 	maxCorkedSize = 256 << 10
-	// maxConsecutiveReads is the number of reads without a wait after which a reader yields.
-	maxConsecutiveReads = 16
 )
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Second, Interval: time.Second, Count: 2}
@@ -28,28 +25,17 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // socket is the net.Conn below TLS. Write never blocks: what the kernel does not take at once goes
 // to a backlog, which a goroutine drains. One goroutine at a time may call Read.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
+	*rawsocket.Conn
 	// pending is nil for a dialled connection.
 	pending *PendingConnection
-
-	// The callbacks for raw are bound once, and pass their arguments through fields, so that a read
-	// or write allocates nothing.
-	readCallback     func(uintptr) bool
-	input            []byte
-	readSize         int
-	readErr          error
-	consecutiveReads int
 
 	// backlogSize is the number of bytes that wait for the draining goroutine.
 	backlogSize atomic.Int64
 
-	mutex         sync.Mutex
-	writeCallback func(uintptr) bool
-	output        *[]byte
-	writtenSize   int
-	isCorked      bool
-	isDraining    bool
+	mutex      sync.Mutex
+	output     *[]byte
+	isCorked   bool
+	isDraining bool
 }
 
 // newSocket takes a *net.TCPConn, or a *PendingConnection of one.
@@ -66,9 +52,8 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	if err := raw.Control(func(descriptor uintptr) { optionErr = setUserTimeout(descriptor, unacknowledgedTimeout) }); err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: tcp, raw: raw, pending: pending}
-	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
-	return s, optionErr
+	wrapped, err := rawsocket.New(tcp.(*net.TCPConn))
+	return &socket{Conn: wrapped, pending: pending}, errors.Join(err, optionErr)
 }
 
 // Read implements net.Conn.
@@ -76,36 +61,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.pending != nil && !s.pending.isReleased.Load() {
 		return s.pending.Read(buffer)
 	}
-	s.consecutiveReads++
-	if s.consecutiveReads > maxConsecutiveReads || len(buffer) == 0 {
-		// The peer is flooding. An ordinary read also wakes the Go runtime's monitor thread, which
-		// polls the other sockets while this goroutine keeps the only processor busy.
-		s.consecutiveReads = 0
-		runtime.Gosched()
-		return s.Conn.Read(buffer)
-	}
-	s.input = buffer
-	err := s.raw.Read(s.readCallback)
-	s.input = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.readErr != nil:
-		return 0, s.readErr
-	case s.readSize == 0:
-		return 0, io.EOF
-	}
-	return s.readSize, nil
-}
-
-func (s *socket) tryRead(descriptor uintptr) bool {
-	// A non-blocking read does not sleep, so it cannot fail with EINTR.
-	s.readSize, s.readErr = readNonblocking(descriptor, s.input)
-	if errors.Is(s.readErr, syscall.EAGAIN) {
-		s.consecutiveReads = 0
-		return false
-	}
-	return true
+	return s.Conn.Read(buffer)
 }
 
 // Write implements net.Conn. A failure closes the socket, and Read reports it.
@@ -142,25 +98,17 @@ func (s *socket) uncork() {
 
 // flushOutput leaves errors to drainBacklog, whose own write meets them again.
 func (s *socket) flushOutput() {
-	s.writtenSize = 0
-	_ = s.raw.Write(s.writeCallback)
 	output := s.output
-	if s.writtenSize == len(*output) {
+	writtenSize := s.WriteWithoutBlocking(*output)
+	if writtenSize == len(*output) {
 		s.output = nil
 		releaseBuffer(output)
 		return
 	}
-	*output = append((*output)[:0], (*output)[s.writtenSize:]...)
+	*output = append((*output)[:0], (*output)[writtenSize:]...)
 	s.backlogSize.Store(int64(len(*output)))
 	s.isDraining = true
 	go s.drainBacklog()
-}
-
-func (s *socket) tryWrite(descriptor uintptr) bool {
-	if size, err := writeNonblocking(descriptor, *s.output); err == nil {
-		s.writtenSize = size
-	}
-	return true
 }
 
 func (s *socket) drainBacklog() {

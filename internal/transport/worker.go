@@ -1,5 +1,11 @@
 package transport
 
+import (
+	"runtime"
+
+	"github.com/fallowmere/hopgate/internal/transport/rawsocket"
+)
+
 // maxIdleWorkerCount goroutines are kept for offloaded work, because a new one must grow its stack.
 const maxIdleWorkerCount = 2
 
@@ -10,10 +16,19 @@ func (r *Runtime) startJob(job func()) {
 	default:
 		r.goroutines.Go(func() {
 			for ; job != nil; job = r.waitForJob() {
-				job()
+				r.runJob(job)
 			}
 		})
 	}
+}
+
+// runJob keeps events running while jobs occupy every processor.
+func (r *Runtime) runJob(job func()) {
+	defer r.runningJobCount.Add(-1)
+	if int(r.runningJobCount.Add(1)) >= runtime.GOMAXPROCS(0) {
+		rawsocket.EnablePreemption()
+	}
+	job()
 }
 
 // waitForJob returns nil if the worker is not needed.
