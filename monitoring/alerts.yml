@@ -9,6 +9,19 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has no leader that answers."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#replicas-and-machines
+      - alert: HopgateStateDiverged
+        expr: max by (ledger) (hopgate_replica_diverged) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas of ledger {{ $labels.ledger }} have stopped serving because their states differ. `hopgate health` names those to replace."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/ledger.md#replicas-whose-states-differ
+      - alert: HopgateReplicaDiverged
+        expr: max by (ledger) (hopgate_replica_diverged_peers) > 0 unless max by (ledger) (hopgate_replica_diverged) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A replica of ledger {{ $labels.ledger }} has another state than the majority. `hopgate health` names the one to replace."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/ledger.md#replicas-whose-states-differ
       - alert: HopgateClockStep
         expr: hopgate_replica_refused_clock_step_seconds != 0
         for: 1m

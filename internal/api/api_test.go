@@ -174,7 +174,7 @@ func TestRecoveringReplicaShowsClientsOnlyThatItRecovers(t *testing.T) {
 	for method, expected := range map[string]string{
 		"GetReplicaStatus": `{"recovering":true}`,
 		api.HealthPath:     `{"leader":false,"leader_name":"","height":0,"recovering":true,`,
-		api.MetricsPath:    "hopgate_replica_leader0hopgate_replica_recovering1",
+		api.MetricsPath:    "hopgate_replica_diverged0hopgate_replica_leader0hopgate_replica_recovering1",
 		netdir.StatusPath: `{"name":"alpha-r1","pid":0,"leader":false,"state":"recovering","term":0,"height":0,` +
 			`"rules_version":0,"applications":null,"application_versions":null,"min_rules_version":0}`,
 	} {

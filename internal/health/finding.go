@@ -67,6 +67,7 @@ const (
 	CauseDiskCorrupt         Cause = "disk_corrupt"
 	CauseDiskFull            Cause = "disk_full"
 	CauseDiskStalled         Cause = "disk_stalled"
+	CauseStateDiverged       Cause = "state_diverged"
 	CauseRecovering          Cause = "recovering"
 	CauseApplyLag            Cause = "apply_lag"
 	CauseNoLeader            Cause = "no_leader"

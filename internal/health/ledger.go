@@ -116,7 +116,7 @@ func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (prob
 // nothing else keeps it from ending.
 func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 	err, members := d.Ledgers[record.Name].Err, d.listMembers(record)
-	if problem := d.diagnoseWitnessWait(record); problem != nil {
+	if problem := cmp.Or(d.diagnoseDivergence(record), d.diagnoseWitnessWait(record)); problem != nil {
 		return problem
 	}
 	if d.hasEmptyMajority(record) {

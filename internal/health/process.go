@@ -121,6 +121,9 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 		if key.cause == CauseRecovering && key.ledger != nil {
 			d.correctRecoveryRemedy(&finding.Problem, key.ledger)
 		}
+		if key.cause == CauseStateDiverged {
+			d.setDivergenceRemedy(&finding.Problem, key.ledger, names)
+		}
 		for _, name := range names {
 			if key.isOutage {
 				d.outages[name] = cmp.Or(d.outages[name], &finding.Problem)
@@ -211,6 +214,8 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		symptoms = append(symptoms, processSymptom{cause: CauseCertificateExpiring, detail: detail})
 	}
 	switch {
+	case d.isDiverged(name):
+		symptoms = slices.Insert(symptoms, 0, divergenceSymptom)
 	case canProbe && observed.Err != nil && !isServing:
 		symptoms = slices.Insert(symptoms, 0, d.correctReportRefusal(classifyProbeFailure(&observed)))
 	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:

@@ -78,7 +78,7 @@ func (r *Replica) Certify(statement []byte, done func(certificate ir.Quorum, err
 		})
 	}
 	if started == nil {
-		done(ir.Quorum{}, cmp.Or(err, r.newUnavailableError("is recovering")))
+		done(ir.Quorum{}, cmp.Or(err, r.newNotServingError()))
 	}
 }
 

@@ -3,15 +3,15 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 )
 
-const (
-	digestHistorySize = 1024
-	disputeInterval   = time.Second
-)
+// A digest covers its block and all earlier ones. So two replicas that agree at a height agree at every lower one, and
+// two that differ at a height differ at every higher one. Every frame between members has its sender's last digest.
+// digest_dispute.go handles a difference.
+
+const digestHistorySize = 1024
 
 // heightDigest is the first 8 bytes of the machine's digest after the block at height.
 type heightDigest struct{ height, digest uint64 }
@@ -28,17 +28,20 @@ func readHeightDigest(reader *wire.Reader) heightDigest {
 	return heightDigest{height: reader.Uint(), digest: readUint64(reader)}
 }
 
-// digestHistory is a ring of this replica's recent digests.
+// digestHistory has this replica's recent digests, and their comparison with those of each member, by its index.
 type digestHistory struct {
-	ring          []heightDigest
-	nextDisputeAt time.Duration
+	ring  []heightDigest
+	peers []peerDigests
 }
 
-func (h *digestHistory) add(added heightDigest) {
-	if h.ring == nil {
-		h.ring = make([]heightDigest, digestHistorySize)
-	}
-	h.ring[added.height%digestHistorySize] = added
+// peerDigests is the comparison with one incarnation of a peer.
+type peerDigests struct {
+	// pending, unless its height is 0, is compared when this replica reaches that height.
+	pending heightDigest
+	// agreedHeight is the highest height with equal digests, and differingHeight the first with different ones, or 0.
+	agreedHeight, differingHeight uint64
+	// answer is the peer's last answer to a question of this replica.
+	answer heightDigest
 }
 
 func (h *digestHistory) find(height uint64) (heightDigest, bool) {
@@ -46,16 +49,50 @@ func (h *digestHistory) find(height uint64) (heightDigest, bool) {
 	return found, found.height == height
 }
 
-// compareDigest asks all members for their digest if a peer's differs from this replica's.
-func (r *Replica) compareDigest(reported heightDigest) {
-	own, ok := r.digests.find(reported.height)
-	if !ok || own == reported || r.env.Elapsed() < r.digests.nextDisputeAt {
-		return
-	}
-	r.digests.nextDisputeAt = r.env.Elapsed() + disputeInterval
-	r.env.Logger().Error("state digests differ", "ledger", r.config.Ledger, "height", own.height)
+// openDigests starts a session's comparisons from the stored state.
+func (r *Replica) openDigests() {
+	r.digests = digestHistory{ring: make([]heightDigest, digestHistorySize), peers: make([]peerDigests, len(r.members))}
+	r.recordDigest()
+	r.loadDispute()
+}
+
+// recordDigest adds the digest of the last applied block.
+func (r *Replica) recordDigest() {
+	own := r.applied.getHeightDigest()
+	r.digests.ring[own.height%digestHistorySize] = own
 	for _, peer := range r.peers {
-		r.sendDigest(peer, own, true)
+		if pending := r.digests.peers[peer.index].pending; pending.height == own.height {
+			r.receiveAppliedDigest(peer, pending)
+		}
+	}
+}
+
+// receiveAppliedDigest handles the digest in a frame's header. Of those that are ahead it keeps the lowest, so that a
+// replica that is always behind a peer still compares with it.
+func (r *Replica) receiveAppliedDigest(peer *member, reported heightDigest) {
+	pending := &r.digests.peers[peer.index].pending
+	if reported.height <= r.applied.height {
+		*pending = heightDigest{}
+		r.compareDigest(peer, reported)
+	} else if pending.height == 0 || reported.height < pending.height {
+		*pending = reported
+	}
+}
+
+func (r *Replica) compareDigest(peer *member, reported heightDigest) {
+	compared := &r.digests.peers[peer.index]
+	switch own, isFound := r.digests.find(reported.height); {
+	case !isFound || reported.height == 0:
+	case own == reported:
+		compared.agreedHeight = max(compared.agreedHeight, own.height)
+		if own.height >= compared.differingHeight {
+			compared.differingHeight = 0 // The peer has replaced its state.
+		}
+		r.resolveDispute()
+	case compared.differingHeight == 0:
+		compared.agreedHeight, compared.differingHeight = min(compared.agreedHeight, own.height-1), own.height
+		r.env.Logger().Error("state digests differ", "ledger", r.config.Ledger, "peer", peer.name, "height", own.height)
+		r.openDispute(own.height)
 	}
 }
 
@@ -63,33 +100,37 @@ func (r *Replica) sendDigest(peer *member, own heightDigest, isQuestion bool) {
 	r.env.Send(peer.name, wire.AppendBool(own.append(r.startPeerFrame(peer, frameDigest, 0)), isQuestion))
 }
 
-// receiveDigest stops the replica if a majority agrees on another digest than its own.
+// receiveDigest answers a question, and fails the process if a majority agrees on another digest than its own.
 func (r *Replica) receiveDigest(peer *member, reader *wire.Reader) error {
 	reported := readHeightDigest(reader)
 	isQuestion := reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	own, ok := r.digests.find(reported.height)
-	if !ok {
+	r.compareDigest(peer, reported)
+	own, isFound := r.digests.find(reported.height)
+	if isQuestion {
+		if !isFound {
+			own = r.applied.getHeightDigest()
+		}
+		r.sendDigest(peer, own, false)
 		return nil
 	}
-	if isQuestion {
-		r.sendDigest(peer, own, false)
-	}
-	r.compareDigest(reported)
-	peer.reportedDigest = reported
+	r.digests.peers[peer.index].answer = reported
 	agreeingCount := 0
 	for _, other := range r.peers {
-		if other.reportedDigest == reported {
+		if r.digests.peers[other.index].answer == reported {
 			agreeingCount++
 		}
 	}
-	// Until a leader has accepted its log, this replica may be of an abandoned history, which is set aside instead.
-	if own != reported && agreeingCount >= r.majority && r.isLogAccepted() && !r.comparison.isUnverified {
+	if isFound && own != reported && agreeingCount >= r.majority && r.hasLedgerHistory() {
 		checkError(fmt.Errorf("the state digest at height %d differs from that of %d other members; "+
 			"check that all run the same build, then move this replica's data directory away",
 			own.height, agreeingCount))
 	}
 	return nil
 }
+
+// hasLedgerHistory is false while this replica may be of an abandoned history. Its digests then differ because its
+// blocks do, and the comparison of the logs sets its data aside.
+func (r *Replica) hasLedgerHistory() bool { return r.isLogAccepted() && !r.comparison.isUnverified }

@@ -102,7 +102,7 @@ func (m *testMachine) Apply(block statemachine.Block, prepared any) statemachine
 	}
 	blockHash := prepared.(ir.Hash)
 	m.height, m.digest = block.Height, sha256.Sum256(append(m.digest[:], blockHash[:]...))
-	if m.replica.isDivergent {
+	if m.replica.isDivergent || block.Height <= m.replica.maxDivergentHeight {
 		m.digest[0] ^= 1
 	} else {
 		m.group.recordBlock(m.replica, block, m.digest)

@@ -70,9 +70,7 @@ type member struct {
 	restoreTerm uint64
 	// verifiedKey is the validator key under which a signature of the member was last verified.
 	verifiedKey ir.PublicKey
-	// reportedDigest is the member's last answer in a dispute about the state digest.
-	reportedDigest heightDigest
-	follower       followerState
+	follower    followerState
 }
 
 // followerState is what a leader tracks per follower during one term.
@@ -159,7 +157,9 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	if peer.incarnation != received.senderIncarnation {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
 		r.startFollowerConfirmation(peer)
+		r.digests.peers[peer.index] = peerDigests{}
 	}
+	r.receiveAppliedDigest(peer, received.applied)
 	peer.appliedHeight = received.applied.height
 	isForThisIncarnation := received.receiverIncarnation == r.self.incarnation
 	now := r.env.Elapsed()
@@ -220,7 +220,6 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	}
 	if err == nil && r.node != nil {
 		r.updateQuorumClock()
-		r.compareDigest(received.applied)
 		if peer == r.leader {
 			r.certifier.isSignerRequested = received.isSignerRequested
 		}

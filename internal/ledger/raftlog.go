@@ -37,6 +37,9 @@ type raftLog struct {
 	beforeTail, last logPosition
 	// omitsData makes Entries return blank entries. See Replica.startCampaign.
 	omitsData bool
+	// requiresSnapshot makes a leader send an empty follower a snapshot. It is set once replicas have computed
+	// different states from this log, because a replay might repeat that.
+	requiresSnapshot bool
 }
 
 func newRaftLog(disk storage.Disk, memberCount int) *raftLog {
@@ -172,7 +175,7 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 // Term implements raft.Storage.
 func (l *raftLog) Term(index uint64) (uint64, error) {
 	switch {
-	case index < l.baseIndex:
+	case index < l.baseIndex || index == 0 && l.requiresSnapshot:
 		return 0, raft.ErrCompacted
 	case index > l.last.index:
 		return 0, raft.ErrUnavailable

@@ -56,7 +56,7 @@ func (r *Replica) enqueueRead(queue *[]*readBatch, done func(machine statemachin
 	b := &r.reads
 	switch {
 	case !r.isServing():
-		done(nil, r.newUnavailableError("is recovering"))
+		done(nil, r.newNotServingError())
 	case b.count >= maxReadCount:
 		done(nil, ir.Errorf(ir.CodeOverloaded, "%d reads wait on replica %s; retry later", b.count, r.self.name))
 	default:

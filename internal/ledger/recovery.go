@@ -102,7 +102,7 @@ func (r *Replica) openSession() {
 	r.termSpans = decodeTermSpans(disk.State().Get([]byte(termSpansKey)))
 	r.pipeline.deliveredHeight = applied.height
 	r.committer.index = applied.index
-	r.digests.add(applied.getHeightDigest())
+	r.openDigests()
 }
 
 func (r *Replica) startPoll() {
@@ -358,7 +358,7 @@ func (r *Replica) updateRecovery() {
 		state.hasTarget = true
 		state.targetHeight = r.leader.appliedHeight
 	}
-	if r.hasReached(state.target) && r.applied.height >= state.targetHeight {
+	if r.hasReached(state.target) && r.applied.height >= state.targetHeight && !r.dispute.isOpen {
 		r.finishRecovery()
 	}
 }

@@ -65,6 +65,7 @@ type session struct {
 	certifier certifier
 	reads     readBarriers
 	digests   digestHistory
+	dispute   dispute
 	download  *snapshotDownload
 
 	comparison  logComparison
@@ -193,6 +194,14 @@ func (r *Replica) isServing() bool { return r.recovery.isCurrent && r.node != ni
 
 func (r *Replica) newUnavailableError(cause string) *ir.Error {
 	return ir.Errorf(ir.CodeUnavailable, "replica %s of ledger %d %s; retry on another replica", r.env.Name(), r.config.Ledger, cause)
+}
+
+// newNotServingError returns the refusal of a replica that is not current.
+func (r *Replica) newNotServingError() *ir.Error {
+	if r.dispute.isReported {
+		return r.newUnavailableError("has a state that differs from other replicas' (see `hopgate health`)")
+	}
+	return r.newUnavailableError("is recovering")
 }
 
 // checkError ends the current event with a fault unless err is nil.

@@ -33,6 +33,8 @@ const (
 	WaitTruncation RecoveryWait = "truncation"
 	// WaitLog is for the leader's entries or snapshot.
 	WaitLog RecoveryWait = "log"
+	// WaitAgreement is for a majority that has this replica's state. See DigestStatus.
+	WaitAgreement RecoveryWait = "agreement"
 )
 
 // Counters only grow during a process's life.
@@ -93,6 +95,7 @@ type Status struct {
 	SilentPeers []string
 	// AcceptsRevisions is set on a waiting leader that takes the revisions of another ledger's restore.
 	AcceptsRevisions bool
+	Digests          DigestStatus
 	Counters
 }
 
@@ -103,7 +106,7 @@ func (r *Replica) GetStatus() Status {
 		AppliedHeight: r.applied.height, AppliedTime: r.applied.time, CommittedHeight: r.pipeline.deliveredHeight,
 		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
-		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(),
+		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(), Digests: r.getDigestStatus(),
 	}
 	switch {
 	case status.Recovering:
@@ -155,6 +158,8 @@ func (r *Replica) getRecoveryWait() (wait RecoveryWait, silentPeers []string) {
 			return WaitTruncation, r.getSilentMembers()
 		}
 		return WaitMembers, r.getSilentMembers()
+	case r.dispute.isReported:
+		return WaitAgreement, nil
 	case r.comparison.heldMessage != nil:
 		return WaitComparison, nil
 	case r.node != nil && r.leader == nil:

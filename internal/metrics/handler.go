@@ -41,11 +41,13 @@ func NewHandler(config Config) http.Handler {
 	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
 }
 
-// NewRecoveryHandler returns a handler of scrapes that shows only that the replica recovers.
-func NewRecoveryHandler() http.Handler {
+// NewRecoveryHandler returns a handler of scrapes that shows only the role of a replica that does not serve.
+func NewRecoveryHandler(config Config) http.Handler {
 	gatherer := prometheus.NewRegistry()
 	gatherer.MustRegister(prometheus.CollectorFunc(func(series chan<- prometheus.Metric) {
-		emitter{series: series}.emitRole(ledger.Status{Recovering: true})
+		if taken, ok := (collector{config}).fetchSnapshot(series); ok {
+			emitter{series: series}.emitRole(taken.status)
+		}
 	}))
 	return promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})
 }
@@ -64,12 +66,21 @@ type collector struct{ Config }
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(series chan<- prometheus.Metric) {
+// fetchSnapshot takes a snapshot on the actor. If that fails, it sends the error to series and returns false.
+func (c collector) fetchSnapshot(series chan<- prometheus.Metric) (snapshot, bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
 	defer cancel()
 	var taken snapshot
 	if err := c.RunEvent(ctx, func() { taken = c.takeSnapshot() }); err != nil {
 		series <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return snapshot{}, false
+	}
+	return taken, true
+}
+
+func (c collector) Collect(series chan<- prometheus.Metric) {
+	taken, ok := c.fetchSnapshot(series)
+	if !ok {
 		return
 	}
 	output := emitter{series: series}

@@ -8,6 +8,8 @@ import (
 func (e emitter) emitRole(status ledger.Status) {
 	e.emitFlag("replica_leader", "1 if the replica leads its ledger.", status.Leader)
 	e.emitFlag("replica_recovering", "1 if the replica is recovering its state from its peers.", status.Recovering)
+	e.emitFlag("replica_diverged", "1 if the replica does not serve because no majority has its state.",
+		status.Digests.DisputedHeight > 0)
 }
 
 func (e emitter) emitReplica(status ledger.Status) {
@@ -21,6 +23,8 @@ func (e emitter) emitReplica(status ledger.Status) {
 		status.ClockOffset.Std().Seconds())
 	e.emitGauge("replica_clock_offset_seconds", "The replica's wall clock minus block time.",
 		status.OwnClockOffset.Std().Seconds())
+	e.emitGauge("replica_diverged_peers", "Members whose state differed from the replica's at the last comparison.",
+		float64(len(status.Digests.DifferingPeers)))
 	e.emitGauge("replica_forwarded_agents", "Agents that reach this leader only through another replica.",
 		float64(len(status.ForwardedAgents)))
 	e.emitGauge("replica_uncommitted_bytes", "Size of the proposed blocks that are not committed.", float64(status.UncommittedBytes))

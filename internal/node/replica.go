@@ -110,10 +110,10 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	for _, application := range n.Applications {
 		applicationNames = append(applicationNames, application.Name())
 	}
-	scrapes := metrics.NewHandler(metrics.Config{
+	metricsConfig := metrics.Config{
 		Ledger: id, Replica: replica, Overhead: &n.overhead, RunEvent: n.runEvent,
 		GetStatistics: n.runtime.GetStatistics, GetCertificateExpiry: n.credentials.GetExpiry,
-	})
+	}
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
@@ -138,13 +138,14 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
 		Protocols: n.Protocols, NewResolutionChecker: n.newResolutionChecker,
 		RecoveryHandlers: map[string]http.Handler{
-			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(),
+			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(metricsConfig),
 			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 				writeStatus(response, netdir.ReplicaStatus{Name: n.Name, State: string(ledger.RoleRecovering)})
 			}),
 		},
 		Handlers: map[string]http.Handler{
-			"GET " + api.MetricsPath: scrapes, "GET " + netdir.StatusPath: serveStatus,
+			"GET " + api.MetricsPath:         metrics.NewHandler(metricsConfig),
+			"GET " + netdir.StatusPath:       serveStatus,
 			"POST " + netdir.ClockPath:       n.newClockHandler(replica),
 			"POST " + netdir.SkipWitnessPath: n.newSkipWitnessHandler(replica),
 			api.ProfilePath:                  http.HandlerFunc(pprof.Index),

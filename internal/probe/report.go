@@ -61,8 +61,9 @@ type LinkFailure struct {
 
 // Replica is the part of a Report that only replicas have. ledger.Status and ledger.DiskStatus describe the fields.
 type Replica struct {
-	RecoveryWait string        `json:"recovery_wait,omitempty"`
-	ClockOffset  time.Duration `json:"clock_offset_ns,omitempty"`
+	RecoveryWait string              `json:"recovery_wait,omitempty"`
+	ClockOffset  time.Duration       `json:"clock_offset_ns,omitempty"`
+	Digests      ledger.DigestStatus `json:"digests,omitzero"`
 	// Blockers is set on a restarted leader that waits for its witnesses.
 	Blockers []ledger.Blocker `json:"blockers,omitempty"`
 	// WasDiskCorrupt is set if the process has erased its data directory because of a checksum error.

@@ -1,0 +1,54 @@
+package health_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/ledger"
+)
+
+// splitStates gives each of groups, which are replicas of ledger B, a state of its own.
+func (o observation) splitStates(groups ...[]string) {
+	o.failReads("B")
+	for _, group := range groups {
+		for _, name := range group {
+			digests := ledger.DigestStatus{DisputedHeight: 9}
+			for _, peer := range slices.Concat(groups...) {
+				if !slices.Contains(group, peer) {
+					digests.DifferingPeers = append(digests.DifferingPeers, peer)
+				} else if peer != name {
+					digests.AgreeingPeers = append(digests.AgreeingPeers, peer)
+				}
+			}
+			o.editProcess(name, func(p *health.ProcessObservation) { p.Replica.Digests = digests })
+		}
+	}
+}
+
+func TestDivergenceWithoutAMajorityKeepsTheLargestGroup(t *testing.T) {
+	o := newPairObservation(t)
+	o.splitStates([]string{"B-r1"}, []string{"B-r2", "B-r4"}, []string{"B-r3"})
+	for _, name := range []string{"B", "B replicas"} {
+		o.checkProblem(t, name, health.CauseStateDiverged, "[[down B-r1 B-r3] [up B-r1 B-r3]]")
+	}
+	o.splitStates([]string{"B-r1"}, []string{"B-r2"}, []string{"B-r3"}, []string{"B-r4"})
+	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r2 B-r3 B-r4] [up --force-recovery B-r2 B-r3 B-r4]]")
+}
+
+func TestDivergenceFirstStartsTheStoppedMember(t *testing.T) {
+	o := newPairObservation(t)
+	o.splitStates([]string{"B-r1"}, []string{"B-r2", "B-r3"})
+	o.stopReplicas("B", 3)
+	o.checkProblem(t, "B", health.CauseStateDiverged, "[[up B-r4]]")
+}
+
+func TestReplicaThatExitedAgainstAMajorityIsReplaced(t *testing.T) {
+	o := newPairObservation(t)
+	o.stopReplicas("B", 3)
+	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{ExitError: "the state digest differs"})
+	o.checkProblem(t, "B-r4", health.CauseFailed, "[[up B-r4]]")
+	o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Digests.DifferingPeers = []string{"B-r4"} })
+	o.checkProblem(t, "B-r4", health.CauseStateDiverged, "[[down B-r4] [up B-r4]]")
+}

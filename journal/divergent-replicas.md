@@ -1,0 +1,39 @@
+# Replicas whose states differ
+
+A handler was edited without a new version, and two of four replicas ran it for one block. The four then answered 99, 99, 100 and 100, and `health --strict` passed.
+A replica stopped only if a majority had one other digest, which an even split, a member that is down and a nondeterministic handler all prevent.
+
+## When a replica serves
+
+| Option | Why not |
+|---|---|
+| Exit at any difference | One faulty replica, or one disk from before a restore, would stop the three good ones. A supervisor restarts them, and no process is left to report the cause |
+| Answer only from a state that a majority has confirmed | It is the only rule without a wrong answer in the first second. It adds a round trip after each block's finality, and makes every answer wait for the slowest replica of a majority. Not built |
+| A new condition in each of `Read`, `Submit`, `Certify`, the signer and the witness poll | Five copies of one rule |
+| **A difference opens a dispute. After 600 ms without a majority, the replica is no longer current** | Chosen. All those paths already refuse on a replica that is not current, and it still votes, so a member that returns can complete a majority |
+
+Only a difference at one height opens a dispute, so lag and silence never do. The frames are unchanged, and a replica of 635ed7f answers the questions. It does not stop itself in an even split.
+
+A replica that is always one block behind its leader never found the leader's height among its own digests. It now keeps one digest that is ahead, and compares it on arrival.
+So a replica that restarts compares with its leader before it is current.
+
+## Restarts
+
+Any quorum that lacks a majority of one state includes two states, so the dispute would open again after a restart. But a follower hears only its leader, and could serve until
+a member of the other side asks it. The dispute is therefore committed with the state, and a replica that loads an open one needs a majority before it serves.
+
+## The remedy
+
+The documented one, to empty the replica's directory, did not work in this case. The log keeps 8 MiB of blocks, so the replica replayed the diverging block with the build that
+it has now. After a finished upgrade, or with a nondeterministic handler, that gives a wrong state again. A leader that has ever had a dispute now sends an empty follower a snapshot.
+Doing so on every ledger would need no flag, but the stored state is up to 30 s old, so the commit at the dispute is needed either way.
+
+On real processes, one run each, with the commands that `health` printed:
+
+| States | `up` of the emptied replicas | Result |
+|---|---|---|
+| 3 against 1 | 0.4 s | Four equal answers, `health --strict` passes, a message is delivered |
+| 2 against 2, after `down` and `up` of the network | 0.6 s | The same |
+| Four different ones, from a handler that adds its process ID | 3.4 s, with `--force-recovery` | The same |
+
+A wrong guess: the metric was first only in the full scrape, which a replica that is not current does not give to a client. The first real run showed no series at all.
