@@ -1,6 +1,9 @@
 package app
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Versioned is implemented by an application after its first version. Any other has version 1.
 type Versioned interface{ GetVersion() Version }
@@ -17,6 +20,9 @@ type Version struct {
 	// CorrectedMigrations replaces the Migrate of earlier versions, by their numbers, in the migrations that
 	// start after this version's activation. A Migrate that has run must not be edited, even if it failed.
 	CorrectedMigrations map[uint32]MigrateFunc
+	// GetDeadline, if not nil, is called for each key that Migrate sets, under the rules of a MigrateFunc. Its result has
+	// the effect of Context.RequestBlock, so the zero time requests nothing.
+	GetDeadline func(key string, value []byte) time.Time
 }
 
 // MigrateFunc converts one key of the previous version: it calls set for each key that the new version
@@ -44,6 +50,9 @@ func ListVersions(newest Application) (map[uint32]Application, error) {
 		if version.Number == 0 || version.Number != expected || application.Name() != newest.Name() {
 			return nil, fmt.Errorf("application %q links version %d of %q; its versions must have one name "+
 				"and consecutive positive numbers", newest.Name(), version.Number, application.Name())
+		}
+		if version.GetDeadline != nil && version.Migrate == nil {
+			return nil, fmt.Errorf("version %d of application %q has GetDeadline, which needs a Migrate", expected, newest.Name())
 		}
 		versions[expected], application = application, version.Previous
 	}

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
@@ -38,12 +39,22 @@ func (c *Client) CertifyHistory(ctx context.Context, ledgerName string, index ui
 
 // LogBounds says that a log retains the records from First to Next - 1. Following the log after
 // Next - 1 yields only new records.
-type LogBounds struct{ First, Next uint64 }
+type LogBounds struct {
+	First, Next uint64
+	// PrunedCheckpoint is that of the history's record First - 1. It is zero if there is no such record, or if that
+	// record precedes rules version 4.
+	PrunedCheckpoint ir.Checkpoint
+}
 
 // GetLogBounds returns the bounds of a log of the ledger called ledgerName.
 func (c *Client) GetLogBounds(ctx context.Context, ledgerName string, log Log) (LogBounds, error) {
 	response, err := readByName(ctx, c, ledgerName, service.GetLogBounds, &hopgatev1.GetLogBoundsRequest{Log: log})
-	return LogBounds{First: response.GetFirst(), Next: response.GetNext()}, err
+	bounds := LogBounds{First: response.GetFirst(), Next: response.GetNext()}
+	if encoded := response.GetPrunedCheckpoint(); len(encoded) > 0 {
+		reader := wire.NewReader(encoded)
+		bounds.PrunedCheckpoint, err = ir.ReadCheckpoint(reader), reader.Finish()
+	}
+	return bounds, err
 }
 
 // Overview is the state of a ledger's links, streams and channels.

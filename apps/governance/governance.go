@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
@@ -91,10 +92,11 @@ type payload struct {
 const (
 	keyProposalCount = "1/proposal-count"
 	keyPassedCount   = "1/passed-count"
+	prefixProposal   = "1/proposal/"
 	prefixWeight     = "1/weight/"
 )
 
-func getProposalKey(number uint64) string { return fmt.Sprintf("1/proposal/%d", number) }
+func getProposalKey(number uint64) string { return fmt.Sprint(prefixProposal, number) }
 
 // loadProposal returns a proposal, which is rejected if its voting period ended without a decision.
 func loadProposal(view app.View, number uint64) (Proposal, error) {
@@ -112,11 +114,12 @@ func loadProposal(view app.View, number uint64) (Proposal, error) {
 type Application struct {
 	// number selects an earlier version, unless it is 0. In version 1 a client without a weight has weight 1, and
 	// only the proposal query shows a refused fan-out. Up to version 2 a method ignores the keys of the others, and
-	// a deciding remote vote is not counted while no action can be sent.
+	// a deciding remote vote is not counted while no action can be sent, and a proposal requests no block.
+	// Version 4 differs from version 3 only in its migration, which requests those blocks.
 	number uint32
 }
 
-func (a Application) getNumber() uint32 { return cmp.Or(a.number, 3) }
+func (a Application) getNumber() uint32 { return cmp.Or(a.number, 4) }
 
 // GetVersion implements app.Versioned.
 func (a Application) GetVersion() app.Version {
@@ -124,7 +127,25 @@ func (a Application) GetVersion() app.Version {
 	if version.Number > 1 {
 		version.Previous = Application{number: version.Number - 1}
 	}
+	if version.Number == 4 {
+		version.Migrate, version.GetDeadline = copyKey, getVotingDeadline
+	}
 	return version
+}
+
+func copyKey(key string, value []byte, set func(string, []byte)) error {
+	set(key, value)
+	return nil
+}
+
+// getVotingDeadline returns the end of the voting period if key is that of an undecided proposal.
+func getVotingDeadline(key string, value []byte) time.Time {
+	if strings.HasPrefix(key, prefixProposal) {
+		if proposal, err := app.DecodeJSON[Proposal](value); err == nil && proposal.State == StateVoting {
+			return proposal.ClosesAt
+		}
+	}
+	return time.Time{}
 }
 
 // Name implements app.Application.

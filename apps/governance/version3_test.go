@@ -8,7 +8,6 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/governance"
 	"github.com/fallowmere/hopgate/apptest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -102,12 +101,24 @@ func TestResumeRequestWaitsForAPath(t *testing.T) {
 	}
 }
 
-func TestKnownIssueExpiredProposalOfVersion2ReadsVoting(t *testing.T) {
+func TestProposalsOfVersion2AreRejectedOnAnIdleLedgerAfterTheUpgrade(t *testing.T) {
 	f := newFixture(t, apptest.Options{Versions: map[string]uint32{governance.Name: 2}}, "hub")
-	request := newProposal(1, 1, "5")
-	request.VotingPeriodMS = uint32(time.Hour.Milliseconds())
-	f.home.MustCall(governance.Name, request)
-	f.Advance(2 * time.Hour)
-	knownissue.Expect(t, f.getReport(1).State == governance.StateVoting,
-		"a proposal of version 2 reads voting after its period, until the ledger's next block")
+	periods := []time.Duration{time.Hour, 3 * time.Hour}
+	for _, period := range periods {
+		request := newProposal(1, 1, "5")
+		request.VotingPeriodMS = uint32(period.Milliseconds())
+		f.home.MustCall(governance.Name, request)
+	}
+	f.StartUpgrade(governance.Name)
+	if err := f.WaitForUpgrade(governance.Name); err != nil {
+		t.Fatal(err)
+	}
+	for index, period := range periods {
+		number := uint64(index + 1)
+		before := f.getReport(number).State
+		f.Advance(2 * time.Hour)
+		if after := f.getReport(number).State; before != governance.StateVoting || after != governance.StateRejected {
+			t.Errorf("the proposal is %s before its period of %v ends and %s after it, expected voting and rejected", before, period, after)
+		}
+	}
 }

@@ -22,7 +22,6 @@ func (c converter) convertRestore(restore inspect.Restore) *hopgatev1.Restore {
 				Last:        unknown.Last,
 			}
 		}),
-		BackupHistoryNext:  restore.BackupHistoryNext,
 		UnreconciledOwners: restore.UnreconciledOwners,
 	}
 }

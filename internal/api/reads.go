@@ -173,10 +173,17 @@ func (s *server) GetLogBounds(ctx context.Context, request *connect.Request[hopg
 	if err != nil {
 		return nil, toRPCError(err)
 	}
-	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
-		return gateway.LocateLog(log, 0, 0), nil
-	}, func(page inspect.Page, _ *registry.Registry) *hopgatev1.GetLogBoundsResponse {
-		return &hopgatev1.GetLogBoundsResponse{First: page.First, Next: page.Next}
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (*hopgatev1.GetLogBoundsResponse, *ir.Error) {
+		page := gateway.LocateLog(log, 0, 0)
+		bounds := &hopgatev1.GetLogBoundsResponse{First: page.First, Next: page.Next}
+		if log == inspect.LogHistory {
+			if pruned := gateway.GetPrunedCheckpoint(); pruned != (ir.Checkpoint{}) {
+				bounds.PrunedCheckpoint = pruned.Append(nil)
+			}
+		}
+		return bounds, nil
+	}, func(bounds *hopgatev1.GetLogBoundsResponse, _ *registry.Registry) *hopgatev1.GetLogBoundsResponse {
+		return bounds
 	})
 }
 

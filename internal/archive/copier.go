@@ -199,7 +199,7 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	} else if err := c.checkOverlap(ctx, lastIndex, last); err != nil {
 		return err
 	}
-	startIndexes, err := c.fetchStartIndexes(ctx, bounds, restore.GetBackupHistoryNext(), lastPosition)
+	startIndexes, err := c.fetchStartIndexes(ctx, bounds, 0, lastPosition)
 	if err != nil {
 		return err
 	}

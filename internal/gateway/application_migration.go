@@ -140,7 +140,24 @@ func (g *Gateway) addConverted(a *application, pair keyValue) (work int, err err
 		g.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
 		work += added.getWork()
 	}
-	return work, nil
+	requests, err := g.listBlockRequests(a, converted)
+	g.storeBlockRequests(requests)
+	return work + len(requests)*keyWork, err
+}
+
+// listBlockRequests returns the times of the blocks that the next version needs for its pairs.
+func (g *Gateway) listBlockRequests(a *application, pairs []keyValue) (times []ir.Time, err error) {
+	getDeadline := app.GetVersion(a.versions[a.state.Version+1]).GetDeadline
+	if getDeadline == nil {
+		return nil, nil
+	}
+	_, err = g.callApplicationCode(a, func() ([]byte, error) {
+		for _, pair := range pairs {
+			times = g.appendBlockRequest(times, getDeadline(string(pair.key), bytes.Clone(pair.value)))
+		}
+		return nil, nil
+	})
+	return times, err
 }
 
 // mirrorWrites applies a handler's writes to a running migration, before they change the active keyspace.

@@ -13,9 +13,15 @@ const blockRequestStepWork = 256 * keyWork
 
 func (c *handlerContext) RequestBlock(deadline time.Time) {
 	c.addWork(keyWork)
-	if !deadline.Before(c.Time()) {
-		c.blockRequests = append(c.blockRequests, ir.Time(deadline.UnixMilli()+1))
+	c.blockRequests = c.gateway.appendBlockRequest(c.blockRequests, deadline)
+}
+
+// appendBlockRequest appends the first time after deadline, unless the current block is after it.
+func (g *Gateway) appendBlockRequest(times []ir.Time, deadline time.Time) []ir.Time {
+	if deadline.Before(g.state.Time.Std()) {
+		return times
 	}
+	return append(times, ir.Time(deadline.UnixMilli()+1))
 }
 
 func (g *Gateway) openBlockRequests() prefixedStore {

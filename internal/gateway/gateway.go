@@ -59,6 +59,8 @@ type Gateway struct {
 	unobservedCount uint64
 
 	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
+	// historyCheckpoints ends with the checkpoint of the last history record, and retains one more than history.
+	historyCheckpoints statemachine.Queue
 
 	// record and encoder are reused to encode what a queue copies at once.
 	record  []byte
@@ -92,6 +94,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		revisions:        store.Queue("revisions"),
 		producerExpiries: store.Queue("producers"),
 	}
+	g.historyCheckpoints = store.Queue(statemachine.ColdPrefix + "history-checkpoints")
 	g.refusals = g.addLogOffset(store.Queue("refusals"))
 	for _, handlers := range config.Applications {
 		linked, err := newApplication(handlers, store)

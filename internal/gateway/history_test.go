@@ -54,6 +54,23 @@ func TestPruningStaysBehindArchiveAndLeavesStatusProofs(t *testing.T) {
 	f.Finish(ir.Minute)
 }
 
+func TestPrunedCheckpointIsThatOfTheLastPrunedRecord(t *testing.T) {
+	f := newFixture(t)
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.HistoryBytes = 256 })
+	expectCode(t, f.beta.Execute(&ir.Archive{})[0].Err, "")
+	f.runLoad(2*ir.Second, 1, newSend(beta))
+	f.Settle(ir.Minute)
+	expectEqual(t, "the checkpoint before any pruning", f.beta.GetPrunedCheckpoint(), ir.Checkpoint{})
+	records := f.beta.ReadLog(inspect.LogHistory, 0, 1<<30).Records
+	for _, index := range []int{1, 10, len(records)} {
+		f.Run(5 * ir.Second)
+		expectCode(t, f.beta.Execute(&ir.Archive{Index: uint64(index)})[0].Err, "")
+		expected, err := ir.DecodeHistoryCheckpoint(records[index-1])
+		expectEqual(t, "the decoding error", err, nil)
+		expectEqual(t, "the pruned checkpoint", f.beta.GetPrunedCheckpoint(), expected)
+	}
+}
+
 func TestStalledArchiveDelaysOutcomesAndLosesNoJourney(t *testing.T) {
 	const quota, limit = 256, 64 * 256
 	for _, remedy := range []string{"archive", "detach", "raise the quota"} {

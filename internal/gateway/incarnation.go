@@ -24,8 +24,6 @@ type restoreState struct {
 	CursorOffset uint64
 	// LogOffset is added to the indices of the event log, the history and the refusal log outside this package.
 	LogOffset uint64 `json:",omitempty"`
-	// BackupHistoryNext is as in inspect.Restore.
-	BackupHistoryNext uint64 `json:",omitempty"`
 	// AwaitsArchive is set from a restore without an archive cursor until one is set or removed.
 	AwaitsArchive bool `json:",omitempty"`
 	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
@@ -64,7 +62,7 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	if isRestored {
 		g.state.Restore.CursorOffset = g.ledger.Incarnation.GetOffset()
 		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
-		g.skipLostRecords(before.GetLedger(g.config.Ledger).Incarnation)
+		g.skipLostRecords()
 	}
 	for _, link := range g.state.Inbound {
 		offset := g.getLinkOffset(link.Link)
@@ -88,30 +86,11 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 
 // skipLostRecords renumbers the logs, so that a reader's cursor into the lost blocks is reported as
 // pruned. The archive may have moved since the backup, so the next archiver becomes the cursor's owner.
-func (g *Gateway) skipLostRecords(backup ir.Incarnation) {
+func (g *Gateway) skipLostRecords() {
 	if restore := &g.state.Restore; g.hasRulesV3() {
-		restore.BackupHistoryNext = g.computeBackupHistoryNext(backup)
 		restore.LogOffset, g.state.ArchiveOwner = g.ledger.Incarnation.GetOffset(), ""
 		restore.AwaitsArchive = g.state.ArchiveCursor == 0
 	}
-}
-
-// computeBackupHistoryNext returns an index of an earlier incarnation below which the history is that incarnation's.
-// A backup also applies the restores that followed it, so it may lack the records of the incarnation previous.
-func (g *Gateway) computeBackupHistoryNext(previous ir.Incarnation) uint64 {
-	saved, cursor, next := g.state.Restore.BackupHistoryNext, g.state.ArchiveCursor, g.history.Next()
-	switch position := saved % ir.IncarnationSpan; {
-	case position == next, cursor > 0 && cursor <= position:
-		return saved // No record from position on exists, or none is archived.
-	case saved > 0 || previous == 0:
-		return previous.GetOffset() + next
-	case g.history.First() == next:
-		return 0
-	}
-	// A restore under rules version 2 saved no index, so only the last record identifies the incarnation.
-	checkpoint, err := ir.DecodeHistoryCheckpoint(g.history.Read(next - 1))
-	checkStored(err)
-	return checkpoint.GetIncarnation().GetOffset() + next
 }
 
 // skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
@@ -252,7 +231,6 @@ func (g *Gateway) describeRestore() inspect.Restore {
 	return inspect.Restore{
 		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
-		BackupHistoryNext:  g.state.Restore.BackupHistoryNext,
 		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),
 	}
 }

@@ -97,7 +97,6 @@ func TestRestoreMovesEveryLogAboveTheCursorsOfLostBlocks(t *testing.T) {
 	expectEqual(t, "the hop count of an earlier message", len(f.Verify(f.Prove(first)).Hops), 1)
 	overview := f.alpha.GetOverview(f.Now)
 	expectEqual(t, "the end of the history", overview.History.Next, ir.IncarnationSpan+2)
-	expectEqual(t, "the end of the backup's history", overview.Restore.BackupHistoryNext, 2)
 }
 
 func TestRestoreKeepsTheArchiveCursorAndForgetsItsOwner(t *testing.T) {

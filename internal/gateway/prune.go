@@ -35,6 +35,10 @@ func (g *Gateway) prune() {
 	g.pruneDigests()
 	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
 	trimQueue(g.history, g.getHistoryQuota(), cmp.Or(g.state.ArchiveCursor, g.history.Next()))
+	if index := g.getPrunedCheckpointIndex(); index > g.historyCheckpoints.First() {
+		g.historyCheckpoints.Release(index)
+		g.historyCheckpoints.Prefetch(index, 1)
+	}
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
 			releaseAndPrefetch(stream.index, searchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {

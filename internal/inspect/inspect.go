@@ -40,6 +40,9 @@ type Gateway interface {
 	ReadLog(log Log, after uint64, maxBytes int) Page
 	// LocateLog is ReadLog without reading records from disk: the page has Ranges instead of Records.
 	LocateLog(log Log, after uint64, maxBytes int) Page
+	// GetPrunedCheckpoint returns the checkpoint of the last pruned history record. It is zero if there is none, or if
+	// that record precedes rules version 4.
+	GetPrunedCheckpoint() ir.Checkpoint
 	// ListRefusals returns up to limit retained refusals with an index above after.
 	ListRefusals(after uint64, limit int) []Refusal
 	// GetRefusalBounds says that the refusals from first to next - 1 are retained.

@@ -12,9 +12,6 @@ type Restore struct {
 	// UnknownRanges are the outbound sequences that lost blocks may have saved, and the inbound ones
 	// that they may have executed.
 	UnknownRanges []SequenceRange
-	// BackupHistoryNext is an index of an earlier incarnation, below whose position the history is
-	// that incarnation's. It is 0 if unknown, as after a restore under rules version 2.
-	BackupHistoryNext uint64
 	// UnreconciledOwners are the sorted owners whose ordered sends are refused.
 	UnreconciledOwners []string
 }

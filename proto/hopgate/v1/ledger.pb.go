@@ -1779,10 +1779,13 @@ func (x *GetLogBoundsRequest) GetLog() Log {
 type GetLogBoundsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The records from first to next - 1 are retained.
-	First         uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Next  uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// For the history, the encoded checkpoint of record first - 1. It is empty if there is
+	// no such record, or if that record precedes rules version 4.
+	PrunedCheckpoint []byte `protobuf:"bytes,3,opt,name=pruned_checkpoint,json=prunedCheckpoint,proto3" json:"pruned_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetLogBoundsResponse) Reset() {
@@ -1827,6 +1830,13 @@ func (x *GetLogBoundsResponse) GetNext() uint64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *GetLogBoundsResponse) GetPrunedCheckpoint() []byte {
+	if x != nil {
+		return x.PrunedCheckpoint
+	}
+	return nil
 }
 
 type FollowLogRequest struct {
@@ -2227,9 +2237,6 @@ type Restore struct {
 	PendingSources []string `protobuf:"bytes,3,rep,name=pending_sources,json=pendingSources,proto3" json:"pending_sources,omitempty"`
 	// The outbound sequences that lost blocks may have saved, and the inbound ones that they may have executed.
 	UnknownRanges []*SequenceRange `protobuf:"bytes,4,rep,name=unknown_ranges,json=unknownRanges,proto3" json:"unknown_ranges,omitempty"`
-	// An index of an earlier incarnation, below whose position the history is
-	// that incarnation's. It is 0 if unknown, as after a restore under rules version 2.
-	BackupHistoryNext uint64 `protobuf:"varint,5,opt,name=backup_history_next,json=backupHistoryNext,proto3" json:"backup_history_next,omitempty"`
 	// The clients, and applications as "application/NAME", whose ordered sends are refused until they are reconciled.
 	UnreconciledOwners []string `protobuf:"bytes,6,rep,name=unreconciled_owners,json=unreconciledOwners,proto3" json:"unreconciled_owners,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2292,13 +2299,6 @@ func (x *Restore) GetUnknownRanges() []*SequenceRange {
 		return x.UnknownRanges
 	}
 	return nil
-}
-
-func (x *Restore) GetBackupHistoryNext() uint64 {
-	if x != nil {
-		return x.BackupHistoryNext
-	}
-	return 0
 }
 
 func (x *Restore) GetUnreconciledOwners() []string {
@@ -2720,10 +2720,11 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x13FollowInboxResponse\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.hopgate.v1.InboxEntryR\aentries\"8\n" +
 	"\x13GetLogBoundsRequest\x12!\n" +
-	"\x03log\x18\x01 \x01(\x0e2\x0f.hopgate.v1.LogR\x03log\"@\n" +
+	"\x03log\x18\x01 \x01(\x0e2\x0f.hopgate.v1.LogR\x03log\"m\n" +
 	"\x14GetLogBoundsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"K\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12+\n" +
+	"\x11pruned_checkpoint\x18\x03 \x01(\fR\x10prunedCheckpoint\"K\n" +
 	"\x10FollowLogRequest\x12!\n" +
 	"\x03log\x18\x01 \x01(\x0e2\x0f.hopgate.v1.LogR\x03log\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"_\n" +
@@ -2759,14 +2760,13 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"oldestTime\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
-	"limitBytes\"\xa7\x02\n" +
+	"limitBytes\"\x92\x02\n" +
 	"\aRestore\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
 	"\x0fpending_sources\x18\x03 \x03(\tR\x0ependingSources\x12@\n" +
-	"\x0eunknown_ranges\x18\x04 \x03(\v2\x19.hopgate.v1.SequenceRangeR\runknownRanges\x12.\n" +
-	"\x13backup_history_next\x18\x05 \x01(\x04R\x11backupHistoryNext\x12/\n" +
-	"\x13unreconciled_owners\x18\x06 \x03(\tR\x12unreconciledOwners\"\x95\x01\n" +
+	"\x0eunknown_ranges\x18\x04 \x03(\v2\x19.hopgate.v1.SequenceRangeR\runknownRanges\x12/\n" +
+	"\x13unreconciled_owners\x18\x06 \x03(\tR\x12unreconciledOwnersJ\x04\b\x05\x10\x06R\x13backup_history_next\"\x95\x01\n" +
 	"\rSequenceRange\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12 \n" +
