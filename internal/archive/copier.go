@@ -27,8 +27,6 @@ const (
 	retryInterval = time.Second
 	// stallTimeout ends a run without Follow that gets no record from a ledger.
 	stallTimeout = time.Minute
-	// minRollbackDuration is less than a ledger needs to stop, start from old disks and finalize new records.
-	minRollbackDuration = 500 * time.Millisecond
 )
 
 // errComplete ends a stream after the last record that its reader needs.
@@ -122,9 +120,14 @@ func (c *copier) selectIncarnation(ctx context.Context, current ir.Incarnation) 
 	return c.archive.saveRevisions(known)
 }
 
-// resumeWriter makes the writer's next record one that the ledger retains or will have.
-func (c *copier) resumeWriter(bounds client.LogBounds, startIndexes ...uint64) (err error) {
-	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
+func (c *copier) getDirectory(incarnation ir.Incarnation) string {
+	return getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation)
+}
+
+// resumeWriter makes the writer's next record one that the ledger retains or will have. It calls fetchCheckpoints if
+// that skips records.
+func (c *copier) resumeWriter(bounds client.LogBounds, fetchCheckpoints func() (checkpointSet, error)) (err error) {
+	directory := c.getDirectory(c.incarnation)
 	if c.writer == nil {
 		if err := atomicfile.CreateDirectory(directory); err != nil {
 			return err
@@ -134,30 +137,13 @@ func (c *copier) resumeWriter(bounds client.LogBounds, startIndexes ...uint64) (
 		}
 		c.rebuildEarlierIndexes()
 	}
-	offset := bounds.First - bounds.First%ir.IncarnationSpan
-	next := max(c.writer.nextIndex, offset+1)
-	// A new directory needs its start indexes even without a gap, because a later incarnation may inherit from it.
-	if c.writer.nextIndex == 1 || next < bounds.First {
-		if err := saveStartIndexes(directory, startIndexes); err != nil {
-			return err
-		}
-	}
-	if next < bounds.First {
-		inheritedCount := countInheritedRecords(string(c.archive.directory), c.ledger, c.incarnation)
-		next = max(next, min(offset+inheritedCount+1, bounds.First))
-	}
-	switch {
+	switch next := max(c.writer.nextIndex, getFirstIndex(bounds.First)); {
 	case next > bounds.Next:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"%s has records up to %d, but the ledger's last is %d: it has lost history; run `hopgate ledger restore`",
 			directory, next-1, bounds.Next-1)
 	case next < bounds.First:
-		for _, gap := range splitGap(Gap{First: next, Last: bounds.First - 1}, c.writer.tailEntries) {
-			c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs",
-				gap.First, gap.Last)
-			c.result.Gaps = append(c.result.Gaps, gap)
-		}
-		err = c.writer.skipTo(bounds.First)
+		err = c.skipPrunedRecords(Gap{First: next, Last: bounds.First - 1}, fetchCheckpoints)
 	case next > c.writer.nextIndex, next == 1 && c.writer.file == nil:
 		// An empty history gets a segment too, so that the segment marker precedes the first record.
 		err = c.writer.skipTo(next)
@@ -168,10 +154,37 @@ func (c *copier) resumeWriter(bounds client.LogBounds, startIndexes ...uint64) (
 	return c.saveSegmentMarkers()
 }
 
+// skipPrunedRecords starts a segment after pruned, and reports the records that the other directories do not cover.
+func (c *copier) skipPrunedRecords(pruned Gap, fetchCheckpoints func() (checkpointSet, error)) error {
+	checkpoints, err := fetchCheckpoints()
+	if err == nil {
+		err = checkpoints.save(c.getDirectory(c.incarnation))
+	}
+	if err != nil {
+		return err
+	}
+	var directories []*incarnationDirectory
+	for incarnation := range c.incarnation {
+		directories = append(directories, openIncarnationDirectory(c.getDirectory(incarnation), nil))
+	}
+	absent := removePositions([]Gap{pruned}, c.writer.tailRanges...)
+	directories = append(directories, openIncarnationDirectory(c.getDirectory(c.incarnation), absent))
+	for _, gap := range findGaps(directories)[c.incarnation] {
+		if gap.IsUnverified {
+			c.warn("%v: they are pruned, and no comparison shows that an earlier incarnation's directory has them", gap)
+		} else {
+			c.warn("records %d to %d were pruned before they were archived; their messages have only status proofs",
+				gap.First, gap.Last)
+		}
+		c.result.Gaps = append(c.result.Gaps, gap)
+	}
+	return c.writer.skipTo(pruned.Last + 1)
+}
+
 // rebuildEarlierIndexes only warns of a failure, because a lookup scans a segment that has no index.
 func (c *copier) rebuildEarlierIndexes() {
 	for incarnation := range c.incarnation {
-		segments, err := listSegments(getLedgerDirectory(string(c.archive.directory), c.ledger, incarnation))
+		segments, err := listSegments(c.getDirectory(incarnation))
 		if err = errors.Join(err, rebuildIndexes(segments[:max(len(segments)-1, 0)])); err != nil {
 			c.warn("cannot rebuild an index of incarnation %d: %v", incarnation, err)
 		}
@@ -191,19 +204,13 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 	if bounds.Next/ir.IncarnationSpan > uint64(c.incarnation) {
 		return ir.Errorf(ir.CodeRolledBack, "the history's bounds follow a restore")
 	}
-	directory := getLedgerDirectory(string(c.archive.directory), c.ledger, c.incarnation)
-	last, lastPosition := findLastCheckpoint(directory, bounds.Next%ir.IncarnationSpan-1)
-	lastIndex := bounds.First - bounds.First%ir.IncarnationSpan + lastPosition
-	if lastIndex < bounds.First {
-		lastIndex = 0
-	} else if err := c.checkOverlap(ctx, lastIndex, last); err != nil {
+	last, lastPosition := openIncarnationDirectory(c.getDirectory(c.incarnation), nil).findLastCheckpoint(getPosition(bounds.Next) - 1)
+	lastIndex := getFirstIndex(bounds.First) - 1 + lastPosition
+	if err := c.checkOverlap(ctx, bounds, lastIndex, last); err != nil {
 		return err
 	}
-	startIndexes, err := c.fetchStartIndexes(ctx, bounds, 0, lastPosition)
+	err = c.resumeWriter(bounds, func() (checkpointSet, error) { return c.fetchBoundaryCheckpoints(ctx, bounds) })
 	if err != nil {
-		return err
-	}
-	if err := c.resumeWriter(bounds, startIndexes...); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -240,22 +247,6 @@ func (c *copier) copyRecords(ctx context.Context, restore *hopgatev1.Restore) er
 		return nil
 	})
 	return group.Wait()
-}
-
-// newRollbackCheck returns a function for each record of a stream, which reconnects without an error. After a pause, it
-// calls checkOverlap for the previous record. That is at first the one with lastIndex and last, unless lastIndex is 0.
-func (c *copier) newRollbackCheck(ctx context.Context, lastIndex uint64, last ir.Checkpoint) func(uint64, []byte) error {
-	receivedAt := time.Now()
-	return func(index uint64, encoded []byte) (err error) {
-		if lastIndex > 0 && time.Since(receivedAt) >= minRollbackDuration {
-			if err := c.checkOverlap(ctx, lastIndex, last); err != nil && ir.GetCode(err) != ir.CodePruned {
-				return err
-			}
-		}
-		lastIndex, receivedAt = index, time.Now()
-		last, err = ir.DecodeHistoryCheckpoint(encoded)
-		return err
-	}
 }
 
 func (c *copier) fetchRecords(

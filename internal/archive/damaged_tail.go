@@ -44,26 +44,9 @@ func listTailDirectories(directory string) []string {
 func findTailRecord(directory string, id ir.MessageID) *record {
 	for _, tail := range listTailDirectories(directory) {
 		// Every tail has defects. The caller reports what the segments lack.
-		if found, _, err := findRecord(tail, id); found != nil && err == nil {
-			return found
+		if search, err := searchDirectory(tail, id); search.found != nil && err == nil {
+			return search.found
 		}
 	}
 	return nil
-}
-
-// splitGap returns the parts of gap that have none of entries, which are in ascending order.
-func splitGap(gap Gap, entries []entry) (parts []Gap) {
-	for _, saved := range entries {
-		if saved.index < gap.First || saved.index > gap.Last {
-			continue
-		}
-		if saved.index > gap.First {
-			parts = append(parts, Gap{First: gap.First, Last: saved.index - 1})
-		}
-		gap.First = saved.index + 1
-	}
-	if gap.First <= gap.Last {
-		parts = append(parts, gap)
-	}
-	return parts
 }

@@ -42,8 +42,18 @@ func appendUpTo(t *testing.T, directory string, segmentSize int64, firstRetained
 	for w.nextIndex <= lastIndex {
 		requireNoError(t, w.appendRecord(newRecord(w.nextIndex)))
 	}
+	requireNoError(t, w.sync())
 	requireNoError(t, w.Close())
 	return resumedAt
+}
+
+// findRecord returns the record that holds id, or else the defects of directory alone.
+func findRecord(directory string, id ir.MessageID) (*record, []string, error) {
+	search, err := searchDirectory(directory, id)
+	for _, gap := range search.absent {
+		search.damage = append(search.damage, gap.String())
+	}
+	return search.found, search.damage, err
 }
 
 func expectRecords(t *testing.T, directory string, firstIndex, lastIndex uint64) {
@@ -242,19 +252,6 @@ func TestUnreadableSegmentDoesNotHideLaterOnes(t *testing.T) {
 	requireNoError(t, os.Remove(segment{directory, 1}.getPath(indexSuffix)))
 	expectRecords(t, directory, 6, 8)
 	expectDefect(t, directory, newID(1, 2), "Xopgate")
-}
-
-func TestGapExcludesTheRecordsOfASavedTail(t *testing.T) {
-	directory := t.TempDir()
-	appendUpTo(t, directory, defaultSegmentSize, 1, 5)
-	replaceInFile(t, segment{directory, 1}.getPath(segmentSuffix), "history 2", "history 0")
-	w, err := openWriter(directory, defaultSegmentSize, 1, t.Logf)
-	requireNoError(t, err)
-	defer w.Close()
-	expected := []Gap{{First: 2, Last: 2}, {First: 6, Last: 7}}
-	if gaps := splitGap(Gap{First: 2, Last: 7}, w.tailEntries); !slices.Equal(gaps, expected) {
-		t.Errorf("the gaps are %v, expected %v", gaps, expected)
-	}
 }
 
 func TestRecordsAfterADamagedFrameHeaderAreSalvaged(t *testing.T) {

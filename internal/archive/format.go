@@ -7,8 +7,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"os"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -66,6 +68,19 @@ func readFrame(reader io.Reader) (body []byte, err error) {
 		return body, errDamaged
 	}
 	return body, nil
+}
+
+// writeFrameFile replaces the file at path with one frame, durably.
+func writeFrameFile(path string, body []byte) error {
+	return atomicfile.Write(path, appendFrame(nil, body), fileMode)
+}
+
+func readFrameFile(path string) (body []byte, err error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return readFrame(bytes.NewReader(encoded))
 }
 
 // readHeader consumes the first bytes of the file at path, which must be expected.

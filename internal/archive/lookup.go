@@ -3,9 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/ir"
@@ -53,7 +51,7 @@ func (r *Reader) BuildProof(id ir.MessageID, protocols protocol.Set) (*ir.Proof,
 	case err != nil:
 		return nil, err
 	case found == nil && len(defects) > 0:
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s, and its history of %s is incomplete: %s",
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s, and its history of %s is incomplete or unverified: %s",
 			name, destination.Name, strings.Join(defects[:min(len(defects), maxListedDefects)], "; "))
 	case found == nil:
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "the archive has no outcome of %s; if the message has one, run `hopgate archive` for ledger %s",
@@ -102,100 +100,45 @@ func (r *Reader) buildRecordProof(found *record, id ir.MessageID, protocols prot
 	return proof, nil
 }
 
-// findFirstRecord is findRecord over the directories of all of the ledger's incarnations, oldest first.
-func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (*record, []string, error) {
-	var allDefects []string
-	var firstErr error
+// findFirstRecord returns the record that holds id, from the directories of the ledger's incarnations, oldest first. If
+// there is none, it describes their gaps and damage.
+func (r *Reader) findFirstRecord(ledger *registry.Ledger, id ir.MessageID) (_ *record, defects []string, firstErr error) {
+	var directories []*incarnationDirectory
+	addDefect := func(incarnation int, defect string) {
+		if incarnation > 0 {
+			defect += fmt.Sprint(" in the directory of incarnation ", incarnation)
+		}
+		defects = append(defects, defect)
+	}
 	for incarnation := range ledger.Incarnation + 1 {
 		directory := getLedgerDirectory(r.directory, ledger, incarnation)
-		// The archiver writes a start file, a segment and a marker in that order, so they are read in reverse.
+		// The archiver writes a checkpoint, a segment and a marker in that order, so they are read in reverse.
 		hadSegments := hasSegmentMarker(r.directory, ledger.ID, incarnation)
-		segments, err := listSegments(directory)
-		if err != nil {
-			firstErr = cmp.Or(firstErr, err)
-			continue
+		search, err := searchDirectory(directory, id)
+		if search.found != nil {
+			return search.found, nil, err
 		}
-		if len(segments) == 0 && hadSegments {
+		firstErr = cmp.Or(firstErr, err)
+		if search.segmentCount == 0 && hadSegments {
 			remedy := "restore it from a backup"
 			if incarnation == ledger.Incarnation {
 				remedy += ", or run `hopgate archive`"
 			}
-			allDefects = append(allDefects, fmt.Sprintf("%s has no segment (%s)", directory, remedy))
+			defects = append(defects, fmt.Sprintf("%s has no segment (%s)", directory, remedy))
 		}
-		countInherited := sync.OnceValue(func() uint64 { return countInheritedRecords(r.directory, ledger, incarnation) })
-		found, defects, err := searchSegments(directory, segments, countInherited, id)
-		if found != nil {
-			return found, nil, err
+		for _, damage := range search.damage {
+			addDefect(int(incarnation), damage)
 		}
-		firstErr = cmp.Or(firstErr, err)
-		for _, defect := range defects {
-			if incarnation > 0 {
-				defect += fmt.Sprint(" in the directory of incarnation ", incarnation)
-			}
-			allDefects = append(allDefects, defect)
+		directories = append(directories, openIncarnationDirectory(directory, search.absent))
+	}
+	for incarnation, gaps := range findGaps(directories) {
+		for _, gap := range gaps {
+			addDefect(incarnation, gap.String())
 		}
 	}
 	if segments, _ := listSegments(getLedgerDirectory(r.directory, ledger, ledger.Incarnation+1)); len(segments) > 0 {
-		allDefects = append(allDefects, fmt.Sprintf("the records of incarnation %d need revision %d, which is missing",
+		defects = append(defects, fmt.Sprintf("the records of incarnation %d need revision %d, which is missing",
 			ledger.Incarnation+1, r.Registry.Revision()+1))
 	}
-	return nil, allDefects, firstErr
-}
-
-// findRecord returns the record in directory that holds id. If there is none, it describes the
-// gaps and the damage that it met.
-func findRecord(directory string, id ir.MessageID) (found *record, defects []string, err error) {
-	segments, err := listSegments(directory)
-	if err != nil {
-		return nil, nil, err
-	}
-	return searchSegments(directory, segments, func() uint64 { return 0 }, id)
-}
-
-// searchSegments is findRecord for the listed segments. The first countInherited() records are in another directory.
-func searchSegments(
-	directory string, segments []segment, countInherited func() uint64, id ir.MessageID,
-) (found *record, defects []string, err error) {
-	var nextIndex uint64
-	var firstScanErr error
-	for position, current := range segments {
-		// A restore adds an offset to the history's indices.
-		offset := current.firstIndex - current.firstIndex%ir.IncarnationSpan
-		if nextIndex = max(nextIndex, offset+1); current.firstIndex > nextIndex {
-			nextIndex = max(nextIndex, offset+countInherited()+1)
-		}
-		if current.firstIndex > nextIndex {
-			defects = append(defects, fmt.Sprintf("records %d to %d are missing", nextIndex, current.firstIndex-1))
-		}
-		var entries []entry
-		nextIndex, entries, err = current.readIndex(id)
-		// The last segment may have grown since an interrupted archiver wrote its index, and a backup may have
-		// restored the records that an index lacks.
-		if err != nil || position == len(segments)-1 || nextIndex < segments[position+1].firstIndex ||
-			current.countLostRecords(entries) > 0 {
-			scan, scanErr := current.scanRecords()
-			switch {
-			case scanErr == nil:
-				nextIndex, entries = current.getNextIndex(scan.entries), scan.entries
-			case err == nil: // The index remains usable.
-				defects = append(defects, scanErr.Error())
-			default:
-				entries, firstScanErr = nil, cmp.Or(firstScanErr, scanErr)
-			}
-			if scan.isDamaged {
-				defects = append(defects, fmt.Sprintf("%s is incomplete or damaged at offset %d", current.getPath(segmentSuffix), scan.intactSize))
-			}
-		}
-		if lostCount := current.countLostRecords(entries); lostCount > 0 {
-			defects = append(defects, fmt.Sprintf("%s lacks %d damaged records", current.getPath(segmentSuffix), lostCount))
-		}
-		if match := slices.IndexFunc(entries, func(candidate entry) bool { return candidate.hasMessage(id) }); match >= 0 {
-			found, err := current.readRecord(entries[match].offset)
-			return found, nil, err
-		}
-	}
-	if found := findTailRecord(directory, id); found != nil {
-		return found, nil, nil
-	}
-	return nil, defects, firstScanErr
+	return nil, defects, firstErr
 }

@@ -34,12 +34,6 @@ type Options struct {
 	OnProgress func(messageCount uint64)
 }
 
-// Gap is a range of history records, both ends included, that were pruned before they were copied.
-type Gap struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-}
-
 // Result is what one run copied from one ledger.
 type Result struct {
 	Ledger       string `json:"ledger"`

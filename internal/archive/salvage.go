@@ -11,7 +11,7 @@ import (
 // index may not cover. Unlike a scan, it continues after a damaged header. It can thus take a part of a payload for a
 // record, so the caller must verify each result.
 func salvageRecords(directory string, id ir.MessageID) (candidates []*record) {
-	segments, _ := listSegments(directory) // findRecord reports the files that cannot be read.
+	segments, _ := listSegments(directory) // searchDirectory reports the files that cannot be read.
 	for position, current := range segments {
 		if _, _, err := current.readIndex(id); err == nil && position < len(segments)-1 {
 			continue

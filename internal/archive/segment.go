@@ -67,11 +67,22 @@ type segmentScan struct {
 	intactCount int
 	intactSize  int64
 	isDamaged   bool
+	// isInterrupted replaces isDamaged if the damage follows the synced records. entries then ends before it.
+	isInterrupted bool
 	// hasDataAfterDamage is set if bytes follow the first damaged frame or frame header.
 	hasDataAfterDamage bool
 }
 
-func (s segment) scanRecords() (scan segmentScan, err error) {
+func (s segment) scanRecords() (segmentScan, error) {
+	syncedIndex := loadSyncedIndex(s.directory) // A running archiver writes it after the records.
+	scan, err := s.scanFrames()
+	if intact := scan.entries[:scan.intactCount]; scan.isDamaged && syncedIndex > 0 && s.getNextIndex(intact) >= syncedIndex {
+		scan.entries, scan.isDamaged, scan.isInterrupted = intact, false, true
+	}
+	return scan, err
+}
+
+func (s segment) scanFrames() (scan segmentScan, err error) {
 	file, err := os.Open(s.getPath(segmentSuffix))
 	if err != nil {
 		return scan, err

@@ -28,7 +28,7 @@ func (c *copier) saveSegmentMarkers() error {
 			continue
 		}
 		// A lookup reports an unreadable directory.
-		if segments, _ := listSegments(getLedgerDirectory(root, c.ledger, incarnation)); len(segments) > 0 {
+		if segments, _ := listSegments(c.getDirectory(incarnation)); len(segments) > 0 {
 			if err := atomicfile.Write(getSegmentMarkerPath(root, c.ledger.ID, incarnation), nil, fileMode); err != nil {
 				return err
 			}

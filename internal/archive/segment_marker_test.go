@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -17,15 +18,20 @@ func TestEmptyHistoryOfAnEarlierReleaseIsNoDefect(t *testing.T) {
 	}
 }
 
-func TestEarlierDirectoryThatHasLostItsSegmentsIsADefect(t *testing.T) {
-	c := newRestoredCopier(t, 5)
-	requireNoError(t, c.resumeAtPosition(1, 3))
-	if defects := c.listDefects(t); len(defects) > 0 {
-		t.Fatalf("got the defects %q, expected none", defects)
-	}
-	earlier := getLedgerDirectory(string(c.archive.directory), c.ledger, 0)
-	requireNoError(t, os.Remove(segment{earlier, 1}.getPath(segmentSuffix)))
-	if defects := c.listDefects(t); !strings.Contains(fmt.Sprint(defects), earlier+" has no segment") {
-		t.Errorf("got the defects %q, expected that %s has no segment", defects, earlier)
+func TestDirectoryThatHasLostItsSegmentsIsADefect(t *testing.T) {
+	for incarnation := range ir.Incarnation(2) {
+		a, history := newTestArchive(t), newHistory(0, nil, 5)
+		a.runArchiver(0, history, 1)
+		a.runArchiver(1, history[:2], 1)
+		a.expectDefects()
+		directory := a.getDirectory(incarnation)
+		remove := func(path string) {
+			requireNoError(t, os.RemoveAll(path))
+			if defects := a.listDefects(); !strings.Contains(fmt.Sprint(defects), directory+" has no segment") {
+				t.Errorf("without %s, got the defects %q, expected that %s has no segment", path, defects, directory)
+			}
+		}
+		remove(segment{directory, incarnation.GetOffset() + 1}.getPath(segmentSuffix))
+		remove(directory)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 
 	"github.com/fallowmere/hopgate/internal/atomicfile"
 	"github.com/fallowmere/hopgate/ir"
@@ -20,11 +19,13 @@ type writer struct {
 	file        *os.File
 	size        int64
 	entries     []entry
-	// tailEntries has the intact records of the tail that openWriter saved.
-	tailEntries []entry
+	// tailRanges has the intact records of the tail that openWriter saved.
+	tailRanges []Gap
 	// nextIndex is the index of the next record.
 	nextIndex uint64
-	buffer    []byte
+	// syncedIndex is as in the directory's file.
+	syncedIndex uint64
+	buffer      []byte
 	// failure is the first error of a write or a sync. The file's contents are unknown after it.
 	failure error
 }
@@ -36,7 +37,10 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{segment: segment{directory: directory, firstIndex: 1}, segmentSize: segmentSize, nextIndex: 1}
+	w := &writer{
+		segment: segment{directory: directory, firstIndex: 1}, segmentSize: segmentSize,
+		nextIndex: 1, syncedIndex: loadSyncedIndex(directory),
+	}
 	if len(segments) == 0 {
 		return w, nil
 	}
@@ -54,7 +58,7 @@ func openWriter(directory string, segmentSize int64, firstRetained uint64, warn 
 	w.entries = scan.entries[:scan.intactCount]
 	w.size = scan.intactSize
 	switch w.nextIndex = w.segment.getNextIndex(w.entries); {
-	case scan.isDamaged && w.nextIndex >= firstRetained:
+	case scan.isInterrupted, scan.isDamaged && w.nextIndex >= firstRetained:
 		warn("%s is incomplete or damaged from offset %d on; copying again from record %d", w.file.Name(), w.size, w.nextIndex)
 		err = w.truncateTail(scan, warn)
 	case scan.isDamaged:
@@ -77,7 +81,9 @@ func (w *writer) truncateTail(scan segmentScan, warn func(format string, argumen
 			return err
 		}
 		warn("the data from offset %d on is saved in %s, which lookups also read", w.size, directory)
-		w.tailEntries = slices.Clone(scan.entries[scan.intactCount:])
+		for _, saved := range scan.entries[scan.intactCount:] {
+			w.tailRanges = append(w.tailRanges, Gap{First: saved.index, Last: saved.index})
+		}
 	}
 	return w.file.Truncate(w.size)
 }
@@ -101,8 +107,7 @@ func rebuildIndexes(sealed []segment) error {
 // skipTo leaves a gap before the record at index, which starts a new segment.
 func (w *writer) skipTo(index uint64) error {
 	if w.failure == nil {
-		w.nextIndex = index
-		w.failure = w.startSegment()
+		w.failure = w.startSegment(index)
 	}
 	return w.failure
 }
@@ -117,11 +122,11 @@ func (w *writer) sealSegment() error {
 	return w.segment.writeIndex(w.entries)
 }
 
-func (w *writer) startSegment() (err error) {
+func (w *writer) startSegment(firstIndex uint64) (err error) {
 	if err := w.sealSegment(); err != nil {
 		return err
 	}
-	w.segment.firstIndex = w.nextIndex
+	w.segment.firstIndex, w.nextIndex = firstIndex, firstIndex
 	w.entries = nil
 	w.size = int64(len(segmentHeader))
 	path := w.segment.getPath(segmentSuffix)
@@ -147,14 +152,13 @@ func (w *writer) writeFrame(next *record) error {
 			next.index, len(body), w.nextIndex, maxFrameSize)
 	}
 	if w.file == nil || w.size >= w.segmentSize {
-		if err := w.startSegment(); err != nil {
+		if err := w.startSegment(w.nextIndex); err != nil {
 			return err
 		}
 	}
 	w.buffer = appendFrame(w.buffer[:0], body)
 	if _, err := w.file.Write(w.buffer); err != nil {
-		// The next run does not repair this segment if the ledger is restored before it.
-		return errors.Join(err, w.file.Truncate(w.size))
+		return err
 	}
 	w.entries = append(w.entries, entry{contents: next.contents, offset: w.size})
 	w.size += int64(len(w.buffer))
@@ -162,9 +166,13 @@ func (w *writer) writeFrame(next *record) error {
 	return nil
 }
 
+// sync makes the records durable, and then the synced index.
 func (w *writer) sync() error {
-	if w.failure == nil && w.file != nil {
-		w.failure = w.file.Sync()
+	if w.failure != nil || w.file == nil {
+		return w.failure
+	}
+	if w.failure = w.file.Sync(); w.failure == nil && w.nextIndex > w.syncedIndex {
+		w.syncedIndex, w.failure = w.nextIndex, saveSyncedIndex(w.segment.directory, w.nextIndex)
 	}
 	return w.failure
 }

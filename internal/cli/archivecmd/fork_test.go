@@ -13,7 +13,6 @@ import (
 
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/archive"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -97,16 +96,37 @@ func TestRestoreAfterARollbackReportsThePrunedRecords(t *testing.T) {
 	f.expectResult(f.Run("proof", "A/B/inbox/99", "--archive", f.output), 1, fmt.Sprintf("records %d to %d are missing", first, first))
 }
 
-// The ledger retains no record at an archived index, so the archiver has none to compare.
-func TestKnownIssueRollbackWithoutAnOverlappingRecordHidesAGap(t *testing.T) {
+func TestArchiverExitsAfterARollbackWhoseReusedIndicesArePruned(t *testing.T) {
 	f := startForkedFixture(t, 1)
 	f.sendMessage(payloadSize)
 	f.waitForPruning(2)
-	result := testnet.RunJSON[archive.Result](f.Network, "archive", "--output", f.output, "--ledger", "B")[0]
-	knownissue.Expect(t, len(result.Gaps) == 0, "the archiver reports no gap for the new record 1")
+	f.expectForkError()
 }
 
-// The backup's cursor precedes the records of incarnation 1, so the ledger reports only an index of incarnation 0.
+// The restored ledger retains no archived record.
+func TestUndoneRollbackCausesNoGapAfterALaterRestore(t *testing.T) {
+	f := startFixture(t)
+	f.runArchiver()
+	startFromOldDisks := f.saveBackup()
+	ids := []string{f.sendMessage(payloadSize)}
+	f.runArchiver()
+	startFromCorrectDisks := f.saveBackup()
+	startFromOldDisks()
+	f.sendMessage(1)
+	f.expectForkError()
+	startFromCorrectDisks()
+	f.runArchiver()
+	ids = append(ids, f.sendMessage(payloadSize))
+	f.waitForPruning(2)
+	f.restoreLedger(1)
+	f.runArchiver()
+	f.expectNoDefect()
+	for _, id := range ids {
+		f.expectProof("journey", id, "--archive", f.output)
+	}
+}
+
+// Only the directory of incarnation 2 has the records that incarnation 1 wrote.
 func TestEqualRecordInAnEarlierDirectoryPreventsAFalseGap(t *testing.T) {
 	f := startFixture(t)
 	f.runArchiver()

@@ -96,7 +96,7 @@ func TestTwoRestoresWithoutAnArchiverRunCauseOnlyTrueGaps(t *testing.T) {
 
 	f.MustRun("archive", "detach", "B")
 	f.output = outdatedDirectory
-	f.runArchiver(archive.Gap{First: offset + 2, Last: offset + 2})
+	f.runArchiver(archive.Gap{First: offset + 1, Last: offset + 1, IsUnverified: true}, archive.Gap{First: offset + 2, Last: offset + 2})
 	f.expectResult(f.Run("proof", ids[1], "--archive", f.output), 1,
 		fmt.Sprintf("records %d to %d are missing", offset+2, offset+2))
 }
