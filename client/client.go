@@ -66,8 +66,11 @@ type Client struct {
 	// confirmedUntil is the time.Duration after createdAt until which checkConfirmation passes.
 	confirmedUntil atomic.Int64
 	clocks         ledgerClocks
-	// lastKeyTimeMs is the last result of GetKeyTime.
-	lastKeyTimeMs atomic.Int64
+	// incarnations maps an ir.LedgerID to its latest incarnationSample.
+	incarnations sync.Map
+	// keyTimes has the recent results of GetKeyTime, and generatedKeys those of NewIdempotencyKey.
+	keyTimes      generationalCache[keyTime, scope]
+	generatedKeys generationalCache[string, bool]
 
 	sent     messageCache[sentMessage]
 	verdicts messageCache[returnedVerdict]

@@ -50,6 +50,8 @@ type fakeLedger struct {
 	isDestinationDown atomic.Bool
 	// timeMs is the time in a stream's first heartbeat.
 	timeMs atomic.Uint64
+	// incarnation and rulesVersion are in every heartbeat.
+	incarnation, rulesVersion atomic.Uint32
 	// omitsHeartbeats limits new streams to their first heartbeat.
 	omitsHeartbeats atomic.Bool
 	streamCount     atomic.Int64
@@ -126,7 +128,11 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 	if l.streamCount.Add(1); l.omitsHeartbeats.Load() {
 		heartbeats = nil
 	}
-	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); stream.Send(response) == nil; {
+	sendResponse := func(response *hopgatev1.SubmitStreamResponse) error {
+		response.Incarnation, response.RulesVersion = l.incarnation.Load(), l.rulesVersion.Load()
+		return stream.Send(response)
+	}
+	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); sendResponse(response) == nil; {
 		select {
 		case <-ctx.Done():
 			return nil

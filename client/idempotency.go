@@ -21,6 +21,31 @@ func (c *Client) newKeyedWrite(ledger ir.LedgerID, idempotencyKey string) keyedW
 	return keyedWrite{ledger: ledger, producer: ir.ProducerID(hash[:len(ir.ProducerID{})])}
 }
 
+// keyOrigin is what a client knows about the creation of an idempotency key.
+type keyOrigin struct {
+	// createdAt is as KeyCreatedAt in ir.ClientTransaction.
+	createdAt ir.Time
+	// generated is nil for a free-text key. Such a key has a dateScope if GetKeyTime returned its creation time.
+	generated *generatedKey
+	dateScope scope
+	// isNew is set if no earlier process has used the key.
+	isNew bool
+}
+
+func (c *Client) findKeyOrigin(ledger ir.LedgerID, key string, createdAt time.Time) (keyOrigin, error) {
+	generated, err := parseGeneratedKey(key)
+	if generated != nil {
+		return keyOrigin{
+			createdAt: generated.expiry.Add(-generatedKeyLifetime), generated: generated, isNew: c.generatedKeys.getValue(key),
+		}, nil
+	}
+	dateScope := c.keyTimes.getValue(keyTime{ledger, createdAt})
+	return keyOrigin{
+		createdAt: ir.Time(max(createdAt.UnixMilli(), int64(ir.UnknownKeyTime))), dateScope: dateScope,
+		isNew: dateScope.isSet || !createdAt.Before(c.createdAt),
+	}, err
+}
+
 func (c *Client) executeKeyedWrite(
 	ctx context.Context, write keyedWrite, value ir.Operation, options ProducerOptions,
 ) (ir.OperationResult, error) {
@@ -45,9 +70,7 @@ func (c *Client) executeKeyedWrite(
 
 // recordKeyedResult returns the error to report for a try of write that ended with result and err. Only the response
 // that the ledger stores for the key says whether an earlier try was saved.
-func (c *Client) recordKeyedResult(
-	write keyedWrite, keyCreatedAt time.Time, result ir.OperationResult, err error,
-) error {
+func (c *Client) recordKeyedResult(write keyedWrite, origin keyOrigin, result ir.OperationResult, err error) error {
 	isUnknown := c.unknownKeys.getValue(write)
 	switch {
 	case err == nil || result.Err != nil || ir.GetCode(err) == ir.CodeIdempotencyConflict:
@@ -60,8 +83,12 @@ func (c *Client) recordKeyedResult(
 		return err
 	case isUnknown:
 		return newUnknownFateError(err)
-	case !keyCreatedAt.Before(c.createdAt) || keyCreatedAt.UnixMilli() == c.lastKeyTimeMs.Load():
-		return err // No earlier process has used the key.
+	case origin.generated != nil && ir.GetCode(err) == ir.CodeTransactionExpired:
+		return newUnknownFateError(ir.Errorf(ir.CodeTransactionExpired,
+			"the idempotency key expired at %s, and the ledger has no record of an earlier write with it",
+			origin.generated.expiry.Std().UTC().Format(time.RFC3339)))
+	case origin.isNew:
+		return err
 	}
 	return fmt.Errorf("%w (an earlier write with its idempotency key, if there was one, may have been saved)", err)
 }

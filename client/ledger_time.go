@@ -18,7 +18,7 @@ type timeSample struct {
 	receivedAt time.Time
 }
 
-// ledgerClocks estimates the ledgers' times. A ledger refuses a producer's first transaction that is dated ahead.
+// ledgerClocks estimates the ledgers' times.
 type ledgerClocks struct {
 	// samples maps an ir.LedgerID to its latest timeSample.
 	samples sync.Map
@@ -31,37 +31,43 @@ func (l *ledgerClocks) recordTime(ledger ir.LedgerID, timeMs uint64) {
 	}
 }
 
-// getTimes returns the local time and ledger's time, which defaults to the local time.
-func (l *ledgerClocks) getTimes(ledger ir.LedgerID) (localTime, ledgerTime ir.Time) {
-	now := ir.Time(time.Now().UnixMilli())
+// getLedgerTime returns ledger's time at the local time now, which is also the default.
+func (l *ledgerClocks) getLedgerTime(ledger ir.LedgerID, now time.Time) ir.Time {
 	if stored, isKnown := l.samples.Load(ledger); isKnown {
 		sample := stored.(timeSample)
-		return now, sample.ledgerTime.Add(ir.Duration(time.Since(sample.receivedAt).Milliseconds()))
+		return sample.ledgerTime.Add(ir.Duration(max(now.Sub(sample.receivedAt), 0).Milliseconds()))
 	}
-	return now, now
+	return ir.Time(now.UnixMilli())
 }
 
 // estimateTime returns the earlier of the local time and ledger's time.
 func (l *ledgerClocks) estimateTime(ledger ir.LedgerID) ir.Time {
-	localTime, ledgerTime := l.getTimes(ledger)
-	return min(localTime, ledgerTime)
+	now := time.Now()
+	return min(ir.Time(now.UnixMilli()), l.getLedgerTime(ledger, now))
 }
 
 // estimateMaxTime returns the later of the local time and ledger's time.
 func (l *ledgerClocks) estimateMaxTime(ledger ir.LedgerID) ir.Time {
-	localTime, ledgerTime := l.getTimes(ledger)
-	return max(localTime, ledgerTime)
+	now := time.Now()
+	return max(ir.Time(now.UnixMilli()), l.getLedgerTime(ledger, now))
 }
 
-// GetKeyTime returns the KeyCreatedAt for a new idempotency key on the ledger called ledgerName. Unlike time.Now, it
-// is not ahead of that ledger, if the ledger answers. It makes no request that a write would not make.
+// keyTime is a result of GetKeyTime. Its monotonic reading separates it from any time that was stored or parsed.
+type keyTime struct {
+	ledger ir.LedgerID
+	value  time.Time
+}
+
+// GetKeyTime returns the KeyCreatedAt for a new free-text idempotency key on the ledger called ledgerName. With that
+// very value, this client can use the key on a restored ledger. NewIdempotencyKey needs no such time.
 func (c *Client) GetKeyTime(ctx context.Context, ledgerName string) (time.Time, error) {
-	ledger, err := c.resolveLedger(ctx, ledgerName)
+	ledger, incarnation, err := c.fetchIncarnation(ctx, ledgerName)
 	if err != nil {
 		return time.Time{}, err
 	}
-	c.awaitReplicas(ctx, ledger)
-	keyTime := c.clocks.estimateTime(ledger).Std()
-	c.lastKeyTimeMs.Store(keyTime.UnixMilli())
-	return keyTime, ctx.Err()
+	// Below rules version 4, a ledger accepts no new key before its time. Add keeps the monotonic reading.
+	ledgerTime, now := c.clocks.estimateTime(ledger).Std(), time.Now()
+	value := now.Add(ledgerTime.Sub(now))
+	c.keyTimes.setValue(keyTime{ledger, value}, scope{isSet: true, incarnation: incarnation})
+	return value, nil
 }

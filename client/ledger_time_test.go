@@ -15,7 +15,9 @@ import (
 func (l *fakeLedger) ListRevisions(
 	context.Context, *connect.Request[hopgatev1.ListRevisionsRequest],
 ) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
-	return connect.NewResponse(&hopgatev1.ListRevisionsResponse{TimeMs: l.timeMs.Load()}), nil
+	return connect.NewResponse(&hopgatev1.ListRevisionsResponse{
+		TimeMs: l.timeMs.Load(), Incarnation: l.incarnation.Load(), RulesVersion: l.rulesVersion.Load(),
+	}), nil
 }
 
 func TestClientWhoseClockIsAheadUsesTheLedgerTime(t *testing.T) {

@@ -33,12 +33,11 @@ type Message struct {
 	Policy Policy
 	// Payload is copied, so the caller may reuse it once Client.Send or Producer.Send has returned.
 	Payload []byte
-	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated
-	// within 24 hours. A Producer refuses a message that has one.
+	// IdempotencyKey makes Client.Send save the message only once, however often it is repeated. Take it from
+	// Client.NewIdempotencyKey: a ledger forgets any other key after 24 hours. A Producer refuses a message that has one.
 	IdempotencyKey string
-	// KeyCreatedAt is optional: a time before which IdempotencyKey was never used. Store it with the key.
-	// A ledger that was restored in the last 25 hours needs it to tell a new key from one of its lost blocks.
-	// A ledger accepts a new key only from that time on, so take it from Client.GetKeyTime.
+	// KeyCreatedAt is optional: a result of Client.GetKeyTime from before the first use of a free-text IdempotencyKey.
+	// A restored ledger needs it to tell a new key from one of its lost blocks.
 	KeyCreatedAt time.Time
 }
 

@@ -49,15 +49,20 @@ func (c *Client) awaitReplicas(ctx context.Context, ledger ir.LedgerID) replicaS
 
 // startPoll starts a poll of ledger if one is due, and returns revisionPoll.firstDone.
 func (c *Client) startPoll(ledger ir.LedgerID) <-chan struct{} {
+	return c.startPollAfter(ledger, revisionPollInterval, maxPollAge)
+}
+
+// startPollAfter is startPoll with interval for revisionPollInterval and maxAge for maxPollAge.
+func (c *Client) startPollAfter(ledger ir.LedgerID, interval, maxAge time.Duration) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	poll := c.polls[ledger]
 	age := time.Since(poll.startedAt)
-	if age < revisionPollInterval {
+	if age < interval {
 		return poll.firstDone
 	}
 	done := make(chan struct{})
-	if poll.startedAt = time.Now(); age >= maxPollAge {
+	if poll.startedAt = time.Now(); age >= maxAge {
 		poll.firstDone = done
 	}
 	c.polls[ledger] = poll
@@ -88,7 +93,7 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool)
 				if err != nil {
 					return nil, err
 				}
-				c.clocks.recordTime(ledger, response.Msg.TimeMs)
+				c.recordReport(ledger, response.Msg)
 				return response.Msg, nil
 			})
 		}()

@@ -41,6 +41,7 @@ type ProducerOptions struct {
 
 	// keyCreatedAt is as in ir.ClientTransaction.
 	keyCreatedAt ir.Time
+	key          keyOrigin
 	// keyProducer is the ID that the idempotency key names, or zero.
 	keyProducer ir.ProducerID
 	// keepsChannelOrder is set if senders do not wait for each result; see channel_order.go.
@@ -92,6 +93,8 @@ type Producer struct {
 	queue      []*operation
 	queueBytes int
 	window     window
+	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
+	ledgerScope scope
 	// hasRulesV3 is set once the ledger has reported a revision in which it has rules version 3.
 	hasRulesV3 bool
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.

@@ -90,7 +90,7 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	}
 	if err == nil {
 		onLeader()
-		p.client.clocks.recordTime(p.ledger, response.TimeMs)
+		p.recordHeartbeat(response)
 		p.recordLedgerRevision(response.Revision)
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
@@ -144,7 +144,7 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 // handleResponse returns an error if the session must end.
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
-		p.client.clocks.recordTime(p.ledger, response.TimeMs)
+		p.recordHeartbeat(response)
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.recordLedgerRevision(response.Revision)
 		p.client.startPoll(p.ledger)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -29,17 +28,10 @@ func (p *Producer) hasFullBatch() bool {
 // takeBatch moves operations from the queue into a new transaction.
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	maxCount := min(len(p.queue), p.getMaxBatchLength())
-	signedAt := ir.Time(now.UnixMilli())
-	ledgerTime := p.client.clocks.estimateTime(p.ledger)
-	// A restored ledger treats every transaction with Acknowledged 0 as a producer's first, and checks its date.
-	if p.window.getAcknowledged() == 0 || signedAt.Sub(ledgerTime) > maxSigningLead {
-		signedAt = ledgerTime
-	}
 	batch := &transaction{hasRulesV3: p.hasRulesV3, ClientTransaction: ir.ClientTransaction{
-		Ledger: p.ledger, Sender: p.client.Name(), ValidUntil: signedAt.Add(ir.DefaultValidity),
-		KeyCreatedAt: cmp.Or(p.options.keyCreatedAt, signedAt),
-		Operations:   make([]ir.Operation, 0, maxCount),
+		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
 	}}
+	p.dateTransaction(&batch.ClientTransaction, now)
 	for _, queued := range p.queue[:cap(batch.Operations)] {
 		if batch.size > 0 && batch.size+queued.size > maxBatchBytes || queued.barrier.isActive() {
 			break

@@ -40,6 +40,8 @@ type window struct {
 	lastSequence uint64
 	transactions []*transaction
 	bytes        int
+	// scope is that of producer's first scoped transaction.
+	scope scope
 	// startedAt is when producer got its first transaction.
 	startedAt time.Time
 	// next is the index of the next transaction to transmit, not before resumeAt.

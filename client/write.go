@@ -125,15 +125,18 @@ func (c *Client) executeWithKey(
 	}
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	if idempotencyKey != "" {
+		origin, err := c.findKeyOrigin(ledger, idempotencyKey, keyCreatedAt)
+		if err != nil {
+			return ir.OperationResult{}, err
+		}
 		write := c.newKeyedWrite(ledger, idempotencyKey)
-		options.keyProducer = write.producer
-		options.keyCreatedAt = ir.Time(max(keyCreatedAt.UnixMilli(), int64(ir.UnknownKeyTime)))
+		options.keyProducer, options.key, options.keyCreatedAt = write.producer, origin, origin.createdAt
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
 		if err == nil || result.Err != nil { // The caller gets the result that the ledger stores for the key.
 			c.barriers.findBarrier(ledger, value).removeGapCauses(
 				func(cause gapCause) bool { return cause.keyProducer == write.producer })
 		}
-		return result, c.recordKeyedResult(write, keyCreatedAt, result, err)
+		return result, c.recordKeyedResult(write, origin, result, err)
 	}
 	if _, err := c.awaitBarrier(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err

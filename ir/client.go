@@ -12,8 +12,8 @@ import (
 const (
 	// MaxValidity bounds how far ValidUntil may be after the block's time.
 	MaxValidity = 24 * Hour
-	// DefaultValidity is how long after its signing a transaction of an SDK is valid. A restored ledger
-	// takes a transaction that expires within this time after the restore for one that was signed before it.
+	// DefaultValidity is how long after its signing a transaction of an SDK is valid. After a restore below rules
+	// version 4, an unscoped transaction that expires within this time counts as one that was signed before it.
 	DefaultValidity = Hour
 	// ProducerRetention is how long a ledger remembers a producer after its last ValidUntil. A
 	// client may sign a transaction again with a later ValidUntil only within this period.
@@ -59,18 +59,35 @@ type ClientTransaction struct {
 	Acknowledged uint64
 	ValidUntil   Time
 	// KeyCreatedAt is a time before which the idempotency key from which Producer is derived was not used. Without
-	// a key it is the time of signing, or 0.
+	// a key it is the time of signing, or 0. A transaction that IsScoped has none.
 	KeyCreatedAt Time
-	Operations   []Operation
-	Signature    Signature
+	// IsScoped needs rules version 4. Only the ledger's Incarnation then applies the transaction, so no block that
+	// was lost before that incarnation has it.
+	IsScoped    bool
+	Incarnation Incarnation
+	Operations  []Operation
+	Signature   Signature
 
 	encodedOperations []byte // set by decoding
 }
 
+func (t *ClientTransaction) getKind() transactionKind {
+	switch {
+	case t.IsScoped:
+		return transactionScopedClient
+	case t.KeyCreatedAt != 0:
+		return transactionKeyedClient
+	}
+	return transactionClient
+}
+
+// appendPrefix appends the signed fields. The signature does not cover the kind, so no two kinds share a prefix.
 func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
 	buffer = append(wire.AppendBytes(wire.AppendUint(buffer, t.Ledger), t.Sender), t.Producer[:]...)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
-	if t.KeyCreatedAt != 0 {
+	if t.IsScoped {
+		buffer = wire.AppendUint(append(buffer, 0), t.Incarnation)
+	} else if t.KeyCreatedAt != 0 {
 		buffer = wire.AppendUint(buffer, t.KeyCreatedAt)
 	}
 	return buffer
@@ -95,11 +112,8 @@ func (t *ClientTransaction) Hash(network Hash) (digest, operationsHash Hash) {
 
 // Encode implements Transaction.
 func (t *ClientTransaction) Encode() []byte {
-	operations, kind := t.encodeOperations(), transactionClient
-	if t.KeyCreatedAt != 0 {
-		kind = transactionKeyedClient
-	}
-	buffer := t.appendPrefix(startTransaction(kind, 192+len(operations)))
+	operations := t.encodeOperations()
+	buffer := t.appendPrefix(startTransaction(t.getKind(), 192+len(operations)))
 	return append(append(buffer, operations...), t.Signature[:]...)
 }
 
@@ -107,11 +121,12 @@ func (t *ClientTransaction) Encode() []byte {
 func ReadClaimedSender(encoded []byte) string {
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	if kind := reader.Uint(); kind != uint64(transactionClient) && kind != uint64(transactionKeyedClient) {
-		return ""
+	switch reader.Uint() {
+	case uint64(transactionClient), uint64(transactionKeyedClient), uint64(transactionScopedClient):
+		ReadLedgerID(reader)
+		return ReadName(reader)
 	}
-	ReadLedgerID(reader)
-	return ReadName(reader)
+	return ""
 }
 
 func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTransaction {
@@ -122,6 +137,10 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 		if t.KeyCreatedAt = ReadTime(reader); t.KeyCreatedAt == 0 {
 			reader.Fail("key_created_at is 0, expected at least %d", UnknownKeyTime)
 		}
+	}
+	if t.IsScoped = kind == transactionScopedClient; t.IsScoped {
+		reader.Bounded(0)
+		t.Incarnation = Incarnation(reader.Bounded(uint64(MaxIncarnation)))
 	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))

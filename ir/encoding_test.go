@@ -63,6 +63,25 @@ func TestKeyCreationTimeIsEncodedAndSigned(t *testing.T) {
 	}
 }
 
+func TestScopeIsEncodedAndSigned(t *testing.T) {
+	digests := map[ir.Hash]bool{}
+	transactions := []ir.ClientTransaction{{}, {KeyCreatedAt: 1}, {IsScoped: true}, {IsScoped: true, Incarnation: 1}}
+	for _, expected := range transactions {
+		expected.Ledger, expected.Sender = 1, "admin"
+		decoded, err := ir.DecodeTransaction(expected.Encode())
+		actual, _ := decoded.(*ir.ClientTransaction)
+		if err != nil || actual.IsScoped != expected.IsScoped || actual.Incarnation != expected.Incarnation ||
+			ir.ReadClaimedSender(expected.Encode()) != expected.Sender {
+			t.Fatalf("the decoded transaction is %+v (%v), expected %+v", decoded, err, expected)
+		}
+		digest, _ := expected.Hash(ir.Hash{})
+		digests[digest] = true
+	}
+	if len(digests) != len(transactions) {
+		t.Errorf("%d transactions have %d digests", len(transactions), len(digests))
+	}
+}
+
 func TestTransactionsRoundTrip(t *testing.T) {
 	for _, transaction := range newTransactions() {
 		encoded := transaction.Encode()

@@ -29,6 +29,7 @@ const (
 	transactionKeyedClient
 	transactionLostDelivery
 	transactionDismissal
+	transactionScopedClient
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -42,8 +43,8 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionDismissal); kind {
-	case transactionClient, transactionKeyedClient:
+	switch kind := readEnum(reader, transactionScopedClient); kind {
+	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
 		transaction = readDelivery(reader)

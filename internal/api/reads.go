@@ -207,6 +207,7 @@ func (s *server) ListRevisions(ctx context.Context, request *connect.Request[hop
 		return gateway.GetRegistry().Revisions(), nil
 	}, func(revisions [][]byte, current *registry.Registry) *hopgatev1.ListRevisionsResponse {
 		response := &hopgatev1.ListRevisionsResponse{Revision: current.Revision(), TimeMs: uint64(now)}
+		response.Incarnation, response.RulesVersion = s.getIncarnationAndRules(current)
 		size := 0
 		for index := request.Msg.After; index < current.Revision() && size < maxPageBytes; index++ {
 			response.Revisions = append(response.Revisions, revisions[index])

@@ -267,7 +267,13 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 		return toRedirectingError(err, answer.leader)
 	}
 	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
+	heartbeat.Incarnation, heartbeat.RulesVersion = s.getIncarnationAndRules(answer.registry)
 	return stream.Send(heartbeat)
+}
+
+func (s *server) getIncarnationAndRules(current *registry.Registry) (incarnation, rulesVersion uint32) {
+	ledger := current.GetLedger(s.Ledger)
+	return uint32(ledger.Incarnation), max(ledger.RulesVersion, registry.MinRulesVersion)
 }
 
 // receiveTransactions submits the stream's transactions in order. After the client's last one, or one

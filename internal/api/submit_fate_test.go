@@ -90,7 +90,7 @@ func TestSubmitStreamEndsUnavailableWhileATransactionHasNoAnswer(t *testing.T) {
 			for _, message := range test.messages {
 				envelopes = append(binary.BigEndian.AppendUint32(append(envelopes, 0), uint32(len(message))), message...)
 			}
-			idle, s := &idleBody{closed: make(chan struct{})}, newServer(Config{Replica: replica, Post: runCallback})
+			idle, s := &idleBody{closed: make(chan struct{})}, newServer(Config{Ledger: 1, Replica: replica, Post: runCallback})
 			defer context.AfterFunc(ctx, func() { idle.Close() })()
 			ctx = addCaller(ctx, s, keys.Identity{Kind: keys.KindProcess}, idle)
 			request := httptest.NewRequestWithContext(ctx, http.MethodPost,
@@ -119,7 +119,7 @@ func (s *errorRecordingServer) SubmitStream(ctx context.Context, stream *submitS
 }
 
 func submitAsClient(t *testing.T, replica Replica, name string, encoded []byte) (*hopgatev1.SubmitResponse, error) {
-	s := newServer(Config{Replica: replica, Post: runCallback})
+	s := newServer(Config{Ledger: 1, Replica: replica, Post: runCallback})
 	ctx := addCaller(t.Context(), s, keys.Identity{Kind: keys.KindClient, Name: name}, http.NoBody)
 	response, err := s.Submit(ctx, connect.NewRequest(&hopgatev1.SubmitRequest{Transaction: encoded}))
 	if err != nil {

@@ -69,7 +69,7 @@ func TestSubmitStreamStopsReadingBeforeItReturns(t *testing.T) {
 	network := gatewaytest.New(t, 1, "{ledgers: [{name: A, replicas: 4}, {name: B, replicas: 4}], links: [{between: [A, B], protocol: light_client}]}")
 	body := &idleBody{closed: make(chan struct{})}
 	replica := deposedReplica{machine: network.GetLedger("A").Gateway, body: body}
-	observed := &observedServer{server: newServer(Config{Replica: replica, Post: runCallback}), body: body}
+	observed := &observedServer{server: newServer(Config{Ledger: 1, Replica: replica, Post: runCallback}), body: body}
 	c := observed.newCaller(keys.Identity{Kind: keys.KindProcess}, procedure{}, &http.Request{Body: body})
 	socket := &connection{window: reservation{account: &c.requestBytes}}
 	ctx := context.WithValue(context.WithValue(t.Context(), callerKey{}, c), connectionKey{}, socket)

@@ -47,6 +47,10 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	n.MustRun("up")
 	createdAt := time.Now().Format(time.RFC3339Nano)
 	n.MustRun(buildSend(lostKey)...)
+	generated, err := reader.NewIdempotencyKey(t.Context(), "alpha")
+	n.RequireNoError(err)
+	lostGeneratedKey := "--payload generated --idempotency-key " + generated
+	n.MustRun(buildSend(lostGeneratedKey)...)
 	n.MustRun("down", "beta")
 	n.MustRun(buildSend(ordered + "second --wait=false")...)
 	n.MustRun("down")
@@ -61,8 +65,12 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	requireRefusal(lostKey)
 	requireRefusal(lostKey + " --key-created-at " + createdAt)
 	requireRefusal(ordered + "third")
-	newKey := "--idempotency-key new --payload new --key-created-at " + time.Now().Format(time.RFC3339Nano)
-	n.MustRun(buildSend(newKey)...)
+	requireRefusal(lostKey + " --key-created-at " + time.Now().Format(time.RFC3339Nano))
+	keyTime, err := reader.GetKeyTime(t.Context(), "alpha")
+	n.RequireNoError(err)
+	_, err = reader.Send(t.Context(), "alpha",
+		client.Message{Destination: "beta", Payload: []byte("new"), IdempotencyKey: "new", KeyCreatedAt: keyTime})
+	n.RequireNoError(err)
 	n.MustRun(buildSend("--idempotency-key new --payload new")...)
 	n.MustRun("ledger", "reconcile", "alpha", "--channels", "--sender", "admin")
 	n.MustRun(buildSend(ordered + "second")...)
@@ -70,13 +78,17 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 	requireRefusal(lostKey)
 	n.MustRun("ledger", "reconcile", "alpha", "--keys", "--all")
 	n.MustRun(buildSend("--idempotency-key undated --payload undated")...)
+	result := n.Run(buildSend(lostGeneratedKey)...)
+	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "is for incarnation 0 of alpha") {
+		t.Errorf("the repeat of a lost generated key gave %+v, expected a refusal of its incarnation", result)
+	}
 
 	var payloads []string
 	n.RequireNoError(reader.ReadInbox(t.Context(), "beta", 0, func(entry client.InboxEntry) error {
 		payloads = append(payloads, string(entry.Payload))
 		return nil
 	}))
-	if expected := strings.Fields("first keyed new second third undated"); !slices.Equal(payloads, expected) {
+	if expected := strings.Fields("first keyed generated new second third undated"); !slices.Equal(payloads, expected) {
 		t.Errorf("beta executed %q, expected %q", payloads, expected)
 	}
 }

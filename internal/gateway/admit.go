@@ -282,8 +282,8 @@ func (g *Gateway) admitClientTransaction(
 	if err := checkClientTransaction(transaction, last, now); err != nil {
 		return err
 	}
-	if transaction.Sequence > last {
-		if err := checkKeyTime(transaction, now); err != nil && !isInLog {
+	if transaction.Sequence > last && !isInLog && !g.hasRulesV4() {
+		if err := checkKeyTime(transaction, now); err != nil {
 			return err
 		}
 	}

@@ -11,13 +11,15 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-func newRulesV2Fixture(t *testing.T) *fixture {
+func newRulesV2Fixture(t *testing.T) *fixture { return newFixtureWithRules(t, 2) }
+
+func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 	t.Parallel()
 	parsed, err := topology.Parse([]byte(description))
 	expectEqual(t, "the error", err, nil)
 	applications := []app.Application{script{}}
 	n := gatewaytest.NewFromConfig(t, gatewaytest.Config{
-		Seed: 1, Topology: parsed, Applications: applications, ShadowApplications: applications, RulesVersion: 2,
+		Seed: 1, Topology: parsed, Applications: applications, ShadowApplications: applications, RulesVersion: rulesVersion,
 	})
 	return &fixture{n, t, n.GetLedger("alpha"), n.GetLedger("hub"), n.GetLedger("beta")}
 }

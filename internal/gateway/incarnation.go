@@ -13,6 +13,8 @@ import (
 type restoreState struct {
 	// Time is 0 in incarnation 0.
 	Time ir.Time
+	// IsScoped is set by a restore under rules version 4, which compares no dates. The next three fields are 0 then.
+	IsScoped bool `json:",omitempty"`
 	// MaxWallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
 	// blocks may have accepted that step.
 	MaxWallTime ir.Time `json:",omitempty"`
@@ -42,10 +44,8 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 	}
 	g.block.isIncarnationEnded = true
 	g.state.Restore.Time, g.state.Restore.PendingSources = g.state.Time, nil
-	if g.state.Restore.WallTime = 0; g.block.clockLag > 0 && next.GetLedger(id).HasRulesV3() {
-		g.state.Restore.WallTime = g.state.Time.Add(g.block.clockLag)
-	}
-	g.state.Restore.MaxWallTime = g.state.Restore.WallTime
+	g.state.Restore.IsScoped = next.GetLedger(id).HasRulesV4()
+	g.state.Restore.resetMaxLostTime(next.GetLedger(id), g.block.clockLag)
 	for _, source := range next.Records().Ledgers {
 		if source.ID != id {
 			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)

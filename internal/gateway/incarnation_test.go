@@ -60,7 +60,7 @@ func TestDestinationWithoutTheSecondRestoreRefusesItsIncarnation(t *testing.T) {
 }
 
 func TestRestoredLedgerRefusesAFirstTransactionThatALostBlockCouldHaveApplied(t *testing.T) {
-	f, call := newFixture(t), &ir.Call{Application: "script"}
+	f, call := newFixtureWithRules(t, 3), &ir.Call{Application: "script"}
 	signedBefore := ir.ClientTransaction{Sender: "user", ValidUntil: f.Now.Add(ir.MaxValidity)}
 	f.restoreAlpha()
 	refusal := f.submitFirstTransaction(signedBefore, call)

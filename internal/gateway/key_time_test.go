@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -24,7 +23,7 @@ func (f *fixture) submitKey(producer ir.ProducerID, createdAt ir.Time) (refusal 
 func TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore(t *testing.T) {
 	for _, lead := range []ir.Duration{0, 1, 5 * ir.Second, 10 * ir.Minute, 22 * ir.Hour} {
 		t.Run(lead.Std().String(), func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixtureWithRules(t, 3)
 			createdAt := f.Now.Add(lead)
 			isAcceptedBefore := f.submitKey(f.alpha.NewProducer(), createdAt) == nil
 			if lead == 0 && !isAcceptedBefore {
@@ -40,7 +39,7 @@ func TestKeyFromAClockThatIsAheadIsSavedOnceAcrossARestore(t *testing.T) {
 }
 
 func TestNewKeyIsRefusedUntilItsCreationTime(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithRules(t, 3)
 	producer, createdAt := f.alpha.NewProducer(), f.Now.Add(ir.Minute)
 	expectCode(t, f.submitKey(producer, createdAt), ir.CodeInvalidArgument)
 	f.Now = createdAt - 1
@@ -48,16 +47,4 @@ func TestNewKeyIsRefusedUntilItsCreationTime(t *testing.T) {
 	f.Now = createdAt
 	expectEqual(t, "the refusal at the creation time", f.submitKey(producer, createdAt), nil)
 	expectEqual(t, "the refusal of a known key", f.submitKey(producer, f.Now.Add(ir.Hour)), nil)
-}
-
-// The second fixture is the backup. It is restored at an earlier time than that of the lost block.
-func TestKnownIssueLostKeyIsNewAfterARestoreWithClocksThatAreBehind(t *testing.T) {
-	var producer ir.ProducerID
-	lost := newBudgetFixture(t, 1)
-	lost.Now = lost.Now.Add(ir.Minute)
-	createdAt := lost.Now
-	expectEqual(t, "the refusal of the first try", lost.submitKey(producer, createdAt), nil)
-	restored := newBudgetFixture(t, 1)
-	restored.restoreAlpha()
-	knownissue.Expect(t, restored.submitKey(producer, createdAt) == nil, "a lost block's key is saved again")
 }

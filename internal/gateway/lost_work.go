@@ -8,28 +8,43 @@ import (
 // A restored ledger must not save again, under a new ID, a message that a lost block has sent. Such a
 // message came from a client's transaction, an outcome callback or an execution. Stream ends cover executions.
 
-// checkProducerIncarnation refuses a new sequence of a producer that started before the restore. The SDKs
-// then report their unanswered transactions and start another producer. Such a producer's record has expired
-// after MaxValidity plus ProducerRetention, and so has every transaction that it signed before the restore.
+// checkProducerIncarnation refuses a transaction that a lost block may have applied, and any new sequence of a producer
+// that started before the restore. The SDKs then report their unanswered transactions and start another producer.
 func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	if restoredAt := g.state.Restore.getMaxLostTime(); restoredAt == 0 ||
-		now.Sub(restoredAt) > ir.MaxValidity+ir.ProducerRetention {
+	restore, current := &g.state.Restore, g.ledger.Incarnation
+	if transaction.IsScoped && transaction.Incarnation > current {
+		// The ledger may yet install that restore, and the SDKs treat rolled_back as permanent.
+		return ir.Errorf(ir.CodeRateLimited, "the transaction is for incarnation %d of %s, which is at incarnation %d",
+			transaction.Incarnation, g.ledger.Name, current)
+	}
+	isDated := !transaction.IsScoped && !restore.IsScoped
+	if current == 0 || isDated && !restore.isRecent(now) {
 		return nil
 	}
 	key := encodeProducer(transaction)
-	p, incarnation := g.loadProducer(key, transaction), uint64(0)
-	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &incarnation)
-	isFirst, isRepeat := !p.isKnown && transaction.Acknowledged == 0, p.isKnown && transaction.Sequence <= p.last
-	if isFirst {
-		err := g.checkFirstTransaction(transaction, now)
-		if err != nil && g.isBeforeRestoreWallTime() {
-			// WallTime can still decrease, and the SDKs treat rolled_back as permanent.
-			return ir.Errorf(ir.CodeRateLimited, "%s was restored with a block time that is behind its clocks; correct them "+
-				"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", g.ledger.Name)
+	p, startedIn := g.loadProducer(key, transaction), uint64(0)
+	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &startedIn)
+	switch {
+	case p.isKnown && transaction.Sequence <= p.last:
+		return nil
+	case transaction.IsScoped && transaction.Incarnation < current:
+		return ir.Errorf(ir.CodeRolledBack, "the write is for incarnation %d of %s, which was restored since, and a lost "+
+			"block may have applied it; reconcile it and use a new producer or key", transaction.Incarnation, g.ledger.Name)
+	case p.isKnown:
+		if startedIn == uint64(current) {
+			return nil
 		}
-		return err
-	}
-	if isRepeat || incarnation == uint64(g.ledger.Incarnation) {
+	case transaction.IsScoped:
+		return nil
+	case isDated:
+		if transaction.Acknowledged == 0 {
+			return g.checkTransactionDate(transaction, now)
+		}
+	case restore.Unreconciled.Keys[transaction.Sender]:
+		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and a lost block may have applied this write, whose "+
+			"idempotency key or SDK names no incarnation; use a generated key and a current SDK, or reconcile and run "+
+			"`hopgate ledger reconcile %[1]s --keys --sender %[2]s`", g.ledger.Name, transaction.Sender)
+	case transaction.Acknowledged == 0 || !restore.isRecent(now):
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack,
@@ -37,26 +52,10 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 			"its transactions; reconcile them and use a new producer", g.ledger.Name)
 }
 
-// checkFirstTransaction refuses an unknown producer's transaction that a lost block may have applied. Such a
-// block accepted any validity up to MaxValidity, so only a signed creation time shows that a shorter one is new.
-func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	restore, validity := &g.state.Restore, ir.DefaultValidity
-	if g.hasRulesV3() && transaction.KeyCreatedAt == 0 && restore.Unreconciled.Keys[transaction.Sender] {
-		validity = ir.MaxValidity
-	}
-	keyErr, limit := g.checkUnknownKey(transaction, now), restore.getMaxLostTime().Add(validity)
-	// An SDK dates a transaction without a key by its signing, and the error must not speak of a key then.
-	hasKey := !g.hasRulesV3() || transaction.KeyCreatedAt.Add(ir.DefaultValidity) != transaction.ValidUntil
-	if keyErr != nil && hasKey || transaction.ValidUntil > limit {
-		return keyErr
-	}
-	if validity == ir.MaxValidity {
-		return ir.Errorf(ir.CodeRolledBack, "the transaction has no creation time, so it may precede the restore of %s; "+
-			"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
-			g.ledger.Name, g.ledger.Name, transaction.Sender)
-	}
-	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
-		"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
+// isRecent reports whether the record or a transaction of a producer from before the restore can still be unexpired.
+func (r *restoreState) isRecent(now ir.Time) bool {
+	restoredAt := r.getMaxLostTime()
+	return restoredAt > 0 && now.Sub(restoredAt) <= ir.MaxValidity+ir.ProducerRetention
 }
 
 func (g *Gateway) recordProducerIncarnation(key []byte) {

@@ -138,6 +138,8 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		switch {
 		case transaction.Ledger != g.config.Ledger:
 			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s", batch.Registry.GetLedgerName(transaction.Ledger))
+		case transaction.IsScoped && !batch.Registry.GetLedger(g.config.Ledger).HasRulesV4():
+			err = ir.Errorf(ir.CodeMalformed, "a scoped transaction needs rules version 4, which is not active")
 		case client == nil || client.Revoked:
 			err = ir.Errorf(ir.CodeUnauthorized, "client %q is unknown or revoked", transaction.Sender)
 		case client.CheckRole(registry.ClientWriter) != nil:

@@ -5,9 +5,6 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// lostKeyRetention is how long after a restore a lost block's record of an SDK's idempotency key would have lasted.
-const lostKeyRetention = ir.DefaultValidity + ir.ProducerRetention
-
 // ownerSet holds names of clients and results of formatApplicationOwner.
 type ownerSet map[string]bool
 
@@ -23,7 +20,8 @@ func (s ownerSet) removeOwner(owner string) {
 type unreconciledOwners struct {
 	// Channels has the owners whose ordered sends are refused.
 	Channels ownerSet
-	// Keys has the clients whose unknown idempotency keys are refused.
+	// Keys has the clients whose unknown producers are refused unless they are scoped. After a restore below rules
+	// version 4, that depends on their dates.
 	Keys ownerSet
 }
 
@@ -37,18 +35,6 @@ func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
 		owners.Channels[formatApplicationOwner(record.Name)] = true
 	}
 	return owners
-}
-
-// checkUnknownKey refuses a transaction whose idempotency key, if the ledger lacks it, a lost block may have had.
-func (g *Gateway) checkUnknownKey(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
-	restoredAt := g.state.Restore.getMaxLostTime()
-	if transaction.KeyCreatedAt == 0 || transaction.KeyCreatedAt > restoredAt ||
-		now.Sub(restoredAt) > lostKeyRetention || !g.state.Restore.Unreconciled.Keys[transaction.Sender] {
-		return nil
-	}
-	return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored at %[2]s, and a lost block may have applied this "+
-		"idempotency key; give a newer key's creation time, or reconcile and run "+
-		"`hopgate ledger reconcile %[1]s --keys`", g.ledger.Name, restoredAt.Std().UTC())
 }
 
 func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {

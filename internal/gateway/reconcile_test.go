@@ -34,8 +34,8 @@ func (f *fixture) submitFirstTransaction(transaction ir.ClientTransaction, opera
 	return response.Results[0].Err
 }
 
-func TestRestoredLedgerRefusesUnknownKeys(t *testing.T) {
-	f, call := newFixture(t), &ir.Call{Application: "script"}
+func TestRestoreOfRulesVersion3RefusesUnknownKeysByDate(t *testing.T) {
+	f, call := newFixtureWithRules(t, 3), &ir.Call{Application: "script"}
 	known := ir.ClientTransaction{Producer: f.alpha.NewProducer(), KeyCreatedAt: ir.UnknownKeyTime}
 	undated, earlier := ir.ClientTransaction{KeyCreatedAt: ir.UnknownKeyTime}, ir.ClientTransaction{KeyCreatedAt: f.Now}
 	user := ir.ClientTransaction{Sender: "user", KeyCreatedAt: ir.UnknownKeyTime}
@@ -61,7 +61,7 @@ func TestEachRestoreRefusesOrderedSendsUntilTheirOwnerReconciles(t *testing.T) {
 	f.restoreAlpha()
 	f.alpha.Execute(&ir.Reconcile{Channels: true})
 	f.restoreAlpha()
-	user.KeyCreatedAt = f.Now
+	user.IsScoped, user.Incarnation = true, 2
 	for _, other := range []ir.Reconcile{{}, {Sender: "admin"}, {Application: "script"}} {
 		other.Channels = true
 		expectCode(t, f.submitFirstTransaction(user, &other), ir.CodeUnauthorized)

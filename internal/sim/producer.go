@@ -19,6 +19,8 @@ type producer struct {
 	ledger *ledgerState
 	sender string
 	number uint64
+	// incarnation is the scope of every transaction: the newest that the operator had signed at the first.
+	incarnation ir.Incarnation
 	// requests has the request with sequence i + 1 at index i.
 	requests     []*request
 	acknowledged uint64
@@ -70,6 +72,11 @@ func (s *simulation) submitOperations(p *producer, operations ...operation) {
 		Ledger: p.ledger.id, Sender: p.sender, Sequence: uint64(len(p.requests)) + 1,
 		Acknowledged: p.acknowledged, ValidUntil: s.getTime().Add(12 * ir.Hour), KeyCreatedAt: s.getTime(),
 	}
+	record := s.operator.registry.GetLedger(p.ledger.id)
+	if len(p.requests) == 0 {
+		p.incarnation = record.Incarnation
+	}
+	transaction.IsScoped, transaction.Incarnation = record.HasRulesV4(), p.incarnation
 	binary.BigEndian.PutUint64(transaction.Producer[:], p.number)
 	added := &request{}
 	for _, listed := range operations {

@@ -15,7 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-func startPairWithRulesV2(t *testing.T) *pair {
+func startPairWithRules(t *testing.T, rulesVersion uint32) *pair {
 	t.Helper()
 	n := &pair{t: t}
 	description, err := topology.Parse([]byte(`
@@ -26,7 +26,7 @@ links: [{between: [alpha, beta], protocol: committee}]`))
 		Seed: 1, Applications: []app.Application{chainApplication{}, lending.Application{}},
 		OnCreate: func(created *virtualnet.Network) {
 			for index := range created.Manifest.Ledgers {
-				created.Manifest.Ledgers[index].RulesVersion = 2
+				created.Manifest.Ledgers[index].RulesVersion = rulesVersion
 			}
 			created.Registry, err = registry.New(created.Manifest)
 			n.requireNoError(err)
@@ -41,7 +41,7 @@ func TestLostBatchStopsALedgerWhoseBackupPrecedesRulesV3(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRolledBack=%t", isRolledBack), func(t *testing.T) {
 			t.Parallel()
-			n := startPairWithRulesV2(t)
+			n := startPairWithRules(t, 2)
 			n.exchangeMessages()
 			n.World.RunFor(time.Minute)
 			n.World.Filter = dropCheckpoints

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -37,9 +36,9 @@ func (n *pair) rebootAlphaWithCorrectClocks() {
 
 // loseAcceptedStep rolls alpha back to a backup whose block time is restoreClockStep behind. The clocks have offset
 // at the backup and at the restore. It returns a transaction of a lost block after the accepted step.
-func loseAcceptedStep(t *testing.T, offset time.Duration) (*pair, *ir.ClientTransaction) {
+func loseAcceptedStep(t *testing.T, rulesVersion uint32, offset time.Duration) (*pair, *ir.ClientTransaction) {
 	t.Helper()
-	n := startPair(t, "light_client")
+	n := startPairWithRules(t, rulesVersion)
 	n.powerOff(n.listReplicas(alpha))
 	n.World.RunFor(restoreClockStep + time.Second)
 	n.setClocks(alpha, -restoreClockStep)
@@ -102,7 +101,7 @@ func TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, lost := loseAcceptedStep(t, 0)
+			n, lost := loseAcceptedStep(t, 3, 0)
 			n.requireCode(ir.CodeRateLimited, alpha, lost)
 			advanceTime(n)
 			n.requireCode(ir.CodeRolledBack, alpha, lost)
@@ -113,7 +112,7 @@ func TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep(t *testin
 
 func TestLostTransactionIsRefusedAfterSlowClocksOfARestoreAreCorrected(t *testing.T) {
 	t.Parallel()
-	n, lost := loseAcceptedStep(t, -restoreClockStep)
+	n, lost := loseAcceptedStep(t, 3, -restoreClockStep)
 	saved := n.signSend(alpha, "before the steps")
 	n.requireCode("", alpha, saved)
 	for _, offset := range []time.Duration{-restoreClockStep / 2, 0} {
@@ -127,7 +126,7 @@ func TestLostTransactionIsRefusedAfterSlowClocksOfARestoreAreCorrected(t *testin
 
 func TestLostTransactionIsRefusedAfterARebootCorrectsSlowClocksOfARestore(t *testing.T) {
 	t.Parallel()
-	n, lost := loseAcceptedStep(t, -restoreClockStep)
+	n, lost := loseAcceptedStep(t, 3, -restoreClockStep)
 	saved := n.signSend(alpha, "before the reboot")
 	n.requireCode("", alpha, saved)
 	n.rebootAlphaWithCorrectClocks()
@@ -139,7 +138,7 @@ func TestLostTransactionIsRefusedAfterARebootCorrectsSlowClocksOfARestore(t *tes
 // The SDKs sign a write again after rolled_back, so no change of the clocks may admit the refused transaction.
 func TestRolledBackTransactionStaysRefusedWhenClocksChange(t *testing.T) {
 	t.Parallel()
-	n, _ := loseAcceptedStep(t, 0)
+	n, _ := loseAcceptedStep(t, 3, 0)
 	refused := n.signSend(alpha, "refused")
 	n.setAlphaClocks(-restoreClockStep)
 	n.setAlphaClocks(0)
@@ -158,7 +157,7 @@ func TestRolledBackTransactionStaysRefusedWhenClocksChange(t *testing.T) {
 
 func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.T) {
 	t.Parallel()
-	n := startPair(t, "light_client")
+	n := startPairWithRules(t, 3)
 	n.exchangeMessages()
 	n.setAlphaClocks(48 * time.Hour)
 	n.restoreAlpha()
@@ -167,8 +166,40 @@ func TestCorrectionOfClocksThatWereAheadAtARestoreAdmitsNewProducers(t *testing.
 	n.saveMessage(alpha, "after the correction")
 }
 
-// Alpha's blocks do not distinguish this outage from a correction of clocks that were behind at the restore.
-func TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction(t *testing.T) {
+func TestNoClockDecidesAboutAScopedTransaction(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, -restoreClockStep} {
+		n, lost := loseAcceptedStep(t, 4, offset)
+		for _, laterOffset := range []time.Duration{offset, -time.Hour, time.Hour, 0} {
+			n.setAlphaClocks(laterOffset)
+			n.requireCode(ir.CodeRolledBack, alpha, lost)
+			n.saveMessage(alpha, "new")
+		}
+	}
+}
+
+func TestClocksThatAreAheadAtARestoreAndLaterRefuseNoProducer(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.setAlphaClocks(48 * time.Hour)
+	n.restoreAlpha()
+	for _, offset := range []time.Duration{48 * time.Hour, 0, 48 * time.Hour} {
+		n.setAlphaClocks(offset)
+		n.saveMessage(alpha, "new")
+	}
+}
+
+func TestAcceptedStepAfterARestoreRefusesNoClientWithACorrectClock(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.restoreAlpha()
+	n.setAlphaClocks(10 * time.Minute)
+	n.acceptAlphaClocks(10 * time.Minute)
+	n.saveMessage(alpha, "new")
+}
+
+func TestRebootSoonAfterARestoreRefusesNoNewTransaction(t *testing.T) {
 	t.Parallel()
 	n := startPair(t, "light_client")
 	n.restoreAlpha()
@@ -179,15 +210,13 @@ func TestKnownIssueRebootSoonAfterARestoreRefusesANewTransaction(t *testing.T) {
 	n.powerOff(n.listReplicas(alpha))
 	n.World.RunFor(time.Minute)
 	n.startAll(n.listReplicas(alpha))
-	err := n.submitTransaction(alpha, beforeReboot).Err
+	n.requireCode("", alpha, beforeReboot)
 	n.saveMessage(alpha, "after the reboot")
-	knownissue.Expect(t, err != nil && err.Code == ir.CodeRolledBack,
-		"a reboot with correct clocks refuses a transaction that was signed after the restore")
 }
 
 func TestRebootRefusesNothingIfItsLastBlockFollowsARestoreByMoreThanTheOutage(t *testing.T) {
 	t.Parallel()
-	n := startPair(t, "light_client")
+	n := startPairWithRules(t, 3)
 	n.restoreAlpha()
 	n.World.RunFor(2 * time.Minute)
 	n.saveMessage(alpha, "last block")

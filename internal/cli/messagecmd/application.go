@@ -113,10 +113,10 @@ func newCallCommand(c *command.Context) *cobra.Command {
 		}
 		defer catchBrokenPipe()()
 		var result client.CallResult
-		getKeyTime := func() (time.Time, error) { return network.GetKeyTime(ctx, *flags.ledger) }
-		err = writeWithKey(*key, keyCreatedAt, getKeyTime, func(key string, createdAt time.Time) (err error) {
+		generateKey := func() (string, error) { return network.NewIdempotencyKey(ctx, *flags.ledger) }
+		err = writeWithKey(*key, keyCreatedAt, generateKey, func(key string) (err error) {
 			result, err = network.Call(ctx, *flags.ledger, client.Call{
-				Application: *flags.application, Input: input, IdempotencyKey: key, KeyCreatedAt: createdAt,
+				Application: *flags.application, Input: input, IdempotencyKey: key, KeyCreatedAt: keyCreatedAt,
 			})
 			return err
 		})

@@ -3,7 +3,6 @@ package messagecmd
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -127,25 +126,20 @@ func catchBrokenPipe() (stop func()) {
 // A key that is generated during an outage can precede a restore, or be ahead of the ledger's time. It is replaced
 // once if the ledger refuses it without an effect.
 func writeWithKey(
-	key string, createdAt time.Time, getKeyTime func() (time.Time, error), write func(string, time.Time) error,
-) error {
-	tryWrite := func(key string, createdAt time.Time) error {
-		return explainUnknownFate(write(key, createdAt), key, createdAt)
-	}
+	key string, createdAt time.Time, generateKey func() (string, error), write func(key string) error,
+) (err error) {
 	if key != "" || !createdAt.IsZero() {
-		return tryWrite(key, createdAt)
+		return explainUnknownFate(write(key), key, createdAt)
 	}
-	createdAt, err := getKeyTime()
-	if err != nil {
-		return err
-	}
-	err = tryWrite(rand.Text(), createdAt)
-	code := ir.GetCode(err)
-	if errors.Is(err, client.ErrUnknownFate) || code != ir.CodeRolledBack && code != ir.CodeInvalidArgument {
-		return err
-	}
-	if now, timeErr := getKeyTime(); timeErr == nil && (code == ir.CodeRolledBack || now.Before(createdAt)) {
-		return tryWrite(rand.Text(), now)
+	for range 2 {
+		if key, err = generateKey(); err != nil {
+			return err
+		}
+		err = explainUnknownFate(write(key), key, createdAt)
+		code := ir.GetCode(err)
+		if errors.Is(err, client.ErrUnknownFate) || code != ir.CodeRolledBack && code != ir.CodeInvalidArgument {
+			break
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package messagecmd
 
 import (
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -9,30 +10,23 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func TestGeneratedKeyIsReplacedOnceAfterARefusalOfItsTime(t *testing.T) {
+func TestGeneratedKeyIsReplacedOnceAfterARefusalOfItsScopeOrTime(t *testing.T) {
 	rolledBack, invalid := ir.Errorf(ir.CodeRolledBack, "restored"), ir.Errorf(ir.CodeInvalidArgument, "invalid")
 	for name, test := range map[string]struct {
 		userKey          string
 		err              error
-		clockStep        time.Duration
 		expectedKeyCount int
 	}{
-		"saved":            {"", nil, -time.Minute, 1},
-		"before a restore": {"", rolledBack, time.Second, 2},
-		"ahead":            {"", invalid, -time.Minute, 2},
-		"invalid message":  {"", invalid, time.Second, 1},
-		"unknown fate":     {"", errors.Join(client.ErrUnknownFate, rolledBack), time.Second, 1},
-		"key of the user":  {"order-17", rolledBack, time.Second, 1},
+		"saved":            {"", nil, 1},
+		"before a restore": {"", rolledBack, 2},
+		"ahead":            {"", invalid, 2},
+		"no path":          {"", ir.Errorf(ir.CodeNoPath, "no path"), 1},
+		"unknown fate":     {"", errors.Join(client.ErrUnknownFate, rolledBack), 1},
+		"key of the user":  {"order-17", rolledBack, 1},
 	} {
-		now, keys, writeCount := time.Now(), map[string]bool{}, 0
-		getKeyTime := func() (time.Time, error) {
-			now = now.Add(test.clockStep)
-			return now, nil
-		}
-		err := writeWithKey(test.userKey, time.Time{}, getKeyTime, func(key string, createdAt time.Time) error {
-			if test.userKey == "" && !createdAt.Equal(now) {
-				t.Errorf("%s: createdAt is %v, expected %v", name, createdAt, now)
-			}
+		keys, writeCount := map[string]bool{}, 0
+		generateKey := func() (string, error) { return rand.Text(), nil }
+		err := writeWithKey(test.userKey, time.Time{}, generateKey, func(key string) error {
 			keys[key] = true
 			writeCount++
 			return test.err

@@ -57,13 +57,13 @@ func newSendCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		var id ir.MessageID
-		getKeyTime := func() (time.Time, error) { return network.GetKeyTime(ctx, *from) }
-		sendMessage := func(key string, createdAt time.Time) (err error) {
-			message.IdempotencyKey, message.KeyCreatedAt = key, createdAt
+		generateKey := func() (string, error) { return network.NewIdempotencyKey(ctx, *from) }
+		sendMessage := func(key string) (err error) {
+			message.IdempotencyKey = key
 			id, err = network.Send(ctx, *from, message)
 			return err
 		}
-		if err := writeWithKey(message.IdempotencyKey, message.KeyCreatedAt, getKeyTime, sendMessage); err != nil {
+		if err := writeWithKey(message.IdempotencyKey, message.KeyCreatedAt, generateKey, sendMessage); err != nil {
 			return err
 		}
 		if text := network.FormatMessageID(id); !*wait {
@@ -76,7 +76,7 @@ func newSendCommand(c *command.Context) *cobra.Command {
 
 func addKeyTimeFlag(flags *pflag.FlagSet, createdAt *time.Time) {
 	flags.TimeVar(createdAt, "key-created-at", time.Time{}, []string{time.RFC3339Nano},
-		"RFC 3339 time before which --idempotency-key was never used; a restored ledger needs it")
+		"RFC 3339 time before which --idempotency-key was never used; a ledger that was restored below rules version 4 needs it")
 }
 
 func checkSendFlags(send *cobra.Command) (err error) {

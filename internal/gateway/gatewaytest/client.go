@@ -30,7 +30,9 @@ func (l *Ledger) NewProducer() (id ir.ProducerID) {
 func (l *Ledger) Post(operations ...ir.Operation) []ir.OperationResult {
 	l.network.t.Helper()
 	transaction := ir.ClientTransaction{Producer: l.NewProducer(), Sequence: 1, Operations: operations}
-	transaction.KeyCreatedAt = l.network.Now // as an SDK dates it
+	record := l.GetRegistry().GetLedger(l.ID)
+	transaction.KeyCreatedAt = l.network.Now
+	transaction.IsScoped, transaction.Incarnation = record.HasRulesV4(), record.Incarnation
 	results := make([]ir.OperationResult, len(operations))
 	if err := l.Submit(l.Sign(transaction), func(response ir.Response) {
 		if response.Err != nil {

@@ -226,8 +226,10 @@ type SubmitStreamResponse struct {
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// In a heartbeat: the ledger's registry revision.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// In a heartbeat: as in ListRevisionsResponse.
+	// In a heartbeat, these three are as in ListRevisionsResponse.
 	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Incarnation   uint32 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RulesVersion  uint32 `protobuf:"varint,7,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,20 @@ func (x *SubmitStreamResponse) GetRevision() uint64 {
 func (x *SubmitStreamResponse) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
 	}
 	return 0
 }
@@ -2435,8 +2451,12 @@ type ListRevisionsResponse struct {
 	Revisions [][]byte `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// The number of the revision in force.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// A lower bound of the ledger's time in Unix milliseconds, for the key_created_at of a new producer.
-	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// A lower bound of the ledger's time in Unix milliseconds, for the valid_until of a transaction.
+	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The ledger's incarnation, which a scoped transaction signs.
+	Incarnation uint32 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The rules version in force. A replica that implements only version 3 or less reports 0.
+	RulesVersion  uint32 `protobuf:"varint,5,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2488,6 +2508,20 @@ func (x *ListRevisionsResponse) GetRevision() uint64 {
 func (x *ListRevisionsResponse) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ListRevisionsResponse) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ListRevisionsResponse) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
 	}
 	return 0
 }
@@ -2620,13 +2654,15 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xa2\x01\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xe9\x01\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\"(\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\rR\vincarnation\x12#\n" +
+	"\rrules_version\x18\a \x01(\rR\frulesVersion\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
@@ -2774,11 +2810,13 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\",\n" +
 	"\x14ListRevisionsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"j\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\xb1\x01\n" +
 	"\x15ListRevisionsResponse\x12\x1c\n" +
 	"\trevisions\x18\x01 \x03(\fR\trevisions\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"\x19\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12#\n" +
+	"\rrules_version\x18\x05 \x01(\rR\frulesVersion\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xa9\x01\n" +
 	"\x18GetReplicaStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1b\n" +

@@ -38,7 +38,7 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
   const ordered = { destination: "b", payload: "ordered", channel: "orders", ordered: true };
   await assert.rejects(sender.send("a", lostMessage, lostKey), { code: "rolled_back" });
   await assert.rejects(sender.send("a", lostMessage, { idempotencyKey: "lost" }), { code: "rolled_back" });
-  await sender.waitForOutcome(await sender.send("a", lostMessage, { idempotencyKey: "new", keyCreatedAt: new Date() }));
+  await sender.waitForOutcome(await sender.send("a", lostMessage, { idempotencyKey: "new", keyCreatedAt: await sender.getKeyTime("a") }));
   await assert.rejects(reader.send("a", ordered), { code: "rolled_back", message: /ordered channel/ });
   await reader.reconcileRestore("a", { channels: true });
   await reader.waitForOutcome(await reader.send("a", ordered));

@@ -10,7 +10,8 @@ import { Confirmation } from "./confirmation.js";
 import { checkSourceDigest, type MessageOptions, type MessageQuery, SentDigests } from "./digests.js";
 import { type Credentials, loadCredentials, loadRegistry } from "./directory.js";
 import { Endpoint } from "./endpoint.js";
-import { isRetryable, type PollResult, ReplicaSet, type Timeouts } from "./failover.js";
+import { isRetryable, type PollResult, ReplicaSet, type Timeouts, UnknownFateError } from "./failover.js";
+import { generateKey } from "./generated-key.js";
 import { checkKeys, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
@@ -26,6 +27,7 @@ import {
   type Pending,
   type Responses,
 } from "./responses.js";
+import { LedgerScopes, MAX_REPORT_AGE_MS } from "./scope.js";
 import {
   createProducer,
   encodeCall,
@@ -58,11 +60,14 @@ export interface ClientOptions extends Partial<Timeouts> {
 }
 
 export interface WriteOptions {
-  /** Makes a repeat of the same write return the first result, from any process of this client, for at least 24 hours. */
+  /**
+   * Makes a repeat of the same write return the first result, from any process of this client, for at least 24 hours.
+   * Take it from `newIdempotencyKey`: a ledger takes any other key for a new one after that time.
+   */
   idempotencyKey?: string;
   /**
-   * A time before which `idempotencyKey` was never used. Store it with the key. A ledger that was restored in the last
-   * 25 hours needs it to tell a new key from one of its lost blocks. A ledger accepts a new key only from that time on, so take it from `getKeyTime`.
+   * A result of `getKeyTime` from before the first use of a free-text `idempotencyKey`. A restored ledger needs it to tell a new key
+   * from one of its lost blocks.
    */
   keyCreatedAt?: Date;
 }
@@ -85,6 +90,7 @@ export class Client {
   readonly #pendingBatches = new Map<Promise<unknown>, string>();
   readonly #sentDigests = new SentDigests();
   readonly #clocks = new LedgerClocks();
+  readonly #scopes = new LedgerScopes();
 
   private constructor(
     registry: Registry,
@@ -168,16 +174,16 @@ export class Client {
     return this.#getReplicas(ledger);
   }
 
-  #pollRevisions(ledger: Ledger): Promise<unknown> {
+  #pollRevisions(ledger: Ledger, intervalMs = REVISION_POLL_INTERVAL_MS, maxAgeMs = MAX_POLL_AGE_MS): Promise<unknown> {
     let poll = this.#revisionPolls.get(ledger.id);
     const ageMs = performance.now() - (poll?.startedAt ?? 0);
-    if (!poll || ageMs >= REVISION_POLL_INTERVAL_MS) {
+    if (!poll || ageMs >= intervalMs) {
       const done = this.#pollReplicas(ledger).then(async ({ hasAnswer, isConfirmed }) => {
         // The replicas of a minority may all be revoked.
         if (hasAnswer && !isConfirmed)
           await Promise.race([this.#discoverAddresses(), sleep(this.timeouts.failoverTimeoutMs, undefined, { ref: false })]);
       });
-      poll = { startedAt: performance.now(), firstDone: poll && ageMs < MAX_POLL_AGE_MS ? poll.firstDone : done };
+      poll = { startedAt: performance.now(), firstDone: poll && ageMs < maxAgeMs ? poll.firstDone : done };
       this.#revisionPolls.set(ledger.id, poll);
     }
     return poll.firstDone;
@@ -197,8 +203,10 @@ export class Client {
   async #fetchRevisions(ledgerName: string, fetchPage: (request: object) => Promise<unknown>): Promise<void> {
     for (;;) {
       const after = this.#registry.revision;
-      const { revisions = [], timeMs } = (await fetchPage({ after: String(after) })) as Responses["ListRevisions"];
-      this.#clocks.recordTime(this.#registry.resolveLedger(ledgerName).id, timeMs);
+      const page = (await fetchPage({ after: String(after) })) as Responses["ListRevisions"];
+      const [{ revisions = [], timeMs }, { id }] = [page, this.#registry.resolveLedger(ledgerName)];
+      this.#clocks.recordTime(id, timeMs);
+      this.#scopes.recordReport(id, page);
       if (revisions.length === 0) return;
       const before = this.#registry;
       this.#registry = revisions.slice(before.revision - after).reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
@@ -227,14 +235,26 @@ export class Client {
     }
   }
 
-  async #estimateTime(ledger: Ledger): Promise<number> {
-    await this.#pollRevisions(ledger);
-    return this.#clocks.estimateTime(ledger.id);
+  /** Returns the record of a ledger with its current incarnation if it answers, or else with the last known. */
+  async #fetchIncarnation(ledgerName: string): Promise<Ledger> {
+    const ledger = await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName));
+    await this.#pollRevisions(ledger, MAX_REPORT_AGE_MS, MAX_REPORT_AGE_MS);
+    return this.#registry.resolveLedger(ledgerName);
   }
 
-  /** Returns the `keyCreatedAt` for a new idempotency key. Unlike the local time, it is not ahead of the ledger, if that answers. */
+  /**
+   * Returns a key for one write to a ledger. It carries the ledger's incarnation and an expiry in 24 hours, so no repeat runs the write
+   * again, however late and whatever the ledger has lost.
+   */
+  async newIdempotencyKey(ledgerName: string): Promise<string> {
+    const ledger = await this.#fetchIncarnation(ledgerName);
+    return generateKey(this.#scopes.getIncarnation(ledger), this.#clocks.getLedgerTime(ledger.id));
+  }
+
+  /** Returns the `keyCreatedAt` for a new free-text idempotency key. With that very object, this client can use the key on a restored ledger. */
   async getKeyTime(ledgerName: string): Promise<Date> {
-    return new Date(await this.#estimateTime(await this.#resolve(ledgerName, (registry) => registry.resolveLedger(ledgerName))));
+    const ledger = await this.#fetchIncarnation(ledgerName);
+    return this.#scopes.createKeyTime(ledger, this.#clocks.estimateTime(ledger.id));
   }
 
   async #execute(
@@ -258,10 +278,14 @@ export class Client {
     const firstProducer = reused ?? createProducer(this.credentials.name, idempotencyKey, keyCreatedAt);
     const unknownFates = this.#unknownFates.get(ledger.id) ?? new UnknownFates(this.timeouts.requestTimeoutMs + ledger.finality_delay_ms);
     this.#unknownFates.set(ledger.id, unknownFates);
+    const getRecord = () => this.#registry.resolveLedger(ledgerName);
+    const getSigningTime = ({ sequence }: Producer) => this.#clocks.getSigningTime(ledger.id, sequence, this.#scopes.acceptsScopes(getRecord()));
+    const generated = firstProducer.key?.generated;
     let signedAtMs = 0;
     const createSubmission = (producer: Producer, encoded: Uint8Array[]) => {
-      const timeMs = (signedAtMs = this.#clocks.getSigningTime(ledger.id, producer.sequence));
-      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs);
+      const timeMs = (signedAtMs = getSigningTime(producer));
+      const scope = this.#scopes.selectScope(getRecord(), producer);
+      const transaction = signTransaction(this.#registry.network, this.credentials, ledger.id, producer, encoded, timeMs, scope);
       const fetchResponse = async () =>
         (await (await this.#awaitReplicas(ledger)).submit(transaction, ledger.finality_delay_ms)) as Responses["Submit"];
       const renew = async (retained: Uint8Array[]): Promise<Submission | undefined> => {
@@ -272,17 +296,19 @@ export class Client {
     };
     const submitAs = async (producer: Producer) => {
       if (producer.sequence === 1n) await this.#pollRevisions(ledger);
+      // Without its scope, a lost key would be new to a reconciled ledger.
+      if (generated && !this.#scopes.acceptsScopes(getRecord())) await this.refreshRegistry(ledgerName);
       const submission = createSubmission(producer, operations);
       const getResubmission = () => {
         const sends = operations.map((encoded, index) => ({ encoded, channel: operationChannels[index] }));
         // Each resend acknowledges the last response, which would otherwise count against the client's share for a day.
         let { sequence } = producer;
-        const createResend = (refused: Uint8Array[]) => createSubmission({ id: producer.id, sequence: ++sequence }, refused);
+        const createResend = (refused: Uint8Array[]) => createSubmission({ ...producer, sequence: ++sequence }, refused);
         return createResubmission(sends, submission, idempotencyKey === undefined ? createResend : undefined);
       };
       const response = await unknownFates.submitInOrder(channels, idempotencyKey, submission.fetchResponse, getResubmission);
       // After an error the producer's next sequence is uncertain, so only a success returns it.
-      if (idempotencyKey === undefined) idle.push({ id: producer.id, sequence: producer.sequence + 1n });
+      if (idempotencyKey === undefined) idle.push({ ...producer, sequence: producer.sequence + 1n });
       return response;
     };
     const { results = [] } = await submitAs(firstProducer).catch(async (error: unknown) => {
@@ -290,14 +316,26 @@ export class Client {
       if (CLOCK_REFUSAL_CODES.includes(error.code)) {
         // The estimate is wrong if the last poll failed, or if the machine was suspended since.
         await this.#pollReplicas(ledger);
-        const nowMs = this.#clocks.getSigningTime(ledger.id, firstProducer.sequence);
-        // During a suspension, the ledger may have pruned an idempotency key that this write repeats.
-        if (nowMs < signedAtMs || (idempotencyKey === undefined && nowMs > signedAtMs + VALIDITY_MS)) return submitAs(firstProducer);
+        const nowMs = getSigningTime(firstProducer);
+        if (generated && error.code === "transaction_expired" && nowMs >= generated.expiryMs) {
+          const expiry = new Date(generated.expiryMs).toISOString();
+          throw new UnknownFateError(
+            new HopgateError(error.code, `the idempotency key expired at ${expiry}, and the ledger has no record of an earlier write with it`),
+          );
+        }
+        // During a suspension, the ledger may have pruned a free-text key that this write repeats.
+        const isFreeText = idempotencyKey !== undefined && !generated;
+        if (nowMs < signedAtMs || (!isFreeText && nowMs > signedAtMs + VALIDITY_MS)) return submitAs(firstProducer);
+      }
+      if (error.code === "malformed") {
+        // The registry has rules version 4, and the ledger, whose poll failed, may not.
+        await this.#pollReplicas(ledger);
+        if (!this.#scopes.acceptsScopes(getRecord())) return submitAs(firstProducer);
       }
       // A restored ledger refuses every earlier producer. A write that a lost block may have applied has the code `unknown_fate` instead.
       if (error.code !== "rolled_back") throw error;
       if (idempotencyKey === undefined) idle.length = 0;
-      // The time sample may precede a forward step, and would then date every new key before the restore.
+      // The last poll may precede the restore, or a forward step that moved its date.
       await this.#pollReplicas(ledger);
       if (idempotencyKey !== undefined) throw error;
       return submitAs(createProducer(this.credentials.name));

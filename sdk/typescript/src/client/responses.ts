@@ -60,7 +60,7 @@ export interface Responses {
   GetProof: { proof?: string };
   Query: { response?: string };
   FollowInbox: { entries?: RawInboxEntry[] };
-  ListRevisions: { revisions?: string[]; timeMs?: string };
+  ListRevisions: { revisions?: string[]; timeMs?: string; incarnation?: number; rulesVersion?: number };
 }
 
 /** What a successful call did. `sent` has the IDs of the messages that it saved. */

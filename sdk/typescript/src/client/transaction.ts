@@ -6,6 +6,7 @@ import type { Registry } from "../verifier/registry.js";
 import { encodePolicy, MAX_HOPS, MAX_POLICY_LIST_LENGTH } from "../verifier/values.js";
 import { MAX_NAME_SIZE, Writer } from "../verifier/wire.js";
 import type { Credentials } from "./directory.js";
+import { clampValidUntil, type GeneratedKey, KEY_LIFETIME_MS, parseGeneratedKey } from "./generated-key.js";
 import { checkKeys, convertToBytes } from "./input.js";
 
 const MAX_OPERATIONS = 4096;
@@ -46,8 +47,10 @@ export interface Message {
 export interface Producer {
   id: Uint8Array;
   sequence: bigint;
-  /** Set if `id` is derived from an idempotency key, which was not used before this time. */
-  keyCreatedAtMs?: number;
+  /** Set if `id` is derived from an idempotency key, which was not used before `createdAtMs`. */
+  key?: { createdAtMs: number; createdAt: Date | undefined; generated: GeneratedKey | undefined };
+  /** Without a key, the scope of the first scoped transaction. */
+  incarnation?: number;
 }
 
 function hashParts(...parts: (Uint8Array | string)[]): Buffer {
@@ -67,9 +70,10 @@ export function createProducer(clientName: string, idempotencyKey?: string, keyC
     "invalid_argument",
     "keyCreatedAt must be a valid Date that is not in the future",
   );
-  const keyCreatedAtMs = Math.max(keyCreatedAt?.getTime() ?? 0, UNKNOWN_KEY_TIME_MS);
+  const generated = parseGeneratedKey(idempotencyKey);
+  const createdAtMs = generated ? generated.expiryMs - KEY_LIFETIME_MS : Math.max(keyCreatedAt?.getTime() ?? 0, UNKNOWN_KEY_TIME_MS);
   const id = hashParts(`hopgate idempotency key\0${clientName}\0${idempotencyKey}`);
-  return { id: id.subarray(0, PRODUCER_ID_SIZE), sequence: 1n, keyCreatedAtMs };
+  return { id: id.subarray(0, PRODUCER_ID_SIZE), sequence: 1n, key: { createdAtMs, createdAt: keyCreatedAt, generated } };
 }
 
 function checkName(field: string, text: string): string {
@@ -148,6 +152,7 @@ export function signTransaction(
   producer: Producer,
   operations: Uint8Array[],
   signedAtMs: number,
+  scope: number | undefined,
 ): Uint8Array {
   const body = Buffer.concat([new Writer().writeUint(operations.length).finish(), ...operations]);
   checkRule(
@@ -155,13 +160,14 @@ export function signTransaction(
     "too_large",
     `transaction has ${operations.length} operations in ${body.length} bytes, the limits are ${MAX_OPERATIONS} and ${MAX_OPERATIONS_SIZE}; split the batch`,
   );
+  const [generated, validUntilMs] = [producer.key?.generated, signedAtMs + VALIDITY_MS];
   const writer = new Writer().writeUint(ledger).writeText(credentials.name).writeRaw(producer.id);
   writer
     .writeUint(producer.sequence)
     .writeUint(producer.sequence - 1n)
-    .writeUint(signedAtMs + VALIDITY_MS);
-  // A restored ledger needs the time to tell a new producer from one of its lost blocks.
-  const prefix = writer.writeUint(producer.keyCreatedAtMs ?? signedAtMs).finish();
+    .writeUint(generated ? clampValidUntil(generated, validUntilMs) : validUntilMs);
+  // A restored ledger needs the scope, or below rules version 4 the time, to tell a new producer from one of its lost blocks.
+  const prefix = (scope === undefined ? writer.writeUint(producer.key?.createdAtMs ?? signedAtMs) : writer.writeByte(0).writeUint(scope)).finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
-  return Buffer.concat([Uint8Array.of(0x01, 0x0a), prefix, body, sign(null, digest, credentials.signingKey)]);
+  return Buffer.concat([Uint8Array.of(0x01, scope === undefined ? 0x0a : 0x0d), prefix, body, sign(null, digest, credentials.signingKey)]);
 }

@@ -9,7 +9,7 @@ export const FIRST_SETTLEMENT_LINK = 2 ** 31;
 
 /** The bound of a link's challenge window: 7 days. */
 export const MAX_WINDOW_MS = 604_800_000;
-const MAX_INCARNATION = 100;
+export const MAX_INCARNATION = 100;
 
 const asUint32 = asNumber(2 ** 32 - 1);
 const asByte = asNumber(255);

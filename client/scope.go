@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// maxReportAge is how long a report gives the incarnation of new keys. A restore takes longer.
+const maxReportAge = time.Second
+
+// scope is the only incarnation that may apply a transaction. The zero value is no scope.
+type scope struct {
+	isSet       bool
+	incarnation ir.Incarnation
+}
+
+// ledgerReport is a heartbeat or the answer to a poll.
+type ledgerReport interface {
+	GetTimeMs() uint64
+	GetIncarnation() uint32
+	GetRulesVersion() uint32
+}
+
+// incarnationSample is the incarnation that a ledger reported.
+type incarnationSample struct {
+	incarnation ir.Incarnation
+	receivedAt  time.Time
+}
+
+func (c *Client) recordReport(ledger ir.LedgerID, report ledgerReport) {
+	c.clocks.recordTime(ledger, report.GetTimeMs())
+	if report.GetRulesVersion() > 0 { // A replica of an earlier release reports no incarnation.
+		c.incarnations.Store(ledger, incarnationSample{ir.Incarnation(report.GetIncarnation()), time.Now()})
+	}
+}
+
+func (c *Client) getIncarnationSample(ledger ir.LedgerID) incarnationSample {
+	stored, _ := c.incarnations.Load(ledger)
+	sample, _ := stored.(incarnationSample)
+	return sample
+}
+
+// recordHeartbeat handles the time, the incarnation and the rules version of a heartbeat.
+func (p *Producer) recordHeartbeat(heartbeat ledgerReport) {
+	p.client.recordReport(p.ledger, heartbeat)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.ledgerScope = scope{isSet: heartbeat.GetRulesVersion() >= 4, incarnation: ir.Incarnation(heartbeat.GetIncarnation())}
+}
+
+// fetchIncarnation returns the incarnation for a new key: the current one if the ledger answers, or else the last known.
+func (c *Client) fetchIncarnation(ctx context.Context, ledgerName string) (ir.LedgerID, ir.Incarnation, error) {
+	ledger, err := c.resolveLedger(ctx, ledgerName)
+	if err != nil {
+		return 0, 0, err
+	}
+	if time.Since(c.getIncarnationSample(ledger).receivedAt) > maxReportAge {
+		select {
+		case <-c.startPollAfter(ledger, maxReportAge, maxReportAge):
+		case <-ctx.Done():
+		}
+	}
+	return ledger, max(c.getIncarnationSample(ledger).incarnation, c.Registry().GetLedger(ledger).Incarnation), ctx.Err()
+}
+
+// selectScope returns the scope of the producer's next transaction. It needs the mutex.
+func (p *Producer) selectScope() scope {
+	switch key := p.options.key; {
+	case !p.ledgerScope.isSet:
+		return scope{}
+	case p.options.keyCreatedAt == 0:
+		if !p.window.scope.isSet { // A producer ID keeps its scope, so its sender learns of a restore.
+			p.window.scope = p.ledgerScope
+		}
+		return p.window.scope
+	case key.generated != nil:
+		return scope{isSet: true, incarnation: key.generated.incarnation}
+	case key.dateScope.incarnation >= p.ledgerScope.incarnation:
+		return key.dateScope
+	}
+	return scope{} // The ledger refuses an earlier scope for good, and no scope only until the client is reconciled.
+}
+
+// dateTransaction sets the scope, ValidUntil and KeyCreatedAt of the producer's next transaction. It needs the mutex.
+func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.Time) {
+	selected := p.selectScope()
+	transaction.IsScoped, transaction.Incarnation = selected.isSet, selected.incarnation
+	localTime, signedAt := ir.Time(now.UnixMilli()), p.client.clocks.getLedgerTime(p.ledger, now)
+	if !p.ledgerScope.isSet {
+		signedAt = min(signedAt, localTime)
+	}
+	// Below rules version 4, a restored ledger checks the date of every transaction with Acknowledged 0.
+	if p.window.getAcknowledged() > 0 && localTime.Sub(signedAt) <= maxSigningLead {
+		signedAt = max(signedAt, localTime)
+	}
+	transaction.ValidUntil = signedAt.Add(ir.DefaultValidity)
+	if generated := p.options.key.generated; generated != nil {
+		transaction.ValidUntil = generated.clampValidUntil(transaction.ValidUntil)
+	}
+	switch {
+	case selected.isSet:
+	case p.options.keyCreatedAt != 0:
+		transaction.KeyCreatedAt = p.options.keyCreatedAt
+	default:
+		transaction.KeyCreatedAt = signedAt
+	}
+}

@@ -1,0 +1,49 @@
+// From rules version 4 on, a transaction signs the only incarnation that may apply it: its scope.
+import type { Ledger } from "../verifier/records.js";
+import type { Responses } from "./responses.js";
+import type { Producer } from "./transaction.js";
+
+const SCOPE_RULES_VERSION = 4;
+/** How long a report gives the incarnation of new keys. A restore takes longer. */
+export const MAX_REPORT_AGE_MS = 1000;
+
+/** What the ledgers have reported about their incarnations. */
+export class LedgerScopes {
+  readonly #reports = new Map<number, { rulesVersion: number; incarnation: number }>();
+  readonly #keyTimes = new WeakMap<Date, { ledger: number; timeMs: number; incarnation: number }>();
+
+  /** A replica of an earlier release reports neither field. Answers can arrive out of order, and both only grow. */
+  recordReport(ledger: number, { rulesVersion = 0, incarnation = 0 }: Responses["ListRevisions"]): void {
+    const last = this.#reports.get(ledger) ?? { rulesVersion, incarnation };
+    this.#reports.set(ledger, { rulesVersion: Math.max(last.rulesVersion, rulesVersion), incarnation: Math.max(last.incarnation, incarnation) });
+  }
+
+  /** The registry's record can be ahead of the ledger, so it counts only until the ledger has answered. */
+  acceptsScopes(ledger: Ledger): boolean {
+    return (this.#reports.get(ledger.id)?.rulesVersion ?? ledger.rules_version) >= SCOPE_RULES_VERSION;
+  }
+
+  getIncarnation(ledger: Ledger): number {
+    return Math.max(this.#reports.get(ledger.id)?.incarnation ?? 0, ledger.incarnation);
+  }
+
+  /** Returns a date that scopes a free-text key. No copy of it does. */
+  createKeyTime(ledger: Ledger, timeMs: number): Date {
+    const keyTime = new Date(timeMs);
+    this.#keyTimes.set(keyTime, { ledger: ledger.id, timeMs, incarnation: this.getIncarnation(ledger) });
+    return keyTime;
+  }
+
+  /** Returns the scope of the next transaction of `producer`, or undefined for none. */
+  selectScope(ledger: Ledger, producer: Producer): number | undefined {
+    if (!this.acceptsScopes(ledger)) return undefined;
+    const { key } = producer;
+    // A producer keeps its scope, so that a restored ledger refuses it.
+    if (!key) return (producer.incarnation ??= this.getIncarnation(ledger));
+    if (key.generated) return key.generated.incarnation;
+    const origin = key.createdAt && this.#keyTimes.get(key.createdAt);
+    if (origin?.ledger !== ledger.id || origin.timeMs !== key.createdAtMs) return undefined;
+    // The ledger refuses an earlier scope for good, and no scope only until the client is reconciled.
+    return origin.incarnation >= this.getIncarnation(ledger) ? origin.incarnation : undefined;
+  }
+}
