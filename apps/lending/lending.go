@@ -33,6 +33,9 @@ const (
 // releasedResultPrefix starts the result of a release whose collateral another client has received.
 const releasedResultPrefix = "the collateral was released to "
 
+// disputedResult is that of a new payment's release if version 1, which stored no recipient, has released the collateral.
+const disputedResult = releasedResultPrefix + "the recipient of an earlier payment"
+
 // Request is the JSON input of a call or a query. docs/applications.md lists each method's fields.
 type Request struct {
 	Method     string `json:"method"`
@@ -54,21 +57,31 @@ type payload struct {
 	Recipient  string `json:"recipient,omitempty"`
 	// IsLiquidation is set only if version 2 took the liquidator's payment, so no release under version 1 was for it.
 	IsLiquidation bool `json:"liquidation,omitempty"`
+	// IsRepayment is the same for a repayment. Version 2 does not set it.
+	IsRepayment bool `json:"repayment,omitempty"`
 }
 
 // Application implements app.Application.
 type Application struct {
-	// isVersion1 selects the first version. There a method ignores the keys of the others, a release always has
-	// the default timeout, and a payment for collateral that is gone is kept.
-	isVersion1 bool
+	// number selects an earlier version, unless it is 0. In version 1 a method ignores the keys of the others, a release
+	// always has the default timeout, and a payment for collateral that is gone is kept. Version 2 has no disputes: it
+	// refunds such a liquidation, and keeps such a repayment.
+	number uint32
 }
+
+func (a Application) getNumber() uint32 { return cmp.Or(a.number, 3) }
+
+func (a Application) isVersion1() bool { return a.number == 1 }
+
+func (a Application) hasDisputes() bool { return a.getNumber() >= 3 }
 
 // GetVersion implements app.Versioned.
 func (a Application) GetVersion() app.Version {
-	if a.isVersion1 {
-		return app.Version{Number: 1}
+	version := app.Version{Number: a.getNumber()}
+	if version.Number > 1 {
+		version.Previous = Application{number: version.Number - 1}
 	}
-	return app.Version{Number: 2, Previous: Application{isVersion1: true}}
+	return version
 }
 
 // Name implements app.Application.
@@ -93,13 +106,19 @@ func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 		return a.closeLoan(ctx, call.Sender, request)
 	case "release":
 		loan, err := loadRecord[Loan](ctx, prefixLoan, request.Loan)
-		if err == nil && (loan.State == LoanActive || loan.IsReleased) {
+		if err == nil && (loan.State == LoanActive || loan.State == LoanDisputed || loan.IsReleased) {
 			err = fmt.Errorf("loan %s has no collateral to release", loan.Loan)
 		}
 		if err != nil {
 			return nil, err
 		}
 		return nil, a.sendRelease(ctx, loan, ir.Duration(request.TimeoutMS))
+	}
+	if a.hasDisputes() {
+		if request.Method == "refund" || request.Method == "keep" {
+			return resolveDispute(ctx, call, request)
+		}
+		return nil, fmt.Errorf("method %q is not mint, fund, set_price, borrow, repay, liquidate, release, refund or keep", request.Method)
 	}
 	return nil, fmt.Errorf("method %q is not mint, fund, set_price, borrow, repay, liquidate or release", request.Method)
 }
@@ -173,7 +192,7 @@ func (a Application) closeLoan(ctx app.Context, payer string, request Request) (
 		return nil, err
 	}
 	credit(ctx, keyPool, loan.Amount)
-	if !a.isVersion1 {
+	if !a.isVersion1() {
 		loan.Payer, loan.RefundReason = payer, ""
 	}
 	app.Store(ctx, prefixLoan+loan.Loan, loan)
@@ -186,9 +205,10 @@ func (a Application) sendRelease(ctx app.Context, loan Loan, timeout ir.Duration
 		Destination: loan.CollateralLedger, Timeout: timeout.Std(),
 		Payload: app.EncodeJSON(payload{
 			Loan: loan.Loan, Recipient: loan.Recipient, IsLiquidation: loan.State == LoanLiquidated && loan.Payer != "",
+			IsRepayment: loan.State == LoanRepaid && loan.Payer != "" && a.hasDisputes(),
 		}),
 	})
-	if timeout == 0 && ir.GetCode(err) == ir.CodeDeadlineTooShort && !a.isVersion1 {
+	if timeout == 0 && ir.GetCode(err) == ir.CodeDeadlineTooShort && !a.isVersion1() {
 		return a.sendRelease(ctx, loan, ir.MaxTimeout)
 	}
 	return err
@@ -232,7 +252,7 @@ func (a Application) releaseCollateral(ctx app.Context, source string, request p
 		return fmt.Errorf("%s has not granted loan %s", source, position.Loan)
 	case position.State != PositionReleased:
 		position.State = PositionReleased
-		if !a.isVersion1 {
+		if !a.isVersion1() {
 			position.Recipient = request.Recipient
 		}
 		credit(ctx, prefixBalance+request.Recipient, position.Collateral)
@@ -240,8 +260,8 @@ func (a Application) releaseCollateral(ctx app.Context, source string, request p
 	case position.Recipient != "" && position.Recipient != request.Recipient:
 		// The lender was restored from a backup that lacks the first payment.
 		return fmt.Errorf("%s%s", releasedResultPrefix, position.Recipient)
-	case position.Recipient == "" && request.IsLiquidation: // version 1 stored no recipient
-		return errors.New(releasedResultPrefix + "the recipient of an earlier payment")
+	case position.Recipient == "" && (request.IsLiquidation || request.IsRepayment):
+		return errors.New(disputedResult)
 	}
 	return nil
 }
@@ -273,18 +293,22 @@ func (a Application) OnOutcome(ctx app.Context, message app.Message, outcome app
 func (a Application) settleRelease(ctx app.Context, release payload, outcome app.Outcome) error {
 	loan, err := loadRecord[Loan](ctx, prefixLoan, release.Loan)
 	switch {
-	case err != nil || loan.IsReleased:
+	case err != nil || loan.IsReleased || loan.State == LoanDisputed:
 		return err
-	case loan.Recipient != release.Recipient && !a.isVersion1: // its payment was refunded
+	case loan.Recipient != release.Recipient && !a.isVersion1(): // its payment was refunded
 	case release.IsLiquidation && loan.State != LoanLiquidated: // so was this one, and its recipient has repaid since
-	case outcome.Verdict == ir.VerdictApplicationError && !a.isVersion1:
+	case release.IsRepayment && loan.State != LoanRepaid: // or has liquidated since
+	case outcome.Verdict == ir.VerdictApplicationError && string(outcome.Result) == disputedResult && a.hasDisputes():
+		loan.State, loan.DisputedState = LoanDisputed, loan.State
+		app.Store(ctx, prefixLoan+loan.Loan, loan)
+	case outcome.Verdict == ir.VerdictApplicationError && !a.isVersion1():
 		// Otherwise the position is lost or refunded, so the borrower has the collateral and owes the repayment.
 		if reason := string(outcome.Result); loan.State == LoanLiquidated || strings.HasPrefix(reason, releasedResultPrefix) {
 			return refundPayment(ctx, loan, reason)
 		}
 	case outcome.Verdict == ir.VerdictExpired:
 		timeout := ir.MaxTimeout
-		if a.isVersion1 {
+		if a.isVersion1() {
 			timeout = 0
 		}
 		// The missing path that made the release expire may outlast it.

@@ -2,6 +2,7 @@ package lending
 
 import (
 	"encoding/json"
+	"maps"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/internal/methodinput"
@@ -22,6 +23,14 @@ var methodKeys = map[string]methodinput.Keys{
 	"totals":    {},
 }
 
+// methodKeysV3 adds the methods of version 3.
+var methodKeysV3 = func() map[string]methodinput.Keys {
+	keys := maps.Clone(methodKeys)
+	keys["refund"] = methodinput.Keys{Allowed: []string{"loan"}}
+	keys["keep"] = keys["refund"]
+	return keys
+}()
+
 // MarshalJSON omits the fields that are zero, except the price of set_price.
 func (r Request) MarshalJSON() ([]byte, error) {
 	type fields Request
@@ -35,12 +44,15 @@ func (r Request) MarshalJSON() ([]byte, error) {
 }
 
 func (a Application) decodeRequest(encoded []byte) (Request, error) {
-	if a.isVersion1 {
+	if a.isVersion1() {
 		request, err := app.DecodeJSON[Request](encoded)
 		if request.Method != "borrow" {
 			request.TimeoutMS = 0
 		}
 		return request, err
+	}
+	if a.hasDisputes() {
+		return methodinput.Decode[Request](encoded, methodKeysV3)
 	}
 	return methodinput.Decode[Request](encoded, methodKeys)
 }

@@ -23,6 +23,8 @@ const (
 	LoanActive     = "active"
 	LoanRepaid     = "repaid"
 	LoanLiquidated = "liquidated"
+	// LoanDisputed holds a payment for collateral whose recipient is unknown, until an administrator refunds or keeps it.
+	LoanDisputed = "disputed"
 )
 
 // Position is the collateral of a loan, on the ledger that holds it.
@@ -54,6 +56,8 @@ type Loan struct {
 	// Payer has closed the loan. RefundReason says why the last payment was refunded.
 	Payer        string `json:"payer,omitempty"`
 	RefundReason string `json:"refund_reason,omitempty"`
+	// DisputedState is the state that a disputed loan gets if its payment is kept.
+	DisputedState string `json:"disputed_state,omitempty"`
 }
 
 // Totals are a ledger's sums. Supply always equals Balances + Pool + Locked.

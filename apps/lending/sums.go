@@ -86,7 +86,7 @@ func (c summingContext) Set(key string, value []byte) {
 
 // wrapContext returns the context through which the handlers write.
 func (a Application) wrapContext(ctx app.Context) app.Context {
-	if a.isVersion1 {
+	if a.isVersion1() {
 		return ctx
 	}
 	return summingContext{ctx}

@@ -8,7 +8,6 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/apps/lending"
 	"github.com/fallowmere/hopgate/apptest"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 )
 
 func TestKeysThatTheMethodWouldIgnoreAreRefused(t *testing.T) {
@@ -120,11 +119,15 @@ func TestPayerOfALoanWhoseCollateralIsGoneIsRefunded(t *testing.T) {
 	expectEqual(t, "the totals", totals, lending.Totals{Supply: 200, Balances: 100, Pool: 100})
 }
 
-// newUpgradedFixture runs closeLoan under version 1 on a loan that bob may liquidate, upgrades lending, and rewinds
-// the lender to the state that closeLoan has saved.
-func newUpgradedFixture(t *testing.T, closeLoan func(f fixture, loan string)) (_ fixture, loan string) {
+// newUpgradedFixture runs closeLoan under version 1 on a loan that bob may liquidate, upgrades lending to version, and
+// rewinds the lender to the state that closeLoan has saved.
+func newUpgradedFixture(t *testing.T, version uint32, closeLoan func(f fixture, loan string)) (_ fixture, loan string) {
 	options := apptest.Options{Clients: accounts, Versions: map[string]uint32{lending.Name: 1}}
-	f := fixture{apptest.New(t, options, rewindingLender{}), t}
+	versions, err := app.ListVersions(rewindingLender{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := fixture{apptest.New(t, options, versions[version]), t}
 	loan = f.openLoan("alpha", "hub", 0)
 	f.Settle()
 	f.setPrice("hub", "alpha", lending.PriceScale/2)
@@ -148,8 +151,8 @@ func liquidateAfterBackup(f fixture, loan string) {
 	f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
 }
 
-func TestLiquidatorOfCollateralThatVersion1ReleasedIsRefunded(t *testing.T) {
-	f, loan := newUpgradedFixture(t, repayAfterBackup)
+func TestVersion2RefundsALiquidatorOfCollateralThatVersion1Released(t *testing.T) {
+	f, loan := newUpgradedFixture(t, 2, repayAfterBackup)
 	release := f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan}).Sent[0]
 	f.Settle()
 	expectEqual(t, "the liquidator's balance", f.getBalance("hub", "bob"), 100)
@@ -164,7 +167,7 @@ func TestLiquidatorOfCollateralThatVersion1ReleasedIsRefunded(t *testing.T) {
 }
 
 func TestRepeatedReleaseOfALiquidationOfVersion1IsNotRefunded(t *testing.T) {
-	f, loan := newUpgradedFixture(t, func(f fixture, loan string) {
+	f, loan := newUpgradedFixture(t, 3, func(f fixture, loan string) {
 		f.CutLink("hub", "alpha")
 		f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
 		f.GetLedger("hub").MustCall(lending.Name, "save")
@@ -177,24 +180,8 @@ func TestRepeatedReleaseOfALiquidationOfVersion1IsNotRefunded(t *testing.T) {
 	expectEqual(t, "whether the loan is released", f.findLoan("hub", loan).IsReleased, true)
 }
 
-func TestKnownIssueBorrowerRepaysALoanThatVersion1Liquidated(t *testing.T) {
-	f, loan := newUpgradedFixture(t, liquidateAfterBackup)
-	f.call("hub", "alice", lending.Request{Method: "repay", Loan: loan})
-	f.Settle()
-	knownissue.Expect(t, f.getBalance("hub", "alice")+f.getBalance("alpha", "alice") == 0,
-		"the borrower has paid, and has neither the collateral nor a refund")
-}
-
-func TestKnownIssueRepeatedLiquidationOfVersion1IsRefunded(t *testing.T) {
-	f, loan := newUpgradedFixture(t, liquidateAfterBackup)
-	f.call("hub", "bob", lending.Request{Method: "liquidate", Loan: loan})
-	f.Settle()
-	knownissue.Expect(t, f.getBalance("hub", "bob") == 100 && f.getBalance("alpha", "bob") == 150,
-		"the liquidator has both the collateral and the payment")
-}
-
 func TestLateFailureOfALiquidationRefundsNoRepayment(t *testing.T) {
-	f, loan := newUpgradedFixture(t, repayAfterBackup)
+	f, loan := newUpgradedFixture(t, 2, repayAfterBackup)
 	f.call("hub", "alice", lending.Request{Method: "liquidate", Loan: loan})
 	for err := error(nil); err == nil; { // It ends once the first release has failed, with repeats in flight.
 		_, err = f.GetLedger("hub").Call(lending.Name, lending.Request{Method: "release", Loan: loan})
