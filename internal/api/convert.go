@@ -5,6 +5,7 @@ import (
 
 	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
@@ -81,10 +82,14 @@ func (c converter) convertLink(id ir.LinkID) *hopgatev1.Link {
 }
 
 func (c converter) convertAttempt(attempt inspect.AttemptStatus) *hopgatev1.Attempt {
-	return &hopgatev1.Attempt{
+	converted := &hopgatev1.Attempt{
 		Number: attempt.Number, Kind: attempt.Kind.String(), Path: convertAll(attempt.Path.Links(), c.convertLink),
 		Height: attempt.Height, Time: convertTime(attempt.Time),
 	}
+	if attempt.Time != 0 {
+		converted.ExpectedBy = convertTime(attempt.Time.Add(routing.GetFloor(c.Registry, attempt.Path)))
+	}
+	return converted
 }
 
 func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.SourceStatus {
@@ -93,6 +98,10 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		return &hopgatev1.SourceStatus{
 			Id: id, Verdict: status.Verdict.String(), Digest: convertDigest(status.Digest), Resolved: status.IsResolved,
 		}
+	}
+	var closedBy string
+	if status.ChannelClosedBy > 0 {
+		closedBy = c.FormatMessageID(ir.MessageID{Stream: status.Header.ID.Stream, Sequence: status.ChannelClosedBy})
 	}
 	return &hopgatev1.SourceStatus{
 		Id:         id,
@@ -107,6 +116,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 
 		NeedsResolution: status.NeedsResolution,
 		Deferred:        status.IsDeferred,
+		ChannelClosedBy: closedBy,
 	}
 }
 

@@ -145,3 +145,18 @@ func TestChannelsOfRulesVersion1CarryOver(t *testing.T) {
 	ids = append(ids, f.alpha.Send(2, newOrderedSend("closed"))...)
 	expectEqual(t, "the execution count", f.Finish(ir.Minute).Executed, uint64(len(ids)))
 }
+
+func TestStatusNamesTheMessageThatClosedTheChannel(t *testing.T) {
+	f, send := newFixture(t), newOrderedSend("c")
+	send.Via = []ir.LedgerID{alpha, hub, beta}
+	f.hub.IsDown = true
+	first, failed := f.alpha.Send(1, send)[0], f.alpha.Send(1, newOrderedSend("c"))[0]
+	later := f.alpha.Send(2, send)
+	f.alpha.Execute(&ir.Cancel{ID: failed}, &ir.Retry{ID: failed, Via: []ir.LedgerID{alpha, bypass, beta}})
+	f.Run(ir.Minute)
+	expectEqual(t, "ChannelClosedBy before the failure", f.getSourceStatus(first).ChannelClosedBy, 0)
+	for _, id := range later {
+		expectEqual(t, "ChannelClosedBy", f.getSourceStatus(id).ChannelClosedBy, failed.Sequence)
+		expectEqual(t, "Cancelling", f.getSourceStatus(id).Cancelling, false)
+	}
+}

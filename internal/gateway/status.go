@@ -31,6 +31,13 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{message.first},
 		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
+	if header := &status.Header; header.ChannelSequence > 1 {
+		channel := g.loadOutChannel(stream.Stream, header.Sender, header.Channel)
+		if channel.isClosed() && 0 < channel.last && channel.last < sequence {
+			// The source cancels such a message by itself: see cancelAfterFailure.
+			status.ChannelClosedBy, status.Cancelling = channel.last, false
+		}
+	}
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
 	status.Digest, _ = g.findSentDigest(stream, sequence)
 	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()

@@ -152,8 +152,10 @@ type SourceStatus struct {
 	// Attempts holds the first attempt and, if there is a later one, the last.
 	Attempts    []AttemptStatus
 	PayloadSize int
-	// Cancelling is set once a cancellation was requested.
+	// Cancelling is set once a cancellation was requested, unless ChannelClosedBy is set.
 	Cancelling bool
+	// ChannelClosedBy is the sequence of an earlier message whose failure has closed the ordered channel, or 0.
+	ChannelClosedBy uint64
 	// ExpectedBy is when the last attempt's outcome is final if nothing fails.
 	ExpectedBy ir.Time
 	// SettleBy is when the source takes the last attempt to be lost.

@@ -243,14 +243,17 @@ func (x *Hop) GetReceivedAt() *timestamppb.Timestamp {
 
 // Attempt is one try of a message over one path.
 type Attempt struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 for a message's first attempt. Later numbers come from a counter of the stream.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// deliver, cancel or expire.
 	Kind string  `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Path []*Link `protobuf:"bytes,3,rep,name=path,proto3" json:"path,omitempty"`
 	// The source's block that made the attempt. Only the source sets height and time.
-	Height        uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Height uint64                 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// When this attempt's outcome is final if nothing fails. Only the source sets it.
+	ExpectedBy    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expected_by,json=expectedBy,proto3" json:"expected_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +319,13 @@ func (x *Attempt) GetHeight() uint64 {
 func (x *Attempt) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *Attempt) GetExpectedBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpectedBy
 	}
 	return nil
 }
@@ -426,9 +436,11 @@ type SourceStatus struct {
 	Deferred bool `protobuf:"varint,13,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Unless 0, the settled message was saved at most this long ago, after a restart of the source.
 	// A send with this ID that was confirmed earlier was lost in a rollback, and is another message.
-	MaxAgeMs      uint64 `protobuf:"varint,14,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxAgeMs uint64 `protobuf:"varint,14,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// The ID of an earlier message whose failure has closed the ordered channel. cancelling is then unset.
+	ChannelClosedBy string `protobuf:"bytes,15,opt,name=channel_closed_by,json=channelClosedBy,proto3" json:"channel_closed_by,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SourceStatus) Reset() {
@@ -557,6 +569,13 @@ func (x *SourceStatus) GetMaxAgeMs() uint64 {
 		return x.MaxAgeMs
 	}
 	return 0
+}
+
+func (x *SourceStatus) GetChannelClosedBy() string {
+	if x != nil {
+		return x.ChannelClosedBy
+	}
+	return ""
 }
 
 // OperationResult is the result of one operation of a transaction.
@@ -1628,19 +1647,21 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\tR\areceipt\x123\n" +
 	"\asent_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06sentAt\x12;\n" +
 	"\vreceived_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"receivedAt\"\xa3\x01\n" +
+	"receivedAt\"\xe0\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12$\n" +
 	"\x04path\x18\x03 \x03(\v2\x10.hopgate.v1.LinkR\x04path\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc0\x01\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12;\n" +
+	"\vexpected_by\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expectedBy\"\xc0\x01\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\x98\x04\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xc4\x04\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1661,7 +1682,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"overdue_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\toverdueAt\x12\x1a\n" +
 	"\bdeferred\x18\r \x01(\bR\bdeferred\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\"\x80\x01\n" +
+	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\x12*\n" +
+	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +
@@ -1801,32 +1823,33 @@ var file_hopgate_v1_types_proto_depIdxs = []int32{
 	18, // 2: hopgate.v1.Hop.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 3: hopgate.v1.Attempt.path:type_name -> hopgate.v1.Link
 	18, // 4: hopgate.v1.Attempt.time:type_name -> google.protobuf.Timestamp
-	18, // 5: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
-	4,  // 6: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
-	3,  // 7: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
-	18, // 8: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
-	18, // 9: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
-	18, // 10: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
-	0,  // 11: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
-	18, // 12: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	0,  // 13: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
-	1,  // 14: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
-	1,  // 15: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
-	18, // 16: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
-	1,  // 17: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
-	18, // 18: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
-	18, // 19: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
-	17, // 20: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
-	18, // 21: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
-	18, // 22: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
-	18, // 23: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
-	18, // 24: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
-	18, // 25: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 5: hopgate.v1.Attempt.expected_by:type_name -> google.protobuf.Timestamp
+	18, // 6: hopgate.v1.Header.deadline:type_name -> google.protobuf.Timestamp
+	4,  // 7: hopgate.v1.SourceStatus.header:type_name -> hopgate.v1.Header
+	3,  // 8: hopgate.v1.SourceStatus.attempts:type_name -> hopgate.v1.Attempt
+	18, // 9: hopgate.v1.SourceStatus.expected_by:type_name -> google.protobuf.Timestamp
+	18, // 10: hopgate.v1.SourceStatus.settle_by:type_name -> google.protobuf.Timestamp
+	18, // 11: hopgate.v1.SourceStatus.overdue_at:type_name -> google.protobuf.Timestamp
+	0,  // 12: hopgate.v1.OperationResult.error:type_name -> hopgate.v1.Error
+	18, // 13: hopgate.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	0,  // 14: hopgate.v1.Refusal.error:type_name -> hopgate.v1.Error
+	1,  // 15: hopgate.v1.Refusal.link:type_name -> hopgate.v1.Link
+	1,  // 16: hopgate.v1.OutboundLink.link:type_name -> hopgate.v1.Link
+	18, // 17: hopgate.v1.OutboundLink.oldest_time:type_name -> google.protobuf.Timestamp
+	1,  // 18: hopgate.v1.InboundLink.link:type_name -> hopgate.v1.Link
+	18, // 19: hopgate.v1.InboundLink.accepted_at:type_name -> google.protobuf.Timestamp
+	18, // 20: hopgate.v1.InboundLink.blocked_since:type_name -> google.protobuf.Timestamp
+	17, // 21: hopgate.v1.InboundLink.counters:type_name -> hopgate.v1.InboundLink.CountersEntry
+	18, // 22: hopgate.v1.InboundLink.window_end:type_name -> google.protobuf.Timestamp
+	18, // 23: hopgate.v1.Stream.oldest_time:type_name -> google.protobuf.Timestamp
+	18, // 24: hopgate.v1.Stream.overdue_since:type_name -> google.protobuf.Timestamp
+	18, // 25: hopgate.v1.StalledChannel.since:type_name -> google.protobuf.Timestamp
+	18, // 26: hopgate.v1.ApplicationState.deferred_since:type_name -> google.protobuf.Timestamp
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_types_proto_init() }
