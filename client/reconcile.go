@@ -12,7 +12,7 @@ import (
 
 // Reconciliation selects refusals of a restored ledger. By default they are this client's own.
 type Reconciliation struct {
-	// Channels accepts ordered sends again. Keys treats each unknown idempotency key as new.
+	// Channels accepts ordered sends again. Keys treats each unknown free-text idempotency key as new.
 	Channels, Keys bool
 	// An administrator may set one of these: another client, an application, or all of both.
 	Sender, Application string

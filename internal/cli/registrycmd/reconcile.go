@@ -31,7 +31,7 @@ func newLedgerReconcileCommand(c *command.Context) *cobra.Command {
 	}
 	flags := target.Flags()
 	flags.BoolVar(&scope.Channels, "channels", false, "accept ordered sends; send the lost messages first")
-	flags.BoolVar(&scope.Keys, "keys", false, "treat unknown idempotency keys as new, those of lost blocks too")
+	flags.BoolVar(&scope.Keys, "keys", false, "treat unknown free-text idempotency keys and earlier SDKs' writes as new, those of lost blocks too")
 	flags.StringVar(&scope.Sender, "sender", "", "for this client")
 	flags.StringVar(&scope.Application, "app", "", "for this application's own channels")
 	flags.BoolVar(&scope.AllOwners, "all", false, "for every client and application")

@@ -74,29 +74,20 @@ test("a new producer's write is signed again if its machine was suspended during
   assert.match(await client.send("a", { destination: "b", payload: "x" }), /^a\/b\/inbox\//);
 });
 
-test("the refusal of a key renews a time sample from before a forward step", { timeout: 180_000 }, async (context) => {
+test("the refusal of a key renews an incarnation from before a restore", { timeout: 180_000 }, async (context) => {
   const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
   context.after(() => {
     client.close();
   });
-  // An earlier test has restored a. Until a poll follows the first submission, each sample is from before a step of stepMs.
-  const stepMs = 30 * 60_000;
-  // eslint-disable-next-line @typescript-eslint/unbound-method -- The mock passes its receiver.
-  const { recordTime } = LedgerClocks.prototype;
-  const { mock } = context.mock.method(LedgerClocks.prototype, "recordTime", function (this: LedgerClocks, ledger: number, timeMs?: string) {
-    recordTime.call(this, ledger, String(Number(timeMs) - stepMs));
-  });
-  delayNextSubmission(context, () => {
-    const poll = context.mock.method(ReplicaSet.prototype, "poll", function (this: ReplicaSet, ...parameters: Parameters<ReplicaSet["poll"]>) {
-      mock.restore();
-      poll.mock.restore();
-      return this.poll(...parameters);
-    });
-  });
-  const sendNewKey = async (idempotencyKey: string) =>
-    client.send("a", { destination: "b", payload: "x" }, { idempotencyKey, keyCreatedAt: await client.getKeyTime("a") });
-  await assert.rejects(sendNewKey("outdated sample"), { code: "rolled_back" });
-  await sendNewKey("current sample");
+  const sendNewKey = async () => client.send("a", { destination: "b", payload: "x" }, { idempotencyKey: await client.newIdempotencyKey("a") });
+  // The machine is suspended during the restore, so its last poll seems recent.
+  const suspendedAt = performance.now();
+  context.mock.method(performance, "now", () => suspendedAt);
+  await sendNewKey();
+  await copyData("a", "data", "backup");
+  await restoreLedger("a", "b");
+  await assert.rejects(sendNewKey(), { code: "rolled_back" });
+  await sendNewKey();
 });
 
 test("a reused producer's write is signed again if it expired before its transmission", { timeout: 180_000 }, async (context) => {
@@ -192,11 +183,11 @@ test("a batch does not change with its caller's array", { timeout: 180_000 }, as
     return pending;
   };
   await context.test("during a refresh of the registry", async () => {
+    const options = { idempotencyKey: await client.newIdempotencyKey("a") };
     const failLookup = () => {
       throw new HopgateError("unknown_ledger", "the registry is outdated");
     };
     context.mock.method(client.registry, "resolveLedger", failLookup, { times: 1 });
-    const options = { idempotencyKey: "cleared", keyCreatedAt: new Date() };
     assert.deepEqual(await sendAndClear(options), [await client.send("a", message, options)]);
   });
   await context.test("before an unknown fate", async () => {

@@ -133,7 +133,7 @@ export function encodeCall(application: string, input: Uint8Array | string): Uin
 export interface Reconciliation {
   /** Accept its ordered sends again. */
   channels?: boolean;
-  /** Treat each of its unknown idempotency keys as new. */
+  /** Treat each of its unknown free-text idempotency keys as new. */
   keys?: boolean;
 }
 

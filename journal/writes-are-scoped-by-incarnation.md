@@ -1,0 +1,39 @@
+# Writes are scoped by incarnation, not by date
+
+**Problem.** A restored ledger must refuse a write that a lost block may have applied, and it has no record of those blocks. Under rules version 3 it compared the
+write's date with the restore's. That gave one wrong answer (clocks behind at the restore: a lost key was saved again) and four outages (a reboot, a refused or
+accepted step, a slow client). Three patches (`WallTime`, `MaxWallTime`, `SteppedTime`) had each traded one case for another. Separately, a key repeated after 24 hours was new.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Estimate the restore's date better | Rejected. The ledger's blocks cannot tell an outage from a correction of slow clocks, so each estimate refuses new writes or admits lost ones |
+| Refuse every unknown producer until a reconciliation | Sound, but no client could write, not even the reconciliation |
+| Sign the incarnation | Chosen. Only that incarnation applies the transaction, so no block lost before it has one. It costs 2 bytes in place of a 6-byte date |
+| Keep every key for good | Rejected earlier: see `key-is-new-after-its-retention.md` |
+| Put the incarnation and the expiry into the key | Chosen for generated keys. `valid_until` stays in the 24 hours up to the expiry, so the record outlives every valid repeat |
+
+## Details that the first design had wrong or open
+
+- The signature does not cover the kind. A bare incarnation in the place of `key_created_at` would let anyone turn a dated transaction into a scoped one, so a zero
+  byte precedes it. No dated transaction has that value.
+- With `valid_until` exactly 24 hours before the expiry, the record ends in the millisecond in which a repeat is still valid. The lower bound is 1 ms later.
+- A scope *above* the ledger's incarnation gets `rate_limited`. The SDKs treat `rolled_back` as final, and the ledger may still install that restore.
+- A producer keeps its first scope. Otherwise one whose record the backup lacks would continue without an error, and its sender would not learn of the restore.
+- The TypeScript SDK has no stream, so `ListRevisions` reports the incarnation and the rules version too. The client's registry can be ahead of the ledger.
+- A free-text key is scoped only by the very value that `GetKeyTime` returned. Comparing monotonic readings by order would also have covered `time.Now()`, but `GetKeyTime`
+  shifts its result to the ledger's time, and a time from before the restore could then pass. Each client keeps the last 65,536 values or more.
+- A new key polls the ledger if the last report is over 1 s old. With the 30 s of ordinary polls, the first key after a restore was refused.
+- One timer remains, and it only refuses: for 48 hours, a reconciliation does not admit an unknown unscoped producer that has acknowledged transactions.
+
+## Cost
+
+After a restore, free-text keys without such a value, and all writes of earlier SDKs, wait for `ledger reconcile --keys`. From then on the ledger takes a lost one for new,
+as it did before for keys. For an earlier SDK's pending first transaction without a key, that is weaker than the date was, so the operator stops such clients first.
+The dated rules stay in `key_time.go`, for logs and restores of rules version 3. Free text after 24 hours has no fix.
+
+## Tests
+
+`scope_test.go` in `internal/gateway`, `client` and `internal/e2e`; `TestNoClockDecidesAboutAScopedTransaction`; `scope.ts`; `transactions.json`, which both SDKs reproduce; and
+the planted bug `restore_ignores_scope`.
