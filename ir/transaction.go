@@ -8,7 +8,7 @@ import (
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
 // *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction, *StreamEndsTransaction,
-// *LostDeliveryReport or *EvidenceDismissal.
+// *LostDeliveryReport, *EvidenceDismissal or *FenceTransaction.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -30,6 +30,7 @@ const (
 	transactionLostDelivery
 	transactionDismissal
 	transactionScopedClient
+	transactionFence
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -43,7 +44,7 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionScopedClient); kind {
+	switch kind := readEnum(reader, transactionFence); kind {
 	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
@@ -54,6 +55,8 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 		transaction = &ProtocolTransaction{Link: ReadLinkID(reader), Body: reader.Blob()}
 	case transactionRevision:
 		transaction = &RevisionTransaction{reader.Bytes(MaxRevisionSize)}
+	case transactionFence:
+		transaction = readFenceTransaction(reader)
 	case transactionRefusal:
 		transaction = &RefusalReport{ReadRefusal(reader)}
 	case transactionCheckpoint:

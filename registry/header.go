@@ -44,12 +44,17 @@ func (h *revisionHeader) checkSignatures(operators *Epoch) error {
 	if !h.isRootSigned() {
 		digest = ir.HashForRole("operator", h.bodyHash)
 	}
-	checks, err := operators.AppendChecks(nil, digest, h.quorum)
-	if err != nil || h.quorum.Epoch != 0 || slices.Contains(signature.NewVerifier(0).VerifyBatch(checks), false) {
+	if !operators.isSignedBy(digest, h.quorum) {
 		return ir.Errorf(ir.CodeUnauthorized, "revision %d lacks valid signatures of %d operators",
 			h.number, operators.Threshold)
 	}
 	return nil
+}
+
+// isSignedBy reports whether quorum is a signature of digest by the operators e.
+func (e *Epoch) isSignedBy(digest ir.Hash, quorum ir.Quorum) bool {
+	checks, err := e.AppendChecks(nil, digest, quorum)
+	return err == nil && quorum.Epoch == 0 && !slices.Contains(signature.NewVerifier(0).VerifyBatch(checks), false)
 }
 
 // getHeader returns the header of the revision with number. That of the manifest is zero.

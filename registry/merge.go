@@ -30,7 +30,10 @@ func upsert[T any, K comparable](kind string, current, changes []T, getKey func(
 
 func (r *Registry) merge(changes *Records) (Records, error) {
 	current := &r.records
-	merged := Records{Operators: cmp.Or(changes.Operators, r.records.Operators)}
+	merged := Records{
+		Operators: cmp.Or(changes.Operators, current.Operators),
+		Sequencer: cmp.Or(changes.Sequencer, current.Sequencer),
+	}
 	var errs [6]error
 	merged.Ledgers, errs[0] = upsert("ledger", current.Ledgers, changes.Ledgers,
 		func(l *Ledger) ir.LedgerID { return l.ID }, isLedgerChangeAllowed)

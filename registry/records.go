@@ -31,7 +31,9 @@ type Manifest struct {
 // or name), or is added. Nothing is ever deleted.
 type Records struct {
 	// Operators sign revisions. It is required in a manifest.
-	Operators    *Epoch        `json:"operators,omitempty"`
+	Operators *Epoch `json:"operators,omitempty"`
+	// Sequencer is set only by a revision that moves it.
+	Sequencer    *Sequencer    `json:"sequencer,omitempty"`
 	Ledgers      []Ledger      `json:"ledgers,omitempty"`
 	Links        []Link        `json:"links,omitempty"`
 	KeySets      []KeySet      `json:"key_sets,omitempty"`

@@ -43,6 +43,8 @@ type Registry struct {
 	revisions [][]byte
 	headers   []*revisionHeader // one per element of revisions
 	genesis   *Registry         // nil at revision 0
+	// lastMoveNumber is the number of the last revision with a Sequencer, or 0.
+	lastMoveNumber uint64
 	// A partial registry has these two without revisions and headers.
 	revisionNumber uint64
 	revisionDigest ir.Hash
@@ -70,6 +72,9 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 func New(manifest *Manifest) (*Registry, error) {
 	if manifest.Version != Version {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest has format version %d, expected %d", manifest.Version, Version)
+	}
+	if manifest.Sequencer != nil {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "manifest has a sequencer, which only a revision can set")
 	}
 	registry, err := build(manifest.Network, manifest.Records)
 	if err != nil {

@@ -55,18 +55,25 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 	if next, err := r.buildNext(revision); err == nil {
 		root = r.extendTree(next, &changes).getHash()
 	}
-	operators, quorum := r.records.Operators, ir.Quorum{}
-	digest := newRevisionHeader(revision, body).computeDigest(r.network, root)
+	quorum, err := r.signAsOperators(newRevisionHeader(revision, body).computeDigest(r.network, root), keyring)
+	if err != nil {
+		return nil, err
+	}
+	return quorum.Append(append(wire.AppendBytes([]byte{RevisionVersion}, body), root[:]...)), nil
+}
+
+func (r *Registry) signAsOperators(digest ir.Hash, keyring ir.Keyring) (quorum ir.Quorum, err error) {
+	operators := r.records.Operators
 	for index, key := range operators.Keys {
 		if signed, err := keyring.Sign(key, digest); err == nil && len(quorum.Signatures) < operators.Threshold {
 			quorum.Add(index, signed)
 		}
 	}
 	if len(quorum.Signatures) < operators.Threshold {
-		return nil, ir.Errorf(ir.CodeUnauthorized, "a revision needs %d operator keys, and %d are available",
+		return quorum, ir.Errorf(ir.CodeUnauthorized, "a revision needs %d operator keys, and %d are available",
 			operators.Threshold, len(quorum.Signatures))
 	}
-	return quorum.Append(append(wire.AppendBytes([]byte{RevisionVersion}, body), root[:]...)), nil
+	return quorum, nil
 }
 
 // decodeSigned splits a signed revision. The header lacks its tree, and root is zero in version 1.
@@ -75,17 +82,18 @@ func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeade
 	return splitSigned(network, signed, decodeBody)
 }
 
-// decodeSignedFields sets only the fields that checkSuccessor needs, and builds no value for the others.
+// decodeSignedFields sets only the fields that checkSuccessor and IsSupersededBy need, and builds no value for the others.
 func decodeSignedFields(body []byte, revision *Revision) error {
 	var fields struct {
 		Number    uint64
 		Previous  ir.Hash
 		Operators json.RawMessage
+		Sequencer *Sequencer
 	}
 	if err := json.Unmarshal(body, &fields); err != nil {
 		return err
 	}
-	revision.Number, revision.Previous = fields.Number, fields.Previous
+	revision.Number, revision.Previous, revision.Sequencer = fields.Number, fields.Previous, fields.Sequencer
 	switch size := len(fields.Operators); {
 	case size == 0:
 		return nil
@@ -171,6 +179,9 @@ func (r *Registry) Apply(signed []byte) (*Registry, error) {
 			revision.Number)
 	}
 	next.genesis, next.revisionNumber, next.revisionDigest = r.Genesis(), header.number, header.digest
+	if next.lastMoveNumber = r.lastMoveNumber; revision.Sequencer != nil {
+		next.lastMoveNumber = revision.Number
+	}
 	next.revisions, next.headers = append(r.Revisions(), signed), append(slices.Clip(r.headers), header)
 	return next, nil
 }
@@ -180,6 +191,9 @@ func (r *Registry) buildNext(revision *Revision) (next *Registry, err error) {
 	records, err := r.merge(&revision.Records)
 	if err == nil {
 		next, err = build(r.network, records)
+	}
+	if err == nil {
+		err = r.checkMove(revision.Sequencer, next)
 	}
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", revision.Number, err)

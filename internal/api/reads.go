@@ -202,12 +202,14 @@ func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.G
 
 func (s *server) ListRevisions(ctx context.Context, request *connect.Request[hopgatev1.ListRevisionsRequest]) (*connect.Response[hopgatev1.ListRevisionsResponse], error) {
 	var now ir.Time
+	var fenceTerm registry.Term
 	return serveRead(ctx, s, func(gateway inspect.Gateway) ([][]byte, *ir.Error) {
-		now = s.Replica.GetStatus().MinBlockTime
+		now, fenceTerm = s.Replica.GetStatus().MinBlockTime, gateway.GetFenceTerm()
 		return gateway.GetRegistry().Revisions(), nil
 	}, func(revisions [][]byte, current *registry.Registry) *hopgatev1.ListRevisionsResponse {
 		response := &hopgatev1.ListRevisionsResponse{Revision: current.Revision(), TimeMs: uint64(now)}
 		response.Incarnation, response.RulesVersion = s.getIncarnationAndRules(current)
+		response.FenceTerm = uint64(fenceTerm)
 		size := 0
 		for index := request.Msg.After; index < current.Revision() && size < maxPageBytes; index++ {
 			response.Revisions = append(response.Revisions, revisions[index])

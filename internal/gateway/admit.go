@@ -37,8 +37,9 @@ type admission struct {
 	// which needs a revision that a replay had not reached.
 	statements      acceptedStatements
 	undecodedHeight uint64
-	// registry has the admitted revisions, or is nil.
+	// registry has the admitted revisions, or is nil. fenceTerm is that of the last admitted fence.
 	registry     *registry.Registry
+	fenceTerm    registry.Term
 	reports      map[reportKey]*reportLimit
 	reportBudget tokenBucket
 }
@@ -107,7 +108,9 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 			case *ir.ProtocolTransaction:
 				g.getLinkAdmission(transaction.Link).addChange(prepared.linkChange, block.Time)
 			case *ir.RevisionTransaction:
-				_ = g.admitRevision(transaction.Revision)
+				_ = g.admitRevision(transaction.Revision, true)
+			case *ir.FenceTransaction:
+				_ = g.admitFence(transaction)
 			case *ir.CheckpointTransaction:
 				_ = g.admission.witness.retainCheckpoint(transaction)
 			}
@@ -153,7 +156,11 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.StreamEndsTransaction:
 			err = g.checkStreamEnds(&transaction.StreamEnds)
 		case *ir.RevisionTransaction:
-			if err = g.admitRevision(transaction.Revision); err == nil {
+			if err = g.admitRevision(transaction.Revision, false); err == nil {
+				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: g.getAdmittedRestore()}
+			}
+		case *ir.FenceTransaction:
+			if err = g.admitFence(transaction); err == nil {
 				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: g.getAdmittedRestore()}
 			}
 		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:
@@ -307,24 +314,6 @@ func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, w
 	if last, ok := a.producers[key]; ok && (last <= transaction.Sequence || isReset) {
 		delete(a.producers, key)
 	}
-}
-
-func (g *Gateway) admitRevision(signed []byte) *ir.Error {
-	current := g.registry
-	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > current.Revision() {
-		current = admitted
-	}
-	if err := current.AuthenticateRevision(signed); err != nil {
-		return ir.AsError(err, ir.CodeInvalidRevision)
-	}
-	next, err := extendRegistry(current, signed)
-	if err == nil {
-		err = g.checkSupport(next)
-	}
-	if err == nil {
-		g.admission.registry = next
-	}
-	return err
 }
 
 // reportRefusal returns the transaction that logs a refusal at admission, or nil.

@@ -58,17 +58,58 @@ func (g *Gateway) setRegistry(current *registry.Registry) {
 
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
 func (g *Gateway) applyRevision(signed []byte) *ir.Error {
-	next, err := extendRegistry(g.block.nextRegistry, signed)
-	if err != nil {
-		return err
+	if g.block.nextRegistry.IsSupersededBy(signed) {
+		g.state.IsSuperseded = true
+		return nil
 	}
+	next, err := extendRegistry(g.block.nextRegistry, signed)
+	if err == nil {
+		g.installRegistry(next)
+	}
+	return err
+}
+
+// installRegistry stores the revisions that next adds to those of the current block.
+func (g *Gateway) installRegistry(next *registry.Registry) {
 	if err := g.checkSupport(next); err != nil {
 		panic(statemachine.Fault{Err: err}) // the leader's binary supports it, so going on would diverge
 	}
-	g.revisions.Append(signed)
+	for _, signed := range next.Revisions()[g.block.nextRegistry.Revision():] {
+		g.revisions.Append(signed)
+	}
 	g.endIncarnation(next)
 	g.block.nextRegistry = next
-	return nil
+}
+
+// getAdmittedRegistry returns the registry after the admitted revisions.
+func (g *Gateway) getAdmittedRegistry() *registry.Registry {
+	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > g.registry.Revision() {
+		return admitted
+	}
+	return g.registry
+}
+
+// admitRevision adds signed to the view. It skips the check of the fence if it isInLog.
+func (g *Gateway) admitRevision(signed []byte, isInLog bool) *ir.Error {
+	current := g.getAdmittedRegistry()
+	if current.IsSupersededBy(signed) {
+		g.admission.registry = current
+		return nil
+	}
+	if err := current.AuthenticateRevision(signed); err != nil {
+		return ir.AsError(err, ir.CodeInvalidRevision)
+	}
+	next, err := extendRegistry(current, signed)
+	if err == nil && !isInLog {
+		err = g.checkUnfenced(next, signed)
+	}
+	if err == nil {
+		err = g.checkSupport(next)
+	}
+	if err == nil {
+		g.admission.registry = next
+	}
+	return err
 }
 
 // extendRegistry returns current after a signed revision, or CodeDuplicateBatch if it has it.

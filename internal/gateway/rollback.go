@@ -132,7 +132,9 @@ func (g *Gateway) getAdmittedRestore() ir.Incarnation {
 
 // isStopped is also true for the rest of the block that installs a new incarnation, whose height may
 // be that of a lost block.
-func (g *Gateway) isStopped() bool { return len(g.state.Rollbacks) > 0 || g.block.isIncarnationEnded }
+func (g *Gateway) isStopped() bool {
+	return len(g.state.Rollbacks) > 0 || g.state.IsSuperseded || g.block.isIncarnationEnded
+}
 
 // IsStopped implements statemachine.Witnessed.
 func (g *Gateway) IsStopped() bool { return g.isStopped() }
@@ -140,6 +142,8 @@ func (g *Gateway) IsStopped() bool { return g.isStopped() }
 // CheckRollback implements inspect.Gateway and linkquery.Server.
 func (g *Gateway) CheckRollback() *ir.Error {
 	switch {
+	case g.state.IsSuperseded:
+		return g.checkSuperseded()
 	case g.GetStoppingWitness() != 0:
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d, of which %[3]s "+
 			"accepted a batch; run `hopgate ledger restore %[1]s` or, only if %[1]s has its current disks, "+
@@ -161,7 +165,9 @@ func (g *Gateway) CheckRollback() *ir.Error {
 // checkpoints keep it a witness.
 func (g *Gateway) checkStopped(transaction ir.Transaction) *ir.Error {
 	switch transaction.(type) {
-	case *ir.RevisionTransaction, *ir.CheckpointTransaction, *ir.RefusalReport, *ir.EvidenceDismissal:
+	case *ir.RevisionTransaction, *ir.FenceTransaction:
+		return g.checkSuperseded()
+	case *ir.CheckpointTransaction, *ir.RefusalReport, *ir.EvidenceDismissal:
 		return nil
 	}
 	return g.CheckRollback()

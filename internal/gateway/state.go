@@ -8,6 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // stateVersion is the format version of state and of every key, value and queue record.
@@ -60,6 +61,10 @@ type state struct {
 	Restarts  []restartPoint    `json:",omitzero"`
 	Dismissed dismissedEvidence `json:",omitzero"`
 	Restore   restoreState
+	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
+	FenceTerm registry.Term `json:",omitzero"`
+	// IsSuperseded stops the ledger: it has a revision that a move of the sequencer has omitted.
+	IsSuperseded bool `json:",omitzero"`
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds
 

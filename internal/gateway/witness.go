@@ -120,7 +120,7 @@ func (g *Gateway) GetHead() linkquery.Head {
 // getNewestRegistry returns the registry in force, or the one that the process started with if that is
 // newer, as after a rollback. Replicas may differ in it, so Apply must not use it.
 func (g *Gateway) getNewestRegistry() *registry.Registry {
-	if g.config.Genesis.Revision() > g.registry.Revision() {
+	if g.config.Genesis.IsNewerThan(g.registry) {
 		return g.config.Genesis
 	}
 	return g.registry
@@ -181,8 +181,8 @@ func (g *Gateway) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
 	if err != nil {
 		return nil
 	}
-	revisions, size := g.getNewestRegistry().Revisions(), 0
-	for _, signed := range revisions[min(query.revision, uint64(len(revisions))):] {
+	size := 0
+	for _, signed := range listMissingRevisions(g.getNewestRegistry(), query.revision) {
 		if size >= maxAnswerRevisionBytes {
 			return transactions
 		}
@@ -235,6 +235,9 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 // checkStartRegistry fails if the revisions that the process started with contradict the installed ones. The
 // ledger would otherwise ignore a restore that was signed from an outdated directory.
 func (g *Gateway) checkStartRegistry() *ir.Error {
+	if g.registry.Supersedes(g.config.Genesis) {
+		return nil
+	}
 	started, installed := g.config.Genesis.Revisions(), g.registry.Revisions()
 	for index := range min(len(started), len(installed)) {
 		if !bytes.Equal(started[index], installed[index]) {

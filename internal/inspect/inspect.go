@@ -13,6 +13,8 @@ import (
 type Gateway interface {
 	// GetRegistry returns the registry in force.
 	GetRegistry() *registry.Registry
+	// GetFenceTerm returns the term of the last ir.FenceTransaction, or 0.
+	GetFenceTerm() registry.Term
 	// CheckRollback fails with CodeRolledBack while the ledger is stopped because it lost final blocks.
 	CheckRollback() *ir.Error
 	// GetSourceStatus returns what the source knows of a message, or CodeUnknownMessage.

@@ -8,6 +8,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
+// moveInterval is the time between two submissions of the last move of the sequencer to one leader.
+const moveInterval = 5 * time.Second
+
 // receiver polls one ledger's progress on all links into it, with one request at a time.
 type receiver struct {
 	host      *agent.Host
@@ -17,6 +20,8 @@ type receiver struct {
 	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.
 	submittedRevision uint64
 	submittedAt       time.Duration
+	// moveDueAt is the monotonic time of the next submission of the last move of the sequencer.
+	moveDueAt time.Duration
 }
 
 // poll is what a link had done when its progress was requested. The leader handles requests in
@@ -56,8 +61,18 @@ func (r *receiver) submitRevisions() {
 	}
 }
 
+// submitLastMove stops the ledger if it has a revision that the last move of the sequencer has omitted. Its revision
+// number does not show that.
+func (r *receiver) submitLastMove() {
+	number, move := r.host.Registry().GetLastMove()
+	if now := r.host.Env.Elapsed(); move != nil && r.ledger.Revision+1 >= number && now >= r.moveDueAt {
+		r.ledger.Submit(&ir.RevisionTransaction{Revision: move}, nil)
+		r.moveDueAt = now + moveInterval
+	}
+}
+
 func (r *receiver) handleNewLeader() {
-	r.submittedRevision = 0
+	r.submittedRevision, r.moveDueAt = 0, 0
 	for _, served := range r.links {
 		// The primary could not deliver without a leader, so a standby's timeout starts again.
 		served.readyAt = r.host.Env.Elapsed()
@@ -67,6 +82,7 @@ func (r *receiver) handleNewLeader() {
 }
 
 func (r *receiver) handleTick() {
+	r.submitLastMove()
 	for _, served := range r.links {
 		served.isReadDelayed = false
 		served.isPollDue = served.isPollDue || served.needsPolling()

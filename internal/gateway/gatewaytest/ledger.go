@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // reopenInterval is the mean number of blocks between two restarts of a shadow.
@@ -65,6 +66,13 @@ func (l *Ledger) openGateway(config gateway.Config, store statemachine.Store) *g
 	opened, err := gateway.Open(config, store)
 	l.network.check(err)
 	return opened
+}
+
+// OpenEmpty returns the gateway of a replica of l that starts with an empty store and the registry started.
+func (l *Ledger) OpenEmpty(started *registry.Registry) *gateway.Gateway {
+	config := l.shadowConfig
+	config.Genesis = started
+	return l.openGateway(config, storage.NewMemoryStore())
 }
 
 // Submit offers a transaction for the next block and returns the refusal at admission. Otherwise

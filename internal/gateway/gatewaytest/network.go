@@ -222,6 +222,9 @@ func (n *Network) SignRevision(changes registry.Records) *ir.RevisionTransaction
 	return &ir.RevisionTransaction{Revision: signed}
 }
 
+// GetOperatorKeys returns the keys that sign revisions and fences.
+func (n *Network) GetOperatorKeys() ir.Keyring { return n.built.OperatorKeys }
+
 // RotateKeys activates a new epoch of each key set. The previous epoch ends after gracePeriod, or
 // is revoked if that is 0.
 func (n *Network) RotateKeys(gracePeriod ir.Duration, keySets ...registry.KeySet) {

@@ -2456,7 +2456,9 @@ type ListRevisionsResponse struct {
 	// The ledger's incarnation, which a scoped transaction signs.
 	Incarnation uint32 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The rules version in force. A replica that implements only version 3 or less reports 0.
-	RulesVersion  uint32 `protobuf:"varint,5,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	RulesVersion uint32 `protobuf:"varint,5,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The lowest term of the sequencer whose revisions the ledger takes.
+	FenceTerm     uint64 `protobuf:"varint,6,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2522,6 +2524,13 @@ func (x *ListRevisionsResponse) GetIncarnation() uint32 {
 func (x *ListRevisionsResponse) GetRulesVersion() uint32 {
 	if x != nil {
 		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *ListRevisionsResponse) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
 	}
 	return 0
 }
@@ -2810,13 +2819,15 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\",\n" +
 	"\x14ListRevisionsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"\xb1\x01\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"\xd0\x01\n" +
 	"\x15ListRevisionsResponse\x12\x1c\n" +
 	"\trevisions\x18\x01 \x03(\fR\trevisions\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x12#\n" +
-	"\rrules_version\x18\x05 \x01(\rR\frulesVersion\"\x19\n" +
+	"\rrules_version\x18\x05 \x01(\rR\frulesVersion\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\x06 \x01(\x04R\tfenceTerm\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"\xa9\x01\n" +
 	"\x18GetReplicaStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1b\n" +

@@ -23,6 +23,7 @@ const asRevisionBody = asSparseObject({
   previous: asHex,
   description: asText,
   operators: asNullable(asOptional(asEpoch)),
+  sequencer: asNullable(asOptional(asSparseObject({ ledger: asUint, term: asUint }))),
   ...RECORD_LISTS,
 });
 

@@ -1,0 +1,117 @@
+package registry
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// Term orders the moves of the sequencer. Its low 16 bits are the ID of the coordinator, the ledger that orders the
+// move itself, so two moves with one term share one log. The manifest has term 0.
+type Term uint64
+
+const coordinatorBits = 16
+
+// NextTerm returns the lowest term of coordinator that is at least minTerm.
+func NextTerm(minTerm Term, coordinator ir.LedgerID) Term {
+	term := minTerm>>coordinatorBits<<coordinatorBits | Term(coordinator)
+	if term < minTerm {
+		term += 1 << coordinatorBits
+	}
+	return term
+}
+
+// GetCoordinator returns the ledger that orders the move with term t.
+func (t Term) GetCoordinator() ir.LedgerID { return ir.LedgerID(t) }
+
+// Sequencer names the ledger that orders the following revisions. A revision that has one is a move, and needs a
+// higher term than the previous move.
+type Sequencer struct {
+	Ledger ir.LedgerID `json:"ledger"`
+	Term   Term        `json:"term"`
+}
+
+// GetSequencer returns the ledger that orders the next revision. It is the manifest's first until a move.
+func (r *Registry) GetSequencer() *Ledger {
+	if moved := r.records.Sequencer; moved != nil {
+		return r.ledgers[moved.Ledger]
+	}
+	return &r.records.Ledgers[0]
+}
+
+// GetTerm returns the term of the last move, or 0.
+func (r *Registry) GetTerm() Term {
+	if moved := r.records.Sequencer; moved != nil {
+		return moved.Term
+	}
+	return 0
+}
+
+// GetLastMove returns the number and the signed form of the last revision that moved the sequencer, or 0 and nil.
+func (r *Registry) GetLastMove() (number uint64, signed []byte) {
+	if r.lastMoveNumber == 0 {
+		return 0, nil
+	}
+	return r.lastMoveNumber, r.revisions[r.lastMoveNumber-1]
+}
+
+func (r *Registry) checkMove(moved *Sequencer, next *Registry) error {
+	if moved != nil && (moved.Term <= r.GetTerm() || next.GetLedger(moved.Ledger) == nil) {
+		return fmt.Errorf("sequencer has ledger %d and term %d, expected a known ledger and a term above %d",
+			moved.Ledger, moved.Term, r.GetTerm())
+	}
+	return nil
+}
+
+// IsSupersededBy reports whether signed is a move of a later term that omits a revision of r. Only the current
+// operators of r count, so that a replaced key cannot undo its handover.
+func (r *Registry) IsSupersededBy(signed []byte) bool {
+	revision, header, _, err := splitSigned(r.network, signed, decodeSignedFields)
+	if err != nil || revision.Sequencer == nil || revision.Sequencer.Term <= r.GetTerm() {
+		return false
+	}
+	isConflicting := revision.Number <= r.Revision() ||
+		revision.Number == r.Revision()+1 && revision.Previous != r.hashLastRevision()
+	return isConflicting && header.isRootSigned() && header.checkSignatures(r.records.Operators) == nil
+}
+
+// Supersedes reports whether the last move of r omits a revision of other.
+func (r *Registry) Supersedes(other *Registry) bool {
+	_, move := r.GetLastMove()
+	return r.GetTerm() > other.GetTerm() && other.IsSupersededBy(move)
+}
+
+// IsNewerThan reports whether a holder of other must replace it with r.
+func (r *Registry) IsNewerThan(other *Registry) bool {
+	return r.Revision() > other.Revision() && r.GetTerm() >= other.GetTerm() || r.Supersedes(other)
+}
+
+// SignFence returns the transaction that installs the revisions of r after installedNumber on ledger, and fences it
+// at term.
+func (r *Registry) SignFence(
+	ledger ir.LedgerID, term Term, installedNumber uint64, keyring ir.Keyring,
+) (fence *ir.FenceTransaction, err error) {
+	fence = &ir.FenceTransaction{Term: uint64(term), Revisions: r.revisions[min(installedNumber, r.Revision()):]}
+	fence.Quorum, err = r.signAsOperators(r.hashFence(ledger, fence), keyring)
+	return fence, err
+}
+
+// CheckFence fails unless the operators of r have signed fence for ledger. r must have the revisions of fence.
+func (r *Registry) CheckFence(ledger ir.LedgerID, fence *ir.FenceTransaction) *ir.Error {
+	if !r.records.Operators.isSignedBy(r.hashFence(ledger, fence), fence.Quorum) {
+		return ir.Errorf(ir.CodeUnauthorized, "the fence of term %d lacks valid signatures of %d operators",
+			fence.Term, r.records.Operators.Threshold)
+	}
+	return nil
+}
+
+func (r *Registry) hashFence(ledger ir.LedgerID, fence *ir.FenceTransaction) ir.Hash {
+	fields := wire.AppendUint(wire.AppendUint(slices.Clone(r.network[:]), ledger), fence.Term)
+	for _, signed := range fence.Revisions {
+		fields = wire.AppendBytes(fields, signed)
+	}
+	return ir.HashForRole("fence", sha256.Sum256(fields))
+}
