@@ -31,6 +31,16 @@ type Application interface {
 // every message that an application receives was sent by its own handlers.
 type ClientSendable interface{ AllowClientSends() }
 
+// CallerCancellable is an application that says whether a client may cancel and retry the unordered messages that its
+// calls have caused, directly or through outcome callbacks. Without it, only an administrator may.
+type CallerCancellable interface{ AllowsCallerCancel() bool }
+
+// AllowsCallerCancel returns the answer of a CallerCancellable application, and false for any other.
+func AllowsCallerCancel(application Application) bool {
+	cancellable, ok := application.(CallerCancellable)
+	return ok && cancellable.AllowsCallerCancel()
+}
+
 // CursorProvider marks an application whose queue indices are cursors that clients keep. A restore of the
 // ledger raises all of them by one offset, so that no cursor from a lost block names a new record. The
 // application must not store its indices.

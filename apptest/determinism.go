@@ -74,6 +74,9 @@ func traceApplication(application app.Application, report func(handlerRun)) app.
 	return traced
 }
 
+// AllowsCallerCancel implements app.CallerCancellable.
+func (a tracedApplication) AllowsCallerCancel() bool { return app.AllowsCallerCancel(a.Application) }
+
 // GetVersion implements app.Versioned.
 func (a tracedApplication) GetVersion() app.Version {
 	version := app.GetVersion(a.Application)

@@ -87,6 +87,10 @@ func (a Application) GetVersion() app.Version {
 // Name implements app.Application.
 func (Application) Name() string { return Name }
 
+// AllowsCallerCancel implements app.CallerCancellable. A cancelled request refunds the collateral, and anyone can send
+// a cancelled release again.
+func (Application) AllowsCallerCancel() bool { return true }
+
 // OnCall implements app.Application.
 func (a Application) OnCall(ctx app.Context, call app.Call) ([]byte, error) {
 	ctx = a.wrapContext(ctx)

@@ -24,11 +24,9 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 	if !g.hasRulesV3() || origin.Channel != overflowChannel || origin.NoPath != nil || len(origin.Requests) > 0 {
 		return false
 	}
-	// Without a recent outcome the path may be dead, and a move would keep origin from counting that failure.
-	if g.hasRulesV4() && !g.hasTimelyOutcome(stream, origin) {
-		return false
-	}
-	now := g.state.Time
+	// A move keeps origin from counting a failure, so without a recent outcome, a message stays if a failure of its
+	// path would explain the delay of its predecessor too.
+	now, mayHaveFailed := g.state.Time, g.hasRulesV4() && !g.hasTimelyOutcome(stream, origin)
 	for _, sequence := range origin.Unsettled.list(0, maxSweepLength) {
 		message := g.loadMessage(stream, sequence)
 		if g.getDueTime(stream, origin, origin.getLastAttempt(message)) > now ||
@@ -36,6 +34,9 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 			break
 		}
 		header := message.decodeHeader()
+		if mayHaveFailed && g.loadMessage(stream, header.Extension.Predecessor).first.Path == message.first.Path {
+			break
+		}
 		if g.hasRecentDrops(stream, origin) && !stream.findGroup(header.Extension.Predecessor).isBlockedGroup() {
 			break
 		}

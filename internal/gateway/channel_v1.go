@@ -238,7 +238,8 @@ func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) 
 // closeStalledChannelsV1 lets the next drains release the early messages of source, which have an unknown outcome
 // after a restore, like their predecessors. Limits.EarlyBytes bounds the channels of each source.
 func (g *Gateway) closeStalledChannelsV1(source ir.LedgerID) {
-	for _, c := range listChannels(g.store, prefixStalled, math.MaxInt, g.loadChannel) {
+	for _, key := range g.appendKeys(nil, []byte{prefixStalled}, math.MaxInt) {
+		c := g.loadChannel(key[1:])
 		if stream, _, _ := decodeChannel(c.name); stream.Source == source {
 			c.closedAt = min(cmp.Or(c.closedAt, c.next), c.next)
 			g.saveChannel(c)

@@ -29,7 +29,7 @@ func (g *Gateway) CountHeldShares() int {
 		count += len(link.Reserve.Charges.Used)
 	}
 	// A closed channel counts until it is deleted.
-	if g.state.OwnedChannels.Total != uint64(len(g.listClosedChannels(math.MaxInt))) {
+	if g.state.OwnedChannels.Total != uint64(len(g.appendKeys(nil, []byte{prefixClosedChannel}, math.MaxInt))) {
 		count++
 	}
 	return count

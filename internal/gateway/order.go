@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"encoding/binary"
 
-	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -104,35 +102,10 @@ func (g *Gateway) releaseSuccessor(stream *inStream, header *ir.Header) {
 	}
 }
 
-// listChannels returns up to limit results of describe for the keys that are prefix and a channel.
-func listChannels[T any](store statemachine.Store, prefix byte, limit int, describe func(name []byte) T) (list []T) {
-	var names [][]byte
-	store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) bool {
-		names = append(names, bytes.Clone(key[1:]))
-		return len(names) < limit
-	})
-	for _, name := range names[:min(len(names), limit)] {
-		list = append(list, describe(name))
-	}
-	return list
-}
-
 // decodeChannel is the inverse of encodeChannel.
 func decodeChannel(name []byte) (stream ir.Stream, sender, channel string) {
 	reader := wire.NewReader(name)
 	stream.Source, stream.Destination = ir.ReadLedgerID(reader), ir.ReadLedgerID(reader)
 	stream.Application = ir.ReadName(reader)
 	return stream, ir.ReadName(reader), ir.ReadName(reader)
-}
-
-func (g *Gateway) listStalledChannels(limit int) []inspect.StalledChannel {
-	list := listChannels(g.store, prefixStall, limit, func(name []byte) (stalled inspect.StalledChannel) {
-		var since uint64
-		decodeFields(g.store.Get(addPrefix(prefixStall, name)), &stalled.Waiting, &since)
-		stalled.Since = ir.Time(since)
-		stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
-		stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.store, name: name}.findGap()
-		return stalled
-	})
-	return append(list, listChannels(g.store, prefixStalled, limit-len(list), g.describeChannelV1)...)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/event"
-	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -227,12 +226,4 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 		Message: event.Message{Sender: operation.Sender, Channel: operation.Channel},
 	})
 	return nil
-}
-
-func (g *Gateway) listClosedChannels(limit int) []inspect.ClosedChannel {
-	return listChannels(g.store, prefixClosedChannel, limit, func(name []byte) (closed inspect.ClosedChannel) {
-		closed.Stream, closed.Sender, closed.Channel = decodeChannel(name)
-		closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
-		return closed
-	})
 }

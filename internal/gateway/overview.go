@@ -8,11 +8,8 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-const (
-	// releaseSlack is how long relayers may take to bring a cursor back, beyond the link's delays.
-	releaseSlack      = 15 * ir.Second
-	maxListedChannels = 1000
-)
+// releaseSlack is how long relayers may take to bring a cursor back, beyond the link's delays.
+const releaseSlack = 15 * ir.Second
 
 // GetOverview implements inspect.Gateway.
 func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
@@ -25,8 +22,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Totals:          g.state.Totals,
 		Refusals:        maps.Clone(g.state.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,
-		StalledChannels: g.listStalledChannels(maxListedChannels),
-		ClosedChannels:  g.listClosedChannels(maxListedChannels),
+		ChannelPage:     g.readChannelPage(nil),
 		Applications:    g.listApplications(),
 		DeferredStreams: g.listDeferredStreams(),
 		History:         g.describeHistory(),

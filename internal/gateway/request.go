@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -48,14 +49,35 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 	if group.Owner == "" {
 		sender = g.loadMessage(stream, id.Sequence).decodeHeader().Sender
 	}
-	if !client.Administrator && client.Name != sender {
+	switch {
+	case client.Administrator || client.Name == sender:
+	case !g.hasRulesV4() || client.Name != group.getCaller(stream):
 		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
 			"only the sender of %s or an administrator may cancel or retry it", g.registry.FormatMessageID(id))
+	case !g.allowsCallerCancel(stream, id.Sequence):
+		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
+			"application %q sent %s, and does not let its caller cancel or retry it; an administrator may",
+			id.Application, g.registry.FormatMessageID(id))
 	}
 	if group.IsRouteStale {
 		g.refreshRoute(stream, group)
 	}
 	return stream, group, nil
+}
+
+// getCaller returns the client that owns the group's messages if their application sent them, and otherwise "".
+func (group *routeGroup) getCaller(stream *outStream) string {
+	if group.Sender != "" || group.Owner == formatApplicationOwner(stream.Stream.Application) {
+		return ""
+	}
+	return group.Owner
+}
+
+// allowsCallerCancel reports whether the caller of an unsettled message may cancel it. No caller may cancel an
+// ordered one, because that closes a channel that all callers share.
+func (g *Gateway) allowsCallerCancel(stream *outStream, sequence uint64) bool {
+	return app.AllowsCallerCancel(g.applications[stream.Stream.Application].handlers) &&
+		g.loadMessage(stream, sequence).decodeHeader().ChannelSequence == 0
 }
 
 // cancelMessage turns the next and every later attempt of a message into a cancel attempt.

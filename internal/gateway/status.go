@@ -38,6 +38,7 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 			status.ChannelClosedBy, status.Cancelling = channel.last, false
 		}
 	}
+	status.Caller = group.getCaller(stream)
 	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
 	status.Digest, _ = g.findSentDigest(stream, sequence)
 	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()

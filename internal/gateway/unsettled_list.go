@@ -12,6 +12,9 @@ import (
 // so the number of messages alone does not bound the time of a page.
 const maxListedPayloadBytes = 8 << 20
 
+// maxSkippedCount ends a page in which that many messages do not match the filter.
+const maxSkippedCount = 1000
+
 // minCachedPayloadBytes is the size from which a message is in heightCache. The backlog limit thus bounds the cache.
 const minCachedPayloadBytes = 4 << 10
 
@@ -106,8 +109,8 @@ func (g *Gateway) ReadUnsettledPage(
 			return inspect.UnsettledPage{Next: after} // The next search continues from heightCache.
 		}
 	}
-	for len(scans) > 0 {
-		if len(page.Statuses) >= limit || payloadBytes > maxListedPayloadBytes {
+	for skippedCount := 0; len(scans) > 0; {
+		if len(page.Statuses) >= limit || skippedCount >= maxSkippedCount || payloadBytes > maxListedPayloadBytes {
 			return page
 		}
 		oldest := scans[0]
@@ -116,11 +119,14 @@ func (g *Gateway) ReadUnsettledPage(
 			loadStatus(oldest, page.Next.ID.Sequence)
 		}
 		group := oldest.stream.findGroup(page.Next.ID.Sequence)
-		if filter.OverdueOnly && !group.IsSettlement && oldest.status.OverdueAt >= now {
-			// The group's later messages are not overdue either.
-			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
-		} else {
+		switch {
+		case !filter.OverdueOnly || group.IsSettlement || oldest.status.OverdueAt < now:
 			page.Statuses = append(page.Statuses, *oldest.status)
+		case now.Sub(oldest.status.Attempts[0].Time) <= overdueSlack:
+			// No round trip is shorter, so the group's later messages are not overdue, whatever paths they took.
+			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
+		default:
+			skippedCount++
 		}
 		for _, sequence := range oldest.sequences.list(page.Next.ID.Sequence+1, 1) {
 			loadStatus(oldest, sequence)

@@ -31,7 +31,7 @@ type Gateway interface {
 	// ListUnsettled returns up to limit unsettled messages, oldest first. For the next page, after
 	// is the Cursor of the last one.
 	ListUnsettled(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) []SourceStatus
-	// ReadUnsettledPage is ListUnsettled in bounded time, so large payloads make a page shorter or empty.
+	// ReadUnsettledPage is ListUnsettled in bounded time, so large payloads or a filter make a page shorter or empty.
 	ReadUnsettledPage(after UnsettledCursor, limit int, filter UnsettledFilter, now ir.Time) UnsettledPage
 	// BuildProof returns the proof of a decided message without its Certificate, which the caller
 	// gets for GetStatement. It has no Revisions either: the caller adds those that the journey and the
@@ -55,6 +55,8 @@ type Gateway interface {
 	OpenQuery(application string, request []byte) (Query, *ir.Error)
 	// GetOverview returns the state of the ledger's links, streams and channels as of now.
 	GetOverview(now ir.Time) Overview
+	// ListChannels returns the page of channels that starts at token, which is a NextChannelToken or empty.
+	ListChannels(token []byte) (ChannelPage, *ir.Error)
 }
 
 // Query is a call of an application's Query handler, which sees the state of one block in all its steps.
@@ -144,6 +146,8 @@ type UnsettledFilter struct {
 type SourceStatus struct {
 	Header  ir.Header
 	Verdict ir.Verdict
+	// Caller is the client that is charged for a message which an application sent, or empty.
+	Caller string
 	// Digest is zero once it is pruned, some time after the settlement.
 	Digest ir.Hash
 	// NeedsResolution is set while the outcome is unknown, and IsResolved once an administrator chose Verdict.
@@ -255,13 +259,21 @@ type Overview struct {
 	Inbound      []InboundLink
 	// Streams lists the outbound streams with unsettled messages or a ConflictSequence.
 	Streams []Stream
-	// StalledChannels lists up to 1,000 ordered channels with messages that wait for a predecessor.
-	StalledChannels []StalledChannel
-	// ClosedChannels lists up to 1,000 of this source's closed channels.
-	ClosedChannels  []ClosedChannel
+	// ChannelPage is the first page of ListChannels.
+	ChannelPage
 	Applications    []Application
 	DeferredStreams []DeferredStream
 	History         History
+}
+
+// ChannelPage is a part of the list of a ledger's stalled channels, followed by its closed ones.
+type ChannelPage struct {
+	// StalledChannels are inbound ordered channels with messages that wait for a predecessor.
+	StalledChannels []StalledChannel
+	// ClosedChannels are outbound.
+	ClosedChannels []ClosedChannel
+	// NextChannelToken is empty if no channel follows.
+	NextChannelToken []byte
 }
 
 // History is the state of the history log.

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// channelPageLength bounds the time for which a page of channels delays the ledger's blocks.
+const channelPageLength = 1000
+
+// listedChannelPrefixes has the key prefixes of the listed channels, in the order of the list.
+var listedChannelPrefixes = []byte{prefixStall, prefixStalled, prefixClosedChannel}
+
+// ListChannels implements inspect.Gateway. A token is the key at which its page starts.
+func (g *Gateway) ListChannels(token []byte) (inspect.ChannelPage, *ir.Error) {
+	if len(token) > 0 && !slices.Contains(listedChannelPrefixes, token[0]) {
+		return inspect.ChannelPage{}, ir.Errorf(ir.CodeInvalidArgument, "page_token is not a next_channel_token")
+	}
+	return g.readChannelPage(token), nil
+}
+
+func (g *Gateway) readChannelPage(token []byte) (page inspect.ChannelPage) {
+	for _, key := range g.listChannelKeys(token, channelPageLength+1) {
+		switch prefix, name := key[0], key[1:]; {
+		case len(page.StalledChannels)+len(page.ClosedChannels) == channelPageLength:
+			page.NextChannelToken = key
+		case prefix == prefixStall:
+			page.StalledChannels = append(page.StalledChannels, g.describeStalledChannel(name))
+		case prefix == prefixStalled:
+			page.StalledChannels = append(page.StalledChannels, g.describeChannelV1(name))
+		default:
+			page.ClosedChannels = append(page.ClosedChannels, g.describeClosedChannel(name))
+		}
+	}
+	return page
+}
+
+// listChannelKeys returns up to limit keys of listed channels, from the key first on, or from the start if that is empty.
+func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
+	prefixes := listedChannelPrefixes
+	if len(first) > 0 {
+		prefixes = prefixes[slices.Index(prefixes, first[0]):]
+	}
+	for _, prefix := range prefixes {
+		start := []byte{prefix}
+		if bytes.HasPrefix(first, start) {
+			start = first
+		}
+		if keys = g.appendKeys(keys, start, limit); len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}
+
+// appendKeys appends the keys from start on that have its first byte, until keys has the length limit.
+func (g *Gateway) appendKeys(keys [][]byte, start []byte, limit int) [][]byte {
+	g.store.Scan(start, []byte{start[0] + 1}, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) < limit
+	})
+	return keys
+}
+
+func (g *Gateway) describeStalledChannel(name []byte) (stalled inspect.StalledChannel) {
+	var since uint64
+	decodeFields(g.store.Get(addPrefix(prefixStall, name)), &stalled.Waiting, &since)
+	stalled.Since = ir.Time(since)
+	stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
+	stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.store, name: name}.findGap()
+	return stalled
+}
+
+func (g *Gateway) describeClosedChannel(name []byte) (closed inspect.ClosedChannel) {
+	closed.Stream, closed.Sender, closed.Channel = decodeChannel(name)
+	closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
+	return closed
+}
