@@ -47,7 +47,8 @@ type failureScan struct {
 // ListFailed returns the matching failed messages in the order of their IDs, which is that of their sends.
 // filter needs a Source and a Destination. It reads the destination's whole history and the source's event log;
 // isComplete is false if a pruned part of those may have had further matches. A failure whose send is pruned too has no
-// Sender or Channel, and matches any.
+// Sender or Channel, and matches any. No log records the caller of a message that an application sent, so that matches
+// any Sender too, unless includesPayloads is set: a client cannot send it again.
 func (c *Client) ListFailed(
 	ctx context.Context, filter MessageFilter, includesPayloads bool,
 ) (failures []FailedMessage, isComplete bool, err error) {
@@ -55,8 +56,12 @@ func (c *Client) ListFailed(
 		return nil, false, ir.Errorf(ir.CodeInvalidArgument,
 			"a list of failed messages needs a source and a destination")
 	}
+	if filter.OverdueOnly || filter.UnknownOnly || len(filter.Via) > 0 {
+		return nil, false, ir.Errorf(ir.CodeInvalidArgument,
+			"a list of failed messages takes none of the filters overdue, unknown and via")
+	}
 	scan := &failureScan{client: c, filter: filter, includesPayloads: includesPayloads}
-	if err := c.checkFilter(ctx, filter); err != nil {
+	if err := c.CheckFilter(ctx, filter); err != nil {
 		return nil, false, err
 	}
 	bounds, err := c.GetLogBounds(ctx, filter.Source, LogEvents)
@@ -119,8 +124,12 @@ func (s *failureScan) matchFailure(header *ir.Header, verdict ir.Verdict, decide
 		Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
 	}
 	status.setVerdict(verdict.String(), nil)
+	filter := s.filter
+	if header.Sender == "" && !s.includesPayloads {
+		filter.Sender = ""
+	}
 	if current.GetLedgerName(id.Source) != s.filter.Source || id.Sequence < s.filter.MinSequence ||
-		current.GetLedgerName(id.Destination) != s.filter.Destination || !s.filter.matchStatus(status) ||
+		current.GetLedgerName(id.Destination) != s.filter.Destination || !filter.matchStatus(status) ||
 		s.filter.Application != "" && id.Application != s.filter.Application {
 		return nil
 	}

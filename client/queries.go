@@ -60,9 +60,26 @@ func (c *Client) GetLogBounds(ctx context.Context, ledgerName string, log Log) (
 // Overview is the state of a ledger's links, streams and channels.
 type Overview = hopgatev1.GetOverviewResponse
 
-// GetOverview returns the overview of the ledger called ledgerName.
+// GetOverview returns the overview of the ledger called ledgerName. It has the first 1,000 stalled and closed
+// channels, and a NextChannelToken if there are more.
 func (c *Client) GetOverview(ctx context.Context, ledgerName string) (*Overview, error) {
 	return readByName(ctx, c, ledgerName, service.GetOverview, &hopgatev1.GetOverviewRequest{})
+}
+
+// CompleteChannels appends the stalled and closed channels that overview lacks. After an error, overview has those
+// that were read, and still has a NextChannelToken.
+func (c *Client) CompleteChannels(ctx context.Context, overview *Overview) error {
+	for len(overview.GetNextChannelToken()) > 0 {
+		request := &hopgatev1.ListChannelsRequest{PageToken: overview.NextChannelToken}
+		page, err := readByName(ctx, c, overview.Ledger, service.ListChannels, request)
+		if err != nil {
+			return err
+		}
+		overview.StalledChannels = append(overview.StalledChannels, page.StalledChannels...)
+		overview.ClosedChannels = append(overview.ClosedChannels, page.ClosedChannels...)
+		overview.NextChannelToken = page.NextChannelToken
+	}
+	return nil
 }
 
 // Refusal is an entry of a ledger's log of refused evidence.

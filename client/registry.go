@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -20,6 +21,12 @@ const (
 // RefreshRegistry asks some ledgers, first those in preferred, for newer revisions and returns the
 // newest registry. Ledgers that do not answer within twice FailoverTimeout are ignored.
 func (c *Client) RefreshRegistry(ctx context.Context, preferred ...ir.LedgerID) *registry.Registry {
+	newest, _ := c.ConfirmRegistry(ctx, preferred...)
+	return newest
+}
+
+// ConfirmRegistry is RefreshRegistry, and also reports whether any ledger has answered.
+func (c *Client) ConfirmRegistry(ctx context.Context, preferred ...ir.LedgerID) (_ *registry.Registry, isConfirmed bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.config.FailoverTimeout)
 	defer cancel()
 	current, ledgers := c.Registry(), map[ir.LedgerID]bool{}
@@ -28,14 +35,19 @@ func (c *Client) RefreshRegistry(ctx context.Context, preferred ...ir.LedgerID) 
 		candidates = append(candidates, ledger.ID)
 	}
 	var group sync.WaitGroup
+	var hasAnswer atomic.Bool
 	for _, ledger := range candidates {
 		if len(ledgers) < refreshLedgerCount && !ledgers[ledger] && current.GetLedger(ledger) != nil {
 			ledgers[ledger] = true
-			group.Go(func() { c.fetchRevisions(ctx, ledger) })
+			group.Go(func() {
+				if c.readRevisions(ctx, ledger) == nil {
+					hasAnswer.Store(true)
+				}
+			})
 		}
 	}
 	group.Wait()
-	return c.Registry()
+	return c.Registry(), hasAnswer.Load()
 }
 
 // fetchRevisions applies the revisions that ledger has and the client lacks, as far as it can get
@@ -101,13 +113,18 @@ func resolve[T any](ctx context.Context, c *Client, lookUp func(*registry.Regist
 	if code := ir.GetCode(err); code != ir.CodeUnknownLedger && code != ir.CodeUnknownLink && code != ir.CodeTooLarge {
 		return value, err
 	}
+	c.refreshForUnknownName(ctx, preferred...)
+	return lookUp(c.Registry())
+}
+
+// refreshForUnknownName is RefreshRegistry at most once per refreshInterval.
+func (c *Client) refreshForUnknownName(ctx context.Context, preferred ...ir.LedgerID) {
 	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
 	if time.Since(c.refreshedAt) >= refreshInterval {
 		c.RefreshRegistry(ctx, preferred...)
 		c.refreshedAt = time.Now()
 	}
-	c.refreshMutex.Unlock()
-	return lookUp(c.Registry())
 }
 
 func (c *Client) resolveLedger(ctx context.Context, name string) (ir.LedgerID, error) {

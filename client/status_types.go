@@ -127,7 +127,9 @@ type Status struct {
 	ExpectedBy time.Time `json:"expected_by,omitzero"`
 	Cancelling bool      `json:"cancelling,omitempty"`
 
-	Sender   string    `json:"sender,omitempty"`
+	Sender string `json:"sender,omitempty"`
+	// Caller is the client whose call made the application send the message. Only the source has it, until it settles.
+	Caller   string    `json:"caller,omitempty"`
 	Channel  string    `json:"channel,omitempty"`
 	Ordered  bool      `json:"ordered,omitempty"`
 	Deadline time.Time `json:"deadline,omitzero"`
@@ -201,7 +203,7 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 	}
 	status.setHeader(source.Header)
 	status.ExpectedBy = convertTime(source.ExpectedBy)
-	status.Cancelling = source.Cancelling
+	status.Cancelling, status.Caller = source.Cancelling, source.Caller
 	for _, attempt := range source.Attempts {
 		status.Attempts = append(status.Attempts, convertAttempt(attempt))
 		status.Hops = status.Hops[:0]

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -22,8 +24,9 @@ type MessageFilter struct {
 	Source      string `json:"ledger,omitempty"`
 	Destination string `json:"to,omitempty"`
 	Application string `json:"app,omitempty"`
-	Sender      string `json:"sender,omitempty"`
-	Channel     string `json:"channel,omitempty"`
+	// Sender selects a client's own messages, and those that applications sent for its calls.
+	Sender  string `json:"sender,omitempty"`
+	Channel string `json:"channel,omitempty"`
 	// Via lists consecutive ledgers, in either direction, of the path of the first or the latest attempt.
 	// Both directions match because the acknowledgement takes the reverse path.
 	Via []string `json:"via,omitempty"`
@@ -37,7 +40,8 @@ type MessageFilter struct {
 
 // matchStatus applies the fields that no ledger applies.
 func (f *MessageFilter) matchStatus(status *Status) bool {
-	if f.Sender != "" && status.Sender != f.Sender || f.Channel != "" && status.Channel != f.Channel {
+	if f.Sender != "" && cmp.Or(status.Sender, status.Caller) != f.Sender ||
+		f.Channel != "" && status.Channel != f.Channel {
 		return false
 	}
 	return len(f.Via) == 0 || slices.ContainsFunc(status.Attempts, func(attempt Attempt) bool {
@@ -53,18 +57,30 @@ func containsSubpath(path, subpath []string) bool {
 	return start >= 0 && slices.Equal(path[start:min(start+len(subpath), len(path))], subpath)
 }
 
-// checkFilter fails for a ledger name that is not in the registry, which would match nothing.
-func (c *Client) checkFilter(ctx context.Context, filter MessageFilter) error {
-	names := append([]string{filter.Source}, filter.Via...)
-	if filter.Destination != "" {
-		names = append(names, filter.Destination)
+// CheckFilter fails if filter names a ledger, an application or a client that the registry lacks, which would
+// match nothing.
+func (c *Client) CheckFilter(ctx context.Context, filter MessageFilter) error {
+	if filter.checkNames(c.Registry()) == nil {
+		return nil
 	}
-	for _, name := range names {
-		if _, err := c.resolveLedger(ctx, name); err != nil {
-			return err
-		}
+	source, _ := c.Registry().ResolveLedger(filter.Source) // RefreshRegistry ignores the ID 0.
+	c.refreshForUnknownName(ctx, source)
+	return filter.checkNames(c.Registry())
+}
+
+func (f *MessageFilter) checkNames(current *registry.Registry) error {
+	ends := slices.DeleteFunc([]string{f.Source, f.Destination}, func(name string) bool { return name == "" })
+	switch _, err := current.ResolveLedgers(append(ends, f.Via...)); {
+	case err != nil:
+		return err
+	case f.Application != "" && current.GetApplication(f.Application) == nil:
+		return ir.Errorf(ir.CodeUnknownApplication,
+			"no application is called %.80q; `hopgate policy list` shows the names", f.Application)
+	case f.Sender != "" && current.GetClient(f.Sender) == nil:
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"no client is called %.80q; `hopgate client list` shows the names", f.Sender)
 	}
-	return checkText("application", filter.Application)
+	return nil
 }
 
 // ListUnsettled is FilterUnsettled for all messages of the source ledgerName, or the overdue ones.
@@ -129,7 +145,7 @@ func newListTracer(c *Client) *listTracer {
 func (t *listTracer) readPage(
 	ctx context.Context, filter MessageFilter, token []byte, limit int,
 ) (matches []*Status, nextToken []byte, err error) {
-	if err := t.client.checkFilter(ctx, filter); err != nil {
+	if err := t.client.CheckFilter(ctx, filter); err != nil {
 		return nil, nil, err
 	}
 	response, err := readByName(ctx, t.client, filter.Source, service.ListUnsettled, &hopgatev1.ListUnsettledRequest{

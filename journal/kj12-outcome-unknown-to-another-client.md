@@ -18,4 +18,4 @@ the decision, and the message later expires. A second client gets the same answe
 **Not fixed,** by that argument; none of the three was built. No answer is wrong: `outcome_unknown` says that the message may be decided, and two clients never get different verdicts.
 The explorer shows that too. A program that reads only `pending` is misled.
 
-**Test.** `TestKnownIssueOutcomeIsUnknownToAnotherClientWhileTheDestinationIsDown`, which fails if the mark is missing.
+**Test.** `TestOutcomeIsUnknownToAnotherClientWhileTheDestinationIsDown`, which fails if the mark is missing.

@@ -42,7 +42,8 @@ func listPaths() []string {
 // The handler behind the admission checks nothing, as a new one might not.
 func TestAdmissionEnforcesRolesOnEveryPath(t *testing.T) {
 	monitorNames := []string{
-		"healthz", "metrics", "process", "GetOverview", "GetReplicaStatus", "ListRefusals", "ListRevisions",
+		"healthz", "metrics", "process", "GetOverview", "GetReplicaStatus", "ListChannels", "ListRefusals",
+		"ListRevisions",
 	}
 	writerNames := []string{"Submit", "SubmitStream", "heap"}
 	f := newReadFixture(t)

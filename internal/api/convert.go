@@ -117,6 +117,7 @@ func (c converter) convertSourceStatus(status inspect.SourceStatus) *hopgatev1.S
 		NeedsResolution: status.NeedsResolution,
 		Deferred:        status.IsDeferred,
 		ChannelClosedBy: closedBy,
+		Caller:          status.Caller,
 	}
 }
 
@@ -203,21 +204,19 @@ func (c converter) convertOverview(ledger ir.LedgerID, overview inspect.Overview
 				ConflictSequence: stream.ConflictSequence,
 			}
 		}),
-		StalledChannels: convertAll(overview.StalledChannels, func(channel inspect.StalledChannel) *hopgatev1.StalledChannel {
-			return &hopgatev1.StalledChannel{
-				Source:          c.GetLedgerName(channel.Stream.Source),
-				Application:     channel.Stream.Application,
-				Sender:          channel.Sender,
-				Channel:         channel.Channel,
-				WaitsFor:        channel.WaitsFor,
-				Waiting:         channel.Waiting,
-				Since:           convertTime(channel.Since),
-				BlockerSequence: channel.BlockerSequence,
-			}
-		}),
-		ClosedChannels:  convertAll(overview.ClosedChannels, c.convertClosedChannel),
-		Applications:    convertAll(overview.Applications, convertApplication),
-		DeferredStreams: convertAll(overview.DeferredStreams, c.convertDeferredStream),
+		NextChannelToken: overview.NextChannelToken,
+		StalledChannels:  convertAll(overview.StalledChannels, c.convertStalledChannel),
+		ClosedChannels:   convertAll(overview.ClosedChannels, c.convertClosedChannel),
+		Applications:     convertAll(overview.Applications, convertApplication),
+		DeferredStreams:  convertAll(overview.DeferredStreams, c.convertDeferredStream),
+	}
+}
+
+func (c converter) convertStalledChannel(channel inspect.StalledChannel) *hopgatev1.StalledChannel {
+	return &hopgatev1.StalledChannel{
+		Source: c.GetLedgerName(channel.Stream.Source), Application: channel.Stream.Application,
+		Sender: channel.Sender, Channel: channel.Channel, WaitsFor: channel.WaitsFor, Waiting: channel.Waiting,
+		Since: convertTime(channel.Since), BlockerSequence: channel.BlockerSequence,
 	}
 }
 

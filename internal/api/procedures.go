@@ -43,6 +43,7 @@ var procedures = map[string]procedure{
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},
+	rpc.LedgerServiceListChannelsProcedure:     {role: registry.ClientMonitor},
 	rpc.LedgerServiceListRefusalsProcedure:     {role: registry.ClientMonitor},
 	rpc.LedgerServiceListRevisionsProcedure:    {role: registry.ClientMonitor, readsRevisions: true},
 

@@ -124,6 +124,17 @@ func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopg
 	})
 }
 
+// checkUnsettledFilter refuses a name that the registry lacks, which would match nothing.
+func checkUnsettledFilter(current *registry.Registry, request *hopgatev1.ListUnsettledRequest) *ir.Error {
+	if name := request.Destination; name != "" && current.GetLedgerByName(name) == nil {
+		return ir.Errorf(ir.CodeUnknownLedger, "destination is %.80q, and no ledger has that name", name)
+	}
+	if name := request.Application; name != "" && current.GetApplication(name) == nil {
+		return ir.Errorf(ir.CodeUnknownApplication, "application is %.80q, and no application has that name", name)
+	}
+	return nil
+}
+
 func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hopgatev1.ListUnsettledRequest]) (*connect.Response[hopgatev1.ListUnsettledResponse], error) {
 	var after inspect.UnsettledCursor
 	if token := request.Msg.PageToken; len(token) > 0 {
@@ -136,6 +147,9 @@ func (s *server) ListUnsettled(ctx context.Context, request *connect.Request[hop
 	}
 	limit := getPageLength(request.Msg.Limit)
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.UnsettledPage, *ir.Error) {
+		if err := checkUnsettledFilter(gateway.GetRegistry(), request.Msg); err != nil {
+			return inspect.UnsettledPage{}, err
+		}
 		return gateway.ReadUnsettledPage(after, limit, inspect.UnsettledFilter{
 			Destination: request.Msg.Destination, Application: request.Msg.Application,
 			OverdueOnly:         request.Msg.OverdueOnly,
@@ -197,6 +211,20 @@ func (s *server) GetOverview(ctx context.Context, _ *connect.Request[hopgatev1.G
 		response := converter{current}.convertOverview(s.Ledger, overview)
 		response.Archive = archive
 		return response
+	})
+}
+
+func (s *server) ListChannels(
+	ctx context.Context, request *connect.Request[hopgatev1.ListChannelsRequest],
+) (*connect.Response[hopgatev1.ListChannelsResponse], error) {
+	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.ChannelPage, *ir.Error) {
+		return gateway.ListChannels(request.Msg.PageToken)
+	}, func(page inspect.ChannelPage, current *registry.Registry) *hopgatev1.ListChannelsResponse {
+		return &hopgatev1.ListChannelsResponse{
+			StalledChannels:  convertAll(page.StalledChannels, converter{current}.convertStalledChannel),
+			ClosedChannels:   convertAll(page.ClosedChannels, converter{current}.convertClosedChannel),
+			NextChannelToken: page.NextChannelToken,
+		}
 	})
 }
 

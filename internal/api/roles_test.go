@@ -38,6 +38,8 @@ func TestRolesLimitClients(t *testing.T) {
 	}
 	current, leaderName := network.LoadRegistry(), network.WaitForLeader("A")
 	monitor, reader := newCaller(t, network, "prometheus", leaderName), newCaller(t, network, "auditor", leaderName)
+	reader.expect(t, "ListUnsettled", `{"destination":"C"}`, http.StatusNotFound, "no ledger has that name")
+	reader.expect(t, "ListUnsettled", `{"application":"Inbox"}`, http.StatusNotFound, "no application has that name")
 	monitor.expect(t, api.MetricsPath, "", http.StatusOK, "hopgate_replica_term")
 
 	// The state machine refuses what the monitor signed, whoever submits it.

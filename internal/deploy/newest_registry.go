@@ -11,6 +11,13 @@ import (
 // LoadNewestRegistry returns the registry after the revisions of directory and of the ledgers that answer. It
 // asks none if a process runs from directory, because processes save every revision there.
 func LoadNewestRegistry(ctx context.Context, directory netdir.Directory) (*registry.Registry, error) {
+	return LoadRegistryForList(ctx, directory, func(string, ...any) {})
+}
+
+// LoadRegistryForList is LoadNewestRegistry, and calls logf with a warning if it asks the ledgers and none answers.
+func LoadRegistryForList(
+	ctx context.Context, directory netdir.Directory, logf func(format string, arguments ...any),
+) (*registry.Registry, error) {
 	saved, err := directory.LoadRegistry()
 	if err != nil {
 		return nil, err
@@ -29,7 +36,11 @@ func LoadNewestRegistry(ctx context.Context, directory netdir.Directory) (*regis
 	if probe != nil && (!directory.IsOperator() || residency.IsAnyHostDeployed()) {
 		connection := client.New(client.Config{Registry: saved, NewTLSConfig: probe.credentials.ClientConfig})
 		defer connection.Close()
-		return connection.RefreshRegistry(ctx), nil
+		newest, isConfirmed := connection.ConfirmRegistry(ctx)
+		if !isConfirmed {
+			logf("warning: no ledger has answered, so the list lacks any change after revision %d", newest.Revision())
+		}
+		return newest, nil
 	}
 	return saved, nil
 }

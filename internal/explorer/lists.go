@@ -101,6 +101,9 @@ func (s *server) listProblems(r *http.Request) (any, error) {
 		return nil, err
 	}
 	list, kind := newList[health.Finding](), health.Kind(r.URL.Query().Get("kind"))
+	if kind != "" && !slices.Contains(health.Kinds, kind) {
+		return nil, ir.Errorf(ir.CodeInvalidArgument, "kind is %.40q, expected one of %v", kind, health.Kinds)
+	}
 	for _, ledger := range current.view.Ledgers {
 		// The filter does not apply: a source reports the streams and closed channels that lead to another ledger.
 		if ledger.isSilent() || slices.ContainsFunc(current.problems, func(finding health.Finding) bool {
@@ -156,6 +159,7 @@ func buildRefusalList(
 		if polled.IsLoading || polled.Error != "" {
 			list.Missing = append(list.Missing, name)
 		}
+		list.IsPruned = list.IsPruned || len(polled.Value) > 0 && polled.Value[0].Index > 1
 		rowLimit := len(rows) + request.offset + pageLength
 		for index := range slices.Backward(polled.Value) {
 			row := refusalView{Refusal: &polled.Value[index], Ledger: name}

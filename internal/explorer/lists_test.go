@@ -158,3 +158,12 @@ links: [{between: [A, B], protocol: light_client}]
 		t.Errorf("the decisions are %v, expected %v", decided, expected)
 	}
 }
+
+func TestRefusalListSaysThatOlderEntriesArePruned(t *testing.T) {
+	for firstIndex, expected := range map[uint64]bool{1: false, 2: true} {
+		results := map[string]result[[]client.Refusal]{"a": {Value: []client.Refusal{{Index: firstIndex}}}}
+		if list := buildRefusalList(results, listRequest{}, ""); list.IsPruned != expected {
+			t.Errorf("IsPruned is %t for the first index %d, expected %t", list.IsPruned, firstIndex, expected)
+		}
+	}
+}

@@ -41,10 +41,11 @@ func (s *server) listUnsettled(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeInvalidArgument, "cursor is not from a page of this list: %v", err)
 	}
-	for _, name := range append([]string{filter.Source, filter.Destination, firstSource}, filter.Via...) {
-		if _, err := s.network.Registry().ResolveLedger(name); name != "" && err != nil {
-			return nil, err
-		}
+	if _, err := s.network.Registry().ResolveLedger(firstSource); firstSource != "" && err != nil {
+		return nil, err
+	}
+	if err := s.network.CheckFilter(r.Context(), filter); err != nil {
+		return nil, err
 	}
 	list, all, deadline := newList[*client.Status](), s.loadOverviews(), time.Now().Add(scanTimeout)
 	list.IsUpperBound = filter.Sender != "" || filter.Channel != "" || len(filter.Via) > 0 ||

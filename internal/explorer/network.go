@@ -90,7 +90,11 @@ func (s *server) getNetwork(*http.Request) (any, error) {
 
 func (s *server) describeNetwork(all overviews, findings result[[]health.Finding]) networkView {
 	ledgerFindings, linkCauses := map[string]health.Finding{}, map[ir.LinkID]health.Cause{}
+	stalledCounts := map[string]int{} // An overview has only the first page of the channels.
 	for _, finding := range findings.Value {
+		if finding.Cause == health.CauseChannelStalled {
+			stalledCounts[finding.Messages.Destination]++
+		}
 		switch finding.Kind {
 		case health.KindLedger:
 			ledgerFindings[finding.Name] = finding
@@ -102,6 +106,7 @@ func (s *server) describeNetwork(all overviews, findings result[[]health.Finding
 	view := networkView{Revision: current.Revision(), Links: []linkView{}, IsDiagnosing: findings.IsLoading}
 	for _, ledger := range current.Records().Ledgers {
 		described := describeLedger(&ledger, all[ledger.Name], ledgerFindings[ledger.Name])
+		described.StalledChannels = max(described.StalledChannels, stalledCounts[ledger.Name])
 		view.Ledgers = append(view.Ledgers, described)
 		// The findings can be older than the overview.
 		condition := ledgerFindings[ledger.Name].Condition

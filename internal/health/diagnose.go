@@ -47,6 +47,7 @@ func Diagnose(observed Observation) []Finding {
 			d.diagnoseApplications(&ledger),
 			d.diagnoseClients(&ledger),
 			d.diagnoseStreams(&ledger),
+			d.diagnoseIncompleteLists(&ledger),
 			d.diagnoseChannels(&ledger),
 		)
 	}

@@ -92,8 +92,12 @@ func (d *diagnosis) describeForgeries(
 		count += refusal.Count
 		codes[string(refusal.Code)], senders[refusal.Link.From] = true, true
 	}
+	countText := formatCount(count, "forgery", "forgeries")
+	if oldest := d.Ledgers[receiver.Name].Refusals[0]; oldest.Index > 1 && d.Time.Sub(oldest.Time) <= d.Window {
+		countText = "at least " + countText // The log has dropped entries of the window.
+	}
 	problem := newProblem(CauseForgery, "%s refused %s in the name of %s (%s), and executed none",
-		receiver.Name, formatCount(count, "forgery", "forgeries"),
+		receiver.Name, countText,
 		formatNames(slices.Sorted(maps.Keys(senders))), formatNames(slices.Sorted(maps.Keys(codes))))
 	submitters, submittedCodes := map[string]bool{}, map[ir.Code]bool{}
 	for _, burst := range submissions {

@@ -23,7 +23,7 @@ const (
 	// Degraded needs attention, but delays no message.
 	Degraded Condition = "degraded"
 	Stuck    Condition = "stuck"
-	// Unknown is a subject that could not be checked, because a ledger refuses the observing client.
+	// Unknown is a subject that could not be checked, because a ledger refuses the observing client or fails a read.
 	Unknown Condition = "unknown"
 )
 
@@ -43,6 +43,12 @@ const (
 	KindStream      Kind = "stream"
 	KindChannel     Kind = "channel"
 )
+
+// Kinds lists every Kind.
+var Kinds = []Kind{
+	KindProcess, KindLedger, KindRegistry, KindLink, KindEvidence, KindApplication, KindArchive, KindClient, KindStream,
+	KindChannel,
+}
 
 // Cause identifies the root cause of a Finding. docs/health.md describes each.
 type Cause string
@@ -101,6 +107,7 @@ const (
 	CauseOutcomeUnknown      Cause = "outcome_unknown"
 	CauseChannelStalled      Cause = "channel_stalled"
 	CauseChannelClosed       Cause = "channel_closed"
+	CauseListIncomplete      Cause = "list_incomplete"
 )
 
 // Finding is the condition of one subject. One with Condition OK and a Cause records an event that needs no repair.

@@ -24,6 +24,8 @@ const (
 	DefaultWindow = 5 * time.Minute
 	// probeTimeout is how long a ledger or a process may take to answer. It exceeds probe.PingTimeout.
 	probeTimeout = 5 * time.Second
+	// channelListTimeout is how long all pages of a ledger's channels may take.
+	channelListTimeout = 30 * time.Second
 	// maxRefusalCount is the length of a ledger's refusal log.
 	maxRefusalCount = 8192
 	// ledgerConcurrency and processConcurrency bound the open connections.
@@ -46,6 +48,8 @@ type LedgerObservation struct {
 	Err      error
 	Replicas []client.ReplicaStatus
 	Refusals []client.Refusal
+	// RefusalsErr and ChannelsErr say why Refusals or the channels of Overview are incomplete.
+	RefusalsErr, ChannelsErr error
 	// ForkedRevision is the number of a revision that differs from the observer's, or 0.
 	ForkedRevision uint64
 }
@@ -81,7 +85,11 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 	group.Go(func() { observed.Processes = o.observeProcesses(ctx) })
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
 		func(ledger registry.Ledger) (string, LedgerObservation) {
-			return ledger.Name, o.observeLedger(ctx, ledger.Name)
+			observed := o.observeLedger(ctx, ledger.Name)
+			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
+			defer cancel()
+			observed.ChannelsErr = o.Client.CompleteChannels(ctx, observed.Overview)
+			return ledger.Name, observed
 		})
 	group.Wait()
 	resampleDisks(observed, func(process registry.Process) time.Duration {
@@ -123,7 +131,7 @@ func (o *Observer) observeLedger(ctx context.Context, name string) (observed Led
 	group.Go(func() { observed.Replicas, _ = o.Client.ListReplicas(ctx, name) }) // name is in the registry.
 	observed.Overview, observed.Err = o.Client.GetOverview(ctx, name)
 	if len(observed.Overview.GetRefusals()) > 0 {
-		observed.Refusals, _ = o.ReadRefusals(ctx, name)
+		observed.Refusals, observed.RefusalsErr = o.ReadRefusals(ctx, name)
 	}
 	observed.ForkedRevision = o.findForkedRevision(ctx, name, observed.Overview.GetRevision())
 	group.Wait()

@@ -71,7 +71,11 @@ func (c collector) fetchSnapshot(series chan<- prometheus.Metric) (snapshot, boo
 	ctx, cancel := context.WithTimeout(context.Background(), snapshotTimeout)
 	defer cancel()
 	var taken snapshot
-	if err := c.RunEvent(ctx, func() { taken = c.takeSnapshot() }); err != nil {
+	err := c.RunEvent(ctx, func() { taken = c.takeSnapshot() })
+	if err == nil && taken.state != nil {
+		err = c.readStalledChannels(ctx, taken.state)
+	}
+	if err != nil {
 		series <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return snapshot{}, false
 	}

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 	"time"
 
@@ -49,6 +50,29 @@ func (c collector) takeSnapshot() snapshot {
 		}
 	})
 	return taken
+}
+
+// readStalledChannels completes the stalled channels of state, one page per event of the actor.
+func (c collector) readStalledChannels(ctx context.Context, state *ledgerState) error {
+	// The closed channels follow the stalled ones.
+	for token := state.NextChannelToken; len(token) > 0 && len(state.ClosedChannels) == 0; {
+		page, refusal := inspect.ChannelPage{}, ir.Errorf(ir.CodeUnavailable, "the replica recovers")
+		if err := c.RunEvent(ctx, func() {
+			c.Replica.Inspect(func(machine statemachine.Machine) {
+				if gateway, isOpen := machine.(inspect.Gateway); isOpen {
+					page, refusal = gateway.ListChannels(token)
+				}
+			})
+		}); err != nil {
+			return err
+		}
+		if refusal != nil {
+			return refusal
+		}
+		state.StalledChannels = append(state.StalledChannels, page.StalledChannels...)
+		state.ClosedChannels, token = page.ClosedChannels, page.NextChannelToken
+	}
+	return nil
 }
 
 // getAge returns the seconds since a block time, or 0 for 0.
@@ -159,7 +183,7 @@ func (s *ledgerState) emitChannels(output emitter) {
 	for _, channel := range s.StalledChannels {
 		waitingCount, oldestAge = waitingCount+float64(channel.Waiting), max(oldestAge, s.getAge(channel.Since))
 	}
-	output.emitGauge("stalled_channels", "Ordered channels that wait for a predecessor, up to 1000.", float64(len(s.StalledChannels)))
+	output.emitGauge("stalled_channels", "Ordered channels that wait for a predecessor.", float64(len(s.StalledChannels)))
 	output.emitGauge("stalled_channel_messages", "Messages that wait on those channels.", waitingCount)
 	output.emitGauge("stalled_channel_oldest_age_seconds", "Longest wait among those channels, or 0.", oldestAge)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/archive"
 	"github.com/fallowmere/hopgate/internal/cli/command"
+	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -88,9 +89,17 @@ func newRefusalsCommand(c *command.Context) *cobra.Command {
 	ledger := addRequiredFlag(target, "ledger", "ledger")
 	after := target.Flags().Uint64("after", 0, "start after this index")
 	return runWithClient(c, target, func(ctx context.Context, network *client.Client, _ []string) error {
+		overview, err := network.GetOverview(ctx, *ledger) // The later list has all that this counts, unless it is incomplete.
+		if err != nil {
+			return err
+		}
 		refusals, err := network.ListRefusals(ctx, *ledger, *after)
 		if err != nil {
 			return err
+		}
+		if unlistedCount := health.CountUnlistedRefusals(overview, refusals); *after == 0 && unlistedCount > 0 {
+			c.Logf("warning: the list lacks %d refusals; %s keeps only its newest entries, and a sample of those that "+
+				"a client can repeat at will", unlistedCount, *ledger)
 		}
 		return command.PrintList(c, refusals, []string{"INDEX", "TIME", "CODE", "LINK", "CLAIMED ID", "HOP", "COUNT", "DETAIL"}, func(refusal client.Refusal) []any {
 			link, hop := "-", any("-")

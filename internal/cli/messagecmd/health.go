@@ -57,7 +57,7 @@ func newHealthCommand(c *command.Context) *cobra.Command {
 		}
 		c.Logf("%d ok, %d degraded, %d stuck", counts[health.OK], counts[health.Degraded], counts[health.Stuck])
 		if counts[health.Unknown] > 0 {
-			c.Logf("%d unknown, because this client was refused", counts[health.Unknown])
+			c.Logf("%d unknown, because this client was refused or a read failed", counts[health.Unknown])
 		}
 		if closedCount > 0 {
 			c.Logf("closed channels: %d; their senders must send the failed messages again", closedCount)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -27,7 +28,7 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 	flags.StringVar(&query.Source, "ledger", "", "source ledger (default: every ledger)")
 	flags.StringVar(&query.Destination, "to", "", "list only the messages to this ledger")
 	flags.StringVar(&query.Application, "app", "", "list only this application's messages")
-	flags.StringVar(&query.Sender, "sender", "", "list only this client's messages")
+	flags.StringVar(&query.Sender, "sender", "", "list only this client's messages, and those that its calls caused")
 	flags.StringVar(&query.Channel, "channel", "", "list only this channel's messages")
 	via := flags.String("via", "", "list only the messages whose path has this ledger X, or this link A,B")
 	flags.BoolVar(&query.OverdueOnly, "overdue", false, "list only the messages whose outcome is overdue")
@@ -65,6 +66,9 @@ func printUnsettled(
 	})
 	if filter.Source != "" {
 		return list.finish(network.FilterUnsettled(ctx, filter, list.add))
+	}
+	if err := network.CheckFilter(ctx, filter); err != nil {
+		return err
 	}
 	var unreachable []string
 	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
@@ -136,6 +140,11 @@ func printFailed(
 			c.Logf(`The source routes each line without "path" anew, within its policy.`)
 		}
 		return gapErr
+	}
+	lacksSender := func(failure client.FailedMessage) bool { return failure.Sender == "" }
+	if filter.Sender != "" && slices.ContainsFunc(failures, lacksSender) {
+		c.Logf("warning: the list includes messages whose client is not recorded, which may not be those of %s: "+
+			"an application sent them, or their sends are pruned", filter.Sender)
 	}
 	header := []string{"ID", "CHANNEL", "FAILED AT", "REASON"}
 	return command.PrintList(c, failures, header, func(status client.FailedMessage) []any {

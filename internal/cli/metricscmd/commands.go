@@ -43,7 +43,7 @@ func printConfig(ctx context.Context, c *command.Context, ruleFiles []string) er
 	if err != nil {
 		return err
 	}
-	current, err := deploy.LoadNewestRegistry(ctx, c.Directory)
+	current, err := deploy.LoadRegistryForList(ctx, c.Directory, c.Logf)
 	if err != nil {
 		return err
 	}

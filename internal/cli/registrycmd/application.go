@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/client"
@@ -66,13 +66,14 @@ func (r applicationRow) getCells() []any {
 	return []any{r.Ledger, r.Application, r.Version, migration}
 }
 
-// listApplications returns the rows of the ledgers that answer, and the error of one that does not.
+// listApplications returns the rows of the ledgers that answer, and the errors of the others.
 func listApplications(ctx context.Context, network *client.Client) ([]applicationRow, error) {
 	ledgers := network.RefreshRegistry(ctx).Records().Ledgers
 	rows := make([][]applicationRow, len(ledgers))
-	var group errgroup.Group
+	errs := make([]error, len(ledgers))
+	var group sync.WaitGroup
 	for index, ledger := range ledgers {
-		group.Go(func() error {
+		group.Go(func() {
 			overview, err := network.GetOverview(ctx, ledger.Name)
 			for _, state := range overview.GetApplications() {
 				rows[index] = append(rows[index], applicationRow{
@@ -81,9 +82,9 @@ func listApplications(ctx context.Context, network *client.Client) ([]applicatio
 					MigratedKeys: state.MigratedKeys, MigrationError: state.MigrationError,
 				})
 			}
-			return err
+			errs[index] = err
 		})
 	}
-	err := group.Wait()
-	return slices.Concat(rows...), err
+	group.Wait()
+	return slices.Concat(rows...), errors.Join(errs...)
 }

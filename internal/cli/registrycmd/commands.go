@@ -103,7 +103,7 @@ func describeStatus(status *rollout.Status) string {
 
 // loadRegistry returns the newest registry.
 func loadRegistry(ctx context.Context, c *command.Context) (*registry.Registry, error) {
-	return deploy.LoadNewestRegistry(ctx, c.Directory)
+	return deploy.LoadRegistryForList(ctx, c.Directory, c.Logf)
 }
 
 // newListCommand returns a command that prints the rows of the newest registry.

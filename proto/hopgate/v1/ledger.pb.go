@@ -2014,13 +2014,13 @@ type GetOverviewResponse struct {
 	Revision uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Totals   *Totals                `protobuf:"bytes,5,opt,name=totals,proto3" json:"totals,omitempty"`
 	// Refusals by code since the ledger's start.
-	Refusals        map[string]uint64 `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	BacklogBytes    uint64            `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
-	Outbound        []*OutboundLink   `protobuf:"bytes,8,rep,name=outbound,proto3" json:"outbound,omitempty"`
-	Inbound         []*InboundLink    `protobuf:"bytes,9,rep,name=inbound,proto3" json:"inbound,omitempty"`
-	Streams         []*Stream         `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`
-	StalledChannels []*StalledChannel `protobuf:"bytes,11,rep,name=stalled_channels,json=stalledChannels,proto3" json:"stalled_channels,omitempty"`
-	// Up to 1,000 of this source's closed channels.
+	Refusals     map[string]uint64 `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	BacklogBytes uint64            `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	Outbound     []*OutboundLink   `protobuf:"bytes,8,rep,name=outbound,proto3" json:"outbound,omitempty"`
+	Inbound      []*InboundLink    `protobuf:"bytes,9,rep,name=inbound,proto3" json:"inbound,omitempty"`
+	Streams      []*Stream         `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The first 1,000 of the stalled channels into the ledger, followed by the closed ones out of it.
+	StalledChannels []*StalledChannel   `protobuf:"bytes,11,rep,name=stalled_channels,json=stalledChannels,proto3" json:"stalled_channels,omitempty"`
 	ClosedChannels  []*ClosedChannel    `protobuf:"bytes,12,rep,name=closed_channels,json=closedChannels,proto3" json:"closed_channels,omitempty"`
 	Applications    []*ApplicationState `protobuf:"bytes,13,rep,name=applications,proto3" json:"applications,omitempty"`
 	DeferredStreams []*DeferredStream   `protobuf:"bytes,14,rep,name=deferred_streams,json=deferredStreams,proto3" json:"deferred_streams,omitempty"`
@@ -2029,9 +2029,11 @@ type GetOverviewResponse struct {
 	// Absent unless the ledger was ever restored.
 	Restore *Restore `protobuf:"bytes,16,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Absent unless the ledger has an archive cursor.
-	Archive       *ArchiveState `protobuf:"bytes,17,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archive *ArchiveState `protobuf:"bytes,17,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The page_token for ListChannels. Empty if stalled_channels and closed_channels are complete.
+	NextChannelToken []byte `protobuf:"bytes,18,opt,name=next_channel_token,json=nextChannelToken,proto3" json:"next_channel_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -2183,6 +2185,119 @@ func (x *GetOverviewResponse) GetArchive() *ArchiveState {
 	return nil
 }
 
+func (x *GetOverviewResponse) GetNextChannelToken() []byte {
+	if x != nil {
+		return x.NextChannelToken
+	}
+	return nil
+}
+
+type ListChannelsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A next_channel_token, or empty for the first page.
+	PageToken     []byte `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChannelsRequest) Reset() {
+	*x = ListChannelsRequest{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChannelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChannelsRequest) ProtoMessage() {}
+
+func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
+func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListChannelsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+// The fields are as in GetOverviewResponse.
+type ListChannelsResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StalledChannels  []*StalledChannel      `protobuf:"bytes,1,rep,name=stalled_channels,json=stalledChannels,proto3" json:"stalled_channels,omitempty"`
+	ClosedChannels   []*ClosedChannel       `protobuf:"bytes,2,rep,name=closed_channels,json=closedChannels,proto3" json:"closed_channels,omitempty"`
+	NextChannelToken []byte                 `protobuf:"bytes,3,opt,name=next_channel_token,json=nextChannelToken,proto3" json:"next_channel_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListChannelsResponse) Reset() {
+	*x = ListChannelsResponse{}
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChannelsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChannelsResponse) ProtoMessage() {}
+
+func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
+func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListChannelsResponse) GetStalledChannels() []*StalledChannel {
+	if x != nil {
+		return x.StalledChannels
+	}
+	return nil
+}
+
+func (x *ListChannelsResponse) GetClosedChannels() []*ClosedChannel {
+	if x != nil {
+		return x.ClosedChannels
+	}
+	return nil
+}
+
+func (x *ListChannelsResponse) GetNextChannelToken() []byte {
+	if x != nil {
+		return x.NextChannelToken
+	}
+	return nil
+}
+
 type ArchiveState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block time of the oldest retained record that the archive lacks. Absent if it lacks none.
@@ -2196,7 +2311,7 @@ type ArchiveState struct {
 
 func (x *ArchiveState) Reset() {
 	*x = ArchiveState{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2323,7 @@ func (x *ArchiveState) String() string {
 func (*ArchiveState) ProtoMessage() {}
 
 func (x *ArchiveState) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[35]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2336,7 @@ func (x *ArchiveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveState.ProtoReflect.Descriptor instead.
 func (*ArchiveState) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ArchiveState) GetOldestTime() *timestamppb.Timestamp {
@@ -2261,7 +2376,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2388,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[36]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2401,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Restore) GetIncarnation() uint32 {
@@ -2338,7 +2453,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2465,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[37]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2478,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SequenceRange) GetSource() string {
@@ -2410,7 +2525,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2537,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[38]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2550,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRevisionsRequest) GetAfter() uint64 {
@@ -2465,7 +2580,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2592,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[39]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2605,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() [][]byte {
@@ -2543,7 +2658,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2670,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[40]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2683,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type GetReplicaStatusResponse struct {
@@ -2588,7 +2703,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2715,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hopgate_v1_ledger_proto_msgTypes[41]
+	mi := &file_hopgate_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2728,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_hopgate_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetReplicaStatusResponse) GetLeader() string {
@@ -2777,7 +2892,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"\x14\n" +
-	"\x12GetOverviewRequest\"\xa7\a\n" +
+	"\x12GetOverviewRequest\"\xd5\a\n" +
 	"\x13GetOverviewResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
@@ -2796,10 +2911,18 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x10deferred_streams\x18\x0e \x03(\v2\x1a.hopgate.v1.DeferredStreamR\x0fdeferredStreams\x12-\n" +
 	"\brollback\x18\x0f \x01(\v2\x11.hopgate.v1.ErrorR\brollback\x12-\n" +
 	"\arestore\x18\x10 \x01(\v2\x13.hopgate.v1.RestoreR\arestore\x122\n" +
-	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x1a;\n" +
+	"\aarchive\x18\x11 \x01(\v2\x18.hopgate.v1.ArchiveStateR\aarchive\x12,\n" +
+	"\x12next_channel_token\x18\x12 \x01(\fR\x10nextChannelToken\x1a;\n" +
 	"\rRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"4\n" +
+	"\x13ListChannelsRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\fR\tpageToken\"\xcf\x01\n" +
+	"\x14ListChannelsResponse\x12E\n" +
+	"\x10stalled_channels\x18\x01 \x03(\v2\x1a.hopgate.v1.StalledChannelR\x0fstalledChannels\x12B\n" +
+	"\x0fclosed_channels\x18\x02 \x03(\v2\x19.hopgate.v1.ClosedChannelR\x0eclosedChannels\x12,\n" +
+	"\x12next_channel_token\x18\x03 \x01(\fR\x10nextChannelToken\"\x91\x01\n" +
 	"\fArchiveState\x12;\n" +
 	"\voldest_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"oldestTime\x12#\n" +
@@ -2842,7 +2965,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\x0fLOG_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"LOG_EVENTS\x10\x01\x12\x0f\n" +
-	"\vLOG_HISTORY\x10\x022\xaa\f\n" +
+	"\vLOG_HISTORY\x10\x022\xfd\f\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x19.hopgate.v1.SubmitRequest\x1a\x1a.hopgate.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.hopgate.v1.SubmitStreamRequest\x1a .hopgate.v1.SubmitStreamResponse(\x010\x01\x12Z\n" +
@@ -2860,7 +2983,8 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\vFollowInbox\x12\x1e.hopgate.v1.FollowInboxRequest\x1a\x1f.hopgate.v1.FollowInboxResponse0\x01\x12Q\n" +
 	"\fGetLogBounds\x12\x1f.hopgate.v1.GetLogBoundsRequest\x1a .hopgate.v1.GetLogBoundsResponse\x12J\n" +
 	"\tFollowLog\x12\x1c.hopgate.v1.FollowLogRequest\x1a\x1d.hopgate.v1.FollowLogResponse0\x01\x12N\n" +
-	"\vGetOverview\x12\x1e.hopgate.v1.GetOverviewRequest\x1a\x1f.hopgate.v1.GetOverviewResponse\x12T\n" +
+	"\vGetOverview\x12\x1e.hopgate.v1.GetOverviewRequest\x1a\x1f.hopgate.v1.GetOverviewResponse\x12Q\n" +
+	"\fListChannels\x12\x1f.hopgate.v1.ListChannelsRequest\x1a .hopgate.v1.ListChannelsResponse\x12T\n" +
 	"\rListRevisions\x12 .hopgate.v1.ListRevisionsRequest\x1a!.hopgate.v1.ListRevisionsResponse\x12]\n" +
 	"\x10GetReplicaStatus\x12#.hopgate.v1.GetReplicaStatusRequest\x1a$.hopgate.v1.GetReplicaStatusResponseB:Z8github.com/fallowmere/hopgate/proto/hopgate/v1;hopgatev1b\x06proto3"
 
@@ -2877,7 +3001,7 @@ func file_hopgate_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_hopgate_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_hopgate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(Log)(0),                             // 0: hopgate.v1.Log
 	(*SubmitRequest)(nil),                // 1: hopgate.v1.SubmitRequest
@@ -2915,110 +3039,116 @@ var file_hopgate_v1_ledger_proto_goTypes = []any{
 	(*FollowLogResponse)(nil),            // 33: hopgate.v1.FollowLogResponse
 	(*GetOverviewRequest)(nil),           // 34: hopgate.v1.GetOverviewRequest
 	(*GetOverviewResponse)(nil),          // 35: hopgate.v1.GetOverviewResponse
-	(*ArchiveState)(nil),                 // 36: hopgate.v1.ArchiveState
-	(*Restore)(nil),                      // 37: hopgate.v1.Restore
-	(*SequenceRange)(nil),                // 38: hopgate.v1.SequenceRange
-	(*ListRevisionsRequest)(nil),         // 39: hopgate.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),        // 40: hopgate.v1.ListRevisionsResponse
-	(*GetReplicaStatusRequest)(nil),      // 41: hopgate.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),     // 42: hopgate.v1.GetReplicaStatusResponse
-	nil,                                  // 43: hopgate.v1.GetOverviewResponse.RefusalsEntry
-	(*OperationResult)(nil),              // 44: hopgate.v1.OperationResult
-	(*Error)(nil),                        // 45: hopgate.v1.Error
-	(*SourceStatus)(nil),                 // 46: hopgate.v1.SourceStatus
-	(*timestamppb.Timestamp)(nil),        // 47: google.protobuf.Timestamp
-	(*Header)(nil),                       // 48: hopgate.v1.Header
-	(*Attempt)(nil),                      // 49: hopgate.v1.Attempt
-	(*Hop)(nil),                          // 50: hopgate.v1.Hop
-	(*Refusal)(nil),                      // 51: hopgate.v1.Refusal
-	(*InboxEntry)(nil),                   // 52: hopgate.v1.InboxEntry
-	(*Totals)(nil),                       // 53: hopgate.v1.Totals
-	(*OutboundLink)(nil),                 // 54: hopgate.v1.OutboundLink
-	(*InboundLink)(nil),                  // 55: hopgate.v1.InboundLink
-	(*Stream)(nil),                       // 56: hopgate.v1.Stream
-	(*StalledChannel)(nil),               // 57: hopgate.v1.StalledChannel
-	(*ClosedChannel)(nil),                // 58: hopgate.v1.ClosedChannel
-	(*ApplicationState)(nil),             // 59: hopgate.v1.ApplicationState
-	(*DeferredStream)(nil),               // 60: hopgate.v1.DeferredStream
+	(*ListChannelsRequest)(nil),          // 36: hopgate.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),         // 37: hopgate.v1.ListChannelsResponse
+	(*ArchiveState)(nil),                 // 38: hopgate.v1.ArchiveState
+	(*Restore)(nil),                      // 39: hopgate.v1.Restore
+	(*SequenceRange)(nil),                // 40: hopgate.v1.SequenceRange
+	(*ListRevisionsRequest)(nil),         // 41: hopgate.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),        // 42: hopgate.v1.ListRevisionsResponse
+	(*GetReplicaStatusRequest)(nil),      // 43: hopgate.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),     // 44: hopgate.v1.GetReplicaStatusResponse
+	nil,                                  // 45: hopgate.v1.GetOverviewResponse.RefusalsEntry
+	(*OperationResult)(nil),              // 46: hopgate.v1.OperationResult
+	(*Error)(nil),                        // 47: hopgate.v1.Error
+	(*SourceStatus)(nil),                 // 48: hopgate.v1.SourceStatus
+	(*timestamppb.Timestamp)(nil),        // 49: google.protobuf.Timestamp
+	(*Header)(nil),                       // 50: hopgate.v1.Header
+	(*Attempt)(nil),                      // 51: hopgate.v1.Attempt
+	(*Hop)(nil),                          // 52: hopgate.v1.Hop
+	(*Refusal)(nil),                      // 53: hopgate.v1.Refusal
+	(*InboxEntry)(nil),                   // 54: hopgate.v1.InboxEntry
+	(*Totals)(nil),                       // 55: hopgate.v1.Totals
+	(*OutboundLink)(nil),                 // 56: hopgate.v1.OutboundLink
+	(*InboundLink)(nil),                  // 57: hopgate.v1.InboundLink
+	(*Stream)(nil),                       // 58: hopgate.v1.Stream
+	(*StalledChannel)(nil),               // 59: hopgate.v1.StalledChannel
+	(*ClosedChannel)(nil),                // 60: hopgate.v1.ClosedChannel
+	(*ApplicationState)(nil),             // 61: hopgate.v1.ApplicationState
+	(*DeferredStream)(nil),               // 62: hopgate.v1.DeferredStream
 }
 var file_hopgate_v1_ledger_proto_depIdxs = []int32{
-	44, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
-	45, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
-	46, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
-	47, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
-	48, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
-	49, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
-	50, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
-	47, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
-	47, // 8: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
-	47, // 9: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	46, // 0: hopgate.v1.SubmitResponse.results:type_name -> hopgate.v1.OperationResult
+	47, // 1: hopgate.v1.SubmitStreamResponse.error:type_name -> hopgate.v1.Error
+	48, // 2: hopgate.v1.GetSourceStatusResponse.status:type_name -> hopgate.v1.SourceStatus
+	49, // 3: hopgate.v1.GetDestinationStatusResponse.time:type_name -> google.protobuf.Timestamp
+	50, // 4: hopgate.v1.GetDestinationStatusResponse.header:type_name -> hopgate.v1.Header
+	51, // 5: hopgate.v1.GetDestinationStatusResponse.attempt:type_name -> hopgate.v1.Attempt
+	52, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
+	49, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
+	49, // 8: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
+	49, // 9: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
 	12, // 10: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	47, // 11: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
-	46, // 12: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	51, // 13: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	52, // 14: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	52, // 15: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	49, // 11: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	48, // 12: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	53, // 13: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	54, // 14: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	54, // 15: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
 	0,  // 16: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
 	0,  // 17: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	47, // 18: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	53, // 19: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	43, // 20: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	54, // 21: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	55, // 22: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	56, // 23: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	57, // 24: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	58, // 25: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	59, // 26: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	60, // 27: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	45, // 28: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	37, // 29: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	36, // 30: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	47, // 31: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	47, // 32: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	38, // 33: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 34: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 35: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 36: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 37: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 38: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 39: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 40: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 41: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 42: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 43: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 44: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 45: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 46: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 47: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 48: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 49: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 50: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	39, // 51: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	41, // 52: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 53: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 54: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 55: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 56: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 57: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 58: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 59: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 60: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 61: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 62: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 63: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 64: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 65: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 66: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 67: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 68: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 69: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	40, // 70: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	42, // 71: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	49, // 18: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	55, // 19: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	45, // 20: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	56, // 21: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	57, // 22: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	58, // 23: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	59, // 24: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	60, // 25: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	61, // 26: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	62, // 27: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	47, // 28: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	39, // 29: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	38, // 30: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	59, // 31: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	60, // 32: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	49, // 33: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	49, // 34: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	40, // 35: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 36: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 37: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 38: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 39: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 40: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 41: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 42: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 43: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 44: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 45: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 46: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 47: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 48: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 49: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 50: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 51: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 52: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	36, // 53: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	41, // 54: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	43, // 55: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 56: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 57: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 58: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 59: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 60: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 61: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 62: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 63: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 64: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 65: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 66: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 67: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 68: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 69: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 70: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 71: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 72: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	37, // 73: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	42, // 74: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	44, // 75: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	56, // [56:76] is the sub-list for method output_type
+	36, // [36:56] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }
@@ -3034,7 +3164,7 @@ func file_hopgate_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopgate_v1_ledger_proto_rawDesc), len(file_hopgate_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -439,8 +439,10 @@ type SourceStatus struct {
 	MaxAgeMs uint64 `protobuf:"varint,14,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	// The ID of an earlier message whose failure has closed the ordered channel. cancelling is then unset.
 	ChannelClosedBy string `protobuf:"bytes,15,opt,name=channel_closed_by,json=channelClosedBy,proto3" json:"channel_closed_by,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a message that an application sent: the client whose call caused it, and whose share it uses, if any.
+	Caller        string `protobuf:"bytes,16,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceStatus) Reset() {
@@ -574,6 +576,13 @@ func (x *SourceStatus) GetMaxAgeMs() uint64 {
 func (x *SourceStatus) GetChannelClosedBy() string {
 	if x != nil {
 		return x.ChannelClosedBy
+	}
+	return ""
+}
+
+func (x *SourceStatus) GetCaller() string {
+	if x != nil {
+		return x.Caller
 	}
 	return ""
 }
@@ -1661,7 +1670,7 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12)\n" +
 	"\x10channel_sequence\x18\x03 \x01(\x04R\x0fchannelSequence\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
-	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xc4\x04\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"\xdc\x04\n" +
 	"\fSourceStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\tR\averdict\x12*\n" +
@@ -1683,7 +1692,8 @@ const file_hopgate_v1_types_proto_rawDesc = "" +
 	"\bdeferred\x18\r \x01(\bR\bdeferred\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x0e \x01(\x04R\bmaxAgeMs\x12*\n" +
-	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\"\x80\x01\n" +
+	"\x11channel_closed_by\x18\x0f \x01(\tR\x0fchannelClosedBy\x12\x16\n" +
+	"\x06caller\x18\x10 \x01(\tR\x06caller\"\x80\x01\n" +
 	"\x0fOperationResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.hopgate.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04sent\x18\x02 \x03(\tR\x04sent\x12\x16\n" +

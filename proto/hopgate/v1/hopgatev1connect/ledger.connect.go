@@ -79,6 +79,9 @@ const (
 	// LedgerServiceGetOverviewProcedure is the fully-qualified name of the LedgerService's GetOverview
 	// RPC.
 	LedgerServiceGetOverviewProcedure = "/hopgate.v1.LedgerService/GetOverview"
+	// LedgerServiceListChannelsProcedure is the fully-qualified name of the LedgerService's
+	// ListChannels RPC.
+	LedgerServiceListChannelsProcedure = "/hopgate.v1.LedgerService/ListChannels"
 	// LedgerServiceListRevisionsProcedure is the fully-qualified name of the LedgerService's
 	// ListRevisions RPC.
 	LedgerServiceListRevisionsProcedure = "/hopgate.v1.LedgerService/ListRevisions"
@@ -126,6 +129,8 @@ type LedgerServiceClient interface {
 	FollowLog(context.Context, *connect.Request[v1.FollowLogRequest]) (*connect.ServerStreamForClient[v1.FollowLogResponse], error)
 	// GetOverview returns the state of the ledger's links, streams and channels.
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.GetOverviewResponse], error)
+	// ListChannels continues an overview's list of stalled and closed channels.
+	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
 	// ListRevisions returns the signed registry revisions that are in force.
 	ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error)
 	// GetReplicaStatus returns this replica's own view. It needs no quorum.
@@ -245,6 +250,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetOverview")),
 			connect.WithClientOptions(opts...),
 		),
+		listChannels: connect.NewClient[v1.ListChannelsRequest, v1.ListChannelsResponse](
+			httpClient,
+			baseURL+LedgerServiceListChannelsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+			connect.WithClientOptions(opts...),
+		),
 		listRevisions: connect.NewClient[v1.ListRevisionsRequest, v1.ListRevisionsResponse](
 			httpClient,
 			baseURL+LedgerServiceListRevisionsProcedure,
@@ -279,6 +290,7 @@ type ledgerServiceClient struct {
 	getLogBounds         *connect.Client[v1.GetLogBoundsRequest, v1.GetLogBoundsResponse]
 	followLog            *connect.Client[v1.FollowLogRequest, v1.FollowLogResponse]
 	getOverview          *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
+	listChannels         *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	listRevisions        *connect.Client[v1.ListRevisionsRequest, v1.ListRevisionsResponse]
 	getReplicaStatus     *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
 }
@@ -368,6 +380,11 @@ func (c *ledgerServiceClient) GetOverview(ctx context.Context, req *connect.Requ
 	return c.getOverview.CallUnary(ctx, req)
 }
 
+// ListChannels calls hopgate.v1.LedgerService.ListChannels.
+func (c *ledgerServiceClient) ListChannels(ctx context.Context, req *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error) {
+	return c.listChannels.CallUnary(ctx, req)
+}
+
 // ListRevisions calls hopgate.v1.LedgerService.ListRevisions.
 func (c *ledgerServiceClient) ListRevisions(ctx context.Context, req *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error) {
 	return c.listRevisions.CallUnary(ctx, req)
@@ -417,6 +434,8 @@ type LedgerServiceHandler interface {
 	FollowLog(context.Context, *connect.Request[v1.FollowLogRequest], *connect.ServerStream[v1.FollowLogResponse]) error
 	// GetOverview returns the state of the ledger's links, streams and channels.
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.GetOverviewResponse], error)
+	// ListChannels continues an overview's list of stalled and closed channels.
+	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
 	// ListRevisions returns the signed registry revisions that are in force.
 	ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error)
 	// GetReplicaStatus returns this replica's own view. It needs no quorum.
@@ -532,6 +551,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetOverview")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceListChannelsHandler := connect.NewUnaryHandler(
+		LedgerServiceListChannelsProcedure,
+		svc.ListChannels,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListRevisionsHandler := connect.NewUnaryHandler(
 		LedgerServiceListRevisionsProcedure,
 		svc.ListRevisions,
@@ -580,6 +605,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceFollowLogHandler.ServeHTTP(w, r)
 		case LedgerServiceGetOverviewProcedure:
 			ledgerServiceGetOverviewHandler.ServeHTTP(w, r)
+		case LedgerServiceListChannelsProcedure:
+			ledgerServiceListChannelsHandler.ServeHTTP(w, r)
 		case LedgerServiceListRevisionsProcedure:
 			ledgerServiceListRevisionsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReplicaStatusProcedure:
@@ -659,6 +686,10 @@ func (UnimplementedLedgerServiceHandler) FollowLog(context.Context, *connect.Req
 
 func (UnimplementedLedgerServiceHandler) GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.GetOverviewResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.GetOverview is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopgate.v1.LedgerService.ListChannels is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error) {
