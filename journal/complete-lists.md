@@ -53,6 +53,7 @@ count and filter was read for caps, samples, early ends of paging, silent ledger
 | A page token in `GetOverviewRequest` | A replica of an earlier release ignores it, and returns the first page again as the last |
 | **A token in the overview, and a new RPC** | Chosen. An earlier replica refuses the RPC, which `health` reports. Its own overview still has no token |
 
+With 100,001 closed channels, `health --all --json` lists all in 2.0 s (one run, on a loaded machine). The explorer repeats that read every 4 s while it has a viewer.
 Pages are read at different heights. A channel that is stalled or closed throughout is listed exactly once, because the token is a key.
 
 ## Callers
