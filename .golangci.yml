@@ -71,7 +71,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
         row4:
-          files: ["!$test", "**/internal/{atomicfile,keys,ledger,netdir,probe,storage,timeutil,transport}/**"]
+          files: ["!$test", "**/internal/{atomicfile,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -81,6 +81,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
+            - github.com/fallowmere/hopgate/internal/monotonic
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/share

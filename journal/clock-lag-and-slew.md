@@ -1,7 +1,6 @@
 # A source that is behind, and a slew of most clocks
 
-A model reviewer found both, and [describes their symptoms and causes](caveat-verdicts.md#the-three-new-known-issues). Both stay open:
-`TestKnownIssueSourceThatIsBehindSetsEarlyDeadlines` and `TestKnownIssueSlewOfMostClocksAdvancesBlockTime`.
+A model reviewer found both, and [describes their symptoms and causes](caveat-verdicts.md#the-three-new-known-issues). The first attempts failed; [the last section](#what-was-built) has the fixes.
 Unless a test is named, each figure is from one run of four replicas in virtual time. No attempt reached the simulator.
 
 ## Backward steps
@@ -35,3 +34,26 @@ But NTP removes an oscillator's error from the monotonic clock, and not from the
 would keep falling behind, and set early deadlines without any fault. A slew that corrects wrong clocks would leave it behind too. The change was not made.
 
 Not tried: the raw clock, scaled by a long-term estimate of its rate.
+
+## What was built
+
+The attempts above change how time advances in normal operation. These two do not, and need no rules version.
+
+**A source that is behind refuses sends and calls.** It needs two signs: its leader refuses a forward step of over 1 s, and a witness's time is over 1 s ahead.
+With the first alone, a wrong step of its own clocks would stop it. With the second alone, one wrong neighbour would.
+
+- A leader that serves had stopped asking its witnesses, so it polls again while it refuses a step. Sends in the first round trip after the step still pass.
+- The code is `overloaded`. `paused` would be final, which is wrong for the repeat of a transaction whose first copy took effect.
+- The check is in the ledger, not in the gateway, so the messages of handlers are not refused. Refusing those would change what a block computes.
+- While the clocks stay behind, the source cannot tell the run from one with a neighbour that is ahead: `TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines`.
+- The tests of restores that undo an accepted step send from a ledger that is a minute behind. Their set-up now hides the witness's time from the leader.
+
+**The monotonic clock gains at most 0.1% on the raw one** (`internal/monotonic`). A slew by 1/12 for 70 s gains 70 ms instead of 5.8 s. Rates of 500 ppm pass unchanged,
+which the raw clock alone did not allow. Two simpler forms were rejected on paper:
+
+| Form | Why not |
+|---|---|
+| One read of each clock per sample | A preemption between the two reads looks like a slew, and that time is discarded for good. The raw clock is now read on both sides |
+| Subtract the excess only at each sample | The clock would gain 8 ms and stop for 8 ms in every 100 ms. The last interval's rate now applies until the next sample, so that happens once per slew |
+
+No real clock was slewed.

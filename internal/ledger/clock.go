@@ -144,6 +144,7 @@ func (r *Replica) updateLeaderClock() {
 		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
 		c.lostTime = clampDuration(c.lostTime-(c.stampOffset-previousStampOffset), 0, maxClockValue)
 		r.logRefusedStep(previousStep)
+		r.resumeWitnessPoll()
 	}
 	if toClockValue(r.applied.time) > c.skipped.from {
 		c.skipped = skippedTime{}

@@ -132,6 +132,9 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		return ir.Errorf(ir.CodeOverloaded, "the new leader of ledger %d has %d more pending blocks to read; retry later",
 			r.config.Ledger, p.scan.endIndex-p.scan.index)
 	}
+	if err := r.checkTimeLag(transaction); err != nil {
+		return err
+	}
 	maxBytes := r.config.MaxUncommittedBytes
 	lag, maxLag := r.getLocalApplyLag(), maxClientApplyLag
 	if done == nil {

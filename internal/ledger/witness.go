@@ -229,7 +229,7 @@ func (p *witnessPoll) sendQueries() {
 	p.handleAnswer(p.witnesses[0], &witnessReport{}, p.machine.AnswerWitnessQuery(query))
 	p.roundCount++
 	frame := clientwire.WitnessFrame{Kind: clientwire.KindWitnessQuery, Items: [][]byte{query}}.Encode()
-	isWaiting, isPolling, isComplete := p.wait != nil, p.isPollingDeliveries(), true
+	isWaiting, isPolling, isComplete := p.wait != nil, p.isPollingDeliveries() || r.hasRefusedForwardStep(), true
 	for _, witness := range p.witnesses {
 		isComplete = isComplete && witness.isComplete
 		if witness.isComplete && !isPolling {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/keys"
+	"github.com/fallowmere/hopgate/internal/monotonic"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -88,7 +89,7 @@ func (c *Config) checkRevocation(peer keys.Identity) error {
 type Runtime struct {
 	config      Config
 	listener    net.Listener
-	startTime   time.Time
+	clock       *monotonic.Clock
 	incarnation uint64
 	context     context.Context
 	cancel      context.CancelFunc
@@ -126,7 +127,7 @@ func Start(config Config, create func(actor.Environment) actor.Actor) (*Runtime,
 		return nil, fmt.Errorf("start the transport of %s: %w", config.Name, err)
 	}
 	r := &Runtime{
-		config: config, startTime: time.Now(), incarnation: rand.Uint64(),
+		config: config, clock: monotonic.NewSystemClock(), incarnation: rand.Uint64(),
 		posts:  make(chan func(), postQueueSize),
 		jobs:   make(chan func()),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -62,7 +62,7 @@ func (q *timerQueue) Pop() any {
 	return removed
 }
 
-func (r *Runtime) getElapsed() time.Duration { return time.Since(r.startTime) }
+func (r *Runtime) getElapsed() time.Duration { return r.clock.Elapsed() }
 
 func (r *Runtime) addTimer(delay time.Duration, callback func()) *timer {
 	r.timers.sequence++

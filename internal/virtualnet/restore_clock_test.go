@@ -57,6 +57,7 @@ func loseAcceptedStep(t *testing.T, rulesVersion uint32, offset time.Duration) (
 	n.restartFrom(disks)
 	n.waitForLeader(alpha)
 	n.World.RunFor(2 * time.Second)
+	n.hideWitnessTime()
 	return n, lost
 }
 
