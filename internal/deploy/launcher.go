@@ -41,6 +41,8 @@ type Options struct {
 	ForceRecovery bool
 	// LostReplicas is their ledger.Config.LostReplicas.
 	LostReplicas []string
+	// AwaitRestore marks the disks of the selected replicas as copies. None of them may run.
+	AwaitRestore bool
 	// OnProgress, unless nil, is called from any goroutine when another process is done.
 	OnProgress func(doneCount, totalCount int)
 }
@@ -140,6 +142,9 @@ func (l *launcher) startProcess(ctx context.Context, name string) (checkRunning 
 	child := exec.Command(l.Executable, "run", name, "--dir", string(l.directory))
 	if l.ForceRecovery {
 		child.Args = append(child.Args, "--force-recovery")
+	}
+	if l.AwaitRestore {
+		child.Args = append(child.Args, "--await-restore")
 	}
 	for _, lost := range l.LostReplicas {
 		child.Args = append(child.Args, "--lost-replicas", lost)

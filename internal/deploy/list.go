@@ -39,6 +39,8 @@ type Replica struct {
 	State        string `json:"state,omitempty"`
 	Height       uint64 `json:"height,omitempty"`
 	RulesVersion uint32 `json:"rules_version,omitempty"`
+	// AwaitsRestore is that of netdir.ReplicaStatus.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }
 
 // List returns every process of the network, in the registry's order. A process that does not run
@@ -93,7 +95,7 @@ func (p *prober) updateProcess(ctx context.Context, record *registry.Process, pr
 	} else {
 		var status netdir.ReplicaStatus
 		status, err = p.getStatus(ctx, record)
-		process.Leader, process.State = status.Leader, status.State
+		process.Leader, process.State, process.AwaitsRestore = status.Leader, status.State, status.AwaitsRestore
 		process.Height, process.RulesVersion = status.Height, status.RulesVersion
 	}
 	response, hasResponse := errors.AsType[*responseError](err)

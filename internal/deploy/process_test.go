@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,7 +22,8 @@ const oneLedger = "ledgers: [{name: a, replicas: 4, finality_delay_ms: 50}]"
 
 func checkUp(t *testing.T, network *testnet.Network, expected deploy.UpResult, arguments ...string) {
 	t.Helper()
-	if actual := testnet.RunJSON[deploy.UpResult](network, append([]string{"up"}, arguments...)...)[0]; actual != expected {
+	actual := testnet.RunJSON[deploy.UpResult](network, append([]string{"up"}, arguments...)...)[0]
+	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("up %v gives %+v, expected %+v", arguments, actual, expected)
 	}
 }

@@ -31,11 +31,14 @@ const (
 type UpResult struct {
 	Started        int `json:"started"`
 	AlreadyRunning int `json:"already_running"`
-	// Waiting counts the selected replicas that listen, but whose ledger has no quorum yet or waits for a witness.
+	// Waiting counts the selected replicas that listen, but whose ledger has no quorum yet, or waits for a witness or a restore.
 	Waiting int `json:"waiting"`
 	// WaitingForWitness counts the second kind, and Witnesses lists one witness of each of their ledgers as text.
 	WaitingForWitness int    `json:"waiting_for_witness,omitempty"`
 	Witnesses         string `json:"-"`
+	// WaitingForRestore counts the selected replicas of CopiedLedgers, which have too few original disks.
+	WaitingForRestore int      `json:"waiting_for_restore,omitempty"`
+	CopiedLedgers     []string `json:"copied_ledgers,omitempty"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
@@ -59,23 +62,19 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 		}
 	}
 	if err == nil {
+		err = l.checkAwaitRestore(stopped)
+	}
+	if err == nil {
 		err = l.waitForPorts(ctx, stopped)
 	}
 	if err != nil {
 		return UpResult{}, err
 	}
-	waitingCount, err := l.startAll(ctx, stopped)
-	var witnesses map[string]string
-	if waitingCount > 0 {
-		witnesses = l.mapAwaitedWitnesses(ctx)
+	result := UpResult{Started: len(stopped), AlreadyRunning: len(l.processes) - len(stopped)}
+	if result.Waiting, err = l.startAll(ctx, stopped); result.Waiting > 0 {
+		l.explainWaits(ctx, &result)
 	}
-	return UpResult{
-		Started:           len(stopped),
-		AlreadyRunning:    len(l.processes) - len(stopped),
-		Waiting:           waitingCount,
-		WaitingForWitness: len(witnesses),
-		Witnesses:         strings.Join(slices.Compact(slices.Sorted(maps.Values(witnesses))), ", "),
-	}, errors.Join(ctx.Err(), err, l.checkSkippedReplacements(ctx))
+	return result, errors.Join(ctx.Err(), err, l.checkSkippedReplacements(ctx))
 }
 
 // checkSkippedReplacements fails if the selection is a bundle's whole host, and omits a replaced replica of that
@@ -131,6 +130,11 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		return 0, err
 	}
 	isPartial := len(l.processes) < len(l.current.Records().Processes)
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	if !isPartial {
+		go func() { abort(l.waitForCopiedLedgers(ctx)) }()
+	}
 	quorumCtx, cancel := context.WithTimeout(ctx, partialTimeout)
 	defer cancel()
 	var doneCount, waitingCount atomic.Int32
@@ -159,6 +163,9 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		waitingCount.Add(1)
 		return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
 	})
+	if cause := context.Cause(ctx); ir.GetCode(cause) == ir.CodeRolledBack {
+		return 0, cause
+	}
 	if ir.GetCode(err) == ir.CodeUnauthorized {
 		// The other processes may have fetched a revision since, which tells a replacement from a revocation.
 		err = cmp.Or(forEach(l.processes, func(p registry.Process) error { return l.checkNotMoved(p.Name) }), err)
@@ -178,33 +185,59 @@ func (l *launcher) isWaitingForPeers(ctx context.Context, name string, ledger *r
 		len(ListHealthyReplicas(ctx, l.selectProber().credentials, current, ledger.ID)) == 0
 }
 
-// mapAwaitedWitnesses maps each selected replica whose ledger waits for a witness to the name of that witness.
-func (l *launcher) mapAwaitedWitnesses(ctx context.Context) map[string]string {
-	current, witnesses := l.refreshRegistry(), map[string]string{}
+// mapReplicaStatuses maps the name of each ledger with a selected replica to the statuses of its replicas.
+func (l *launcher) mapReplicaStatuses(ctx context.Context) map[string][]netdir.ReplicaStatus {
+	current, statuses := l.refreshRegistry(), map[string][]netdir.ReplicaStatus{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, ledger := range current.Records().Ledgers {
-		selected := slices.DeleteFunc(slices.Clone(l.processes), func(process registry.Process) bool {
-			return !slices.Contains(current.GetValidators(ledger.ID).Members, process.Name)
-		})
-		if len(selected) == 0 {
-			continue
+		if slices.ContainsFunc(l.processes, func(process registry.Process) bool {
+			return slices.Contains(current.GetValidators(ledger.ID).Members, process.Name)
+		}) {
+			group.Go(func() {
+				listed := ListReplicaStatuses(ctx, l.selectProber().credentials, current, ledger.ID)
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses[ledger.Name] = listed
+			})
 		}
-		group.Go(func() {
-			statuses := ListReplicaStatuses(ctx, l.selectProber().credentials, current, ledger.ID)
-			index := slices.IndexFunc(statuses, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
-			if index < 0 {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, process := range selected {
-				witnesses[process.Name] = statuses[index].AwaitedWitness
-			}
-		})
 	}
 	group.Wait()
-	return witnesses
+	return statuses
+}
+
+// explainWaits sets the fields of result that say what its waiting replicas wait for.
+func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
+	statuses, ledgers := l.mapReplicaStatuses(ctx), netdir.MapReplicasToLedgers(l.current)
+	result.CopiedLedgers = listCopiedLedgers(statuses)
+	var witnesses []string
+	for _, process := range l.processes {
+		ledger := ledgers[process.Name]
+		if ledger == nil {
+			continue
+		}
+		replicas := statuses[ledger.Name]
+		index := slices.IndexFunc(replicas, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
+		if slices.Contains(result.CopiedLedgers, ledger.Name) {
+			result.WaitingForRestore++
+		} else if index >= 0 {
+			witnesses = append(witnesses, replicas[index].AwaitedWitness)
+		}
+	}
+	slices.Sort(witnesses)
+	result.WaitingForWitness, result.Witnesses = len(witnesses), strings.Join(slices.Compact(witnesses), ", ")
+}
+
+// checkAwaitRestore fails if AwaitRestore would miss a selected replica, because it is not among stopped.
+func (l *launcher) checkAwaitRestore(stopped []registry.Process) error {
+	ledgers := netdir.MapReplicasToLedgers(l.current)
+	for _, process := range l.processes {
+		if l.AwaitRestore && ledgers[process.Name] != nil && !slices.Contains(stopped, process) {
+			return ir.Errorf(ir.CodeInvalidArgument, "--await-restore marks the disks of the replicas that start, and "+
+				"%s is running; stop it, or name only the replicas that start from snapshots", process.Name)
+		}
+	}
+	return nil
 }
 
 // checkLockHeld fails unless the process called name runs.

@@ -149,6 +149,7 @@ func (n *restoreNetwork) loseFinalBlocks(replicas, restored []string) (lost ir.M
 		n.WipeReplica(name)
 		n.RequireNoError(os.CopyFS(n.Directory.GetDataDirectory(name), os.DirFS(filepath.Join(backups, name))))
 	}
+	n.SimulateVolumeSnapshots(restored...)
 	n.MustRun("up")
 	return lost
 }

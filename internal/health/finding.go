@@ -70,6 +70,7 @@ const (
 	CauseClockOffset         Cause = "clock_offset"
 	CauseDiskEmpty           Cause = "disk_empty"
 	CauseDiskOld             Cause = "disk_old"
+	CauseDiskCopied          Cause = "disk_copied"
 	CauseDiskCorrupt         Cause = "disk_corrupt"
 	CauseDiskFull            Cause = "disk_full"
 	CauseDiskStalled         Cause = "disk_stalled"

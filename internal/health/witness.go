@@ -24,6 +24,9 @@ func (d *diagnosis) diagnoseWitnessWait(record *registry.Ledger) *Problem {
 	var fallback *Problem
 	for index, queue := 0, []*registry.Ledger{record}; index < len(queue); index++ {
 		waiting := queue[index]
+		if d.awaitsRestore(waiting) {
+			return d.explainCopiedDisks(waiting)
+		}
 		blockers := d.listBlockers(waiting)
 		if problem := d.diagnoseRolledBackWitness(waiting.Name, blockers); problem != nil {
 			return problem
@@ -59,6 +62,9 @@ func (d *diagnosis) diagnoseRolledBackWitness(name string, blockers []ledger.Blo
 		witness := d.Registry.GetLedger(blocker.Ledger)
 		if witness == nil {
 			continue
+		}
+		if d.awaitsRestore(witness) {
+			return d.explainCopiedDisks(witness)
 		}
 		if others := d.listBlockers(witness); slices.ContainsFunc(others, ledger.Blocker.IsContradiction) {
 			return d.diagnoseRolledBackWitness(witness.Name, others)

@@ -20,15 +20,17 @@ type prefixCheck struct {
 	hasResult, isAccepted bool
 }
 
-// drawIncarnation returns a multiple of 4 other than 0. The builds that answer no log queries draw odd incarnations,
-// and those that lack only the extended frames draw the other even ones.
+// drawIncarnation returns a multiple of 8 other than 0. Earlier builds draw an odd multiple of 1 if they answer no log
+// queries, of 2 if they lack the extended frames, and of 4 if they lack only frameCopyPollReply.
 func (r *Replica) drawIncarnation() uint64 {
-	return (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^3 | 4
+	return (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^7 | 8
 }
 
 func (m *member) canCompareLogs() bool { return m.incarnation%2 == 0 }
 
 func (m *member) acceptsExtendedFrames() bool { return m.incarnation%4 == 0 }
+
+func (m *member) acceptsCopyFrames() bool { return m.incarnation%8 == 0 }
 
 // isLogAccepted reports whether the leader has accepted this follower's log, or a majority this leader's.
 func (r *Replica) isLogAccepted() bool {

@@ -44,6 +44,8 @@ const (
 	frameExtendedPollReply
 	// frameExtendedLostData is a frameLostData followed by the disk's GetResetTerm, if that is not 0.
 	frameExtendedLostData
+	// frameCopyPollReply is the frameExtendedPollReply of a disk that reports IsCopy.
+	frameCopyPollReply
 )
 
 // member is a replica's view of a member of its ledger.
@@ -169,7 +171,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 	peer.clock.addReading(received.clock, isForThisIncarnation, now)
 
 	var err error
-	isPollReply := kind == framePollReply || kind == frameExtendedPollReply
+	isPollReply := kind == framePollReply || kind == frameExtendedPollReply || kind == frameCopyPollReply
 	switch {
 	case kind == framePoll:
 		err = r.receivePoll(peer, reader)

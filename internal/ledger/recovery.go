@@ -20,7 +20,8 @@ import (
 //     is the highest term and the floor is the most advanced log among the answers.
 //
 // The replica then counts as having voted in that term, and neither votes for nor campaigns with a
-// log that is behind the floor. recovery_partial.go has a third proof for a group of four.
+// log that is behind the floor. recovery_partial.go has a third proof for a group of four, and
+// recovery_copy.go the rule for disks that are copies.
 // journal/recovery-rule.md has the argument; models/recovery.pml checks it.
 
 const (
@@ -69,6 +70,12 @@ type pollAnswer struct {
 	// resetTerm, unless 0, is the term of the leader for which that data was set aside. Any log with an entry of that
 	// term or a later one has its committed entries, so the disk does not count as empty if the floor is such a log.
 	resetTerm uint64
+	// isCopy is the disk's IsCopy.
+	isCopy bool
+}
+
+func (a pollAnswer) countsAsEmpty(floor logPosition) bool {
+	return a.isEmpty && (a.resetTerm == 0 || floor.term < a.resetTerm)
 }
 
 // startIncarnation starts the replica as a process that remembers nothing but its disk.
@@ -142,7 +149,7 @@ func (r *Replica) handlePollTimer() {
 		if len(r.peers) > 0 {
 			term = max(term, (getHistory(floor.term)+1)*historySpan)
 		}
-		r.joinGroup("majority", term, floor)
+		r.joinPolledGroup("majority", term, floor, r.hasEnoughOriginals(floor) && !isUnverifiedTerm(term))
 		return
 	}
 	if r.log == nil || isLate && r.followRestore() || r.finishPartialRound() {
@@ -194,7 +201,9 @@ func (r *Replica) receivePoll(peer *member, reader *wire.Reader) error {
 		r.env.Send(peer.name, wire.AppendUint(r.startPeerFrame(peer, frameKnownRestore, 0), known.GetOffset()))
 	}
 	kind, indexField := framePollReply, []byte(nil)
-	if index := r.getDurableIndex(); index < r.log.last.index && peer.acceptsExtendedFrames() {
+	if index := r.getDurableIndex(); r.config.Disk.IsCopy() && peer.acceptsCopyFrames() {
+		kind, indexField = frameCopyPollReply, wire.AppendUint(nil, index)
+	} else if index < r.log.last.index && peer.acceptsExtendedFrames() {
 		kind, indexField = frameExtendedPollReply, wire.AppendUint(nil, index)
 	}
 	frame := wire.AppendUint(wire.AppendUint(r.startPeerFrame(peer, kind, 0), round), r.hardState.Term)
@@ -216,8 +225,9 @@ func (r *Replica) receivePollReply(peer *member, kind byte, reader *wire.Reader)
 		term:        reader.Bounded(maxLogValue),
 		last:        readLogPosition(reader),
 		isCurrent:   reader.Bool(),
+		isCopy:      kind == frameCopyPollReply,
 	}
-	if answer.durableIndex = answer.last.index; kind == frameExtendedPollReply {
+	if answer.durableIndex = answer.last.index; kind != framePollReply {
 		answer.durableIndex = reader.Bounded(answer.last.index)
 	}
 	if err := reader.Finish(); err != nil || state.answers == nil || answer.round != state.round {
@@ -254,17 +264,17 @@ func (r *Replica) finishPollRound(isPartial bool) {
 		return
 	}
 	term, floor, _, emptyCount := r.summarizePoll()
-	proof := "poll"
+	// With most disks empty, a committed entry may be lost, or this is no ledger at all: only an operator can decide.
+	if emptyCount >= r.majority || !isPartial && r.prepareRestore() || r.node == nil && r.postponeJoin(term, floor) {
+		return
+	}
+	proof, hasOriginals := "poll", r.hasEnoughOriginals(floor)
 	if isPartial {
 		proof, state.needsFence, state.answers = "partial poll", true, nil
 	}
-	switch {
-	case emptyCount >= r.majority:
-		// A committed entry may be lost, or this is no ledger at all: only an operator can decide.
-	case !isPartial && r.prepareRestore():
-	case r.node == nil:
-		r.joinGroup(proof, term, floor)
-	case floor.isBefore(state.floor):
+	if r.node == nil {
+		r.joinPolledGroup(proof, term, floor, hasOriginals)
+	} else if floor.isBefore(state.floor) {
 		state.floor = floor
 	}
 }
@@ -274,10 +284,10 @@ func (r *Replica) finishPollRound(isPartial bool) {
 func (r *Replica) isNewLedger() bool {
 	newCount := 0
 	for _, peer := range r.peers {
-		switch term := r.recovery.answers[peer.index].term; {
-		case term > genesisTerm:
+		switch answer := r.recovery.answers[peer.index]; {
+		case answer.term > genesisTerm:
 			return false
-		case term == genesisTerm:
+		case answer.term == genesisTerm && !answer.isCopy:
 			newCount++
 		}
 	}
@@ -287,7 +297,7 @@ func (r *Replica) isNewLedger() bool {
 // summarizePoll combines the latest answers with this replica's own state.
 func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, emptyCount int) {
 	r.recovery.answers[r.self.index] = pollAnswer{
-		round: r.recovery.round, term: r.hardState.Term, last: r.log.last,
+		round: r.recovery.round, term: r.hardState.Term, last: r.log.last, isCopy: r.config.Disk.IsCopy(),
 		isEmpty: r.hardState.Term == 0 || r.config.Disk.HasLostData(), resetTerm: r.config.Disk.GetResetTerm(),
 	}
 	for _, answer := range r.recovery.answers {
@@ -301,7 +311,7 @@ func (r *Replica) summarizePoll() (term uint64, floor logPosition, answerCount, 
 		}
 	}
 	for _, answer := range r.recovery.answers {
-		if answer.isEmpty && (answer.resetTerm == 0 || floor.term < answer.resetTerm) {
+		if answer.countsAsEmpty(floor) {
 			emptyCount++
 		}
 	}
@@ -313,7 +323,9 @@ func (r *Replica) receiveFence(reader *wire.Reader) error {
 	if err := reader.Finish(); err != nil || r.hasTruncated() && fence.term < r.hardState.Term {
 		return err
 	}
-	if r.node == nil {
+	if r.node == nil && r.awaitsRestore() && fence.term < r.hardState.Term && !isUnverifiedTerm(fence.term) {
+		r.abandonUnverifiedDisk()
+	} else if r.node == nil {
 		r.joinGroup("fence", max(fence.term, r.hardState.Term), fence)
 	} else if r.recovery.needsFence {
 		r.recovery.setFence(fence)
@@ -365,6 +377,7 @@ func (r *Replica) updateRecovery() {
 
 func (r *Replica) finishRecovery() {
 	checkError(r.config.Disk.ClearLostData())
+	checkError(r.config.Disk.ClearCopy())
 	r.recovery = recovery{diskAtStart: r.recovery.diskAtStart, round: r.recovery.round, isCurrent: true}
 	r.env.Logger().Info("replica is current", "ledger", r.config.Ledger, "height", r.applied.height)
 	// In a later history, the discarded data may have the only copy of the lost blocks.

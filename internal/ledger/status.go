@@ -98,6 +98,8 @@ type Status struct {
 	// AcceptsRevisions is set on a waiting leader that takes the revisions of another ledger's restore.
 	AcceptsRevisions bool
 	Digests          DigestStatus
+	// AwaitsRestore is set on a current replica of a group that has started with too few original disks.
+	AwaitsRestore bool
 	Counters
 }
 
@@ -109,6 +111,7 @@ func (r *Replica) GetStatus() Status {
 		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
 		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(), Digests: r.getDigestStatus(),
+		AwaitsRestore: r.isServing() && r.awaitsRestore(),
 	}
 	switch {
 	case status.Recovering:

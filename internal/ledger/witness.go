@@ -131,6 +131,9 @@ func (r *Replica) reportRunning() {
 // only the peers that have responded in its term, because another may have restarted unnoticed.
 // A follower cannot tell, and so needs a whole majority.
 func (r *Replica) hasRunningMajority() bool {
+	if r.awaitsRestore() {
+		return false
+	}
 	runningCount := 0
 	for _, m := range r.members {
 		isKnown := r.leader != r.self || m == r.self || m.follower.hasResponded

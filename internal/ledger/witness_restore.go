@@ -12,9 +12,10 @@ import (
 // A ledger is down while the other ledgers install the revision that restores it. One that has restarted too cannot
 // serve without that witness. So it lists and installs revisions for the operator, and serves nothing else.
 
-// acceptsRevisions reports whether the leader waits only for the ledgers that the operator restores.
+// acceptsRevisions reports whether the leader waits only for the ledgers that the operator restores. One that
+// awaits a restore may have lost a revision, and so takes revisions only from its witnesses and its own process.
 func (p *witnessPoll) acceptsRevisions() bool {
-	return p.isWaiting() && len(p.wait.restoreRequest) > 0 && p.wait.isTimeChecked &&
+	return p.isWaiting() && !p.replica.awaitsRestore() && len(p.wait.restoreRequest) > 0 && p.wait.isTimeChecked &&
 		len(p.listStageBlockers(stageRegistryConfirmed)) == 0
 }
 

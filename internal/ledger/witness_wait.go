@@ -48,6 +48,8 @@ const (
 	BlockAnswer BlockReason = "answer"
 	// BlockWaiting is for a ledger that waits for its own witnesses.
 	BlockWaiting BlockReason = "waiting"
+	// BlockCopy is for the leader's own ledger, which has too few original disks. No skip ends it.
+	BlockCopy BlockReason = "copy"
 )
 
 // Blocker is a ledger for which a restarted leader waits.
@@ -165,7 +167,7 @@ func (p *witnessPoll) newReport() *witnessReport {
 		maps.Copy(report.progress, p.wait.progress)
 		own = waitProgress{witnesses: p.listRequiredWitnesses()}
 		switch {
-		case p.wait.isTimeChecked && !report.isStopped && len(p.listOwnBlockers(stageConfirmed)) == 0:
+		case p.wait.isTimeChecked && !report.isStopped && !r.awaitsRestore() && len(p.listOwnBlockers(stageConfirmed)) == 0:
 			own.stage = stageConfirmed
 		case p.wait.isTimeChecked && !report.isStopped && len(p.listOwnBlockers(stageRegistryConfirmed)) == 0:
 			own.stage = stageRegistryConfirmed
@@ -195,7 +197,7 @@ func (p *witnessPoll) advanceWait(witness *polledWitness) {
 	switch {
 	case r.hasRunningMajority():
 		p.transitEnd = 0
-	case p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
+	case r.awaitsRestore() || p.isCheckingTime() || p.machine.IsStopped() || len(p.listBlockers()) > 0:
 		return
 	default:
 		if len(p.wait.overridden) > 0 {
@@ -226,10 +228,14 @@ func (p *witnessPoll) dismissEvidence(witnesses ...*polledWitness) {
 
 // ListBlockers returns the ledgers for which this replica waits as a restarted leader.
 func (r *Replica) ListBlockers() []Blocker {
-	if p := r.proposer.witnesses; p.isWaiting() {
-		return p.listBlockers()
+	p := r.proposer.witnesses
+	if !p.isWaiting() {
+		return nil
 	}
-	return nil
+	if r.awaitsRestore() {
+		return slices.Insert(p.listBlockers(), 0, Blocker{Ledger: r.config.Ledger, Reason: BlockCopy})
+	}
+	return p.listBlockers()
 }
 
 // SkipWitnesses lets a waiting leader serve without those of ledgers that it waits for, and reports whether there were
@@ -246,7 +252,7 @@ func (r *Replica) SkipWitnesses(ledgers []ir.LedgerID) (isSkipped bool) {
 		}
 		for _, blocker := range r.ListBlockers() {
 			switch wait := p.wait; {
-			case !slices.Contains(ledgers, blocker.Ledger):
+			case blocker.Reason == BlockCopy || !slices.Contains(ledgers, blocker.Ledger):
 			case blocker.Reason == BlockClock:
 				wait.timeSkipped, isSkipped = append(wait.timeSkipped, blocker.Ledger), true
 			default:
@@ -271,7 +277,7 @@ func (r *Replica) SkipRestoredWitnesses(ledgers []ir.LedgerID, operatorTime ir.T
 		for _, blocker := range r.ListBlockers() {
 			wait, id := r.proposer.witnesses.wait, blocker.Ledger
 			wait.restoreRequest = ledgers
-			if slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
+			if blocker.Reason != BlockCopy && slices.Contains(ledgers, id) && !slices.Contains(wait.skipped, id) {
 				wait.skipped, wait.restored, isSkipped = append(wait.skipped, id), append(wait.restored, id), true
 			}
 		}

@@ -51,7 +51,11 @@ func (d Directory) getDiskGenerationPath(name string) string {
 // LoadDiskGeneration returns the generation of the replica that last used the data directory of name. A
 // replacement with a higher one must start empty. exists is false if no start has recorded a generation.
 func (d Directory) LoadDiskGeneration(name string) (generation uint32, exists bool, err error) {
-	path := d.getDiskGenerationPath(name)
+	return loadNumber(d.getDiskGenerationPath(name))
+}
+
+// loadNumber reads a file with one decimal number.
+func loadNumber(path string) (number uint32, exists bool, err error) {
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, false, nil

@@ -40,6 +40,8 @@ type Config struct {
 	ForceRecovery bool
 	// LostReplicas is ledger.Config.LostReplicas.
 	LostReplicas []string
+	// AwaitRestore marks a replica's disk as a copy. See storage.Disk.IsCopy.
+	AwaitRestore bool
 	// Supervised says that a service manager restarts the process when it exits.
 	Supervised bool
 }
@@ -47,6 +49,9 @@ type Config struct {
 // node is what all roles share.
 type node struct {
 	Config
+	// appliedIncarnation is a replica's saved ledger.Config.AppliedIncarnation.
+	appliedIncarnation ir.Incarnation
+
 	process     *registry.Process
 	logger      *slog.Logger
 	lock        *netdir.Lock

@@ -34,6 +34,9 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	if record == nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", n.Name)
 	}
+	if n.appliedIncarnation, err = n.Directory.LoadAppliedIncarnation(n.Name); err != nil {
+		return err
+	}
 	disk, err := n.openDisk(record.ID, limits)
 	if err != nil {
 		return err
@@ -92,7 +95,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, SavedTime: n.loadSavedTime(),
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas,
+		LostReplicas: n.LostReplicas, AppliedIncarnation: n.appliedIncarnation,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -101,7 +104,10 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 			n.observeRegistry(machine.GetRegistry())
 			return machine, nil
 		},
-		OnBlock: func(machine statemachine.Machine) { n.observeRegistry(machine.(inspect.Gateway).GetRegistry()) },
+		OnBlock: func(machine statemachine.Machine) {
+			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
+			n.recordIncarnation(record.ID, machine.(inspect.Gateway))
+		},
 	})
 }
 
@@ -119,7 +125,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		var witness string
 		if err := n.runEvent(request.Context(), func() {
 			status = replica.GetStatus()
-			if blockers := replica.ListBlockers(); len(blockers) > 0 {
+			if blockers := replica.ListBlockers(); len(blockers) > 0 && !status.AwaitsRestore {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
 			}
 		}); err != nil {
@@ -130,7 +136,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
-			AwaitedWitness: witness,
+			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -178,6 +178,8 @@ func (s *simulation) checkMissedDetection() {
 	case r.isOnlyFault || s.isProvable():
 		s.fail(CheckRollback, "%s lost %d blocks and has not stopped", r.ledger.name, len(r.lostBlocks))
 	case len(r.lostBlocks) == 0 || s.GetLeader(r.ledger.id) == "":
+	case s.hasFileBackups():
+		s.fail(CheckRollback, "%s serves from file copies that lack %d blocks", r.ledger.name, len(r.lostBlocks))
 	case r.isWitnessed(r.lostBlocks[0].height) && !r.isSkipped:
 		s.fail(CheckRollback, "%s serves although a witness has the checkpoint of a lost block", r.ledger.name)
 	default:
@@ -192,9 +194,9 @@ func (s *simulation) checkRepeat(l *ledgerState, action string, id ir.MessageID,
 	switch {
 	case !earlier.isLost || l.hasRevision(r.restoreRevision):
 	case r.isRestoredFirst:
-	case r.isSkipped:
+	case r.isSkipped && !s.hasFileBackups():
 		reason = "after_skipped_witness"
-	case !r.isOnlyFault && !r.isWitnessed(r.lostBlocks[0].height):
+	case !r.isOnlyFault && !s.hasFileBackups() && !r.isWitnessed(r.lostBlocks[0].height):
 		reason = "without_evidence"
 	case r.isFromBeforeRollback(block):
 		r.unprovenBlocks = append(r.unprovenBlocks, block)

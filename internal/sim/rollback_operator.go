@@ -83,11 +83,13 @@ func isContradiction(blocker ledger.Blocker) bool {
 	return blocker.Refusal != nil && blocker.Refusal.Code == ir.CodeRolledBack
 }
 
-// isContradicted reports whether l waits because a witness has accepted a block that l lacks.
+// isContradicted reports whether l waits because a witness has accepted a block that l lacks, or its disks are copies.
 func (s *simulation) isContradicted(l *ledgerState) bool {
 	return slices.ContainsFunc(l.replicas, func(name string) bool {
 		replica := s.GetReplica(name)
-		return replica != nil && slices.ContainsFunc(replica.ListBlockers(), isContradiction)
+		return replica != nil && slices.ContainsFunc(replica.ListBlockers(), func(blocker ledger.Blocker) bool {
+			return isContradiction(blocker) || blocker.Reason == ledger.BlockCopy
+		})
 	})
 }
 

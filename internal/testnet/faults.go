@@ -3,6 +3,7 @@ package testnet
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/fallowmere/hopgate/internal/deploy"
@@ -87,4 +88,13 @@ func (n *Network) WipeReplica(name string) {
 		n.KillProcesses(name)
 	}
 	n.RequireNoError(os.RemoveAll(n.Directory.GetDataDirectory(name)))
+}
+
+// SimulateVolumeSnapshots makes the copied data directories of replicas count as originals, as those in the snapshot
+// of a volume do.
+func (n *Network) SimulateVolumeSnapshots(replicas ...string) {
+	n.t.Helper()
+	for _, name := range replicas {
+		n.RequireNoError(os.Remove(filepath.Join(n.Directory.GetDataDirectory(name), "ORIGIN")))
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 )
 
@@ -36,13 +35,7 @@ func TestBatchesAfterShorterPausesDoNotEvictALostBatch(t *testing.T) {
 			t.Errorf("alpha serves after %d later batches, expected a stop", batchCount)
 		}
 	}
-}
-
-func TestKnownIssueLaterBatchesEvictALostBatch(t *testing.T) {
-	t.Parallel()
 	if !detectsRollbackAfterBatches(t, 4, 130*time.Second) {
-		t.Fatal("alpha serves after 4 later batches, expected a stop")
+		t.Error("alpha serves after 4 later batches with long pauses, expected a stop")
 	}
-	knownissue.Expect(t, !detectsRollbackAfterBatches(t, 12, 130*time.Second),
-		"a rolled-back ledger keeps serving, because its skipped witness has evicted the lost batch")
 }

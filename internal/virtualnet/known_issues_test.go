@@ -10,7 +10,7 @@ import (
 )
 
 // Every disk and every process is as after a power cut at the time of the backup.
-func TestKnownIssueRollbackOfEveryLedgerReusesIDs(t *testing.T) {
+func TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs(t *testing.T) {
 	n := startPair(t, "light_client")
 	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta))...)
 	lost, _ := n.exchangeMessages()

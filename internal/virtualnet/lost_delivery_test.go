@@ -13,10 +13,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// rollBackWithDelayedBatch returns when alpha serves from a backup. No ledger has anything of the lost block.
-func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, delayed *ir.Delivery) {
-	t.Helper()
-	n, disks := startWithoutCheckpoints(t, protocol)
+// withholdBatch saves a message on alpha, stops the relayers, and returns the batch that they could not deliver.
+func (n *pair) withholdBatch() (delayed *ir.Delivery) {
+	n.t.Helper()
 	n.World.Filter = func(from, to string, frame []byte) bool {
 		request, _ := clientwire.DecodeRequest(frame)
 		if delivery, err := ir.DecodeDelivery(slices.Clone(request.Payload)); err == nil {
@@ -29,6 +28,14 @@ func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, delayed *
 	n.waitUntil("a relayer submits the batch", func() bool { return delayed != nil })
 	n.powerOff(n.listRelayers())
 	n.World.Filter = nil
+	return delayed
+}
+
+// rollBackWithDelayedBatch returns when alpha serves from a snapshot. No ledger has anything of the lost block.
+func rollBackWithDelayedBatch(t *testing.T, protocol string) (n *pair, delayed *ir.Delivery) {
+	t.Helper()
+	n, disks := startWithoutCheckpoints(t, protocol)
+	delayed = n.withholdBatch()
 	n.restartFrom(disks)
 	n.waitForLeader(alpha)
 	return n, delayed
@@ -80,19 +87,6 @@ func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
 	n.World.Heal()
 	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireNoForeignVerdict(reused)
-}
-
-func TestKnownIssueLostBatchThatArrivesAfterAMinuteDoesNotStopTheLedger(t *testing.T) {
-	t.Parallel()
-	n, delayed := rollBackWithDelayedBatch(t, "committee")
-	n.World.RunFor(2 * time.Minute)
-	isAccepted := n.submitTransaction(beta, delayed).Err == nil
-	reused := n.saveMessage(alpha, "other")
-	n.startAll(n.listRelayers())
-	n.World.RunFor(time.Minute)
-	n.requireNoForeignVerdict(reused)
-	knownissue.Expect(t, isAccepted && !n.isAlphaStopped(),
-		"a ledger serves although its neighbour has accepted a batch of a lost block long after the restart")
 }
 
 func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {

@@ -68,6 +68,7 @@ func TestRestoreEndsTheWaitOfTwoLedgersForEachOther(t *testing.T) {
 			network.MustRun("profile", "revoke", "--ledger", ledger)
 			network.MustRun("down")
 			rollBack(listReplicas(ledger)...)
+			network.SimulateVolumeSnapshots(listReplicas(ledger)...)
 			network.Run("up", "a", "b", "--timeout", "1s") // Neither becomes ready.
 			waitForFinding(t, network, "contradicts it")
 			network.MustRun("ledger", "restore", ledger, "--timeout", "5s")

@@ -80,6 +80,7 @@ func TestRollbackIsDetectedWhenASkippedWitnessReturns(t *testing.T) {
 	relayers := slices.Concat(current.GetLedgerByName("a").Relayers, current.GetLedgerByName("b").Relayers)
 	f.runCommand("down", relayers...)
 	f.rollBackDisks()
+	f.SimulateVolumeSnapshots(replicas...)
 	f.runCommand("chaos partition --ledger b --peers", strings.Join(replicas, ","))
 	f.Run("up", "--timeout", "1s") // a does not become ready.
 	f.waitForFinding("skip-witness")

@@ -17,7 +17,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// saveBackup returns a function that starts all ledgers from their present disks, without a restore.
+// saveBackup returns a function that starts all ledgers from snapshots of their present disks, without a restore.
 func (f *fixture) saveBackup() (rollBackLedgers func()) {
 	data, backup := f.Directory.GetDataDirectory(""), filepath.Join(f.t.TempDir(), "data")
 	f.MustRun("down")
@@ -28,6 +28,9 @@ func (f *fixture) saveBackup() (rollBackLedgers func()) {
 		f.MustRun("down")
 		f.RequireNoError(os.RemoveAll(data))
 		f.RequireNoError(exec.CommandContext(f.t.Context(), "cp", "-a", backup, data).Run())
+		for _, ledger := range f.LoadRegistry().Records().Ledgers {
+			f.SimulateVolumeSnapshots(f.LoadRegistry().GetValidators(ledger.ID).Members...)
+		}
 		f.MustRun("up")
 		var err error
 		f.client, err = client.Open(string(f.Directory), client.Options{})

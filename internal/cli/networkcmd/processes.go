@@ -56,9 +56,13 @@ func newUpCommand(c *command.Context) *cobra.Command {
 	flags := addInitFlags(up)
 	options := addLaunchFlags(c, up, "ready")
 	up.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
-		"let the started replicas recover from a majority of their ledger; can lose final blocks if one of those has an old disk")
+		"let the started replicas recover from a majority of their ledger, or serve from copied disks; "+
+			"can lose final blocks if one of those disks is old")
 	up.Flags().StringSliceVar(&options.LostReplicas, "lost-replicas", nil,
 		"with --force-recovery: do not wait for these replicas, although only they may have the last final blocks")
+	up.Flags().BoolVar(&options.AwaitRestore, "await-restore", false,
+		"mark the started replicas' disks as copies, which a snapshot of a volume or a machine needs")
+	up.MarkFlagsMutuallyExclusive("force-recovery", "await-restore")
 	up.RunE = func(running *cobra.Command, names []string) error {
 		options.Names = names
 		if err := ensureNetwork(c, flags, options.Selection); err != nil {
@@ -73,12 +77,16 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		if count := result.Waiting - result.WaitingForWitness; count > 0 {
+		if count := result.Waiting - result.WaitingForWitness - result.WaitingForRestore; count > 0 {
 			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
 		}
 		if result.WaitingForWitness > 0 {
 			c.Logf("%d replicas are waiting for the rollback check of %s; `hopgate health` shows the remedy.",
 				result.WaitingForWitness, result.Witnesses)
+		}
+		if result.WaitingForRestore > 0 {
+			c.Logf("%d replicas are waiting for a restore: %s.",
+				result.WaitingForRestore, deploy.DescribeCopiedDisks(result.CopiedLedgers))
 		}
 		return c.Print(result, "Started %d processes; %d were already running.", result.Started, result.AlreadyRunning)
 	}
@@ -156,6 +164,8 @@ func getProcessCells(process *deploy.Process) []any {
 		state = "unreachable"
 	case !process.Running:
 		state = "stopped"
+	case process.Replica != nil && process.AwaitsRestore:
+		state = "awaits restore"
 	}
 	return []any{process.Name, process.Role, ledger, process.Host, pid, state}
 }

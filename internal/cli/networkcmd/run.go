@@ -23,6 +23,7 @@ func newRunCommand(c *command.Context) *cobra.Command {
 	}
 	run.Flags().BoolVar(&config.ForceRecovery, "force-recovery", false, "as for up")
 	run.Flags().StringSliceVar(&config.LostReplicas, "lost-replicas", nil, "as for up")
+	run.Flags().BoolVar(&config.AwaitRestore, "await-restore", false, "as for up")
 	run.Flags().BoolVar(&config.Supervised, "supervised", false, "a service manager restarts the process when it exits")
 	return run
 }

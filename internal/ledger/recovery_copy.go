@@ -1,0 +1,90 @@
+package ledger
+
+// A copy of a disk may lack entries that its replica has acknowledged. An original is a disk that is neither a copy
+// nor empty. A committed entry is on a majority, so a poll with more than members - majority originals has seen it.
+//
+// A group with fewer originals continues in an unverified term: one in the upper half of its history's range. A leader
+// of such a term never serves. Raft stores the term and spreads it, so the state survives restarts and elections. Only
+// a restore or a forced recovery ends it, because only they start another history.
+
+const unverifiedTermOffset = historySpan / 2
+
+func isUnverifiedTerm(term uint64) bool { return term%historySpan >= unverifiedTermOffset }
+
+// awaitsRestore reports whether the replica's group may have lost committed entries to copies of its disks.
+func (r *Replica) awaitsRestore() bool { return isUnverifiedTerm(r.hardState.Term) }
+
+// hasEnoughOriginals reports whether the poll's originals intersect every majority. floor is that of summarizePoll.
+func (r *Replica) hasEnoughOriginals(floor logPosition) bool {
+	originalCount := 0
+	for _, answer := range r.recovery.answers {
+		if answer.round > 0 && !answer.isCopy && !answer.countsAsEmpty(floor) && !isUnverifiedTerm(answer.term) {
+			originalCount++
+		}
+	}
+	return originalCount > len(r.members)-r.majority
+}
+
+// postponeJoin reports whether a replica must not join its group with the term and the floor of a complete poll.
+func (r *Replica) postponeJoin(term uint64, floor logPosition) bool {
+	if !r.hasEnoughOriginals(floor) {
+		// A leader that still serves proves more with a fence.
+		return !isUnverifiedTerm(term) && r.env.Elapsed()-r.recovery.startedAt < forcedPollDelay &&
+			r.hasCurrentPeer()
+	}
+	// The originals are back. A log of an unverified term would win the election against theirs.
+	if isUnverifiedTerm(term) && r.awaitsRestore() {
+		r.abandonUnverifiedDisk()
+	}
+	return isUnverifiedTerm(term)
+}
+
+func (r *Replica) hasCurrentPeer() bool {
+	for _, peer := range r.peers {
+		if r.recovery.answers[peer.index].isCurrent {
+			return true
+		}
+	}
+	return false
+}
+
+// selectCopyTerm returns the term at which to join after a poll with term and floor that has too few originals.
+func (r *Replica) selectCopyTerm(term uint64, floor logPosition) uint64 {
+	// A restore that this replica has applied on another disk does not cover the blocks that followed it.
+	usedTerm := max(floor.term, r.config.AppliedIncarnation.GetOffset())
+	if getHistory(term) > getHistory(usedTerm) && !isUnverifiedTerm(term) {
+		return term // A restore or a forced recovery has started a history that has no entry yet.
+	}
+	history := getHistory(max(term, usedTerm))
+	if r.config.ForceRecovery && !r.recovery.isDiskReset {
+		return (history + 1) * historySpan
+	}
+	r.env.Logger().Warn("too few replicas have their original disks, so final blocks may be lost; the ledger does not "+
+		"serve until it is restored or forced to recover", "ledger", r.config.Ledger)
+	return max(term, history*historySpan+unverifiedTermOffset)
+}
+
+// joinPolledGroup joins with the result of a poll, of which hasOriginals is the result of hasEnoughOriginals.
+func (r *Replica) joinPolledGroup(proof string, term uint64, floor logPosition, hasOriginals bool) {
+	if hasOriginals {
+		r.joinGroup(proof, term, floor)
+		return
+	}
+	r.joinGroup(proof, r.selectCopyTerm(term, floor), floor)
+	// The stored term has the decision now. With the mark, a later poll would undo a restore or a forced recovery.
+	checkError(r.config.Disk.ClearCopy())
+}
+
+// abandonUnverifiedDisk restarts the recovery on an empty disk. No leader has served in an unverified term, so the
+// originals have every final block.
+func (r *Replica) abandonUnverifiedDisk() {
+	r.env.Logger().Warn("setting the data aside, because it continues copies, and enough replicas have their "+
+		"original disks again", "ledger", r.config.Ledger, "last_index", r.log.last.index)
+	r.recovery.pollTimer.stop()
+	r.recovery = recovery{round: r.recovery.round, isDiskReset: true}
+	r.suspend(func() {
+		r.config.Disk.Abandon()
+		checkError(r.config.Disk.Reset())
+		r.startIncarnation()
+	})
+}

@@ -1,0 +1,245 @@
+package virtualnet_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/storage/storagetest"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// toFileCopies returns disks as a backup that copies files has them. Otherwise a backup is a volume snapshot.
+func toFileCopies(disks backup) backup {
+	copies := backup{}
+	for name, disk := range disks {
+		copies[name] = disk.CopyFiles()
+	}
+	return copies
+}
+
+// requireAwaitedRestore checks that the ledger id does not serve for duration, although the operator skips all ledgers.
+func (n *pair) requireAwaitedRestore(id ir.LedgerID, duration time.Duration) {
+	n.t.Helper()
+	isServing := func() bool { return n.GetLeader(id) != "" && !n.GetGateway(id).IsStopped() }
+	for range 2 {
+		if n.World.RunUntil(isServing, duration/2) {
+			n.t.Fatalf("ledger %d serves, expected it to await a restore", id)
+		}
+		name, blockers := n.findWaitingLeader(id)
+		if len(blockers) == 0 || blockers[0] != (ledger.Blocker{Ledger: id, Reason: ledger.BlockCopy}) {
+			n.t.Fatalf("ledger %d waits for %+v, expected BlockCopy", id, blockers)
+		}
+		n.World.Post(name, func() { n.GetReplica(name).SkipWitnesses([]ir.LedgerID{alpha, beta}) })
+	}
+}
+
+// startCopiedAlpha returns a pair whose alpha runs on file copies that lack the message lost, of which beta knows
+// nothing. originals has the message.
+func startCopiedAlpha(t *testing.T) (n *pair, lost ir.MessageID, originals backup) {
+	t.Helper()
+	n, disks := startWithoutCheckpoints(t, "committee")
+	n.powerOff(n.listRelayers())
+	lost, originals = n.saveMessage(alpha, "lost"), n.backUpAlpha()
+	n.World.Filter = nil
+	n.restartFrom(toFileCopies(disks))
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	return n, lost, originals
+}
+
+func (n *pair) requireSaved(id ir.MessageID) {
+	n.t.Helper()
+	if next := n.saveMessage(alpha, "next"); next.Sequence != id.Sequence+1 {
+		n.t.Fatalf("the next message is %v, expected the successor of %v", next, id)
+	}
+}
+
+func TestCopiesOfEveryLedgerDoNotServe(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	disks := n.copyDisks(slices.Concat(n.listReplicas(alpha), n.listReplicas(beta))...)
+	n.exchangeMessages()
+	n.restartFrom(toFileCopies(disks))
+	n.startAll(n.listRelayers())
+	n.requireAwaitedRestore(alpha, time.Minute)
+	n.requireAwaitedRestore(beta, time.Minute)
+}
+
+func TestCopiesAwaitARestoreAcrossRestartsAndElections(t *testing.T) {
+	t.Parallel()
+	n, _, _ := startCopiedAlpha(t)
+	n.startAll(n.listReplicas(alpha))
+	n.requireAwaitedRestore(alpha, 20*time.Second)
+	for _, name := range n.listReplicas(alpha) {
+		n.World.PowerOff(name)
+		n.Disks[name] = storagetest.NewMemoryDisk(false)
+		n.Start(name)
+		n.requireAwaitedRestore(alpha, 20*time.Second)
+	}
+	n.requireServiceAfterRestore()
+}
+
+func TestRunningCopiesGetTheirRestoreFromAWitness(t *testing.T) {
+	t.Parallel()
+	n, _, _ := startCopiedAlpha(t)
+	n.signRestore(beta)
+	n.waitForLeader(alpha)
+	if id := n.saveMessage(alpha, "other"); id.Sequence != ir.IncarnationSpan+1 {
+		t.Fatalf("the first message after the restore is %v, expected the first of incarnation 1", id)
+	}
+}
+
+func TestCopiesOrderNoRevisionForTheRestoreOfAnotherLedger(t *testing.T) {
+	t.Parallel()
+	n, _, _ := startCopiedAlpha(t)
+	name, _ := n.findWaitingLeader(alpha)
+	n.World.Post(name, func() { _, _ = n.GetReplica(name).SkipRestoredWitnesses([]ir.LedgerID{beta}, 0) })
+	if n.World.RunUntil(func() bool { return n.GetReplica(name).GetStatus().AcceptsRevisions }, 10*time.Second) {
+		t.Fatal("alpha accepts revisions, although it may have lost some")
+	}
+}
+
+func TestCopiesNeedAnotherRestoreAfterTheirFirstHasServed(t *testing.T) {
+	t.Parallel()
+	n, disks := startWithoutCheckpoints(t, "committee")
+	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha)))
+	for _, expected := range []ir.Incarnation{1, 2} {
+		record := *n.current.GetLedger(alpha)
+		record.Incarnation = expected
+		n.installRevision(beta, registry.Records{Ledgers: []registry.Ledger{record}})
+		for _, name := range n.listReplicas(alpha) {
+			n.SetRegistry(name, n.current)
+		}
+		n.restartFrom(toFileCopies(disks))
+		n.waitForLeader(alpha)
+		if id := n.saveMessage(alpha, "other"); id.Sequence != expected.GetOffset()+1 {
+			t.Fatalf("the first message is %v, expected the first of incarnation %d", id, expected)
+		}
+		n.appliedIncarnation = expected
+		n.restartFrom(toFileCopies(disks))
+		n.requireAwaitedRestore(alpha, 20*time.Second)
+	}
+}
+
+func TestForcedRecoveryServesFromCopies(t *testing.T) {
+	for _, hasWaited := range []bool{false, true} {
+		for _, startedCount := range []int{3, 5} {
+			t.Run(fmt.Sprintf("hasWaited=%t/startedCount=%d", hasWaited, startedCount), func(t *testing.T) {
+				t.Parallel()
+				n := startPair(t, "light_client")
+				last, _ := n.exchangeMessages()
+				n.World.RunFor(time.Second)
+				n.restartFrom(toFileCopies(n.backUpAlpha()))
+				if hasWaited {
+					n.requireAwaitedRestore(alpha, 20*time.Second)
+				}
+				n.powerOff(n.listReplicas(alpha))
+				n.isForced = true
+				n.startAll(n.listReplicas(alpha)[:startedCount])
+				n.requireSaved(last)
+				n.isForced = false
+				n.startAll(n.listReplicas(alpha))
+				n.exchangeMessages()
+			})
+		}
+	}
+}
+
+// alpha has five replicas, so three originals intersect every majority.
+func TestOnlyTooFewOriginalsAwaitARestore(t *testing.T) {
+	for _, test := range []struct {
+		copyCount, emptyCount int
+		restartsAll           bool
+	}{{2, 0, false}, {2, 0, true}, {1, 1, true}, {3, 0, false}, {3, 0, true}, {1, 2, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			n.exchangeMessages()
+			n.powerOff(n.listRelayers())
+			replicas := n.listReplicas(alpha)
+			disks := toFileCopies(n.copyDisks(replicas[:test.copyCount]...))
+			for _, name := range replicas[test.copyCount:][:test.emptyCount] {
+				disks[name] = storagetest.NewMemoryDisk(false)
+			}
+			last := n.saveMessage(alpha, "last")
+			if n.restartFrom(disks); test.restartsAll {
+				n.startAll(replicas)
+			}
+			if len(disks) >= 3 {
+				n.World.RunFor(5 * time.Second)
+				n.requireAwaitedRestore(alpha, 20*time.Second)
+				return
+			}
+			n.requireSaved(last)
+		})
+	}
+}
+
+func TestMoveOfOneReplicaAfterTheOtherNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	last, _ := n.exchangeMessages()
+	for _, name := range n.listReplicas(alpha) {
+		n.restartFrom(toFileCopies(n.copyDisks(name)))
+		n.waitUntil(name+" is current", func() bool { return n.GetReplica(name) != nil && n.GetReplica(name).Peek() != nil })
+	}
+	n.startAll(n.listReplicas(alpha))
+	n.requireSaved(last)
+}
+
+func TestOriginalsThatReturnKeepTheirBlocks(t *testing.T) {
+	for _, isCopyLate := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isCopyLate=%t", isCopyLate), func(t *testing.T) {
+			t.Parallel()
+			n, last, originals := startCopiedAlpha(t)
+			replicas := n.listReplicas(alpha)
+			kept := n.copyDisks(replicas[3:]...)
+			n.powerOff(replicas)
+			if n.restartFrom(originals); isCopyLate {
+				n.waitForLeader(alpha)
+				n.World.Filter = func(from, to string, _ []byte) bool { return from != replicas[3] || to != replicas[4] }
+				delete(kept, replicas[3]) // Its poll cannot end, so it gets a fence.
+			}
+			n.restartFrom(kept)
+			n.World.RunFor(10 * time.Second)
+			n.requireSaved(last)
+			if _, count := n.Disks[replicas[4]].CountSetAside(); count != 1 || n.GetReplica(replicas[4]).Peek() == nil {
+				t.Fatalf("%s has %d abandoned generations, expected it to be current with 1", replicas[4], count)
+			}
+		})
+	}
+}
+
+func TestCopiesDoNotServeWhileARelayerHoldsALostBatch(t *testing.T) {
+	t.Parallel()
+	n, disks := startWithoutCheckpoints(t, "committee")
+	n.withholdBatch()
+	n.restartFrom(toFileCopies(disks))
+	n.requireAwaitedRestore(alpha, 5*time.Minute)
+}
+
+// Neither a skip, a forgery nor a revocation can erase the reason for the wait, because no witness has it.
+func TestCopiesDoNotServeAfterTheEvidenceIsDismissed(t *testing.T) {
+	for _, protocol := range []string{"committee", "optimistic"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			n, disks := startWithoutCheckpoints(t, protocol)
+			n.waitForAdmittedBatch()
+			n.powerOff(n.listRelayers())
+			n.World.RunFor(time.Second)
+			if protocol == "optimistic" {
+				stolen := n.addSecondEpoch(*n.forgeClaim(), func(first *registry.Epoch) { first.Revoked = true })
+				n.installRevision(beta, registry.Records{KeySets: []registry.KeySet{stolen}})
+			}
+			n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
+			n.restartFrom(toFileCopies(disks))
+			n.requireAwaitedRestore(alpha, time.Minute)
+			n.World.Heal()
+			n.requireAwaitedRestore(alpha, time.Minute)
+		})
+	}
+}
