@@ -32,3 +32,8 @@ It costs one atomic file write per ledger and sync, at most every 2 s.
 
 **Check.** `TestLookupReportsADefectExactlyIfARecordIsNotArchived` builds three incarnations from random backups, with random pruning and skipped archiver runs. It passed with
 3,000 seeds, and runs 100.
+
+**A stall of the comparison.** The archiver was once seen to stall in its check after a pause of the stream. One cause is shown: the check opened a stream for the previous record, and
+waited a minute if a rollback had removed exactly that record. It now reads the bounds first (`TestRollbackCheckDoesNotWaitForARecordThatTheLedgerLacks`; 60 s without that). It is not
+shown that this was the observed stall. On 635ed7f, none occurred in 46 rollbacks under a paused archiver, or in 20 paused copies of 50 MB. A deadlock of the two streams over the
+client's response memory was a second guess. By reading, it needs a record above 16 MiB, and the server ends it after 10 s.
