@@ -97,7 +97,7 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 4 imports only rows 1 and 4 }
         row5:
-          files: ["!$test", "**/client/*.go", "**/internal/{agent,agents,api,archive,explorer,health,metrics,relayer}/**"]
+          files: ["!$test", "**/client/*.go", "**/client/internal/**", "**/internal/{agent,agents,api,archive,explorer,health,metrics,relayer}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -158,7 +158,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }
@@ -186,7 +186,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|statemachine|wire))/
+        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:

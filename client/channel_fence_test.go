@@ -3,13 +3,11 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -23,7 +21,7 @@ type stoppedProducer struct {
 
 // startStoppedProducer makes the ledger refuse m1 with code while m2 is in flight. The transaction of m2 gets
 // secondFault, but only after the producer has abandoned it.
-func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secondFault fault) stoppedProducer {
+func startStoppedProducer(t *testing.T, code ir.Code, secondFault fault) stoppedProducer {
 	var original ir.ProducerID
 	var isAbandoned atomic.Bool
 	hasSecond, transmitted := false, make(chan struct{})
@@ -43,7 +41,6 @@ func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secon
 		hasSecond = true
 		return fault{disconnect: true, drop: true}
 	})
-	sdk.Registry().GetLedgerByName("A").RulesVersion = rulesVersion
 	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
 	first := startOrderedSend(t, producer, "m1")
 	<-transmitted
@@ -55,8 +52,10 @@ func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secon
 	return stoppedProducer{ledger: ledger, producer: producer, secondErr: secondErr}
 }
 
+// savePayloads resumes the channel first.
 func (s stoppedProducer) savePayloads(t *testing.T, payloads ...string) {
 	t.Helper()
+	mustSucceed(t, s.producer.Flush(t.Context()))
 	for _, payload := range payloads {
 		mustSucceed(t, <-startOrderedSend(t, s.producer, payload))
 	}
@@ -65,24 +64,16 @@ func (s stoppedProducer) savePayloads(t *testing.T, payloads ...string) {
 func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	t.Parallel()
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
-		for _, usesFlush := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, usesFlush=%t", code, usesFlush), func(t *testing.T) {
-				t.Parallel()
-				s := startStoppedProducer(t, 3, code, fault{operationRefusal: code})
-				expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
-				if usesFlush {
-					mustSucceed(t, s.producer.Flush(t.Context()))
-				}
-				s.savePayloads(t, "m1")
-				if !usesFlush {
-					if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
-						t.Fatalf("the error of m3 is %v, expected one without an effect", err)
-					}
-				}
-				s.savePayloads(t, "m2", "m3")
-				expectPayloads(t, s.ledger, "m1", "m2", "m3")
-			})
-		}
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			s := startStoppedProducer(t, code, fault{operationRefusal: code})
+			expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
+			if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
+				t.Fatalf("the error of m3 is %v, expected one without an effect", err)
+			}
+			s.savePayloads(t, "m1", "m2", "m3")
+			expectPayloads(t, s.ledger, "m1", "m2", "m3")
+		})
 	}
 }
 
@@ -91,31 +82,7 @@ func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
-			s := startStoppedProducer(t, 3, ir.CodePaused, fault{refusal: code})
-			s.savePayloads(t, "m1", "m2")
-			expectPayloads(t, s.ledger, "m1", "m2")
-		})
-	}
-}
-
-func TestStoppedChannelRequiresNoRepeatOfASavedMessage(t *testing.T) {
-	t.Parallel()
-	s := startStoppedProducer(t, 2, ir.CodePaused, fault{})
-	expectUnknownFate(t, s.secondErr)
-	s.savePayloads(t, "m1", "m3")
-	expectPayloads(t, s.ledger, "m2", "m1", "m3")
-}
-
-func TestRepeatsResumeAChannelAfterARefusedUnknownFate(t *testing.T) {
-	t.Parallel()
-	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
-		t.Run(string(code), func(t *testing.T) {
-			t.Parallel()
-			s := startStoppedProducer(t, 2, code, fault{operationRefusal: code})
-			expectUnknownFate(t, s.secondErr)
-			for _, payload := range []string{"m1", "m2"} {
-				expectNoEffect(t, <-startOrderedSend(t, s.producer, payload), code)
-			}
+			s := startStoppedProducer(t, ir.CodePaused, fault{refusal: code})
 			s.savePayloads(t, "m1", "m2")
 			expectPayloads(t, s.ledger, "m1", "m2")
 		})
@@ -156,20 +123,29 @@ func TestFenceExcludesOnlyTheOrderedMessagesOfItsChannel(t *testing.T) {
 	}
 }
 
-func TestRepeatsResumeNoChannelAfterAFateThatStaysUnknown(t *testing.T) {
-	t.Parallel()
-	s := startStoppedProducer(t, 2, ir.CodePaused, fault{refusal: ir.CodeRolledBack})
-	for _, payload := range []string{"m1", "lost", "m1"} {
-		expectNoEffect(t, <-startOrderedSend(t, s.producer, payload), ir.CodeRolledBack)
+// The ledger would save each message behind the refused one, in its transaction or in a later one.
+func TestLedgerWithoutFencesGetsNoMessageBehindAnUnansweredOne(t *testing.T) {
+	for _, bufferBytes := range []int{0, 1} { // With 1, each message is a transaction.
+		isAccepted := make(chan struct{})
+		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+			<-isAccepted
+			if len(transaction.Operations) > 1 {
+				t.Errorf("a transaction has %d messages of the channel, expected 1", len(transaction.Operations))
+			}
+			if getFirstPayload(transaction) == "m1" {
+				return fault{operationRefusal: ir.CodePaused}
+			}
+			return fault{}
+		})
+		ledger.rulesVersion.Store(2)
+		producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: bufferBytes, BatchInterval: time.Nanosecond})
+		first, second := startOrderedSend(t, producer, "m1"), startOrderedSend(t, producer, "m2")
+		time.AfterFunc(100*time.Millisecond, func() { close(isAccepted) }) // A longer delay does not change the result.
+		expectNoEffect(t, <-first, ir.CodePaused)
+		expectNoEffect(t, <-second, ir.CodePaused)
+		mustSucceed(t, producer.Flush(t.Context()))
+		third, fourth := startOrderedSend(t, producer, "m3"), startOrderedSend(t, producer, "m4")
+		mustSucceed(t, errors.Join(<-third, <-fourth))
+		expectPayloads(t, ledger, "m3", "m4")
 	}
-	expectPayloads(t, s.ledger)
-}
-
-func TestKnownIssueRefusedUnknownFateIsReportedOnceWithoutFences(t *testing.T) {
-	t.Parallel()
-	s := startStoppedProducer(t, 2, ir.CodePaused, fault{operationRefusal: ir.CodePaused})
-	expectNoEffect(t, <-startOrderedSend(t, s.producer, "m1"), ir.CodePaused)
-	s.savePayloads(t, "m1")
-	err := <-startOrderedSend(t, s.producer, "m3")
-	knownissue.Expect(t, err == nil && len(s.ledger.getPayloads()) == 2, "m3 is saved without m2")
 }

@@ -20,6 +20,11 @@ func expectNoEffect(t *testing.T, err error, expected ir.Code) {
 	}
 }
 
+func resumeChannel(t *testing.T, sdk *client.Client) {
+	t.Helper()
+	mustSucceed(t, sdk.ResumeChannel(t.Context(), "A", client.Channel{Destination: "B", Name: "orders"}))
+}
+
 // startLedgerWithLostTransaction returns a ledger that drops the first transaction and refuses its repeats with code.
 func startLedgerWithLostTransaction(t *testing.T, code ir.Code) (*fakeLedger, *client.Client) {
 	var original ir.Signature
@@ -61,7 +66,7 @@ func TestExpiredKeyedUnknownFateIsNotSignedAgain(t *testing.T) {
 }
 
 // The ledger may have applied m1 in a lost block, or before it pruned the producer.
-func TestUndecidableFateFailsTheNextMessage(t *testing.T) {
+func TestUndecidableFateFailsEveryMessageUntilResumeChannel(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
 		startLedger := func(t *testing.T) (*fakeLedger, *client.Client) {
 			ledger, sdk := startLedgerWithLostTransaction(t, code)
@@ -75,6 +80,8 @@ func TestUndecidableFateFailsTheNextMessage(t *testing.T) {
 			expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), code)
 			expectNoEffect(t, <-startOrderedSend(t, producer, "m3"), code)
 			mustSucceed(t, producer.Flush(t.Context()))
+			expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), code)
+			resumeChannel(t, sdk)
 			mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
 			expectPayloads(t, ledger, "m1")
 		})
@@ -82,8 +89,11 @@ func TestUndecidableFateFailsTheNextMessage(t *testing.T) {
 			ledger, sdk := startLedger(t)
 			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
 			expectUnknownFate(t, err)
-			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
-			expectNoEffect(t, err, code)
+			for _, key := range []string{"", "", "key 2"} {
+				_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m2", key))
+				expectNoEffect(t, err, code)
+			}
+			resumeChannel(t, sdk)
 			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m1", ""))
 			mustSucceed(t, err)
 			expectPayloads(t, ledger, "m1")
@@ -212,7 +222,11 @@ func TestRefusedKeyedUnknownFateFailsTheNextMessageUnlessItsKeyIsRepeated(t *tes
 			close(returned)
 			expectUnknownFate(t, err)
 			_, err = sdk.Send(t.Context(), "A", next)
-			expectNoEffect(t, err, ir.CodePaused)
+			if expectNoEffect(t, err, ir.CodePaused); next.IdempotencyKey != "key 1" {
+				_, err = sdk.Send(t.Context(), "A", next)
+				expectNoEffect(t, err, ir.CodePaused)
+				resumeChannel(t, sdk)
+			}
 			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("m1", "key 3"))
 			mustSucceed(t, err)
 			expectPayloads(t, ledger, "m1")
@@ -233,15 +247,15 @@ func TestReconciliationEndsAStopFromBeforeTheRestore(t *testing.T) {
 
 // m1 is missing, either in a lost block or as an unknown fate that the ledger cannot decide.
 func TestStoppedChannelDoesNotSaveAFailedMessageBeforeAMissingOne(t *testing.T) {
-	checkRepair := func(t *testing.T, ledger *fakeLedger, producer *client.Producer, code ir.Code) {
+	checkRepair := func(t *testing.T, ledger *fakeLedger, producer *client.Producer, code ir.Code, method string, resume func()) {
 		expectNoEffect(t, <-startOrderedSend(t, producer, "m2"), code)
 		for _, payload := range []string{"m1", "m2"} {
 			err := <-startOrderedSend(t, producer, payload)
-			if expectNoEffect(t, err, code); !strings.Contains(err.Error(), "Flush") {
-				t.Errorf("the error of %s is %v, expected one that names Flush", payload, err)
+			if expectNoEffect(t, err, code); !strings.Contains(err.Error(), method) {
+				t.Errorf("the error of %s is %v, expected one that names %s", payload, err, method)
 			}
 		}
-		mustSucceed(t, producer.Flush(t.Context()))
+		resume()
 		for _, payload := range []string{"m1", "m2"} {
 			mustSucceed(t, <-startOrderedSend(t, producer, payload))
 		}
@@ -249,23 +263,40 @@ func TestStoppedChannelDoesNotSaveAFailedMessageBeforeAMissingOne(t *testing.T) 
 	}
 	t.Run("restore", func(t *testing.T) {
 		ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: ir.CodeRolledBack})
-		checkRepair(t, ledger, newProducer(t, sdk, client.ProducerOptions{}), ir.CodeRolledBack)
+		producer := newProducer(t, sdk, client.ProducerOptions{})
+		checkRepair(t, ledger, producer, ir.CodeRolledBack, "Flush", func() { mustSucceed(t, producer.Flush(t.Context())) })
 	})
 	t.Run("expiry", func(t *testing.T) {
 		ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
 		ledger.timeMs.Store(uint64(time.Now().Add(2 * ir.ProducerRetention.Std()).UnixMilli()))
 		producer := newProducer(t, sdk, client.ProducerOptions{})
 		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
-		checkRepair(t, ledger, producer, ir.CodeTransactionExpired)
+		checkRepair(t, ledger, producer, ir.CodeTransactionExpired, "ResumeChannel", func() { resumeChannel(t, sdk) })
 	})
 }
 
-func TestImmediateRepeatResumesAChannelAfterARestore(t *testing.T) {
-	ledger, sdk := startLedgerWithFirstFault(t, fault{refusal: ir.CodeRolledBack})
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	expectNoEffect(t, <-startOrderedSend(t, producer, "m1"), ir.CodeRolledBack)
-	mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
-	expectPayloads(t, ledger, "m1")
+// The sender of m1 never gets the refusal, so only a gap tells it that the channel lacks m1.
+func TestPermanentRefusalOfAnUnknownFateIsAGap(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
+		if ctx.Err() != nil {
+			return fault{}
+		}
+		cancel()
+		return fault{operationRefusal: ir.CodeNoPath, omitsAnswer: true}
+	})
+	producer, result := newProducer(t, sdk, client.ProducerOptions{}), make(chan error, 1)
+	mustSucceed(t, producer.Send(t.Context(), newOrderedMessage("m1", ""), func(_ ir.MessageID, err error) { result <- err }))
+	_ = producer.Close(ctx) // The callback gets the error.
+	expectUnknownFate(t, <-result)
+	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", ""))
+	expectNoEffect(t, err, ir.CodeNoPath)
+	expectPayloads(t, ledger)
+}
+
+func TestResumeChannelRefusesAnotherSender(t *testing.T) {
+	_, sdk := startLedgerWithFirstFault(t, fault{})
+	expectNoEffect(t, sdk.ResumeChannel(t.Context(), "A", client.Channel{Destination: "B", Sender: "other"}), ir.CodeInvalidArgument)
 }
 
 // The ledger has been restored, and gets m2 again only once the client waits for it or has reconciled.
@@ -343,7 +374,7 @@ func TestReconciledGapHidesNoLaterRefusal(t *testing.T) {
 	sendWithUnknownFate(fault{refusal: ir.CodeRolledBack})
 	mustSucceed(t, sdk.ReconcileRestore(t.Context(), "A", client.Reconciliation{Channels: true, Keys: true}))
 	sendWithUnknownFate(fault{operationRefusal: ir.CodePaused})
-	sdk.WaitForGaps() // Before the refusal arrives, m2 would itself remove a reconciled gap.
+	sdk.WaitForRecoveries()
 	_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m2", "key 2"))
 	expectNoEffect(t, err, ir.CodePaused)
 	expectPayloads(t, ledger)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -9,92 +8,100 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// A producer with keepsChannelOrder saves no ordered message past one that got a transient refusal: it sends that one
-// again, or stops its channel. The functions of this file need Producer.mutex.
+// This file connects the operations of a producer with keepsChannelOrder to the state machines of their channels.
+// The methods of Producer need its mutex.
 
-// channelStop makes a producer refuse the messages of an ordered channel.
-type channelStop struct {
-	// err is the error of the later messages.
-	err       *ir.Error
-	createdAt time.Time
-	repeats   *repeatQueue
-	// hasGap is set if the channel may lack messages from before the failed ones.
-	hasGap bool
-	// hasUnknownFate is set if a message of unknown fate was reported during the stop.
-	hasUnknownFate bool
-}
+// minRulesVersionWithFences is the first in which a ledger refuses a producer's messages behind a refused one.
+const minRulesVersionWithFences = 3
 
-// recordResults gives operations their results, or err if results is nil.
-func (p *Producer) recordResults(operations []*operation, results []ir.OperationResult, err error) {
-	stopCount := len(p.stops)
-	for index, answered := range operations {
-		answered.result, answered.err = selectResult(results, index, err)
-		key, isOrdered := getChannelKey(p.ledger, answered.value)
-		refusal := answered.result.Err
-		p.throttle.hasLinkShareRefusal = p.throttle.hasLinkShareRefusal || refusal.IsLinkShareRefusal()
-		switch {
-		case refusal != nil && refusal.Code == ir.CodeRateLimited && (isOrdered || p.throttle.hasLinkShareRefusal):
-			p.throttle.addRefused(key, answered)
-			continue
-		case !isOrdered:
-		case answered.err != nil:
-			p.stopChannel(key, answered.err, ir.GetCode(answered.err) == ir.CodeRolledBack)
-		case p.throttle.channels[key]:
-			// Only below rules version 3. A repeat of the refused messages would reverse the order.
-			p.failRateLimited()
-		}
-		answered.isFinal = true
+// acceptInOrder adds accepted, the next operation, to its ordered channel, or returns that channel's error.
+func (p *Producer) acceptInOrder(accepted *operation) error {
+	var refusal *ir.Error
+	if key, isOrdered := getChannelKey(p.ledger, accepted.value); isOrdered {
+		p.client.channels.updateChannel(key, func(entry *channelEntry) {
+			accepted.channel = entry
+			accepted.message, refusal = entry.Accept(&p.sender, p.acceptedCount+1)
+		})
 	}
-	if len(p.stops) > stopCount {
-		p.throttle.isDraining = true
-		p.failStoppedOperations()
-	}
-}
-
-// stopChannel stops the channel with key if err is a transient refusal.
-func (p *Producer) stopChannel(key channelKey, err error, hasGap bool) {
-	if p.stops[key] != nil || p.options.ContinueAfterRefusal {
-		return
-	}
-	refusal := findStoppingRefusal(err)
-	if refusal == nil {
-		return
-	}
-	p.stops[key] = &channelStop{createdAt: time.Now(), repeats: &repeatQueue{}, hasGap: hasGap,
-		err: ir.Errorf(refusal.Code, "not sent, because a message of the ordered channel %q was refused: %s; "+
-			"in the Go SDK, Producer.Flush resumes the channel", key.name, refusal.Detail)}
-	if earlier := p.resumingStops[key]; earlier != nil {
-		p.stops[key].repeats = earlier.repeats
-		delete(p.resumingStops, key)
-	}
-}
-
-// findStoppingRefusal returns the refusal in err that stops an ordered channel, or nil if err has none or the write may
-// have an effect.
-func findStoppingRefusal(err error) *ir.Error {
-	if refusal, _ := errors.AsType[*ir.Error](err); refusal.StopsOrderedChannel() && !errors.Is(err, ErrUnknownFate) {
+	if refusal != nil {
 		return refusal
 	}
+	p.unreported = append(p.unreported, accepted)
 	return nil
 }
 
-// findStop returns the stop of value's channel, or nil.
-func (p *Producer) findStop(value ir.Operation) *channelStop {
-	if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
-		return p.stops[key]
+// withChannel calls access under the mutex of the channels, if accessed has a channel.
+func (p *Producer) withChannel(accessed *operation, access func()) {
+	if accessed.channel != nil {
+		p.client.channels.mutex.Lock()
+		defer p.client.channels.mutex.Unlock()
+		access()
 	}
-	return nil
 }
 
-// failStoppedOperations removes the messages of stopped channels from the queue.
-func (p *Producer) failStoppedOperations() {
+// admitOperation reports whether queued may enter a transaction now, and if so records that it does.
+func (p *Producer) admitOperation(queued *operation) bool {
+	isAdmitted := true
+	p.withChannel(queued, func() {
+		if isAdmitted, _ = queued.message.Admit(); isAdmitted {
+			queued.message.Transmit(p.hasFences)
+		} else {
+			queued.channel.expediteResend()
+		}
+	})
+	return isAdmitted
+}
+
+// failQueuedOperations removes the queued messages for which their channel has an error, if it has one for the first.
+func (p *Producer) failQueuedOperations() {
+	if len(p.queue) == 0 || p.getChannelError(p.queue[0]) == nil {
+		return
+	}
 	p.queue = slices.DeleteFunc(p.queue, func(queued *operation) bool {
-		if stop := p.findStop(queued.value); stop != nil {
-			queued.err, queued.isFinal = stop.err, true
+		if err := p.getChannelError(queued); err != nil {
+			p.finishOperation(queued, ir.OperationResult{}, err)
 			p.queueBytes -= queued.size
 		}
 		return queued.isFinal
 	})
+}
+
+func (p *Producer) getChannelError(queued *operation) (err *ir.Error) {
+	p.withChannel(queued, func() { _, err = queued.message.Admit() })
+	return err
+}
+
+// finishOperation sets the arguments of the callback of final. An error without an effect stops its channel, unless it
+// is the ledger's permanent refusal of that message.
+func (p *Producer) finishOperation(final *operation, result ir.OperationResult, err error) {
+	final.result, final.err, final.isFinal = result, err, true
+	if err != nil && !errors.Is(err, ErrUnknownFate) && (result.Err == nil || result.Err.StopsOrderedChannel()) {
+		p.withChannel(final, func() { final.message.Fail(ir.AsError(err, ir.CodeInternal)) })
+	}
+}
+
+// recordAnswer finishes the operations of answered, except those that a rate limit makes the producer send again.
+func (p *Producer) recordAnswer(answered *transaction) {
+	t := &p.throttle
+	for index, final := range answered.operations {
+		result, err := selectResult(answered.results, index, nil)
+		key, isOrdered := getChannelKey(p.ledger, final.value)
+		t.hasLinkShareRefusal = t.hasLinkShareRefusal || result.Err.IsLinkShareRefusal()
+		switch {
+		case !p.options.keepsChannelOrder:
+		case ir.GetCode(err) == ir.CodeRateLimited && (isOrdered || t.hasLinkShareRefusal):
+			t.addRefused(key, final, result.Err)
+			continue
+		case isOrdered && result.Err.StopsOrderedChannel():
+			t.isDraining = !p.options.ContinueAfterRefusal
+		case isOrdered && err == nil && t.channels[key]:
+			// Only with ContinueAfterRefusal and without fences. A repeat of the refused messages would reverse the order.
+			for _, refused := range t.takeRefused() {
+				p.finishOperation(refused, ir.OperationResult{}, t.lastRefusal)
+			}
+		}
+		p.finishOperation(final, result, err)
+	}
 }
 
 // takeReportable removes and returns the operations whose callbacks are due.
@@ -102,11 +109,10 @@ func (p *Producer) takeReportable() []*operation {
 	count := 0
 	for ; count < len(p.unreported) && p.unreported[count].isFinal; count++ {
 		final := p.unreported[count]
-		if stop := p.findStop(final.value); stop != nil && final.err != nil {
-			stop.repeats.failed = append(stop.repeats.failed,
-				failedPayload{hash: hashPayload(final.value), isRequired: findStoppingRefusal(final.err) != nil})
-			stop.hasUnknownFate = stop.hasUnknownFate || errors.Is(final.err, ErrUnknownFate)
-		}
+		p.withChannel(final, func() {
+			final.message.Report()
+			p.client.channels.commitChange(final.channel)
+		})
 	}
 	reportable := slices.Clone(p.unreported[:count])
 	clear(p.unreported[:count])
@@ -114,42 +120,26 @@ func (p *Producer) takeReportable() []*operation {
 	return reportable
 }
 
-// checkChannelOrder returns an error if value would skip a failed message of its channel. Otherwise the caller must
-// accept value.
-func (p *Producer) checkChannelOrder(value ir.Operation) error {
-	key, isOrdered := getChannelKey(p.ledger, value)
-	stop := cmp.Or(p.stops[key], p.resumingStops[key])
-	if !isOrdered || stop == nil ||
-		p.client.isReconciled(p.ledger, ir.GetCode(stop.err), stop.createdAt) && p.resumeChannel(key) {
-		return nil
-	}
-	hash := hashPayload(value)
-	// A payload that the stop has refused may be a missing one, which a repeat of the failed ones would overtake.
-	needsFlush := stop.hasGap && len(stop.repeats.unsent) > 0
-	if !needsFlush && stop.repeats.isFirstFailure(hash) && p.resumeChannel(key) {
-		p.resumingStops[key] = stop
-	}
-	if p.resumingStops[key] != nil {
-		if stop.repeats.mergeFailures(); stop.repeats.acceptPayload(hash) {
-			if len(stop.repeats.required) == 0 {
-				delete(p.resumingStops, key)
-			}
-			return nil
-		}
-	}
-	stop.repeats.addUnsent(hash)
-	return stop.err
+// resumeChannels ends the stops of the channels without a message after the one with lastIndex.
+func (p *Producer) resumeChannels(lastIndex uint64) {
+	p.client.channels.updateChannels(p.ledger, func(entry *channelEntry) { entry.Flush(&p.sender, lastIndex) })
 }
 
-// resumeChannel ends the stop of the channel with key, unless the caller lacks the result of one of its messages.
-// It reports whether it did.
-func (p *Producer) resumeChannel(key channelKey) bool {
-	stop := p.stops[key]
-	isStopped := func(pending *operation) bool { return p.findStop(pending.value) == stop }
-	if stop != nil && slices.ContainsFunc(p.unreported, isStopped) {
-		return false
+// recordResendProgress advances progressAt to the last progress of the ledger's resends, if p only waits for a
+// recovery. Resends share streams, so that of any channel counts.
+func (p *Producer) recordResendProgress() {
+	if len(p.window.transactions) > 0 || len(p.queue) == 0 {
+		return
 	}
-	delete(p.stops, key)
-	delete(p.resumingStops, key)
-	return true
+	first := p.queue[0]
+	p.withChannel(first, func() {
+		stored, _ := p.client.channels.resentAt.Load(p.ledger)
+		resentAt, _ := stored.(time.Time)
+		// A refusal may be outdated for first, which then needs the next answer.
+		for _, progressAt := range []time.Time{resentAt, first.channel.refusedAt} {
+			if first.channel.IsRecovering() && progressAt.After(p.progressAt) {
+				p.progressAt = progressAt
+			}
+		}
+	})
 }

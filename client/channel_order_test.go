@@ -42,6 +42,8 @@ func TestRefusalStopsAnOrderedChannelUntilTheCallerResumesIt(t *testing.T) {
 	isFull.Store(true)
 	expectResult("1", true)
 	expectResult("2", true)
+	expectResult("1", true)
+	mustSucceed(t, producer.Flush(t.Context()))
 	expectResult("1", false)
 	expectResult("2", false)
 	isFull.Store(true)

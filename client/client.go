@@ -76,13 +76,13 @@ type Client struct {
 	verdicts messageCache[returnedVerdict]
 	// unknownKeys is true for a key whose write has an unknown fate.
 	unknownKeys generationalCache[keyedWrite, bool]
-	barriers    channelBarriers
+	channels    channelTable
 	// resubmissionSlots maps an ir.LedgerID to the chan struct{} that is the semaphore of its resubmissions.
 	resubmissionSlots sync.Map
 	resends           resendGroups
 	pendingSends      pendingSends
-	// reconciledAt maps an ir.LedgerID to its reconciliationTimes.
-	reconciledAt sync.Map
+	// reconciliations maps an ir.LedgerID to its last reconciliation.
+	reconciliations sync.Map
 	// hedges has a delay for each method that a follower can answer without its leader.
 	hedges struct{ destinationStatus, proof, arrival, sourceStatus, arrivalList hedgeDelay }
 

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"maps"
-	"slices"
 	"time"
 )
 
@@ -16,29 +14,30 @@ func (c *Client) BackdatePolls(age time.Duration) {
 	}
 }
 
-// WaitForGaps returns once only its gap keeps each barrier active.
-func (c *Client) WaitForGaps() {
-	c.waitForBarriers(func(barrier *channelBarrier) bool {
-		return barrier.referenceCount.Load() == 1 && barrier.gap.Load() != nil
-	})
+// WaitForRecoveries returns once no channel has a recovery.
+func (c *Client) WaitForRecoveries() {
+	c.waitForChannels(func(entry *channelEntry) bool { return !entry.IsRecovering() })
 }
 
-// WaitForBlockedSends returns once a write waits at each active barrier.
+// WaitForBlockedSends returns once a write waits at each channel with a recovery.
 func (c *Client) WaitForBlockedSends() {
-	c.waitForBarriers(func(barrier *channelBarrier) bool {
-		barrier.mutex.Lock()
-		defer barrier.mutex.Unlock()
-		return barrier.changed != nil
-	})
+	c.waitForChannels(func(entry *channelEntry) bool { return !entry.IsRecovering() || entry.changed != nil })
 }
 
-func (c *Client) waitForBarriers(condition func(*channelBarrier) bool) {
-	c.barriers.mutex.Lock()
-	barriers := slices.Collect(maps.Values(c.barriers.active))
-	c.barriers.mutex.Unlock()
-	for _, barrier := range barriers {
-		for barrier.isActive() && !condition(barrier) {
-			time.Sleep(time.Millisecond)
+// CountChannels returns the number of channels for which the client keeps state.
+func (c *Client) CountChannels() int {
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	return len(c.channels.entries)
+}
+
+func (c *Client) waitForChannels(condition func(*channelEntry) bool) {
+	for isDone := false; !isDone; time.Sleep(time.Millisecond) {
+		c.channels.mutex.Lock()
+		isDone = true
+		for _, entry := range c.channels.entries {
+			isDone = isDone && condition(entry)
 		}
+		c.channels.mutex.Unlock()
 	}
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
@@ -50,7 +51,7 @@ type fakeLedger struct {
 	isDestinationDown atomic.Bool
 	// timeMs is the time in a stream's first heartbeat.
 	timeMs atomic.Uint64
-	// incarnation and rulesVersion are in every heartbeat.
+	// incarnation and rulesVersion are in every heartbeat. The default of rulesVersion is 3.
 	incarnation, rulesVersion atomic.Uint32
 	// omitsHeartbeats limits new streams to their first heartbeat.
 	omitsHeartbeats atomic.Bool
@@ -129,7 +130,7 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 		heartbeats = nil
 	}
 	sendResponse := func(response *hopgatev1.SubmitStreamResponse) error {
-		response.Incarnation, response.RulesVersion = l.incarnation.Load(), l.rulesVersion.Load()
+		response.Incarnation, response.RulesVersion = l.incarnation.Load(), cmp.Or(l.rulesVersion.Load(), 3)
 		return stream.Send(response)
 	}
 	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); sendResponse(response) == nil; {

@@ -168,6 +168,7 @@ func TestOrderedMessageDoesNotOvertakeAnUnknownFate(t *testing.T) {
 					t.Fatalf("m2 has the error %v while the fate of m1 is unknown, expected no effect", err)
 				}
 				isHealed.Store(true)
+				mustSucceed(t, producer.Flush(t.Context()))
 				if err := sendSecond(t.Context(), sdk, producer, "m2"); err != nil {
 					t.Fatal(err)
 				}

@@ -49,7 +49,7 @@ func (c *Client) findKeyOrigin(ledger ir.LedgerID, key string, createdAt time.Ti
 func (c *Client) executeKeyedWrite(
 	ctx context.Context, write keyedWrite, value ir.Operation, options ProducerOptions,
 ) (ir.OperationResult, error) {
-	resubmitted, err := c.awaitBarrier(ctx, write.ledger, value, write.producer)
+	resubmitted, err := c.awaitAdmission(ctx, write.ledger, value, write.producer)
 	if resubmitted != nil || err != nil {
 		return selectResult(resubmitted, 0, err)
 	}

@@ -28,7 +28,7 @@ func TestRepeatWithoutTheStoredResultKeepsTheGap(t *testing.T) {
 		})
 		_, err := sdk.Send(ctx, "A", newOrderedMessage("m1", "key 1"))
 		expectUnknownFate(t, err)
-		sdk.WaitForGaps()
+		sdk.WaitForRecoveries()
 		if isTransmitted {
 			_, err = sdk.Send(t.Context(), "A", newOrderedMessage("changed", "key 1"))
 			expectNoEffect(t, err, ir.CodeIdempotencyConflict)
@@ -151,7 +151,7 @@ func startLedgerWithConcurrentGaps(t *testing.T, refusals map[string]fault) (*fa
 		expectUnknownFate(t, <-sendErrors)
 	}
 	isAbandoned.Store(true)
-	sdk.WaitForGaps()
+	sdk.WaitForRecoveries()
 	return ledger, sdk
 }
 
@@ -170,6 +170,7 @@ func TestRepeatOfAKeyKeepsTheGapOfAnotherKey(t *testing.T) {
 			for _, code := range codes {
 				_, err := sdk.Send(t.Context(), "A", newOrderedMessage("m3", ""))
 				expectNoEffect(t, err, code)
+				resumeChannel(t, sdk)
 			}
 			_, err := sdk.Send(t.Context(), "A", newOrderedMessage("next", ""))
 			mustSucceed(t, err)

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/fallowmere/hopgate/client/internal/ordering"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -53,25 +53,15 @@ type operation struct {
 	value ir.Operation
 	size  int
 	done  func(ir.OperationResult, error)
-	// barrier is that of an ordered message's channel when the message was accepted, at blockedAt, or nil.
-	barrier   *channelBarrier
-	blockedAt time.Time
+	// channel and message are set for an ordered message of a producer with keepsChannelOrder.
+	channel *channelEntry
+	message ordering.Message
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
 	pendingGroup *sync.WaitGroup
-	// With keepsChannelOrder, result and err are the arguments of done once isFinal is set.
+	// result and err are the arguments of done once isFinal is set.
 	result  ir.OperationResult
 	err     error
 	isFinal bool
-	// precedesUnknownFate is set if the message resumed a stop with hasUnknownFate.
-	precedesUnknownFate bool
-}
-
-// explainUnsent returns the error of an operation that was in no transaction when cause ended it.
-func (o *operation) explainUnsent(cause error) error {
-	if !o.barrier.isActive() {
-		return cause
-	}
-	return fmt.Errorf("not sent, because an earlier message of its ordered channel has an unknown fate: %w", cause)
 }
 
 // Producer saves messages on one ledger, once each and in the order of the calls of Send. It
@@ -95,16 +85,13 @@ type Producer struct {
 	window     window
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
-	// hasRulesV3 is set once the ledger has reported a revision in which it has rules version 3.
-	hasRulesV3 bool
+	// hasFences is set once the ledger has reported minRulesVersionWithFences or later.
+	hasFences bool
+	// sender identifies the producer to its ordered channels.
+	sender ordering.Producer
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.
 	unreported []*operation
 	throttle   throttle
-	stops      map[channelKey]*channelStop
-	// blockedFailures has the operations that failBlockedOperations has removed from queue.
-	blockedFailures []*operation
-	// resumingStops has the former stops of the channels that accept only repeats of their failed messages.
-	resumingStops map[channelKey]*channelStop
 	// acceptedCount minus finishedCount operations are queued or in flight.
 	acceptedCount, finishedCount uint64
 	closed                       bool
@@ -156,9 +143,7 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 		stopped: make(chan struct{}),
 		wake:    make(chan struct{}, 1),
 		window:  window{producer: id},
-		stops:   map[channelKey]*channelStop{},
-
-		resumingStops: map[channelKey]*channelStop{},
+		sender:  ordering.Producer{ContinuesAfterRefusal: options.ContinueAfterRefusal},
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
 	return p
@@ -169,10 +154,9 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // may have been saved. The calls of done are in the order of the calls of Send, on one goroutine;
 // they must not wait for this producer. ctx bounds only the wait for buffer space.
 //
-// A rate limit delays an ordered message. If one fails with another transient refusal, such as
-// ir.CodeBacklogFull or ir.CodePaused, or with ir.CodeRolledBack, the later messages of its channel fail
-// with the same code, until the caller sends the failed payloads again, in order, or calls Flush.
-// To send messages that are missing before the failed ones, as after a restore, call Flush first.
+// A rate limit delays an ordered message. If one fails without an effect, for example with ir.CodeBacklogFull,
+// ir.CodePaused or ir.CodeRolledBack, the later messages of its channel fail with the same code until the caller calls
+// Flush. Only the ledger's permanent refusal of the message itself, such as ir.CodeNoPath, stops no channel.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	if message.IdempotencyKey != "" {
 		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")
@@ -228,21 +212,13 @@ func (p *Producer) enqueue(ctx context.Context, accepted *operation) error {
 	if p.closed {
 		return errClosed
 	}
-	if stop := p.findStop(accepted.value); stop != nil {
-		accepted.precedesUnknownFate = stop.hasUnknownFate
-	}
-	if err := p.checkChannelOrder(accepted.value); err != nil {
-		return err
-	}
 	if p.options.keepsChannelOrder {
-		p.unreported = append(p.unreported, accepted)
+		if err := p.acceptInOrder(accepted); err != nil {
+			return err
+		}
 	}
 	if p.acceptedCount == p.finishedCount {
 		p.progressAt = time.Now()
-	}
-	barrier := p.client.barriers.findBarrier(p.ledger, accepted.value)
-	if barrier != nil && !barrier.admitsRepeat(p.options.keyProducer) {
-		accepted.barrier, accepted.blockedAt = barrier, time.Now()
 	}
 	p.queue = append(p.queue, accepted)
 	p.queueBytes += accepted.size
@@ -268,19 +244,17 @@ func (p *Producer) withdraw(withdrawn *operation) bool {
 }
 
 // Flush waits until the callbacks of all messages accepted so far have returned. The ordered channels
-// that their refusals have stopped then accept messages again.
+// that their failures have stopped then accept messages again. A channel with a gap needs Client.ResumeChannel.
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for target := p.acceptedCount; p.finishedCount < target; {
+	target := p.acceptedCount
+	for p.finishedCount < target {
 		if err := p.waitForChange(ctx); err != nil {
 			return err
 		}
 	}
-	for key := range p.stops {
-		p.resumeChannel(key)
-	}
-	clear(p.resumingStops)
+	p.resumeChannels(target)
 	return nil
 }
 

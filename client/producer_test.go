@@ -100,15 +100,16 @@ func TestProducerSavesOnceAndInOrderUnderFaults(t *testing.T) {
 	}
 }
 
+// The last refusal has no effect only if the earlier transmissions had none.
 func TestStreamThatEndsOverloadedLeavesNoUnknownFate(t *testing.T) {
+	transmissionCount := 0
 	_, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(*ir.ClientTransaction) fault {
-		return fault{refusal: ir.CodeOverloaded, endsStream: true}
+		if transmissionCount++; transmissionCount <= 3 {
+			return fault{refusal: ir.CodeOverloaded, endsStream: true}
+		}
+		return fault{refusal: ir.CodeBacklogFull}
 	})
-	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 200 * time.Millisecond})
-	err := sendNumbers(t, producer, 1)[0].err
-	if ir.GetCode(err) != ir.CodeOverloaded || errors.Is(err, client.ErrUnknownFate) {
-		t.Errorf("the error is %v, expected overloaded with a known fate", err)
-	}
+	expectNoEffect(t, sendNumbers(t, newProducer(t, sdk, client.ProducerOptions{}), 1)[0].err, ir.CodeBacklogFull)
 }
 
 func TestProducerContinuesAfterARefusedTransaction(t *testing.T) {

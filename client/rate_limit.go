@@ -20,6 +20,8 @@ type throttle struct {
 	// refused has the messages that return to the queue once the window is empty, and channels their channels.
 	refused  []*operation
 	channels map[channelKey]bool
+	// lastRefusal is that of the last entry of refused.
+	lastRefusal *ir.Error
 	// rate bounds the messages per second to destinations, unless it is 0. It last changed at adjustedAt.
 	rate       int
 	adjustedAt time.Time
@@ -27,18 +29,19 @@ type throttle struct {
 	destinations map[ir.LedgerID]bool
 	// nextBatchAt is when the rate allows another transaction.
 	nextBatchAt time.Time
-	// isDraining is set from the stop of a channel until the window is empty, because it may hold more refusals.
+	// isDraining is set from a refusal that stops a channel until the window is empty. A new transaction would
+	// acknowledge that refusal, and so end a fence that may cover other channels too.
 	isDraining bool
 	// hasLinkShareRefusal is set from the first such refusal on. The messages that queue behind one can exceed the
 	// ledger's limit although the calls of Send did not, so the producer then paces and repeats unordered ones too.
 	hasLinkShareRefusal bool
 }
 
-func (t *throttle) addRefused(key channelKey, refused *operation) {
+func (t *throttle) addRefused(key channelKey, refused *operation, refusal *ir.Error) {
 	if t.channels == nil {
 		t.channels = map[channelKey]bool{}
 	}
-	t.refused, t.channels[key] = append(t.refused, refused), true
+	t.refused, t.channels[key], t.lastRefusal = append(t.refused, refused), true, refusal
 }
 
 // limitsOperation reports whether value counts against rate.
@@ -120,16 +123,9 @@ func isOrderedSend(value ir.Operation) bool {
 	return isOrdered
 }
 
-// awaitsOrderedResult reports whether the next transaction must wait for the answer to the last one. It does so under
-// a ledger's known limit even before a refusal, because a ledger below rules version 3 would save past one.
-func (p *Producer) awaitsOrderedResult() bool {
-	transactions := p.window.transactions
-	if len(transactions) == 0 {
-		return false
-	}
-	return len(p.throttle.refused) > 0 || p.throttle.isDraining ||
-		p.getRateLimit() > 0 && !p.client.Registry().GetLedger(p.ledger).HasRulesV3() &&
-			slices.ContainsFunc(transactions[len(transactions)-1].Operations, isOrderedSend)
+// awaitsRefusals reports whether the next transaction must wait until the window is empty.
+func (p *Producer) awaitsRefusals() bool {
+	return len(p.window.transactions) > 0 && (len(p.throttle.refused) > 0 || p.throttle.isDraining)
 }
 
 // requeueRateLimited adapts the rate, and returns the refused messages to the queue if the window is empty.
@@ -153,14 +149,6 @@ func (p *Producer) requeueRateLimited() {
 		p.queueBytes += requeued.size
 	}
 	p.queue = slices.Concat(refused, p.queue)
-	p.window.overload = &replicaError{cause: refused[0].result.Err, answered: true}
+	p.window.overload = &replicaError{cause: t.lastRefusal, answered: true}
 	p.window.resumeAt = time.Now().Add(rateLimitedResendDelay)
-	p.failStoppedOperations()
-}
-
-// failRateLimited ends the refused messages if they cannot be sent again in order.
-func (p *Producer) failRateLimited() {
-	if refused := p.throttle.takeRefused(); len(refused) > 0 {
-		p.recordResults(refused, nil, refused[0].err)
-	}
 }

@@ -38,10 +38,10 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 		if err := c.awaitPendingSends(ctx, ledger); err != nil {
 			return err
 		}
-		err := c.awaitResubmissions(ctx, ledger)
+		err := c.awaitRecoveries(ctx, ledger)
 		if code := ir.GetCode(err); (code == ir.CodePaused || code == ir.CodeBacklogFull) &&
-			c.markRolledBackBarriers(ctx, ledger, ledgerName) {
-			err = c.awaitResubmissions(ctx, ledger)
+			c.markRolledBackChannels(ctx, ledger, ledgerName) {
+			err = c.awaitRecoveries(ctx, ledger)
 		}
 		if err != nil {
 			return err
@@ -60,47 +60,40 @@ func (c *Client) ReconcileRestore(ctx context.Context, ledgerName string, scope 
 	return err
 }
 
-// markRolledBackBarriers makes the current resends to ledger end at their next refusal, if ledger reports that the
+// markRolledBackChannels makes the current resends to ledger end at their next refusal, if ledger reports that the
 // client is unreconciled. Without that refusal, it would end them with ir.CodeRolledBack. It reports whether it did.
-func (c *Client) markRolledBackBarriers(ctx context.Context, ledger ir.LedgerID, ledgerName string) bool {
-	barriers := c.barriers.listBarriers(ledger) // A later barrier may follow another process's reconciliation.
+func (c *Client) markRolledBackChannels(ctx context.Context, ledger ir.LedgerID, ledgerName string) bool {
+	entries := c.channels.listRecovering(ledger) // A later recovery may follow another process's reconciliation.
 	overview, err := c.GetOverview(ctx, ledgerName)
 	if err != nil || !slices.Contains(overview.GetRestore().GetUnreconciledOwners(), c.Name()) {
 		return false
 	}
-	for _, barrier := range barriers {
-		barrier.isRolledBack.Store(true)
+	c.channels.mutex.Lock()
+	defer c.channels.mutex.Unlock()
+	for _, entry := range entries {
+		entry.MarkRolledBack()
 	}
 	return true
 }
 
-// reconciliationTimes are those at which ReconcileRestore covered the client's channels in one incarnation.
-type reconciliationTimes struct {
+// reconciliation records when ReconcileRestore first covered the client's channels in an incarnation.
+type reconciliation struct {
 	incarnation ir.Incarnation
-	first, last time.Time
+	firstAt     time.Time
 }
 
-func (c *Client) getReconciliationTimes(ledger ir.LedgerID) reconciliationTimes {
-	stored, _ := c.reconciledAt.Load(ledger)
-	times, _ := stored.(reconciliationTimes)
-	return times
+func (c *Client) getReconciliation(ledger ir.LedgerID) reconciliation {
+	stored, _ := c.reconciliations.Load(ledger)
+	last, _ := stored.(reconciliation)
+	return last
 }
 
-// recordReconciliation also removes the gaps of the restore, for which the caller has accounted.
+// recordReconciliation also resumes the channels from ledger, for whose lost messages the caller has accounted.
 func (c *Client) recordReconciliation(ledger ir.LedgerID, incarnation ir.Incarnation) {
-	times := c.getReconciliationTimes(ledger)
-	if times.last = time.Now(); times.first.IsZero() || incarnation > times.incarnation {
-		times.incarnation, times.first = incarnation, times.last
+	last := c.getReconciliation(ledger)
+	isFirst := last.firstAt.IsZero() || incarnation > last.incarnation
+	if isFirst {
+		c.reconciliations.Store(ledger, reconciliation{incarnation: incarnation, firstAt: time.Now()})
 	}
-	c.reconciledAt.Store(ledger, times)
-	for _, barrier := range c.barriers.listBarriers(ledger) {
-		barrier.removeGapCauses(func(cause gapCause) bool { return cause.err.Code == ir.CodeRolledBack })
-	}
-}
-
-// isReconciled reports whether the client has reconciled its channels of ledger after a failure with code at since.
-// Only an incarnation's first reconciliation covers other codes than ir.CodeRolledBack.
-func (c *Client) isReconciled(ledger ir.LedgerID, code ir.Code, since time.Time) bool {
-	times := c.getReconciliationTimes(ledger)
-	return times.first.After(since) || code == ir.CodeRolledBack && times.last.After(since)
+	c.channels.updateChannels(ledger, func(entry *channelEntry) { entry.Reconcile(isFirst) })
 }

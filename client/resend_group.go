@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fallowmere/hopgate/client/internal/ordering"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -20,8 +21,10 @@ type channelResend struct {
 	messages []*operation
 	// batchLength is the number of messages in the next transaction. It doubles while they are saved.
 	batchLength int
-	barrier     *channelBarrier
-	release     func()
+	attempt     ordering.Attempt
+	// isRefused is set if the last attempt's refusal fails the later messages of the channel.
+	isRefused   bool
+	endRecovery func()
 }
 
 // resendGroup is a set of resends to one source that share transactions.
@@ -59,8 +62,7 @@ func (c *Client) startResends(refused map[channelKey][]*operation) {
 			c.resends.latest[key.Source] = group
 			go c.runResendGroup(key.Source, group)
 		}
-		resend := &channelResend{key: key, messages: messages, batchLength: 1, release: c.barriers.blockChannels(key)}
-		resend.barrier = c.barriers.getBarrier(key)
+		resend := &channelResend{key: key, messages: messages, batchLength: 1, endRecovery: c.channels.beginRecovery(key)}
 		group.added, group.channels[key] = append(group.added, resend), true
 		group.messageCount += len(messages)
 		group.size += size
@@ -83,7 +85,7 @@ func (g *resendGroups) canBackOff(group *resendGroup, running []*channelResend) 
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return len(group.added) == 0 &&
-		!slices.ContainsFunc(running, func(resend *channelResend) bool { return resend.barrier.refusal.Load() == nil })
+		!slices.ContainsFunc(running, func(resend *channelResend) bool { return !resend.isRefused })
 }
 
 // runResendGroup submits one transaction at a time, with messages of every unfinished channel of group.
@@ -94,9 +96,9 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 		builder.queue = nil
 		for _, resend := range running {
 			builder.queue = append(builder.queue, resend.messages[:resend.batchLength]...)
+			c.channels.updateChannel(resend.key, func(entry *channelEntry) { resend.attempt = entry.BeginAttempt() })
 		}
-		signedAt := time.Now()
-		batch := builder.takeBatch(signedAt)
+		batch := builder.takeBatch(time.Now())
 		builder.window.push(batch)
 		running[0].batchLength -= len(builder.queue) // Only a group with one channel can exceed a transaction.
 		final := c.awaitFinalFates(ledger, builder.window.transactions, false)
@@ -107,26 +109,28 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 		if final[0].refusal != nil {
 			builder.window.reset()
 		}
-		refused, gaps := selectRefusedMessages(ledger, final)
-		for _, resend := range running {
-			if len(refused[resend.key]) > 0 && resend.barrier.isRolledBack.Load() {
-				delete(refused, resend.key)
-				gaps[resend.key] = ir.Errorf(ir.CodeRolledBack, "its source was restored")
-			}
+		refused, gaps := selectRefusedMessages(ledger, final, false)
+		for key := range refused {
+			c.channels.updateChannel(key, func(entry *channelEntry) {
+				if entry.IsRolledBack() {
+					delete(refused, key)
+					gaps[key] = ir.Errorf(ir.CodeRolledBack, "its source was restored")
+				}
+			})
 		}
-		c.barriers.addGaps(gaps, ir.ProducerID{})
+		c.channels.addGaps(gaps, ir.ProducerID{})
 		delay, cancelDelay := context.WithCancel(c.lifetime)
-		attempt := resendAttempt{signedAt: signedAt, receivedAt: time.Now(), cancelDelay: cancelDelay}
+		receivedAt := time.Now()
 		backoff = min(2*max(backoff, maxResendDelay), time.Duration(batch.size)*time.Second/refusedResendBytesPerSecond)
-		running = advanceResends(running, refused, gaps, attempt, func() {
+		running = c.advanceResends(running, refused, gaps, cancelDelay, func() {
 			backoff = 0
-			c.barriers.resentAt.Store(ledger, time.Now())
+			c.channels.resentAt.Store(ledger, time.Now())
 		})
 		if len(refused) > 0 {
 			timeutil.Sleep(c.lifetime, minResendDelay)
 			timeutil.Sleep(delay, maxResendDelay-minResendDelay)
 		}
-		for delay.Err() == nil && time.Since(attempt.receivedAt) < backoff && c.resends.canBackOff(group, running) {
+		for delay.Err() == nil && time.Since(receivedAt) < backoff && c.resends.canBackOff(group, running) {
 			timeutil.Sleep(delay, maxResendDelay)
 		}
 		cancelDelay()
@@ -134,11 +138,11 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 	}
 }
 
-// advanceResends applies the results of attempt, and returns the unfinished resends. Those that
+// advanceResends applies the results of an attempt, and returns the unfinished resends. Those that
 // were refused only because of earlier operations come first, so that a refused channel starves no other.
-func advanceResends(
+func (c *Client) advanceResends(
 	running []*channelResend, refused map[channelKey][]*operation, gaps map[channelKey]*ir.Error,
-	attempt resendAttempt, onProgress func(),
+	cancelDelay, onProgress func(),
 ) []*channelResend {
 	var notRun, others []*channelResend
 	refusedStreams := map[ir.Stream]bool{}
@@ -160,10 +164,15 @@ func advanceResends(
 		} else if refusal != nil {
 			refusedStreams[resend.key.Stream] = true
 		}
-		resend.barrier.setRefusal(refusal, attempt)
+		c.channels.updateChannel(resend.key, func(entry *channelEntry) {
+			entry.EndAttempt(resend.attempt, refusal)
+			if resend.isRefused = entry.HasRefusal(); resend.isRefused {
+				entry.refusedAt, entry.cancelDelay = time.Now(), cancelDelay
+			}
+		})
 		switch {
 		case len(resend.messages) == 0 || gaps[resend.key] != nil: // Further messages would skip those of the gap.
-			resend.release()
+			resend.endRecovery()
 		case isNotRun:
 			notRun = append(notRun, resend)
 		default:

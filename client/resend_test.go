@@ -71,6 +71,7 @@ func TestPausedResubmissionFailsTheLaterMessagesOfItsChannel(t *testing.T) {
 	}
 	next.Store(&fault{})
 	for deadline := time.Now().Add(time.Minute); ir.GetCode(err) == ir.CodePaused && time.Now().Before(deadline); {
+		mustSucceed(t, producer.Flush(t.Context()))
 		err = <-startOrderedSend(t, producer, "m2")
 	}
 	mustSucceed(t, err)
@@ -106,6 +107,7 @@ func TestUnknownFateBehindARefusedMessageIsNotResent(t *testing.T) {
 				t.Fatalf("m1 has the error %v, expected no effect", err)
 			}
 			isHealed.Store(true)
+			mustSucceed(t, producer.Flush(t.Context()))
 			mustSucceed(t, <-startOrderedSend(t, producer, "m1"))
 			expectPayloads(t, ledger, "m1")
 		})

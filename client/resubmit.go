@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,55 +16,41 @@ const maxConcurrentResubmissions = 64
 // minProducerRetention is ir.ProducerRetention minus a margin for an error in the estimate of a ledger's time.
 const minProducerRetention = ir.ProducerRetention - ir.Hour
 
-// startResubmission blocks the channels of the ordered messages in an abandoned window that ledger can still save.
-// A delayed transmission stays valid, and the ledger orders it only within its producer ID. So the client submits the
-// same transactions in the background, and unblocks the channels once the ledger has applied or excluded them.
-func (c *Client) startResubmission(
-	ledger ir.LedgerID, abandoned []*transaction, resendable map[channelKey]bool, isKeyed bool,
-) {
-	channels, count := map[channelKey]bool{}, 0
+// startResubmission begins the recovery of the ordered messages of unknown fate in an abandoned window. A delayed
+// transmission stays valid, and the ledger orders it only within its producer ID. So the client submits the same
+// transactions in the background, until the ledger has applied or excluded them.
+func (p *Producer) startResubmission(abandoned []*transaction) {
+	c, ledger, keyProducer := p.client, p.ledger, p.options.keyProducer
+	recoveries, count := map[channelKey]func(){}, 0
 	for index, candidate := range abandoned {
-		if candidate.unrefusedCount == 0 {
-			break // Its sequence stays unused, so no later transaction can be applied.
-		}
-		for _, value := range candidate.Operations {
-			if key, isOrdered := getChannelKey(ledger, value); isOrdered {
-				channels[key], count = true, index+1
+		for operationIndex, value := range candidate.Operations {
+			if key, isOrdered := getChannelKey(ledger, value); isOrdered && !candidate.hasKnownFate[operationIndex] {
+				if count = index + 1; recoveries[key] == nil {
+					recoveries[key] = c.channels.beginRecovery(key)
+				}
 			}
 		}
 	}
 	if count == 0 {
 		return
 	}
-	release := c.barriers.blockChannels(slices.Collect(maps.Keys(channels))...)
 	go func() {
+		isKeyed := keyProducer != ir.ProducerID{}
 		final := c.awaitFinalFates(ledger, abandoned[:count], isKeyed)
 		if c.lifetime.Err() != nil {
 			return
 		}
-		for index := range final {
-			final[index].isFenced = abandoned[index].isFenced
+		if !p.options.ContinueAfterRefusal {
+			refused, gaps := selectRefusedMessages(ledger, final, isKeyed)
+			c.startResends(refused)
+			c.channels.addGaps(gaps, keyProducer)
 		}
-		refused, gaps := selectRefusedMessages(ledger, final)
-		var keyProducer ir.ProducerID
-		if isKeyed { // A new transaction would get the key's stored refusal, or save a pruned key's message again.
-			keyProducer = final[0].Producer
-		}
-		for key, messages := range refused {
-			if isKeyed || !resendable[key] {
-				gaps[key] = messages[0].result.Err
-				delete(refused, key)
+		for key, endRecovery := range recoveries {
+			if isKeyed && final[0].results != nil {
+				c.channels.updateChannel(key, func(entry *channelEntry) { entry.addKeyedAnswer(final[0]) })
 			}
+			endRecovery()
 		}
-		if resendable == nil {
-			clear(gaps)
-		}
-		c.startResends(refused)
-		c.barriers.addGaps(gaps, keyProducer)
-		if isKeyed && final[0].results != nil {
-			c.barriers.findBarrier(ledger, final[0].Operations[0]).keyedAnswers.Store(keyProducer, final[0])
-		}
-		release()
 	}()
 }
 
@@ -126,7 +111,7 @@ func isFateFinal(err error, validUntil, now ir.Time) bool {
 }
 
 // acquireResubmissionSlot waits until a resubmission may open a stream. A keyed one, of size bytes, prefers
-// capacity of the keyedLimit. It must not wait for that alone, because the writes that hold it may wait for its barrier.
+// capacity of the keyedLimit. It must not wait for that alone, because the writes that hold it may wait for its recovery.
 func (c *Client) acquireResubmissionSlot(ledger ir.LedgerID, size int, isKeyed bool) (release func(error)) {
 	stored, _ := c.resubmissionSlots.LoadOrStore(ledger, make(chan struct{}, maxConcurrentResubmissions))
 	slots := stored.(chan struct{})
@@ -143,21 +128,24 @@ func (c *Client) resubmitTransactions(
 ) (copies []*transaction, lastErr error) {
 	p := c.newProducer(ledger, transactions[0].Producer, ProducerOptions{StallTimeout: c.config.RequestTimeout})
 	p.isResubmission, p.progressAt = true, time.Now()
-	observer := &operation{done: func(_ ir.OperationResult, err error) {
+	recordError := func(_ ir.OperationResult, err error) {
 		if errors.Is(err, ErrUnknownFate) {
 			lastErr = err
 		}
-	}}
+	}
 	for _, abandoned := range transactions {
-		p.window.transactions = append(p.window.transactions, &transaction{
-			ClientTransaction: abandoned.ClientTransaction,
-			operations:        slices.Repeat([]*operation{observer}, len(abandoned.Operations)),
-			unrefusedCount:    1,
-		})
+		copied := &transaction{ClientTransaction: abandoned.ClientTransaction, unrefusedCount: 1}
+		for range abandoned.Operations {
+			copied.operations = append(copied.operations, &operation{done: recordError})
+		}
+		p.window.transactions = append(p.window.transactions, copied)
 		p.acceptedCount += uint64(len(abandoned.Operations))
 	}
 	copies = slices.Clone(p.window.transactions)
 	go p.run()
-	_ = p.Close(c.lifetime) // observer gets the error.
+	_ = p.Close(c.lifetime) // recordError gets the error.
+	for index, copied := range copies {
+		copied.hasKnownFate = transactions[index].hasKnownFate
+	}
 	return copies, lastErr
 }

@@ -47,6 +47,7 @@ func (p *Producer) recordHeartbeat(heartbeat ledgerReport) {
 	p.client.recordReport(p.ledger, heartbeat)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.hasFences = p.hasFences || heartbeat.GetRulesVersion() >= minRulesVersionWithFences
 	p.ledgerScope = scope{isSet: heartbeat.GetRulesVersion() >= 4, incarnation: ir.Incarnation(heartbeat.GetIncarnation())}
 }
 

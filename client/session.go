@@ -3,7 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
-	"slices"
+	"math"
 	"sync"
 	"time"
 
@@ -31,7 +31,7 @@ func (p *Producer) run() {
 			replicas.leader.Store(int32(index))
 			replicas.reader.Store(int32(index))
 		})
-		p.reportBlockedFailures()
+		p.reportResults(nil)
 		switch {
 		case p.lifetime.Err() != nil:
 		case failure == nil:
@@ -48,6 +48,9 @@ func (p *Producer) run() {
 	}
 	p.refuseOperations()
 	p.abandonAll(errClosed)
+	if p.options.keepsChannelOrder {
+		p.resumeChannels(math.MaxUint64) // This removes the producer from its channels.
+	}
 }
 
 // waitForOperations returns false once the producer's lifetime has ended.
@@ -91,7 +94,6 @@ func (p *Producer) runSession(current *connection, onLeader func()) *replicaErro
 	if err == nil {
 		onLeader()
 		p.recordHeartbeat(response)
-		p.recordLedgerRevision(response.Revision)
 		transmitter.Go(func() { p.transmit(current.ctx, s) })
 	}
 	isEndedByClient := false
@@ -146,9 +148,8 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	if response.Tag == 0 {
 		p.recordHeartbeat(response)
 		p.client.observeRevision(p.ledger, response.Revision)
-		p.recordLedgerRevision(response.Revision)
 		p.client.startPoll(p.ledger)
-		p.reportBlockedFailures()
+		p.reportResults(nil)
 		return p.checkProgress(s)
 	}
 	results, failure := decodeResponse(response)
@@ -168,25 +169,20 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 	} else {
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
 	}
-	answered := p.window.popAnswered()
-	isRecorded := p.options.keepsChannelOrder && len(answered) > 0
-	if isRecorded {
-		// Under the same lock, because the next transaction acknowledges the refusals in answered.
-		for _, final := range answered {
-			p.recordResults(final.operations, final.results, nil)
-		}
+	var finished []*operation
+	// Under the same lock, because the next transaction acknowledges the refusals of the answered ones.
+	for _, answered := range p.window.popAnswered() {
+		p.recordAnswer(answered)
+		finished = append(finished, answered.operations...)
+	}
+	if len(finished) > 0 {
 		p.requeueRateLimited()
+		p.failQueuedOperations()
 	}
 	isRefused := p.window.isOldestRefused()
 	p.mutex.Unlock()
 	p.wakeTransmitter()
-	if isRecorded {
-		p.reportResults()
-	} else {
-		for _, final := range answered {
-			p.finish(final.operations, final.results, nil)
-		}
-	}
+	p.reportResults(finished)
 	if isRefused {
 		return errSessionDone
 	}
@@ -227,44 +223,32 @@ func selectResult(results []ir.OperationResult, index int, err error) (ir.Operat
 	return results[index], nil
 }
 
-// finish ends operations with their results, or with err if results is nil, and calls the callbacks that are due.
-func (p *Producer) finish(operations []*operation, results []ir.OperationResult, err error) {
+// reportResults calls the callbacks of finished. With keepsChannelOrder, it instead calls all that are due, in the order
+// of the calls of Send.
+func (p *Producer) reportResults(finished []*operation) {
 	if p.options.keepsChannelOrder {
 		p.mutex.Lock()
-		p.requeueRateLimited()
-		p.recordResults(operations, results, err)
-		p.failRateLimited()
+		finished = p.takeReportable()
 		p.mutex.Unlock()
-		p.reportResults()
+	}
+	if len(finished) == 0 {
 		return
 	}
-	p.runCallbacks(operations, func(index int) (ir.OperationResult, error) { return selectResult(results, index, err) })
-}
-
-// reportResults calls the callbacks that recordResults has made due.
-func (p *Producer) reportResults() {
-	p.mutex.Lock()
-	due := p.takeReportable()
-	p.mutex.Unlock()
-	p.runCallbacks(due, func(index int) (ir.OperationResult, error) { return due[index].result, due[index].err })
-}
-
-func (p *Producer) runCallbacks(operations []*operation, getResult func(index int) (ir.OperationResult, error)) {
-	for _, finished := range operations {
-		if finished.pendingGroup != nil {
-			finished.pendingGroup.Done() // Before the callbacks, which may call ReconcileRestore.
+	p.wakeTransmitter() // Without fences, a message waits for this report.
+	for _, final := range finished {
+		if final.pendingGroup != nil {
+			final.pendingGroup.Done() // Before the callbacks, which may call ReconcileRestore.
 		}
 	}
-	for index, finished := range operations {
-		result, err := getResult(index)
-		if err == nil {
-			p.client.recordSent(&result)
+	for _, final := range finished {
+		if final.err == nil {
+			p.client.recordSent(&final.result)
 		}
-		finished.done(result, err)
+		final.done(final.result, final.err)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.finishedCount, p.progressAt = p.finishedCount+uint64(len(operations)), time.Now()
+	p.finishedCount, p.progressAt = p.finishedCount+uint64(len(finished)), time.Now()
 	p.signalChange()
 }
 
@@ -293,43 +277,58 @@ func (p *Producer) finishRefused() {
 		p.queueBytes += later.size
 	}
 	p.queue = append(requeued, p.queue...)
-	p.failStoppedOperations()
+	p.requeueRateLimited()
+	for _, refused := range oldest.operations {
+		p.finishOperation(refused, ir.OperationResult{}, oldest.refusal)
+	}
+	p.failQueuedOperations()
 	p.mutex.Unlock()
-	p.finish(oldest.operations, nil, oldest.refusal)
+	p.reportResults(oldest.operations)
 }
 
 // abandonAll fails every unanswered operation with cause, between sessions.
 func (p *Producer) abandonAll(cause error) {
 	p.mutex.Lock()
-	resendable := p.listResendableChannels(p.window.transactions)
-	if p.options.keepsChannelOrder && !p.options.ContinueAfterRefusal {
-		p.window.markFencedOperations()
+	finished, transactions := p.throttle.takeRefused(), p.window.reset()
+	for _, refused := range finished {
+		p.finishOperation(refused, ir.OperationResult{}, cause)
 	}
-	transactions, queue := p.window.reset(), slices.Concat(p.throttle.takeRefused(), p.queue)
-	p.queue, p.queueBytes = nil, 0
-	if !p.isResubmission {
-		// Under the mutex, so enqueue finds the barriers.
-		p.client.startResubmission(p.ledger, transactions, resendable, p.options.keyCreatedAt != 0)
-	}
-	p.mutex.Unlock()
 	hasUnusedSequence := false // No transaction after an unused sequence can be applied.
 	for _, abandoned := range transactions {
 		isConflict := abandoned.refusal != nil && abandoned.refusal.Code == ir.CodeIdempotencyConflict
 		hasUnusedSequence = hasUnusedSequence || abandoned.isExcluded() && !isConflict
-		if abandoned.results != nil || abandoned.unrefusedCount == 0 || hasUnusedSequence {
-			p.finish(abandoned.operations, abandoned.results, cause)
-			continue
-		}
-		unknownFate := newUnknownFateError(cause)
-		for index := range abandoned.operations {
-			if abandoned.isFenced[index] {
-				p.finish(abandoned.operations[index:index+1], nil, cause)
-			} else {
-				p.finish(abandoned.operations[index:index+1], nil, unknownFate)
-			}
-		}
+		p.abandonTransaction(abandoned, cause, !hasUnusedSequence)
+		finished = append(finished, abandoned.operations...)
 	}
-	for index, unsent := range queue {
-		p.finish(queue[index:index+1], nil, unsent.explainUnsent(cause))
+	for _, unsent := range p.queue {
+		err := cause
+		p.withChannel(unsent, func() {
+			if unsent.channel.IsRecovering() {
+				err = newRecoveringError(cause)
+			}
+		})
+		p.finishOperation(unsent, ir.OperationResult{}, err)
+	}
+	finished = append(finished, p.queue...)
+	p.queue, p.queueBytes = nil, 0
+	if !p.isResubmission {
+		p.startResubmission(transactions) // Under the mutex, so no later message is admitted first.
+	}
+	p.mutex.Unlock()
+	p.reportResults(finished)
+}
+
+// abandonTransaction finishes the operations of abandoned, with cause if it has no results. It needs the mutex.
+func (p *Producer) abandonTransaction(abandoned *transaction, cause error, isApplicable bool) {
+	unknownFate := newUnknownFateError(cause)
+	abandoned.hasKnownFate = map[int]bool{}
+	for index, final := range abandoned.operations {
+		result, err := selectResult(abandoned.results, index, cause)
+		isKnown := abandoned.results != nil || abandoned.isExcluded() || !isApplicable
+		p.withChannel(final, func() { isKnown = isKnown || final.message.IsFenced() })
+		if abandoned.hasKnownFate[index] = isKnown; !isKnown {
+			err = unknownFate
+		}
+		p.finishOperation(final, result, err)
 	}
 }

@@ -25,15 +25,15 @@ func (p *Producer) hasFullBatch() bool {
 	return len(p.queue) >= ir.MaxOperations || p.queueBytes >= min(maxBatchBytes, p.options.BufferBytes/2)
 }
 
-// takeBatch moves operations from the queue into a new transaction.
+// takeBatch moves operations from the queue into a new transaction. Their channels must admit the first one.
 func (p *Producer) takeBatch(now time.Time) *transaction {
 	maxCount := min(len(p.queue), p.getMaxBatchLength())
-	batch := &transaction{hasRulesV3: p.hasRulesV3, ClientTransaction: ir.ClientTransaction{
+	batch := &transaction{ClientTransaction: ir.ClientTransaction{
 		Ledger: p.ledger, Sender: p.client.Name(), Operations: make([]ir.Operation, 0, maxCount),
 	}}
 	p.dateTransaction(&batch.ClientTransaction, now)
 	for _, queued := range p.queue[:cap(batch.Operations)] {
-		if batch.size > 0 && batch.size+queued.size > maxBatchBytes || queued.barrier.isActive() {
+		if batch.size > 0 && (batch.size+queued.size > maxBatchBytes || !p.admitOperation(queued)) {
 			break
 		}
 		batch.Operations = append(batch.Operations, queued.value)
@@ -55,20 +55,17 @@ func (p *Producer) takeBatch(now time.Time) *transaction {
 func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.failBlockedOperations()
+	p.failQueuedOperations()
 	now, w := time.Now(), &p.window
 	if delay := w.resumeAt.Sub(now); delay > 0 {
 		return nil, 0, delay
 	}
-	if w.overload != nil && p.hasNoProgressFor(p.options.StallTimeout) {
-		return nil, 0, 0 // Another transmission would turn the refusal into an unknown fate.
+	if p.recordResendProgress(); p.hasNoProgressFor(p.options.StallTimeout) {
+		return nil, 0, minResendDelay // The session is about to end, which would give a transmission an unknown fate.
 	}
 	if w.next == len(w.transactions) {
-		if len(p.queue) == 0 || w.isFull() || p.awaitsOrderedResult() {
+		if len(p.queue) == 0 || w.isFull() || p.awaitsRefusals() {
 			return nil, 0, 0
-		}
-		if p.queue[0].barrier.isActive() {
-			return nil, 0, minResendDelay
 		}
 		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay
@@ -76,8 +73,11 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if delay := p.throttle.nextBatchAt.Sub(now); delay > 0 {
 			return nil, 0, delay
 		}
+		if !p.admitOperation(p.queue[0]) {
+			return nil, 0, minResendDelay
+		}
 		if p.options.keepsChannelOrder && len(w.transactions) == 0 && w.lastSequence > 0 &&
-			p.client.getReconciliationTimes(p.ledger).first.After(w.startedAt) {
+			p.client.getReconciliation(p.ledger).firstAt.After(w.startedAt) {
 			w.reset() // The restored ledger would refuse the old ID, which would stop the reconciled channels.
 		}
 		s.batchedAt = now

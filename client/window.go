@@ -25,10 +25,8 @@ type transaction struct {
 	// results is the ledger's final answer, and refusal its refusal of the whole transaction.
 	results []ir.OperationResult
 	refusal *ir.Error
-	// hasRulesV3 is Producer.hasRulesV3 from before the first transmission.
-	hasRulesV3 bool
-	// isFenced is true for the indexes of the abandoned Operations that the ledger has refused or must refuse.
-	isFenced map[int]bool
+	// hasKnownFate is true for the indexes of the abandoned Operations whose senders were not told ErrUnknownFate.
+	hasKnownFate map[int]bool
 }
 
 // isExcluded reports whether the ledger has applied no transmission of t, and never will.
@@ -50,8 +48,6 @@ type window struct {
 	resendDelay time.Duration
 	// overload is the latest refusal for load since the last answer, or nil.
 	overload *replicaError
-	// fences has those that were added since the window was last empty.
-	fences channelFences
 }
 
 func (w *window) isFull() bool {
@@ -66,9 +62,6 @@ func (w *window) push(added *transaction) {
 	if w.lastSequence == 0 {
 		w.startedAt = time.Now()
 	}
-	if len(w.transactions) == 0 {
-		w.fences = channelFences{} // added acknowledges all of them.
-	}
 	added.Producer = w.producer
 	added.Sequence = w.lastSequence + 1
 	added.Acknowledged = w.getAcknowledged()
@@ -81,7 +74,6 @@ func (w *window) push(added *transaction) {
 func (w *window) popAnswered() (answered []*transaction) {
 	for len(w.transactions) > 0 && w.transactions[0].results != nil {
 		answered = append(answered, w.transactions[0])
-		w.fences.recordResults(w.transactions[0])
 		w.bytes -= w.transactions[0].size
 		w.transactions[0] = nil
 		w.transactions = w.transactions[1:]

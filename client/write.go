@@ -121,7 +121,7 @@ func (c *Client) executeWithKey(
 			keyCreatedAt.Format(time.RFC3339))
 	}
 	if pendingGroup := c.pendingSends.addSend(ledger, value); pendingGroup != nil {
-		defer pendingGroup.Done() // An unknown fate has a barrier by then.
+		defer pendingGroup.Done() // An unknown fate has a recovery by then.
 	}
 	options := ProducerOptions{StallTimeout: c.config.RequestTimeout}
 	if idempotencyKey != "" {
@@ -132,13 +132,12 @@ func (c *Client) executeWithKey(
 		write := c.newKeyedWrite(ledger, idempotencyKey)
 		options.keyProducer, options.key, options.keyCreatedAt = write.producer, origin, origin.createdAt
 		result, err := c.executeKeyedWrite(ctx, write, value, options)
-		if err == nil || result.Err != nil { // The caller gets the result that the ledger stores for the key.
-			c.barriers.findBarrier(ledger, value).removeGapCauses(
-				func(cause gapCause) bool { return cause.keyProducer == write.producer })
+		if key, isOrdered := getChannelKey(ledger, value); isOrdered && (err == nil || result.Err != nil) {
+			c.channels.updateChannel(key, func(entry *channelEntry) { entry.RecordKeyedAnswer(write.producer) })
 		}
 		return result, c.recordKeyedResult(write, origin, result, err)
 	}
-	if _, err := c.awaitBarrier(ctx, ledger, value, ir.ProducerID{}); err != nil {
+	if _, err := c.awaitAdmission(ctx, ledger, value, ir.ProducerID{}); err != nil {
 		return ir.OperationResult{}, err
 	}
 	c.mutex.Lock()
@@ -167,14 +166,14 @@ func (p *Producer) awaitResult(ctx context.Context, value ir.Operation) (ir.Oper
 		return result, resultErr
 	case <-ctx.Done():
 		if p.withdraw(pending) {
-			return ir.OperationResult{}, pending.explainUnsent(ctx.Err())
+			return ir.OperationResult{}, ctx.Err()
 		}
 		if key, isOrdered := getChannelKey(p.ledger, value); isOrdered {
-			release := p.client.barriers.blockChannels(key)
+			endRecovery := p.client.channels.beginRecovery(key)
 			go func() {
-				<-finished // A producer that abandons the message blocks its channel before this.
-				p.protectChannelOrder(key, pending, resultErr)
-				release()
+				<-finished // A producer that abandons the message begins its own recovery before this.
+				p.recoverMessage(key, pending, resultErr)
+				endRecovery()
 			}()
 		}
 		return ir.OperationResult{}, newUnknownFateError(ctx.Err())

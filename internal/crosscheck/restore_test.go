@@ -15,6 +15,8 @@ func TestClientWithAClockThatIsAhead(t *testing.T) { runWithRules(t, "clock.js",
 
 func TestClientAcrossTheActivationOfScopes(t *testing.T) { runWithRules(t, "scope.js", 3) }
 
+func TestClientAcrossTheActivationOfFences(t *testing.T) { runWithRules(t, "fences.js", 2) }
+
 func TestClientResendsARefusedResubmission(t *testing.T) { runOnTwoLedgers(t, "resend.js") }
 
 func TestClientAcrossOperatorCommands(t *testing.T) { runOnTwoLedgers(t, "operations.js") }

@@ -47,9 +47,12 @@ type lineOutput struct {
 type batch struct {
 	network      *client.Client
 	stallTimeout time.Duration
-	producers    map[string]*client.Producer
-	pending      chan *pendingLine
-	keyed        *keyedSender
+	// producers and lastUnkeyedLines have an entry per source. No producer is flushed, which would resume its channels.
+	producers        map[string]*client.Producer
+	lastUnkeyedLines map[string]*pendingLine
+	stops            channelStops
+	pending          chan *pendingLine
+	keyed            *keyedSender
 	// lastLineNumber is that of the last line that may have been sent.
 	lastLineNumber atomic.Int64
 }
@@ -69,6 +72,8 @@ func sendBatch(ctx context.Context, c *command.Context, network *client.Client, 
 		producers:    map[string]*client.Producer{},
 		pending:      make(chan *pendingLine, maxPendingLines),
 		keyed:        newKeyedSender(network),
+
+		lastUnkeyedLines: map[string]*pendingLine{},
 	}
 	readDone := make(chan error, 1)
 	go func() {
@@ -112,7 +117,7 @@ func (b *batch) sendLines(ctx context.Context, reader *bufio.Reader) (err error)
 		}
 		b.lastLineNumber.Store(int64(number))
 		if sendErr := b.sendLine(ctx, text, line); sendErr != nil {
-			b.keyed.recordFailure(text, number, sendErr)
+			b.stops.recordFailure(b.network, text, number, sendErr)
 			line.finish(ir.MessageID{}, sendErr)
 		}
 	}
@@ -128,12 +133,16 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if message.IdempotencyKey != "" {
-		if producer := b.producers[source]; producer != nil && message.Ordered {
-			if err := producer.Flush(ctx); err != nil { // The line must not overtake earlier ones without a key.
-				return err
-			}
+	channel, isOrdered := newChannelKey(source, &message), message.Ordered
+	if isOrdered {
+		if last := b.lastUnkeyedLines[source]; last != nil && message.IdempotencyKey != "" {
+			<-last.finished // The line must not overtake earlier ones without a key. An interruption finishes them.
 		}
+		if err := b.stops.checkChannel(channel, message.IdempotencyKey != ""); err != nil {
+			return err
+		}
+	}
+	if message.IdempotencyKey != "" {
 		return b.keyed.sendMessage(ctx, source, message, line)
 	}
 	producer := b.producers[source]
@@ -143,17 +152,17 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		}
 		b.producers[source] = producer
 	}
-	channel, isOrdered := newChannelKey(source, &message), message.Ordered
-	if err := b.keyed.checkRefusal(channel); err != nil && isOrdered {
-		return err
-	}
-	return producer.Send(ctx, message, func(id ir.MessageID, err error) {
+	err = producer.Send(ctx, message, func(id ir.MessageID, err error) {
 		if err != nil && isOrdered {
-			b.keyed.stopChannel(&channel, line.number, err)
+			b.stops.stopChannel(&channel, line.number, err)
 		}
 		line.digest = b.network.GetSentDigest(id)
 		line.finish(id, err)
 	})
+	if err == nil {
+		b.lastUnkeyedLines[source] = line
+	}
+	return err
 }
 
 // takeLine returns the next line once it has finished, or nil at the end. It flushes output before it waits.

@@ -64,6 +64,12 @@ func checkBadKeyedLines(t *testing.T, network *testnet.Network) {
 				test.expectedUnsentCount)
 		}
 	}
+	const unkeyed = `{"source":"X","destination":"B","ordered":%t,"channel":"unkeyed","payload":"x","timeout_ms":%d}` + "\n"
+	input := fmt.Sprintf(unkeyed, true, 5184000000) + fmt.Sprintf(unkeyed, true, 60000) + fmt.Sprintf(unkeyed, false, 60000)
+	output := network.RunWithInput(input, "send", "--batch", "-").Stdout
+	if !strings.Contains(output, "line 2: invalid_argument: not sent, because line 1") || strings.Count(output, "X/B/inbox/") != 1 {
+		t.Errorf("without keys the output is %q, expected only the unordered line to be saved", output)
+	}
 }
 
 func TestErrorOfAnUnknownFateNamesTheKeyForItsRepeat(t *testing.T) {

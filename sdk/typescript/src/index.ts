@@ -5,4 +5,5 @@ export { loadRegistry } from "./client/directory.js";
 export { UnknownFateError } from "./client/failover.js";
 export type { CallResult, InboxEntry, Outcome, Pending } from "./client/responses.js";
 export type { Message, Policy, Reconciliation } from "./client/transaction.js";
+export type { Channel } from "./client/unknown-fates.js";
 export * from "./verifier/index.js";

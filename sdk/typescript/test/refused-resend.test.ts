@@ -36,6 +36,23 @@ async function abandonTransaction(channels: (string | undefined)[], submission: 
 
 const forbidResend = () => assert.fail("a resend under a new sequence could save the message twice");
 
+/** Requires that every write of `channel` fails with `code` until the channel is resumed. */
+async function expectGap(fates: UnknownFates, channel: string, code: string) {
+  const sendOrdered = () => fates.submitInOrder(new Set([channel]), undefined, () => Promise.resolve("saved"), forbidResend);
+  for (let index = 0; index < 3; index++) await assert.rejects(sendOrdered(), { code, message: /may lack an earlier message/ });
+  fates.resumeChannel(channel);
+  assert.equal(await sendOrdered(), "saved");
+}
+
+test("a gap does not end the resend of another channel", async (context) => {
+  const createResend = context.mock.fn(() => createSubmission(["saved"]));
+  const submission = createSubmission([new HopgateError("no_path", "refused"), refusal, refusal]);
+  const { fates, sendOrdered } = await abandonTransaction(["b", "b", "c"], submission, createResend);
+  assert.equal(await sendOrdered("c"), "saved");
+  assert.deepEqual(createResend.mock.calls[0]?.arguments, [[Uint8Array.of(2)]]);
+  await expectGap(fates, "b", "no_path");
+});
+
 test("a refused resend blocks only its own channel", async () => {
   let resendResult: unknown = refusal;
   const { sendOrdered } = await abandonTransaction(["b", "c"], createSubmission([refusal, "saved"]), () => createSubmission([resendResult]));
@@ -62,15 +79,14 @@ test("each refusal renews the retention of a resend", async (context) => {
   assert.equal(await sendOrdered("b"), "saved");
 });
 
-test("the end of the retention fails the next write of the channel", async (context) => {
-  const { sendOrdered } = await abandonTransaction(["b"], createSubmission("unavailable"), forbidResend);
+test("the end of the retention fails the writes of the channel", async (context) => {
+  const { fates, sendOrdered } = await abandonTransaction(["b"], createSubmission("unavailable"), forbidResend);
   let nowMs = Date.now() + 23 * HOUR_MS;
   context.mock.method(Date, "now", () => nowMs);
   await assert.rejects(sendOrdered("b"), { code: "unavailable" });
   nowMs += 2 * HOUR_MS;
   assert.equal(await sendOrdered("c"), "saved");
-  await assert.rejects(sendOrdered("b"), { code: "transaction_expired" });
-  assert.equal(await sendOrdered("b"), "saved");
+  await expectGap(fates, "b", "transaction_expired");
 });
 
 test("an expired transaction is renewed with its ordered sends", async (context) => {
@@ -86,22 +102,18 @@ test("an expired transaction is renewed with its ordered sends", async (context)
 
 test("an expired transaction with an idempotency key is not renewed", async () => {
   const renew = () => assert.fail("the ledger may have saved and pruned the key");
-  const { sendOrdered } = await abandonTransaction(["b"], { ...createSubmission("transaction_expired"), renew });
-  await assert.rejects(sendOrdered("b"), { code: "transaction_expired", message: /may lack an earlier message/ });
-  assert.equal(await sendOrdered("b"), "saved");
+  const { fates } = await abandonTransaction(["b"], { ...createSubmission("transaction_expired"), renew });
+  await expectGap(fates, "b", "transaction_expired");
 });
 
-test("an undecidable fate fails the next write of each of its channels", async () => {
+test("an undecidable fate fails the writes of each of its channels", async () => {
   for (const [code, submission] of [
     ["transaction_expired", createSubmission("transaction_expired")],
     ["rolled_back", createSubmission("rolled_back")],
-    ["rolled_back", createSubmission([refusal, new HopgateError("rolled_back", "restored")])],
+    ["rolled_back", createSubmission(Array<unknown>(2).fill(new HopgateError("rolled_back", "restored")))],
   ] as const) {
-    const { sendOrdered } = await abandonTransaction(["b", "c"], submission, forbidResend);
-    for (const channel of ["b", "c"]) {
-      await assert.rejects(sendOrdered(channel), { code, message: /may lack an earlier message/ });
-      assert.equal(await sendOrdered(channel), "saved");
-    }
+    const { fates } = await abandonTransaction(["b", "c"], submission, forbidResend);
+    for (const channel of ["b", "c"]) await expectGap(fates, channel, code);
   }
 });
 
@@ -153,6 +165,7 @@ test("a refusal that is stored under a key fails the next write, unless that rep
     const sendOrdered = (key: string) => fates.submitInOrder(channels, key, () => Promise.resolve("answered"), forbidResend);
     const [{ status }] = await Promise.allSettled([sendOrdered(nextKey)]);
     assert.equal(status, expectedStatus);
+    if (status === "rejected") await expectGap(fates, "b", refusal.code);
     assert.equal(await sendOrdered("key 3"), "answered");
   }
 });
@@ -189,9 +202,9 @@ test("a repeat of a key keeps the gap of another key", async () => {
     [["key 2"], "paused"],
     [["key 1", "key 2"], undefined],
   ] as const) {
-    const { sendOrdered } = await abandonConcurrentKeys({ "key 1": "paused", "key 2": "backlog_full" });
+    const { fates, sendOrdered } = await abandonConcurrentKeys({ "key 1": "paused", "key 2": "backlog_full" });
     for (const key of repeatedKeys) assert.equal(await sendOrdered(key), "answered");
-    if (code) await assert.rejects(sendOrdered(), { code, message: /may lack an earlier message/ });
+    if (code) await expectGap(fates, "b", code);
     assert.equal(await sendOrdered(), "answered");
   }
 });

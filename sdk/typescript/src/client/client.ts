@@ -14,6 +14,7 @@ import { isRetryable, type PollResult, ReplicaSet, type Timeouts, UnknownFateErr
 import { generateKey } from "./generated-key.js";
 import { checkKeys, convertCursor, convertToBytes, copyInput } from "./input.js";
 import { LedgerClocks } from "./ledger-time.js";
+import { ChannelGapError } from "./ordering.js";
 import { explainPending, explainUnknownOutcome } from "./pending.js";
 import { createResubmission, PRODUCER_RETENTION_MS, type Submission } from "./resend.js";
 import {
@@ -40,7 +41,7 @@ import {
   VALIDITY_MS,
 } from "./transaction.js";
 import { describeWithoutSource, INCARNATION_SPAN, type SourceFailure } from "./unconfirmed.js";
-import { ChannelGapError, listOrderedChannels, UnknownFates } from "./unknown-fates.js";
+import { type Channel, encodeChannel, listOrderedChannels, UnknownFates } from "./unknown-fates.js";
 
 const MIN_POLL_INTERVAL_MS = 25;
 const MAX_POLL_INTERVAL_MS = 500;
@@ -257,6 +258,17 @@ export class Client {
     return this.#scopes.createKeyTime(ledger, this.#clocks.estimateTime(ledger.id));
   }
 
+  /** Throws if `ledger` could refuse an ordered message of a transaction, and save the next one of its channel. */
+  async #requireFences(ledger: Ledger): Promise<void> {
+    await this.#pollRevisions(ledger);
+    if (!this.#scopes.hasFences(ledger)) await this.refreshRegistry(ledger.name);
+    checkRule(
+      this.#scopes.hasFences(this.#registry.resolveLedger(ledger.name)),
+      "invalid_argument",
+      `below rules version 3, ledger ${ledger.name} accepts one message per ordered channel in a batch; run \`hopgate registry activate-rules\``,
+    );
+  }
+
   async #execute(
     ledgerName: string,
     encode: (registry: Registry) => Uint8Array[],
@@ -272,6 +284,7 @@ export class Client {
       channels: listOrderedChannels(messages),
       operationChannels: messages.map((message) => [...listOrderedChannels([message])][0]),
     }));
+    if (operationChannels.filter((channel) => channel !== undefined).length > channels.size) await this.#requireFences(ledger);
     const idle = this.#idleProducers.get(ledger.id) ?? [];
     this.#idleProducers.set(ledger.id, idle);
     const reused = idempotencyKey === undefined ? idle.pop() : undefined;
@@ -359,6 +372,16 @@ export class Client {
     this.#pendingBatches.set(pending, source);
     const results = await pending.finally(() => this.#pendingBatches.delete(pending));
     return results.map((result) => (result instanceof HopgateError ? result : getOnlyResult(result.sent)));
+  }
+
+  /** Makes an ordered channel of `source` accept messages again after a gap. Check the message of unknown fate first, and send it next if it is missing. */
+  async resumeChannel(source: string, channel: Channel): Promise<void> {
+    checkKeys("the channel", channel, ["destination", "application", "channel"]);
+    const ledger = await this.#resolve(source, (registry) => {
+      registry.resolveLedger(channel.destination);
+      return registry.resolveLedger(source);
+    });
+    this.#unknownFates.get(ledger.id)?.resumeChannel(encodeChannel(channel));
   }
 
   /** Runs an application's call handler, and returns once that is final. */

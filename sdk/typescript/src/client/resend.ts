@@ -1,9 +1,8 @@
 // A sender that was told of an unknown fate never gets the refusal of the resubmission, so the client must not skip that message.
 import { HopgateError } from "../verifier/errors.js";
 import { UnknownFateError } from "./failover.js";
+import { selectAction } from "./ordering.js";
 import { VALIDITY_MS } from "./transaction.js";
-
-const TRANSIENT_CODES = ["rate_limited", "backlog_full", "paused", "overloaded", "unavailable"];
 
 /** How long after its signing a ledger answers the repeat of an applied transaction: its validity and 24 hours, minus a margin of one. */
 export const PRODUCER_RETENTION_MS = VALIDITY_MS + 23 * 3_600_000;
@@ -25,28 +24,29 @@ export interface ChannelOperation {
   encoded: Uint8Array;
 }
 
-/** The messages of a resubmission that are not saved yet. The transaction's other channels may continue. */
+/** The messages of a resubmission that are not saved. The transaction's other channels may continue. */
 export interface RemainingResend {
+  /** The channels with messages to send again. */
   channels: Set<string>;
-  /** Set if the resend cannot continue now: a new transaction has saved nothing, the refusal is stored under a key, or the ledger was restored. */
+  /** Set if the resend cannot continue now, because a new transaction has saved nothing. */
   refusal: HopgateError | undefined;
+  /** The cause for each channel that lacks a message that must not be sent again. */
+  gaps: Map<string, HopgateError>;
 }
 
-/** Gets the answer to one transaction. It resolves to undefined once no message remains. */
-export type Resubmission = () => Promise<RemainingResend | undefined>;
+/** Gets the answer to one transaction. */
+export type Resubmission = () => Promise<RemainingResend>;
 
-function isTransientRefusal({ code, detail }: HopgateError): boolean {
-  return TRANSIENT_CODES.includes(code) || (code === "too_large" && detail.startsWith("not run: "));
-}
-
-/** Returns the ordered sends with a transient refusal or `rolled_back` that follow the last saved one of their channel. */
-function selectRefusedOperations(operations: ChannelOperation[], results: unknown[]): (ChannelOperation & { refusal: HopgateError })[] {
-  const lastSavedIndexes = new Map(operations.flatMap(({ channel }, index) => (results[index] instanceof HopgateError ? [] : [[channel, index]])));
-  return operations.flatMap(({ channel, encoded }, index) => {
+/** Returns the ordered sends to repeat, and the gaps. A channel with a gap has no send to repeat, which could skip the missing one. */
+function selectRefusedOperations(operations: ChannelOperation[], results: unknown[], hasKey: boolean) {
+  const gaps = new Map<string, HopgateError>();
+  const refused = operations.flatMap(({ channel, encoded }, index) => {
     const refusal = results[index];
-    const isUnsaved = channel !== undefined && index > (lastSavedIndexes.get(channel) ?? -1) && refusal instanceof HopgateError;
-    return isUnsaved && (isTransientRefusal(refusal) || refusal.code === "rolled_back") ? [{ channel, encoded, refusal }] : [];
+    if (channel === undefined || gaps.has(channel) || !(refusal instanceof HopgateError)) return [];
+    if (selectAction(refusal, true, hasKey) === "add_gap") gaps.set(channel, refusal);
+    return [{ channel, encoded, refusal }];
   });
+  return { refused: refused.filter(({ channel }) => !gaps.has(channel)), gaps };
 }
 
 /** Returns the refusal or failure behind an unknown fate, and any other `error` unchanged. */
@@ -78,12 +78,9 @@ export function createResubmission(
     const isNew = isRefused;
     if (isNew && createSubmission) [submission, isRefused] = [createSubmission(operations.map(({ encoded }) => encoded)), false];
     const results = await submission.submit().catch(renewIfExpired);
-    const refused = selectRefusedOperations(operations, results);
-    if (!refused[0]) return undefined;
-    // After a restore, the messages of the lost blocks must come first.
-    const restoreRefusal = refused.find(({ refusal }) => refusal.code === "rolled_back")?.refusal;
-    const refusal = restoreRefusal ?? (!createSubmission || (isNew && refused.length === operations.length) ? refused[0].refusal : undefined);
+    const { refused, gaps } = selectRefusedOperations(operations, results, !createSubmission);
+    const refusal = isNew && refused.length === operations.length ? refused[0]?.refusal : undefined;
     [operations, isRefused] = [refused, true];
-    return { channels: new Set(refused.flatMap(({ channel }) => channel ?? [])), refusal };
+    return { channels: new Set(refused.map(({ channel }) => channel)), refusal, gaps };
   };
 }

@@ -1,13 +1,12 @@
 // What a client remembers of its writes with an unknown fate.
 import { HopgateError } from "../verifier/errors.js";
 import { UnknownFateError } from "./failover.js";
+import { ChannelGaps } from "./ordering.js";
 import { PRODUCER_RETENTION_MS, type Resubmission, unwrapUnknownFate } from "./resend.js";
 import type { Message } from "./transaction.js";
 
-/** After these refusals of a resubmission, its sequence is used. */
-const USED_SEQUENCE_CODES = ["idempotency_conflict", "pruned"];
-/** After these, no transmission of it can be applied any more, and the ledger cannot tell whether one was. */
-const UNDECIDABLE_CODES = ["transaction_expired", "rolled_back"];
+/** After these refusals of a resubmission, no transmission of it can be applied any more, and the ledger has no result of one. */
+const FINAL_CODES = ["transaction_expired", "rolled_back", "idempotency_conflict", "pruned"];
 const MAX_KEY_COUNT = 2 ** 16;
 
 interface AbandonedTransaction {
@@ -23,39 +22,28 @@ interface AbandonedTransaction {
   running?: Promise<HopgateError | undefined>;
 }
 
-/** A message that its ordered channel may lack. */
-interface Gap {
-  cause: HopgateError;
-  idempotencyKey: string | undefined;
-}
-
-/** A write had no effect, because its ordered channel may lack an earlier message. The client reports each gap once. */
-export class ChannelGapError extends HopgateError {
-  constructor({ code, detail }: HopgateError) {
-    super(
-      code,
-      `not sent, because its ordered channel may lack an earlier message of unknown fate (${detail}); check that message before you send again`,
-    );
-  }
-}
-
 function createBlockedError(code: HopgateError["code"], detail: string): HopgateError {
   return new HopgateError(code, `not sent, because an earlier message of its ordered channel has an unknown fate (${detail})`);
 }
 
+/** Names an ordered channel on its source. */
+export type Channel = Pick<Message, "destination" | "application" | "channel">;
+
+export function encodeChannel({ destination, application = "inbox", channel = "" }: Channel): string {
+  return JSON.stringify([destination, application, channel]);
+}
+
 /** Identifies the ordered channels of `messages` on their source. */
 export function listOrderedChannels(messages: readonly Message[]): Set<string> {
-  const orderedMessages = messages.filter(({ ordered }) => ordered);
-  return new Set(orderedMessages.map(({ destination, application = "inbox", channel = "" }) => JSON.stringify([destination, application, channel])));
+  return new Set(messages.filter(({ ordered }) => ordered).map(encodeChannel));
 }
 
 /** The unknown fates of one ledger. */
 export class UnknownFates {
-  /** The transactions with ordered messages. A delayed transmission stays valid, so a later message could overtake it. */
+  /** Their ordered channels are in the state `recovering`. A delayed transmission stays valid, so a later message could overtake it. */
   readonly #transactions = new Set<AbandonedTransaction>();
   readonly #idempotencyKeys = new Set<string>();
-  /** The gaps that no write has reported yet, by channel. */
-  readonly #gaps = new Map<string, Gap[]>();
+  readonly #gaps = new ChannelGaps();
 
   /** After `timeoutMs`, a write waits for no further resend of a transaction. */
   constructor(private readonly timeoutMs: number) {}
@@ -69,7 +57,7 @@ export class UnknownFates {
   ): Promise<T> {
     try {
       await this.#awaitChannels(channels);
-      this.#reportGaps(channels, idempotencyKey);
+      for (const channel of channels) this.#gaps.admitWrite(channel, idempotencyKey);
       const result = await submit();
       if (idempotencyKey !== undefined) this.#removeKey(idempotencyKey, channels);
       return result;
@@ -103,7 +91,7 @@ export class UnknownFates {
     const deadline = performance.now() + this.timeoutMs;
     for (const abandoned of [...this.#transactions]) {
       if (Date.now() > abandoned.expiresAt && !abandoned.running && this.#transactions.delete(abandoned)) {
-        this.#addGaps(abandoned, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
+        this.#addGaps(abandoned, abandoned.channels, new HopgateError("transaction_expired", "the ledger may have pruned its producer"));
       }
       if (this.#isBlocking(abandoned, channels)) await this.#awaitTransaction(abandoned, channels, deadline);
     }
@@ -112,33 +100,17 @@ export class UnknownFates {
   /** Records that the caller has accounted for the ordered messages that a restore has lost. */
   reconcileChannels(): void {
     for (const abandoned of this.#transactions) abandoned.isReconciled = true;
-    this.#removeGaps(this.#gaps.keys(), ({ cause }) => cause.code === "rolled_back");
+    this.#gaps.reconcile();
   }
 
-  #addGaps({ channels, idempotencyKey, isReconciled }: AbandonedTransaction, cause: HopgateError): void {
+  /** Records that the caller has checked the gaps of `channel`, a result of `encodeChannel`. */
+  resumeChannel(channel: string): void {
+    this.#gaps.resume(channel);
+  }
+
+  #addGaps({ idempotencyKey, isReconciled }: AbandonedTransaction, channels: Iterable<string>, cause: HopgateError): void {
     if (isReconciled && cause.code === "rolled_back") return;
-    this.#removeGaps(channels, (gap) => gap.idempotencyKey === idempotencyKey && gap.cause.code === cause.code);
-    for (const channel of channels) this.#gaps.set(channel, [...(this.#gaps.get(channel) ?? []), { cause, idempotencyKey }]);
-  }
-
-  #removeGaps(channels: Iterable<string>, isResolved: (gap: Gap) => boolean): void {
-    for (const channel of channels) {
-      const remaining = this.#gaps.get(channel)?.filter((gap) => !isResolved(gap)) ?? [];
-      if (remaining.length > 0) this.#gaps.set(channel, remaining);
-      else this.#gaps.delete(channel);
-    }
-  }
-
-  /** Removes the gaps of `channels`, and throws if there was one. A channel with a gap of `idempotencyKey` keeps its gaps and admits this repeat. */
-  #reportGaps(channels: Set<string>, idempotencyKey: string | undefined): void {
-    let cause: HopgateError | undefined;
-    for (const channel of channels) {
-      const gaps = this.#gaps.get(channel) ?? [];
-      if (idempotencyKey !== undefined && gaps.some((gap) => gap.idempotencyKey === idempotencyKey)) continue;
-      cause ??= gaps[0]?.cause;
-      this.#gaps.delete(channel);
-    }
-    if (cause) throw new ChannelGapError(cause);
+    for (const channel of channels) this.#gaps.addGap(channel, cause, idempotencyKey);
   }
 
   #addKey(idempotencyKey: string): void {
@@ -149,7 +121,7 @@ export class UnknownFates {
   /** Records that the caller gets the results that the ledger stores for `idempotencyKey`. */
   #removeKey(idempotencyKey: string, channels: Set<string>): void {
     this.#idempotencyKeys.delete(idempotencyKey);
-    this.#removeGaps(channels, (gap) => gap.idempotencyKey === idempotencyKey);
+    for (const channel of channels) this.#gaps.recordKeyedAnswer(channel, idempotencyKey);
   }
 
   #isBlocking(abandoned: AbandonedTransaction, channels: Set<string>): boolean {
@@ -172,19 +144,16 @@ export class UnknownFates {
   /** Resolves to the refusal that keeps the resend from continuing, if there is one. */
   async #resubmitTransaction(abandoned: AbandonedTransaction): Promise<HopgateError | undefined> {
     try {
-      const remaining = await abandoned.resubmit();
-      if (remaining) {
-        [abandoned.channels, abandoned.expiresAt] = [remaining.channels, Date.now() + PRODUCER_RETENTION_MS];
-        let { refusal } = remaining;
-        if (abandoned.isRolledBack && abandoned.idempotencyKey === undefined) refusal &&= new HopgateError("rolled_back", "its source was restored");
-        if (!refusal || (refusal.code !== "rolled_back" && abandoned.idempotencyKey === undefined)) return refusal;
-        this.#addGaps(abandoned, refusal);
-      }
+      const { channels, refusal, gaps } = await abandoned.resubmit();
+      [abandoned.channels, abandoned.expiresAt] = [channels, Date.now() + PRODUCER_RETENTION_MS];
+      for (const [channel, cause] of gaps) this.#addGaps(abandoned, [channel], cause);
+      if (refusal && abandoned.isRolledBack) this.#addGaps(abandoned, channels, new HopgateError("rolled_back", "its source was restored"));
+      else if (channels.size > 0) return refusal;
     } catch (error) {
       const cause = unwrapUnknownFate(error);
       if (!(cause instanceof HopgateError)) throw cause;
-      if (UNDECIDABLE_CODES.includes(cause.code)) this.#addGaps(abandoned, cause);
-      else if (!USED_SEQUENCE_CODES.includes(cause.code)) throw createBlockedError(cause.code, cause.detail);
+      if (!FINAL_CODES.includes(cause.code)) throw createBlockedError(cause.code, cause.detail);
+      this.#addGaps(abandoned, abandoned.channels, cause);
     } finally {
       abandoned.running = undefined;
     }
