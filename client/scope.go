@@ -68,14 +68,15 @@ func (c *Client) fetchIncarnation(ctx context.Context, ledgerName string) (ir.Le
 
 // selectScope returns the scope of the producer's next transaction. It needs the mutex.
 func (p *Producer) selectScope() scope {
+	if p.window.lastSequence == 0 && p.options.keyCreatedAt == 0 {
+		// A replica of an earlier release reports no incarnation.
+		p.window.incarnation = max(p.ledgerScope.incarnation, p.client.Registry().GetLedger(p.ledger).Incarnation)
+	}
 	switch key := p.options.key; {
 	case !p.ledgerScope.isSet:
 		return scope{}
 	case p.options.keyCreatedAt == 0:
-		if !p.window.scope.isSet { // A producer ID keeps its scope, so its sender learns of a restore.
-			p.window.scope = p.ledgerScope
-		}
-		return p.window.scope
+		return scope{isSet: true, incarnation: p.window.incarnation}
 	case key.generated != nil:
 		return scope{isSet: true, incarnation: key.generated.incarnation}
 	case key.dateScope.incarnation >= p.ledgerScope.incarnation:

@@ -79,6 +79,18 @@ func TestKeysKeepTheScopeOfTheirCreation(t *testing.T) {
 	l.expectScope("2", "", time.Time{})
 }
 
+func TestProducerFromBeforeTheActivationKeepsItsIncarnation(t *testing.T) {
+	l := startScopedLedger(t, 0)
+	l.rulesVersion.Store(3)
+	l.expectScope("none", "", time.Time{})
+	l.rulesVersion.Store(4)
+	l.incarnation.Store(3)
+	for deadline := time.Now().Add(time.Minute); !l.last.Load().IsScoped && time.Now().Before(deadline); {
+		_ = l.sendMessage("", time.Time{}) // The next send checks the result.
+	}
+	l.expectScope("2", "", time.Time{})
+}
+
 func TestKeyOfAnIdleClientHasTheIncarnationOfARecentRestore(t *testing.T) {
 	l := startScopedLedger(t, 0)
 	l.expectScope("none", "undated", time.Time{})

@@ -38,8 +38,8 @@ type window struct {
 	lastSequence uint64
 	transactions []*transaction
 	bytes        int
-	// scope is that of producer's first scoped transaction.
-	scope scope
+	// incarnation is the one in which producer started. All its transactions sign it, so its sender learns of a restore.
+	incarnation ir.Incarnation
 	// startedAt is when producer got its first transaction.
 	startedAt time.Time
 	// next is the index of the next transaction to transmit, not before resumeAt.

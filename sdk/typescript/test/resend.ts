@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ReplicaSet } from "../src/client/failover.js";
+import { LedgerClocks } from "../src/client/ledger-time.js";
 import { Client } from "../src/index.js";
 import { directory, runCommand } from "./commands.js";
 
@@ -36,8 +37,7 @@ test("an ordered channel does not skip a message whose transaction has expired",
   assert.equal(await sendOrdered("unkeyed", "1"), "b/a/inbox/1");
   await runCommand("chaos pause --ledger b");
   // The transactions are signed as if the outage had started three hours ago.
-  const getCorrectTime = Date.now.bind(Date);
-  const clock = context.mock.method(Date, "now", () => getCorrectTime() - 3 * 3_600_000);
+  const clock = context.mock.method(LedgerClocks.prototype, "getSigningTime", () => Date.now() - 3 * 3_600_000);
   const key = { idempotencyKey: "expired" };
   const sends = [sendOrdered("unkeyed", "2"), sendOrdered("keyed", "1", key), sendOrdered("resumed", "1", { idempotencyKey: "resumed" })];
   await Promise.all(sends.map((sent) => assert.rejects(sent, { code: "unknown_fate" })));

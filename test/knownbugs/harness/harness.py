@@ -1,4 +1,4 @@
-"""Network and SDK drivers of a scenario. Arguments: BINARY WORKDIR BASE_PORT. It needs 80 ports."""
+"""The network of a scenario. Arguments: BINARY WORKDIR BASE_PORT. It needs 80 ports."""
 import collections, base64, json, os, shutil, signal, subprocess, sys, tempfile, time, traceback
 binary, source = os.path.realpath(sys.argv[1]), os.path.realpath(os.environ["HOPGATE_SOURCE"])
 script_directory, is_control = os.path.dirname(os.path.realpath(__file__)), os.environ.get("CONTROL") == "1"
@@ -51,34 +51,6 @@ def read_inbox():
         channels[channel].append(payload[:20])
     print("executed:", str({name: payloads[:20] for name, payloads in channels.items() if name != "unordered"})[:1500], flush=True)
     return channels
-
-class Driver:
-    def __init__(self, language):
-        self.language = language
-        if language == "go":
-            with open("overlay.json", "w") as file:
-                json.dump({"Replace": {f"{source}/cmd/driver/main.go": f"{script_directory}/driver.go.txt"}}, file)
-            if not os.path.exists("driver"):
-                subprocess.run(["go", "build", "-C", source, "-buildvcs=false", "-overlay", os.path.abspath("overlay.json"),
-                                "-o", os.path.abspath("driver"), "./cmd/driver"], check=True)
-            command = ["./driver", "net"]
-        else:
-            sdk = f"{source}/sdk/typescript"
-            if not os.environ.get("SKIP_BUILD"):
-                subprocess.run("([ -d node_modules ] || npm ci) && npm run build", shell=True, cwd=sdk, check=True, capture_output=True)
-            command = ["node", f"{script_directory}/driver.mjs", sdk, "net"]
-        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        processes.append(self.process)
-
-    def send_request(self, channel="", *payloads, expected="", **options):
-        print(json.dumps({"channel": channel, "payloads": list(map(str, payloads)), **options}), file=self.process.stdin, flush=True)
-        results = json.loads(self.process.stdout.readline())
-        print(self.language, channel, [str(payload)[:20] for payload in payloads], options or "", "->", [result[:230] for result in results[:4]], flush=True)
-        assert all(result.startswith(expected) for result in results), f"expected {expected}"
-        return results
-
-    def suspend_process(self): self.process.send_signal(signal.SIGSTOP)
-    def resume_process(self): self.process.send_signal(signal.SIGCONT)
 
 def run_scenario(scenario):
     """scenario returns the description of a failure, or None."""

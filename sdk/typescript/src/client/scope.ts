@@ -43,10 +43,11 @@ export class LedgerScopes {
 
   /** Returns the scope of the next transaction of `producer`, or undefined for none. */
   selectScope(ledger: Ledger, producer: Producer): number | undefined {
+    // A producer keeps the incarnation in which it started, so that a restored ledger refuses it.
+    producer.incarnation ??= this.getIncarnation(ledger);
     if (!this.acceptsScopes(ledger)) return undefined;
     const { key } = producer;
-    // A producer keeps its scope, so that a restored ledger refuses it.
-    if (!key) return (producer.incarnation ??= this.getIncarnation(ledger));
+    if (!key) return producer.incarnation;
     if (key.generated) return key.generated.incarnation;
     const origin = key.createdAt && this.#keyTimes.get(key.createdAt);
     if (origin?.ledger !== ledger.id || origin.timeMs !== key.createdAtMs) return undefined;

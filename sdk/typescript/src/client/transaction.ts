@@ -49,7 +49,7 @@ export interface Producer {
   sequence: bigint;
   /** Set if `id` is derived from an idempotency key, which was not used before `createdAtMs`. */
   key?: { createdAtMs: number; createdAt: Date | undefined; generated: GeneratedKey | undefined };
-  /** Without a key, the scope of the first scoped transaction. */
+  /** The ledger's incarnation at the first transaction. */
   incarnation?: number;
 }
 
