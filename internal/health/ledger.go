@@ -44,7 +44,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if rollback != nil && mixedReleases != nil {
 		rollback = mixedReleases.addPrefix("%s; ", rollback.Reason) // That release cannot install a restore.
 	}
-	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader), d.diagnoseRestoreTime(record.Name, leader)); problem != nil {
+	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding

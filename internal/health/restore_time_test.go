@@ -10,7 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
-func TestRestoreWithABlockTimeBehindTheClocksIsStuck(t *testing.T) {
+func TestRestoreWithABlockTimeBehindTheClocksServesWrites(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux measures an outage")
@@ -27,9 +27,6 @@ func TestRestoreWithABlockTimeBehindTheClocksIsStuck(t *testing.T) {
 	network.MustRun("ledger", "restore", "B")
 	network.MustRun("chaos", "clock", "--ledger", "B", "--offset", "10m")
 	network.MustRun("up", "B")
-	finding := waitForLedgerFinding(t, network, func(f health.Finding) bool {
-		return f.Cause == health.CauseRestorePending && f.Condition == health.Stuck && len(f.Commands[0]) > 1
-	})
-	network.MustRun(finding.Commands[0]...)
+	network.MustRun("send", "--from", "B", "--to", "A", "--payload", "after")
 	waitForLedgerFinding(t, network, func(f health.Finding) bool { return f.Condition != health.Stuck })
 }

@@ -42,21 +42,6 @@ func diagnoseRestore(overview *client.Overview) *Problem {
 		"make those ledgers and this ledger's relayers serve, then run %s", "registry resume")
 }
 
-// diagnoseRestoreTime returns the problem of the ledger called name if its block time precedes its restore's date, or nil.
-func (d *diagnosis) diagnoseRestoreTime(name, leader string) *Problem {
-	overview := d.Ledgers[name].Overview
-	restoredAt := overview.GetRestore().GetTime()
-	if restoredAt == nil || !overview.GetTime().AsTime().Before(restoredAt.AsTime()) {
-		return nil
-	}
-	problem := newProblem(CauseRestorePending, "ledger %s was restored with a block time that is behind its clocks, "+
-		"and refuses new producers and keys until its block time is %s", name, restoredAt.AsTime().Format(time.RFC3339))
-	if offset := d.Processes[leader].Replica.ClockOffset; offset != 0 {
-		return problem.setClockRemedy(name, offset)
-	}
-	return problem.setRemedy("run %s again, for the offset of the clocks", "health")
-}
-
 // setClockRemedy is for wall clocks that are offset ahead of the block time of the ledger called name.
 func (p *Problem) setClockRemedy(name string, offset time.Duration) *Problem {
 	return p.setRemedy("correct the clocks or, only if they are right, run %s",
