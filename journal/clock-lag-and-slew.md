@@ -57,3 +57,19 @@ which the raw clock alone did not allow. Two simpler forms were rejected on pape
 | Subtract the excess only at each sample | The clock would gain 8 ms and stop for 8 ms in every 100 ms. The last interval's rate now applies until the next sample, so that happens once per slew |
 
 No real clock was slewed.
+
+## A reboot that no ledger measured
+
+Clocks that are ahead after a reboot of every machine equal a longer outage, so this has no fix. The usual cause, a wrong hardware clock, ends when the time service starts.
+
+| Default | Why not |
+|---|---|
+| Order the systemd units after `time-sync.target` | Done too, but `up` and containers do not use them, and the target waits only if the time service has a waiting unit enabled |
+| A replica does not start until its kernel is synchronized | One rebooted machine would stay down although the others have the time |
+| The leader waits for a synchronized majority after every unmeasured outage | A laptop or a test machine without a time service would need `skip-witness` after each reboot. So would a network that stops before its first `TIME` file |
+| **The same, but a replica reports only if `TIME` is of another boot and says that the clock was synchronized then** | Chosen. It waits only where there is something to wait for |
+
+A witness whose time is checked ends the wait, so one ledger that measured the outage, or one skip, releases all. The first version followed only a backward correction:
+clocks that booted 30 s behind left a refused step, which with the rule above can refuse sends. The time now follows both ways while no block has it.
+
+The kernel's state is `maxerror` below 16 s, as in `timedatectl`. On real processes the reboot was simulated by editing `TIME`; no real time service was started.

@@ -24,7 +24,7 @@ var unitPathPattern = regexp.MustCompile(`^/[A-Za-z0-9._/+-]+$`)
 const serviceUnit = `[Unit]
 Description=Hopgate process %%i
 PartOf=hopgate.target
-After=network-online.target
+After=network-online.target time-sync.target
 StartLimitIntervalSec=0
 
 [Service]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -34,4 +35,12 @@ func AcceptClockOffset(ctx context.Context, directory netdir.Directory, name str
 		}
 	}
 	return ir.Errorf(ir.CodeUnavailable, "ledger %s has no leader that answers; `hopgate health` shows why", name)
+}
+
+// DescribeClockWait says why ledgers do not serve after a reboot, and how to continue. One skip ends the wait of
+// every ledger that is connected to the first.
+func DescribeClockWait(ledgers []string) string {
+	return fmt.Sprintf("no ledger has measured the outage, and the clocks of %s are not synchronized since the reboot. "+
+		"They serve once the time service has set the clocks. Only if the clocks are right, run "+
+		"`hopgate ledger skip-witness %[2]s --ledger %[2]s --clock-only`", strings.Join(ledgers, ", "), ledgers[0])
 }

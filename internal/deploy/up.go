@@ -39,6 +39,9 @@ type UpResult struct {
 	// WaitingForRestore counts the selected replicas of CopiedLedgers, which have too few original disks.
 	WaitingForRestore int      `json:"waiting_for_restore,omitempty"`
 	CopiedLedgers     []string `json:"copied_ledgers,omitempty"`
+	// WaitingForClocks counts those of UnsynchronizedLedgers, which wait for a time service after a reboot.
+	WaitingForClocks      int      `json:"waiting_for_clocks,omitempty"`
+	UnsynchronizedLedgers []string `json:"unsynchronized_ledgers,omitempty"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
@@ -71,8 +74,13 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 		return UpResult{}, err
 	}
 	result := UpResult{Started: len(stopped), AlreadyRunning: len(l.processes) - len(stopped)}
-	if result.Waiting, err = l.startAll(ctx, stopped); result.Waiting > 0 {
+	result.Waiting, err = l.startAll(ctx, stopped)
+	isTimeout := ir.GetCode(err) == ir.CodeUnavailable
+	if result.Waiting > 0 || isTimeout {
 		l.explainWaits(ctx, &result)
+	}
+	if isTimeout && result.WaitingForClocks > 0 {
+		err = ir.Errorf(ir.CodeUnavailable, "%s", DescribeClockWait(result.UnsynchronizedLedgers))
 	}
 	return result, errors.Join(ctx.Err(), err, l.checkSkippedReplacements(ctx))
 }
@@ -220,10 +228,14 @@ func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
 		index := slices.IndexFunc(replicas, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
 		if slices.Contains(result.CopiedLedgers, ledger.Name) {
 			result.WaitingForRestore++
+		} else if index >= 0 && replicas[index].AwaitsClockSync {
+			result.WaitingForClocks++
+			result.UnsynchronizedLedgers = append(result.UnsynchronizedLedgers, ledger.Name)
 		} else if index >= 0 {
 			witnesses = append(witnesses, replicas[index].AwaitedWitness)
 		}
 	}
+	result.UnsynchronizedLedgers = slices.Compact(slices.Sorted(slices.Values(result.UnsynchronizedLedgers)))
 	slices.Sort(witnesses)
 	result.WaitingForWitness, result.Witnesses = len(witnesses), strings.Join(slices.Compact(witnesses), ", ")
 }

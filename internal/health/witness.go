@@ -91,6 +91,10 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 	listed, skipForAll := formatNames(names), "ledger skip-witness "+strings.Join(names, " ")
 	skip := skipForAll + " --ledger " + name
 	switch {
+	case first.AwaitsClockSync():
+		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and most of its machines' clocks are not "+
+			"synchronized yet", name).setRemedy("start their time service or, only if the clocks are right, run %s",
+			"ledger skip-witness "+name+" --ledger "+name+" --clock-only")
 	case first.Reason == ledger.BlockClock:
 		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and its clocks are %s the time of %s",
 			name, formatOffset(first.TimeLead), listed).

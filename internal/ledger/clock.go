@@ -140,6 +140,7 @@ func (r *Replica) updateLeaderClock() {
 		previousStep, previousStampOffset, previousTime := c.refusedStep, c.stampOffset, r.getNextBlockTime()
 		low, high := r.getMedianBounds(&clocks)
 		r.followUncheckedClocks(low, high, now)
+		r.allowSyncStep(low, now)
 		c.followMedian(low, high, now)
 		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
 		c.lostTime = clampDuration(c.lostTime-(c.stampOffset-previousStampOffset), 0, maxClockValue)

@@ -46,6 +46,8 @@ const (
 	frameExtendedLostData
 	// frameCopyPollReply is the frameExtendedPollReply of a disk that reports IsCopy.
 	frameCopyPollReply
+	// frameUnsynchronized says that the sender has Config.AwaitsClockSync.
+	frameUnsynchronized
 )
 
 // member is a replica's view of a member of its ledger.
@@ -60,6 +62,8 @@ type member struct {
 	// previousClock is kept for a late frame of previousIncarnation, which alone would bound the time only by its delay.
 	previousIncarnation uint64
 	previousClock       memberClock
+	// unsynchronizedUntil is the monotonic time until which the member's last frameUnsynchronized counts.
+	unsynchronizedUntil time.Duration
 	// appliedHeight is the height in the member's last frame.
 	appliedHeight uint64
 	// indexBeforeRestart is the member's entry of DiskStatus.AcknowledgedIndices, or 0.
@@ -160,6 +164,7 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		r.handleNewIncarnation(peer, received.senderIncarnation)
 		r.startFollowerConfirmation(peer)
 		r.digests.peers[peer.index] = peerDigests{}
+		r.sendUnsynchronizedClock(peer)
 	}
 	r.receiveAppliedDigest(peer, received.applied)
 	peer.appliedHeight = received.applied.height
@@ -190,6 +195,9 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		peer.hasLostData, peer.resetTerm, err = true, 0, reader.Finish()
 	case kind == frameExtendedLostData:
 		peer.hasLostData, peer.resetTerm = true, reader.Bounded(maxLogValue)
+		err = reader.Finish()
+	case kind == frameUnsynchronized:
+		r.recordUnsynchronizedClock(peer)
 		err = reader.Finish()
 	case kind == frameFromAgent || kind == frameToAgent:
 		err = r.receiveAgentFrame(peer, kind, reader)

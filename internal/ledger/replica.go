@@ -100,6 +100,7 @@ func (r *Replica) Start() {
 	r.runEvent(func() {
 		checkError(r.config.validate(r.env.Name()))
 		r.startIncarnation()
+		r.reportUnsynchronizedClock()
 	})
 }
 

@@ -40,7 +40,8 @@ type BlockReason string
 const (
 	// BlockSilent is for a witness that has not answered.
 	BlockSilent BlockReason = "silent"
-	// BlockClock is for a witness whose time is behind after an unmeasured outage.
+	// BlockClock is for a witness whose time is behind after an unmeasured outage, or for the leader's own ledger
+	// while its clocks are not synchronized.
 	BlockClock BlockReason = "clock"
 	// BlockStopped is for a witness that has lost blocks itself.
 	BlockStopped BlockReason = "stopped"
@@ -60,6 +61,9 @@ type Blocker struct {
 	TimeLead time.Duration `json:"time_lead_ns,omitempty"`
 	Refusal  *ir.Error     `json:"refusal,omitempty"`
 }
+
+// AwaitsClockSync reports whether the waiting ledger is its own blocker, because its clocks are not synchronized.
+func (b Blocker) AwaitsClockSync() bool { return b.Reason == BlockClock && b.TimeLead == 0 }
 
 // IsContradiction reports whether the ledger has shown a block that the waiting one lacks.
 func (b Blocker) IsContradiction() bool {
@@ -117,6 +121,9 @@ func (p *witnessPoll) listRequiredWitnesses() (ids []ir.LedgerID) {
 
 // listOwnBlockers returns the witnesses whose answers keep this ledger from stage.
 func (p *witnessPoll) listOwnBlockers(stage waitStage) (blockers []Blocker) {
+	if stage == stageTimeAgreed && p.awaitsClockSync() {
+		blockers = append(blockers, Blocker{Ledger: p.replica.config.Ledger, Reason: BlockClock})
+	}
 	for _, id := range p.listRequiredWitnesses() {
 		witness := p.findWitness(id)
 		switch lead := p.replica.clock.ledgerOffset - witness.timeOffset; {

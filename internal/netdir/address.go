@@ -34,6 +34,8 @@ type ReplicaStatus struct {
 	MinRulesVersion uint32 `json:"min_rules_version"`
 	// AwaitedWitness names a ledger for whose rollback check this restarted leader waits.
 	AwaitedWitness string `json:"awaited_witness,omitempty"`
+	// AwaitsClockSync is set on a leader that waits for the synchronization of its ledger's clocks.
+	AwaitsClockSync bool `json:"awaits_clock_sync,omitempty"`
 	// AwaitsRestore is set while the ledger does not serve because it has too few original disks.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }

@@ -91,9 +91,11 @@ func (n *node) openGateway(
 
 func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk storage.Disk) *ledger.Replica {
 	current := n.newest.Load()
+	savedTime, awaitsClockSync := n.loadSavedTime()
 	return ledger.NewReplica(env, ledger.Config{
 		Ledger: record.ID, Replicas: current.GetValidators(record.ID).Members,
-		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval, SavedTime: n.loadSavedTime(),
+		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
+		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
 		LostReplicas: n.LostReplicas, AppliedIncarnation: n.appliedIncarnation,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
@@ -123,10 +125,12 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	serveStatus := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		var status ledger.Status
 		var witness string
+		var awaitsClockSync bool
 		if err := n.runEvent(request.Context(), func() {
 			status = replica.GetStatus()
 			if blockers := replica.ListBlockers(); len(blockers) > 0 && !status.AwaitsRestore {
 				witness = n.newest.Load().GetLedgerName(blockers[0].Ledger)
+				awaitsClockSync = blockers[0].AwaitsClockSync()
 			}
 		}); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
@@ -136,7 +140,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Name: n.Name, PID: os.Getpid(), Leader: status.Leader, State: string(status.Role),
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
-			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore,
+			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -19,8 +19,9 @@ import (
 // time with it, so that a group that was down can tell wall clocks that were set from a longer outage.
 
 const (
-	savedTimeName    = "TIME"
-	savedTimeVersion = 1
+	savedTimeName = "TIME"
+	// Version 2 is version 1 of a machine whose clock is synchronized.
+	savedTimeVersion, synchronizedTimeVersion = 1, 2
 	// The saved time is compared with the ledger's at every savedTimeInterval, and replaced if a bound is more
 	// than maxSavedTimeError off. The allowance for drift alone causes that every 100 s.
 	savedTimeInterval = 500 * time.Millisecond
@@ -37,10 +38,16 @@ type bootTime struct {
 type savedTime struct {
 	at     bootTime
 	bounds ledger.TimeBounds
+	// isSynchronized shows that the machine has a time service.
+	isSynchronized bool
 }
 
 func (s savedTime) encode() []byte {
-	encoded := wire.AppendUint(wire.AppendBytes([]byte{savedTimeVersion}, s.at.id), s.at.elapsed)
+	version := byte(savedTimeVersion)
+	if s.isSynchronized {
+		version = synchronizedTimeVersion
+	}
+	encoded := wire.AppendUint(wire.AppendBytes([]byte{version}, s.at.id), s.at.elapsed)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.bounds.Low), s.bounds.High)
 	checksum := sha256.Sum256(encoded)
 	return append(encoded, checksum[:]...)
@@ -48,11 +55,15 @@ func (s savedTime) encode() []byte {
 
 func decodeSavedTime(encoded []byte) (savedTime, error) {
 	reader := wire.NewReader(encoded)
-	reader.Version(savedTimeVersion)
+	version := reader.Byte()
+	if version != savedTimeVersion && version != synchronizedTimeVersion {
+		reader.Fail("unknown version %d", version)
+	}
 	readDuration := func() time.Duration { return time.Duration(reader.Bounded(math.MaxInt64 / 2)) }
 	saved := savedTime{
-		at:     bootTime{id: string(reader.Blob()), elapsed: readDuration()},
-		bounds: ledger.TimeBounds{Low: readDuration(), High: readDuration()},
+		at:             bootTime{id: string(reader.Blob()), elapsed: readDuration()},
+		bounds:         ledger.TimeBounds{Low: readDuration(), High: readDuration()},
+		isSynchronized: version == synchronizedTimeVersion,
 	}
 	if checksum := sha256.Sum256(reader.Since(0)); reader.Hash() != checksum {
 		reader.Fail("the checksum is wrong")
@@ -72,19 +83,29 @@ func (n *node) getSavedTimePath() string {
 	return filepath.Join(n.Directory.GetDataDirectory(n.Name), savedTimeName)
 }
 
-// loadSavedTime returns ledger.Config.SavedTime.
-func (n *node) loadSavedTime() *ledger.TimeBounds {
+// awaitsClockSync reports whether the machine has rebooted since s, and its time service has not set the clock yet.
+// A machine that had no such service, or whose kernel does not tell, has nothing to wait for.
+func (s savedTime) awaitsClockSync(now bootTime, readSync func() (bool, error)) bool {
+	if !s.isSynchronized || s.getBounds(now) != nil {
+		return false
+	}
+	isSynchronized, err := readSync()
+	return err == nil && !isSynchronized
+}
+
+// loadSavedTime returns SavedTime and AwaitsClockSync of ledger.Config.
+func (n *node) loadSavedTime() (bounds *ledger.TimeBounds, awaitsClockSync func() bool) {
 	encoded, readErr := os.ReadFile(n.getSavedTimePath())
 	if errors.Is(readErr, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	saved, decodeErr := decodeSavedTime(encoded)
 	now, clockErr := readBootClock()
 	if err := errors.Join(readErr, decodeErr, clockErr); err != nil {
 		n.logger.Warn("ignoring the saved time", "file", n.getSavedTimePath(), "error", err)
-		return nil
+		return nil, nil
 	}
-	return saved.getBounds(now)
+	return saved.getBounds(now), func() bool { return saved.awaitsClockSync(now, readClockSync) }
 }
 
 // keepTimeSaved keeps the saved time up to date until ctx or the runtime ends.
@@ -109,6 +130,7 @@ func (n *node) keepTimeSaved(ctx context.Context, replica *ledger.Replica) {
 		if !isKnown {
 			continue
 		}
+		current.isSynchronized, _ = readClockSync() // It is false after an error.
 		err := saved.update(n.getSavedTimePath(), current)
 		if err != nil && !isFailing {
 			n.logger.Warn("cannot save the ledger's time", "error", err)
@@ -131,6 +153,6 @@ func (s *savedTime) update(path string, current savedTime) error {
 
 func (s savedTime) agreesWith(current savedTime) bool {
 	bounds := s.getBounds(current.at)
-	return bounds != nil &&
+	return bounds != nil && s.isSynchronized == current.isSynchronized &&
 		max((bounds.Low-current.bounds.Low).Abs(), (bounds.High-current.bounds.High).Abs()) <= maxSavedTimeError
 }

@@ -57,3 +57,23 @@ func TestFailedWriteOfTheTimeIsRepeated(t *testing.T) {
 		t.Errorf("the file has %x and the error %v, expected %x", encoded, err, current.encode())
 	}
 }
+
+func TestOnlyARebootedMachineWithATimeServiceAwaitsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		wasSynchronized, isSynchronized, expected bool
+		bootID                                    string
+		err                                       error
+	}{
+		"reboot":                    {wasSynchronized: true, bootID: "second", expected: true},
+		"restart without a reboot":  {wasSynchronized: true, bootID: "first"},
+		"synchronized after reboot": {wasSynchronized: true, isSynchronized: true, bootID: "second"},
+		"no time service":           {bootID: "second"},
+		"adjtimex is refused":       {wasSynchronized: true, bootID: "second", err: os.ErrPermission},
+	} {
+		saved, err := decodeSavedTime(savedTime{at: bootTime{id: "first"}, isSynchronized: test.wasSynchronized}.encode())
+		readSync := func() (bool, error) { return test.isSynchronized, test.err }
+		if actual := saved.awaitsClockSync(bootTime{id: test.bootID}, readSync); err != nil || actual != test.expected {
+			t.Errorf("%s: awaitsClockSync is %t with the error %v, expected %t", name, actual, err, test.expected)
+		}
+	}
+}

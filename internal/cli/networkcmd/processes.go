@@ -77,7 +77,8 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		if count := result.Waiting - result.WaitingForWitness - result.WaitingForRestore; count > 0 {
+		explainedCount := result.WaitingForWitness + result.WaitingForRestore + result.WaitingForClocks
+		if count := result.Waiting - explainedCount; count > 0 {
 			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
 		}
 		if result.WaitingForWitness > 0 {
@@ -87,6 +88,9 @@ func newUpCommand(c *command.Context) *cobra.Command {
 		if result.WaitingForRestore > 0 {
 			c.Logf("%d replicas are waiting for a restore: %s.",
 				result.WaitingForRestore, deploy.DescribeCopiedDisks(result.CopiedLedgers))
+		}
+		if result.WaitingForClocks > 0 {
+			c.Logf("%d replicas are waiting: %s.", result.WaitingForClocks, deploy.DescribeClockWait(result.UnsynchronizedLedgers))
 		}
 		return c.Print(result, "Started %d processes; %d were already running.", result.Started, result.AlreadyRunning)
 	}

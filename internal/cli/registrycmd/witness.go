@@ -24,7 +24,7 @@ reuses IDs and executes messages again until a witness exposes it; it needs "led
 	}
 	ledgers := skip.Flags().StringSlice("ledger", nil, "the waiting ledgers to which it applies (default all others)")
 	isClockOnly := skip.Flags().Bool("clock-only", false,
-		"skip only the comparison with a witness whose time is behind, and keep its rollback check")
+		"skip only the comparison with a witness's time, or a ledger's wait for its own clocks, and keep the rollback check")
 	skip.RunE = func(running *cobra.Command, witnesses []string) error {
 		if running.Flags().Changed("ledger") && len(*ledgers) == 0 {
 			return command.UsageErrorf("--ledger is empty, expected the name of a ledger")
