@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,38 +65,72 @@ func (c *Client) readRevisions(ctx context.Context, ledger ir.LedgerID) error {
 	})
 }
 
-func (c *Client) applyRevisionPages(fetchPage func(*hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error)) error {
+type revisionPageFetcher func(*hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error)
+
+func (c *Client) applyRevisionPages(fetchPage revisionPageFetcher) error {
 	for {
 		after := c.Registry().Revision()
 		response, err := fetchPage(&hopgatev1.ListRevisionsRequest{After: after})
 		if err != nil || len(response.Revisions) == 0 {
 			return err
 		}
-		if err := c.applyRevisions(after, response.Revisions); err != nil || c.Registry().Revision() >= response.Revision {
-			return err
+		if c.applyRevisions(after, response.Revisions) != nil {
+			return c.reloadRevisions(fetchPage)
+		}
+		if c.Registry().Revision() >= response.Revision {
+			return nil
 		}
 	}
 }
 
-// applyRevisions applies those of revisions, from number after + 1 on, that the client lacks, and
-// closes the connections to each replica whose certificate they revoke.
+// reloadRevisions reads a ledger's revisions from number 1 on, which do not extend the client's. It takes them if a
+// move of the sequencer has omitted one that the client has.
+func (c *Client) reloadRevisions(fetchPage revisionPageFetcher) error {
+	next := c.Registry().Genesis()
+	for isComplete := false; !isComplete; {
+		response, err := fetchPage(&hopgatev1.ListRevisionsRequest{After: next.Revision()})
+		if err == nil {
+			next, err = next.ApplyAll(response.Revisions)
+		}
+		if err != nil {
+			return err
+		}
+		isComplete = len(response.Revisions) == 0 || next.Revision() >= response.Revision
+	}
+	c.revisionMutex.Lock()
+	defer c.revisionMutex.Unlock()
+	if next.Supersedes(c.Registry()) {
+		c.installRegistry(next)
+	}
+	_, move := next.GetLastMove()
+	if _, installedMove := c.Registry().GetLastMove(); move == nil || !bytes.Equal(move, installedMove) {
+		return ir.Errorf(ir.CodeInvalidRevision, "the ledger's revisions differ from the client's")
+	}
+	return nil
+}
+
+// applyRevisions applies those of revisions, from number after + 1 on, that the client lacks.
 func (c *Client) applyRevisions(after uint64, revisions [][]byte) error {
 	c.revisionMutex.Lock()
 	defer c.revisionMutex.Unlock()
 	current := c.Registry()
 	next, err := current.ApplyAll(revisions[min(current.Revision()-after, uint64(len(revisions))):])
-	if err != nil {
-		return err
+	if err == nil {
+		c.installRegistry(next)
 	}
+	return err
+}
+
+// installRegistry also closes the connections to each replica whose certificate next revokes. It needs revisionMutex.
+func (c *Client) installRegistry(next *registry.Registry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.registry.Store(next)
+	current := c.registry.Swap(next)
 	for name, replica := range c.endpoints {
 		if next.GetGeneration(name) > current.GetGeneration(name) {
 			replica.closeSockets()
 		}
 	}
-	return nil
 }
 
 // observeRevision catches up in the background if ledger has a newer revision than the client.
@@ -153,4 +189,10 @@ func (c *Client) resolveMessageID(ctx context.Context, id ir.MessageID) (string,
 func (c *Client) ListRevisions(ctx context.Context, ledgerName string, after uint64) (revision uint64, signed [][]byte, err error) {
 	response, err := readByName(ctx, c, ledgerName, service.ListRevisions, &hopgatev1.ListRevisionsRequest{After: after})
 	return response.GetRevision(), response.GetRevisions(), err
+}
+
+// GetFenceTerm returns the lowest term of the sequencer whose revisions the ledger called ledgerName takes.
+func (c *Client) GetFenceTerm(ctx context.Context, ledgerName string) (registry.Term, error) {
+	response, err := readByName(ctx, c, ledgerName, service.ListRevisions, &hopgatev1.ListRevisionsRequest{After: math.MaxUint64})
+	return registry.Term(response.GetFenceTerm()), err
 }

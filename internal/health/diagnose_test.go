@@ -45,7 +45,8 @@ func newHealthyObservation(current *registry.Registry) observation {
 		o.Processes[process.Name] = health.ProcessObservation{Result: probe.Result{
 			Report: probe.Report{
 				Version: probe.Version, ReceivedAt: now, SentAt: now, Uptime: time.Hour, SigningKeys: signingKeys,
-				Replica: probe.Replica{RulesVersion: registry.RulesVersion},
+				RulesVersion: registry.RulesVersion,
+				Replica:      probe.Replica{RulesVersion: registry.RulesVersion},
 			},
 			StartedAt: now, EndedAt: now, IsConnected: true,
 		}}
@@ -245,18 +246,6 @@ func TestDiagnose(t *testing.T) {
 				p.Replica = probe.Replica{RulesVersion: registry.RulesVersion}
 			})
 		}, nil},
-		{"a restore waits for logs that the earlier release does not truncate", func(o observation) {
-			observed := o.Ledgers["B"]
-			observed.Overview, observed.Err = nil, ir.Errorf(ir.CodeUnavailable, "no leader")
-			o.Ledgers["B"] = observed
-			o.downgradeBinaries("B-r2", "B-r3", "B-r4")
-			o.editProcess("B-r1", func(p *health.ProcessObservation) {
-				p.Replica = probe.Replica{RecoveryWait: "truncation", RulesVersion: registry.RulesVersion}
-			})
-		}, []string{
-			"stuck ledger B: mixed_releases", "degraded link " + current.FormatLink(2) + ": mixed_releases",
-			"degraded link " + current.FormatLink(3) + ": mixed_releases",
-		}},
 		{"an overdue stream gets no invented cause", observation.addOverdueStream,
 			[]string{"stuck stream A/B/inbox: overdue"}},
 	} {

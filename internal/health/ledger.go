@@ -40,11 +40,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		}
 		return finding
 	}
-	rollback, mixedReleases := diagnoseRollback(observed.Overview), d.diagnoseMixedReleases(record)
-	if rollback != nil && mixedReleases != nil {
-		rollback = mixedReleases.addPrefix("%s; ", rollback.Reason) // That release cannot install a restore.
-	}
-	if problem := cmp.Or(rollback, d.diagnoseWrites(record, leader)); problem != nil {
+	if problem := cmp.Or(diagnoseRollback(observed.Overview), d.diagnoseWrites(record, leader)); problem != nil {
 		d.ledgerFaults[record.Name] = problem
 		finding.Condition, finding.Messages, finding.Problem = Stuck, affected, *problem
 		return finding
@@ -53,10 +49,7 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 	if observed.ForkedRevision > 0 {
 		problems = append(problems, newProblem(CauseRegistryForked,
 			"the registry has forked: the ledger's revision %d differs from this directory's or another ledger's",
-			observed.ForkedRevision).setRemedy("compare %s in each copy of the operator's directory", "registry show"))
-	}
-	if mixedReleases != nil {
-		problems = append(problems, mixedReleases)
+			observed.ForkedRevision).setRemedy("run %s, which drops what a move of the sequencer has omitted", "registry resume"))
 	}
 	if problem := diagnoseRestore(observed.Overview); problem != nil {
 		problems = append(problems, problem)
@@ -139,7 +132,6 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 		return cmp.Compare(len(d.listCutPeers(a, members)), len(d.listCutPeers(b, members)))
 	}), members)
 	return cmp.Or(
-		d.diagnoseMixedReleases(record),
 		outage,
 		partition,
 		recovery,
@@ -206,7 +198,7 @@ func (d *diagnosis) explainEmptyDisks(record *registry.Ledger) *Problem {
 // diagnoseBlockedRestore returns a problem if silent replicas of another ledger would fail the restore of restored,
 // and otherwise nil. A restore needs the sequencer, and that of the sequencer needs every other ledger.
 func (d *diagnosis) diagnoseBlockedRestore(restored []string) *Problem {
-	sequencer := d.Registry.Genesis().Records().Ledgers[0].Name
+	sequencer := d.Registry.GetSequencer().Name
 	for _, other := range d.Registry.Records().Ledgers {
 		isRequired := other.Name == sequencer || slices.Contains(restored, sequencer)
 		// A leader that waits for its witnesses still lists its revisions.

@@ -166,7 +166,7 @@ func TestFailedListOmitsMessageThatSourceLacks(t *testing.T) {
 	}
 	n.MustRun("chaos", "heal")
 	copySource(backup, data)
-	n.MustRun("ledger", "restore", "A", "--sequencer", "B", "--timeout", "2s")
+	n.MustRun("ledger", "restore", "A", "--timeout", "2s")
 	n.MustRun("up")
 	n.waitForOnlyCause("")
 	if batch := listFailed(); batch != "" {

@@ -118,9 +118,6 @@ func (d *diagnosis) diagnoseProcesses() (findings []Finding) {
 		} else {
 			d.addHostsToRemedy(&finding.Problem, key.processSymptom, names)
 		}
-		if key.cause == CauseRecovering && key.ledger != nil {
-			d.correctRecoveryRemedy(&finding.Problem, key.ledger)
-		}
 		if key.cause == CauseStateDiverged {
 			d.setDivergenceRemedy(&finding.Problem, key.ledger, names)
 		}
@@ -217,7 +214,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 	case d.isDiverged(name):
 		symptoms = slices.Insert(symptoms, 0, divergenceSymptom)
 	case canProbe && observed.Err != nil && !isServing:
-		symptoms = slices.Insert(symptoms, 0, d.correctReportRefusal(classifyProbeFailure(&observed)))
+		symptoms = slices.Insert(symptoms, 0, classifyProbeFailure(&observed))
 	case replica == nil || ir.GetCode(replica.Err) == ir.CodeUnauthorized:
 	case ir.GetCode(replica.Err) == ir.CodeOverloaded:
 		detail := "runs, but gives this client no status: " + replica.Err.Error()
@@ -239,7 +236,7 @@ func (d *diagnosis) listSymptoms(name string, canProbe bool) (symptoms []process
 		detail := "has a wall clock " + formatOffset(offset) + " this machine's"
 		symptoms = append(symptoms, processSymptom{cause: CauseClockOffset, detail: detail})
 	}
-	return slices.Concat(symptoms, d.listFileSymptoms(name, &observed), d.listReleaseSymptoms(name))
+	return slices.Concat(symptoms, d.listFileSymptoms(name, &observed), d.listRulesSymptoms(&observed))
 }
 
 func newLagSymptom(replica *client.ReplicaStatus) processSymptom {

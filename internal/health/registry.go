@@ -52,3 +52,12 @@ func (d *diagnosis) diagnosePlacement() (findings []Finding) {
 	}
 	return findings
 }
+
+// listRulesSymptoms reports a process whose binary lacks the active rules, because it was down at their activation.
+func (d *diagnosis) listRulesSymptoms(observed *ProcessObservation) []processSymptom {
+	// An agent reports its rules from version 4 on.
+	if ledger := d.Registry.GetSequencer(); observed.Version != 0 && ledger.HasRulesV4() && observed.RulesVersion < ledger.RulesVersion {
+		return []processSymptom{{cause: CauseMixedReleases, detail: "runs a binary that lacks the registry's rules version"}}
+	}
+	return nil
+}

@@ -2,7 +2,6 @@ package health_test
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"regexp"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/testnet"
 	"github.com/fallowmere/hopgate/ir"
-	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 func newPairObservation(t *testing.T) observation {
@@ -64,7 +62,7 @@ func (o observation) stopReplicas(name string, indices ...int) {
 // downgradeBinaries gives the processes called names the report of ea271bc.
 func (o observation) downgradeBinaries(names ...string) {
 	for _, name := range names {
-		o.editProcess(name, func(p *health.ProcessObservation) { p.Replica.RulesVersion, p.SigningKeys = 0, nil })
+		o.editProcess(name, func(p *health.ProcessObservation) { p.RulesVersion = 0 })
 	}
 }
 
@@ -181,39 +179,6 @@ func TestRestoreRemedyNamesDataThatIsSetAside(t *testing.T) {
 	}
 }
 
-func TestRecoveringReplicaOfAnEarlierReleaseIsNamedAfterARestore(t *testing.T) {
-	o := newPairObservation(t)
-	o.deactivateRules()
-	o.downgradeBinaries("B-r1")
-	o.setRecoveryWait(ledger.WaitLog, 1)
-	o.checkProblem(t, "B", health.CauseRecovering, "[[up B-r1]]")
-	o.Registry.GetLedgerByName("B").Incarnation = 1
-	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
-}
-
-func TestMixedReleasesPrecedeRecoveriesAndLostMembers(t *testing.T) {
-	const commands = "[[down B-r2] [up B-r2] [down B-r3] [up B-r3]]"
-	o := newPairObservation(t)
-	o.deactivateRules()
-	o.Registry.GetProcess("B-r2").Host, o.Registry.GetProcess("B-r3").Host = "host2", "host3"
-	o.downgradeBinaries("B-r2", "B-r3")
-	o.checkProblem(t, "B", "", "[]")
-	o.setRecoveryWait(ledger.WaitComparison, 1)
-	o.checkProblem(t, "B", health.CauseMixedReleases, commands)
-	o.checkProblem(t, "B-r1", health.CauseMixedReleases, commands)
-	o.failReads("B")
-	o.failProbe("B-r4", syscall.ECONNREFUSED, health.LocalState{})
-	o.checkProblem(t, "B", health.CauseMixedReleases, commands)
-}
-
-func TestReplicaWithoutTheActiveRulesPrecedesARollback(t *testing.T) {
-	o := newPairObservation(t)
-	o.downgradeBinaries("B-r1")
-	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
-	o.Ledgers["B"].Overview.Rollback = &hopgatev1.Error{}
-	o.checkProblem(t, "B", health.CauseMixedReleases, "[[down B-r1] [up B-r1]]")
-}
-
 func TestAgentWithoutTheActiveRulesIsReported(t *testing.T) {
 	o := newPairObservation(t)
 	o.downgradeBinaries("relayer-1")
@@ -256,21 +221,4 @@ func TestEverySkipOfAWitnessRequiresRightClocks(t *testing.T) {
 			t.Errorf("the remedy %q has no condition on the clocks", remedy)
 		}
 	}
-}
-
-func TestAgentWithoutReportsIsAnEarlierReleaseDuringAnUpgrade(t *testing.T) {
-	o := newPairObservation(t)
-	refuseReport := func(name string) {
-		o.failProbe(name, io.EOF, health.LocalState{})
-		o.editProcess(name, func(p *health.ProcessObservation) { p.CertificateExpiry = o.Time.AddDate(1, 0, 0) })
-	}
-	refuseReport("relayer-1")
-	o.checkProblem(t, "relayer-1", health.CauseUnauthorized, "[[registry resume]]")
-	o.deactivateRules()
-	o.checkProblem(t, "relayer-1", health.CauseMixedReleases, "[[down relayer-1] [up relayer-1]]")
-	for name := range o.Processes {
-		refuseReport(name)
-	}
-	clear(o.Ledgers)
-	o.checkProblem(t, "relayers", health.CauseUnauthorized, "[[registry resume]]")
 }

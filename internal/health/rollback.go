@@ -13,6 +13,11 @@ func diagnoseRollback(overview *client.Overview) *Problem {
 	if overview.GetRollback() == nil {
 		return nil
 	}
+	if strings.Contains(overview.Rollback.Detail, "the sequencer moved") {
+		return newProblem(CauseRegistryForked, "ledger %s has stopped, because it has a revision that a move of the "+
+			"sequencer omitted", overview.Ledger).setRemedy("run %s; replace its data with a backup from before that "+
+			"revision; run %s and %s", "down "+overview.Ledger, "ledger restore "+overview.Ledger, "up "+overview.Ledger)
+	}
 	// Only the ledger's error names the witness of uncertified evidence.
 	if _, arguments, ok := strings.Cut(overview.Rollback.Detail, "ledger skip-witness "); ok {
 		witness, _, _ := strings.Cut(arguments, " ")

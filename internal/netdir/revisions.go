@@ -69,8 +69,26 @@ func (d Directory) SaveRevision(signed []byte) error {
 	return err
 }
 
-// SaveRevisions saves every revision of current.
+// SaveRevisions saves every revision of current, in place of those that its last move of the sequencer omits.
 func (d Directory) SaveRevisions(current *registry.Registry) error {
+	err := d.saveMissingRevisions(current)
+	if _, move := current.GetLastMove(); move != nil && ir.GetCode(err) == ir.CodeInvalidRevision {
+		if _, err = d.ReplaceSupersededRevisions(move); err == nil {
+			err = d.saveMissingRevisions(current)
+		}
+	}
+	return err
+}
+
+func (d Directory) saveMissingRevisions(current *registry.Registry) error {
+	if current.Revision() == 0 {
+		return nil
+	}
+	lock, err := d.lockRevisions()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	for _, signed := range current.Revisions() {
 		if err := d.SaveRevision(signed); err != nil {
 			return err

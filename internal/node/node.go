@@ -246,7 +246,7 @@ func (n *node) getGeneration(name string) uint32 { return n.newest.Load().GetGen
 // observeRegistry runs on the actor's thread. It saves newer revisions, so that a restart can
 // resolve the peers that they add or move, and restarts the role if they replace this process.
 func (n *node) observeRegistry(current *registry.Registry) {
-	if current.Revision() <= n.newest.Load().Revision() {
+	if !current.IsNewerThan(n.newest.Load()) {
 		return
 	}
 	n.newest.Store(current)

@@ -17,6 +17,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -37,7 +38,6 @@ type reporter struct {
 	runningCounts map[string]int
 	// restartLeases maps a process's name to the time.Time at which its rolling restart last renewed its lease.
 	restartLeases sync.Map
-	proposals     probe.ProposalTable
 }
 
 // createActor returns the actor of create, monitored.
@@ -70,7 +70,7 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 		return
 	}
 	defer r.changeRunningCount(client.Name, -1)
-	report := probe.Report{Version: probe.Version}
+	report := probe.Report{Version: probe.Version, RulesVersion: registry.RulesVersion}
 	var startedAt time.Duration
 	group := netdir.MapReplicasToLedgers(current)[r.node.Name]
 	runEvent(func() {

@@ -20,12 +20,13 @@ const (
 )
 
 // keepAgentsUpdated makes a leader push the revisions to the agents, once a replica has moved. An agent that lacks
-// the move cannot pull them if the other replicas that it knows are down.
+// the move cannot pull them if the other replicas that it knows are down. It does so after a move of the sequencer too,
+// because an agent cannot detect that its own revisions are omitted.
 func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 	var confirmed sync.Map // It maps an agent's name to a *registry.Registry that the agent has.
 	for timeutil.Sleep(ctx, pushInterval) {
 		current, isLeader := n.newest.Load(), false
-		if hasSameAddresses(current.Genesis(), current) ||
+		if hasSameMoves(current.Genesis(), current) ||
 			n.runEvent(ctx, func() { isLeader = replica.GetStatus().Leader }) != nil || !isLeader {
 			continue
 		}
@@ -33,7 +34,7 @@ func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 		group.SetLimit(maxPushConcurrency)
 		for _, process := range current.Records().Processes {
 			known, ok := confirmed.Load(process.Name)
-			if process.Role == registry.RoleReplica || ok && hasSameAddresses(known.(*registry.Registry), current) {
+			if process.Role == registry.RoleReplica || ok && hasSameMoves(known.(*registry.Registry), current) {
 				continue
 			}
 			group.Go(func() error {
@@ -47,9 +48,9 @@ func (n *node) keepAgentsUpdated(ctx context.Context, replica *ledger.Replica) {
 	}
 }
 
-// hasSameAddresses reports whether every replica has the same address in known and in current.
-func hasSameAddresses(known, current *registry.Registry) bool {
-	return !slices.ContainsFunc(known.Records().Processes, func(process registry.Process) bool {
+// hasSameMoves reports whether known and current have the same term, and the same address for every replica.
+func hasSameMoves(known, current *registry.Registry) bool {
+	return known.GetTerm() == current.GetTerm() && !slices.ContainsFunc(known.Records().Processes, func(process registry.Process) bool {
 		return process.Role == registry.RoleReplica && process.Address != current.GetProcess(process.Name).Address
 	})
 }
@@ -57,6 +58,7 @@ func hasSameAddresses(known, current *registry.Registry) bool {
 // pushRevisions offers agent the revisions of current that it lacks, and reports whether it then has all.
 func (n *node) pushRevisions(ctx context.Context, current *registry.Registry, agent *registry.Process) bool {
 	var request probe.StatusRequest
+	_, request.OfferedRevision = current.GetLastMove()
 	for minRevision := uint64(0); ; {
 		status, err := probe.FetchStatus(ctx, n.credentials, agent, request)
 		if err != nil || status.Revision < minRevision {

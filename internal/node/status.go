@@ -9,8 +9,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/keys"
-	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // maxClientRequestSize bounds the request of a client, which can neither offer nor request a revision.
@@ -39,13 +39,11 @@ func (r *reporter) serveStatus(caller keys.Identity, stream net.Conn, runEvent f
 	status := probe.Status{
 		Revision: current.Revision(), SigningKeys: n.Directory.ListSigningKeys(n.Name),
 		IsRestartPending: n.Directory.IsRestartPending(n.Name),
+		RulesVersion:     registry.RulesVersion,
 		RestartingPeers:  r.updateRestartLeases(caller.Name, request.IsRestarting),
 	}
 	if number := request.RequestedNumber; number > 0 && number <= current.Revision() {
 		status.RequestedRevision = current.Revisions()[number-1]
-	}
-	if request.Proposals != nil && caller.Name == netdir.OperatorTool {
-		status.Proposals = r.proposals.Update(request.Proposals)
 	}
 	_ = json.NewEncoder(stream).Encode(status) // It fails only if the caller has left.
 	_, _ = io.CopyN(io.Discard, stream, 2)     // Writes are asynchronous, so the caller closes first, after a newline.
@@ -70,6 +68,7 @@ func (r *reporter) updateRestartLeases(caller string, isRestarting *bool) (names
 func (r *reporter) installRevision(signed []byte, runEvent func(func())) {
 	next, err := r.node.newest.Load().Apply(signed)
 	if err != nil {
+		r.node.dropSupersededRevisions(signed)
 		return
 	}
 	runEvent(func() {

@@ -31,6 +31,8 @@ type Report struct {
 	CertificateError string `json:"certificate_error,omitempty"`
 	// IsDiskFull is netdir.Directory.IsDiskFull.
 	IsDiskFull bool `json:"disk_full,omitempty"`
+	// RulesVersion is as in Status.
+	RulesVersion uint32 `json:"rules_version,omitempty"`
 	// Replica is zero for an agent.
 	Replica Replica `json:"replica,omitzero"`
 }

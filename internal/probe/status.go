@@ -36,8 +36,6 @@ type StatusRequest struct {
 	OfferedRevision []byte `json:"offered_revision,omitempty"`
 	// IsRestarting, unless nil, adds the calling process to Status.RestartingPeers or removes it.
 	IsRestarting *bool `json:"restarting,omitempty"`
-	// Proposals, unless nil, selects Status.Proposals. Only the operator's tool may set it.
-	Proposals *ProposalRequest `json:"proposals,omitempty"`
 }
 
 // Status is what any process reports to another host, without contacting its peers.
@@ -52,8 +50,8 @@ type Status struct {
 	IsRestartPending bool `json:"restart_pending,omitempty"`
 	// RestartingPeers names the processes that a rolling restart may have stopped.
 	RestartingPeers []string `json:"restarting_peers,omitempty"`
-	// Proposals lists the process's ProposalTable.
-	Proposals []Proposal `json:"proposals,omitempty"`
+	// RulesVersion is the newest that the process's binary implements, or 0 if that is below 4.
+	RulesVersion uint32 `json:"rules_version,omitempty"`
 }
 
 // FetchStatus sends request to process.
@@ -73,7 +71,7 @@ func FetchStatus(
 	if stream.(*tls.Conn).ConnectionState().NegotiatedProtocol != StatusProtocol {
 		return status, ErrStatusUnsupported
 	}
-	if request.OfferedRevision != nil || request.Proposals != nil {
+	if request.OfferedRevision != nil {
 		if err := CheckServerGeneration(stream.(*tls.Conn), process); err != nil {
 			return status, err
 		}

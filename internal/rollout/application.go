@@ -47,7 +47,7 @@ func (o *Operator) UpgradeApplication(ctx context.Context, name string, version 
 
 func (o *Operator) checkApplication(ctx context.Context, record *registry.Application) error {
 	feature := fmt.Sprintf("application %s in version %d", record.Name, record.GetVersion())
-	return o.checkBinaries(ctx, feature, func(status netdir.ReplicaStatus) bool {
+	return o.checkBinaries(ctx, feature, nil, func(status netdir.ReplicaStatus) bool {
 		return status.ApplicationVersions[record.Name].Contains(record.GetVersion())
 	})
 }

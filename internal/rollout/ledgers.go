@@ -25,6 +25,10 @@ type Ledgers interface {
 	ListRevisions(ctx context.Context, current *registry.Registry, ledgerName string, after uint64) (uint64, [][]byte, error)
 	// SubmitRevision returns once signed is final on the ledger, also if it was installed before.
 	SubmitRevision(ctx context.Context, current *registry.Registry, ledgerName string, signed []byte) error
+	// GetFenceTerm is client.Client.GetFenceTerm.
+	GetFenceTerm(ctx context.Context, current *registry.Registry, ledgerName string) (registry.Term, error)
+	// SubmitFence returns once fence is final on the ledger.
+	SubmitFence(ctx context.Context, current *registry.Registry, ledgerName string, fence *ir.FenceTransaction) error
 	// CheckRollback fails with ir.CodeRolledBack if the ledger is stopped.
 	CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error
 	// CheckListening is deploy.CheckListening.
@@ -99,6 +103,21 @@ func (l apiLedgers) SubmitRevision(ctx context.Context, current *registry.Regist
 	}
 }
 
+func (l apiLedgers) GetFenceTerm(ctx context.Context, current *registry.Registry, ledgerName string) (registry.Term, error) {
+	connection := l.newClient(current)
+	defer connection.Close()
+	return connection.GetFenceTerm(ctx, ledgerName)
+}
+
+func (l apiLedgers) SubmitFence(
+	ctx context.Context, current *registry.Registry, ledgerName string, fence *ir.FenceTransaction,
+) error {
+	connection := l.newClient(current)
+	defer connection.Close()
+	_, err := connection.SubmitTransaction(ctx, ledgerName, fence.Encode())
+	return err
+}
+
 func (l apiLedgers) CheckRollback(ctx context.Context, current *registry.Registry, ledgerName string) error {
 	connection := l.newClient(current)
 	defer connection.Close()
@@ -142,6 +161,11 @@ type LedgerState struct {
 	Revision uint64 `json:"revision"`
 	// Error says why the ledger is unreachable, or is empty.
 	Error string `json:"error,omitempty"`
+	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
+	FenceTerm registry.Term `json:"fence_term,omitempty"`
+
+	// isSuperseded is set if the ledger has a revision that a move of the sequencer has omitted.
+	isSuperseded bool
 }
 
 func (s *LedgerState) isReachable() bool { return s.Error == "" }
@@ -168,67 +192,6 @@ func forEachLedger(states []*LedgerState, visit func(*LedgerState) error) error 
 	}
 	group.Wait()
 	return errors.Join(errs...)
-}
-
-// Survey asks every ledger for its revision. It returns the newest registry, and the ledgers' states
-// in the order of its records. It fails if two revisions with one number differ.
-func Survey(ctx context.Context, ledgers Ledgers, current *registry.Registry) (*registry.Registry, []*LedgerState, error) {
-	var states []*LedgerState
-	for len(states) < len(current.Records().Ledgers) {
-		known, firstIndex := current, len(states)
-		for _, ledger := range known.Records().Ledgers[firstIndex:] {
-			states = append(states, &LedgerState{Ledger: ledger.Name})
-		}
-		var mutex sync.Mutex
-		if err := forEachLedger(states[firstIndex:], func(state *LedgerState) error {
-			revisions, err := fetchRevisions(ctx, ledgers, known, state)
-			if err != nil {
-				return state.recordFailure(err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			merged, err := mergeRevisions(current, revisions)
-			if err == nil {
-				current = merged
-			}
-			return err
-		}); err != nil {
-			return nil, nil, err
-		}
-	}
-	return current, states, ctx.Err()
-}
-
-// fetchRevisions sets state.Revision and returns the ledger's revisions from number 1 on. It reads only
-// the last one that known has too, and later ones: each revision binds its predecessors by hash.
-func fetchRevisions(ctx context.Context, ledgers Ledgers, known *registry.Registry, state *LedgerState) ([][]byte, error) {
-	revisions := slices.Clip(known.Revisions()[:max(known.Revision(), 1)-1])
-	for {
-		installed, page, err := ledgers.ListRevisions(ctx, known, state.Ledger, uint64(len(revisions)))
-		if err != nil {
-			return nil, err
-		}
-		if len(page) == 0 && installed > 0 && installed <= uint64(len(revisions)) {
-			revisions = slices.Clip(revisions[:installed-1])
-			continue
-		}
-		state.Revision = installed
-		revisions = append(revisions, page...)
-		if uint64(len(revisions)) >= installed || len(page) == 0 {
-			return revisions, nil
-		}
-	}
-}
-
-// mergeRevisions returns current after those of revisions, from number 1 on, that it lacks.
-func mergeRevisions(current *registry.Registry, revisions [][]byte) (*registry.Registry, error) {
-	sharedCount := min(len(revisions), len(current.Revisions()))
-	for index := range sharedCount {
-		if !bytes.Equal(revisions[index], current.Revisions()[index]) {
-			return nil, ir.Errorf(ir.CodeInvalidRevision, "its revision %d differs from this directory's or another ledger's: two copies of the operator's directory were used", index+1)
-		}
-	}
-	return current.ApplyAll(revisions[sharedCount:])
 }
 
 // installRevisions sends a ledger the revisions of current that follow state.Revision.

@@ -28,12 +28,8 @@ type Config struct {
 	Protocols protocol.Set
 	// Ledgers reaches the network. Nil is the replicas' API.
 	Ledgers Ledgers
-	// Sequencer names the ledger that orders revisions. The default is the manifest's first ledger.
-	// Copies of the directory that use different sequencers can fork the registry if they reach no common replica.
-	Sequencer string
-	// IgnoresProposals lets a change take the number of an announced proposal. That forks the registry if the
-	// proposal's sequencer still commits it.
-	IgnoresProposals bool
+	// NextSequencer, unless empty, names the ledger to which MoveSequencer moves the sequencer.
+	NextSequencer string
 	// RestoredLedgers names the ledgers that the change restores. They stay down until it is committed.
 	RestoredLedgers []string
 	// Timeout is the time after which a ledger that does not answer counts as unreachable. Only
@@ -53,11 +49,14 @@ type Operator struct {
 	states map[ir.LedgerID]*LedgerState
 	signed []Summary
 
+	// move is set from the first fence until the move's commit. The next revision has it.
+	move      *registry.Sequencer
 	isOffline bool
 }
 
-// Open locks the directory's revisions, catches up with the ledgers and finishes an interrupted
-// proposal. It fails without the operator keys, and if no ledger answers unless all are restored.
+// Open locks the directory's revisions, catches up with the ledgers and finishes an interrupted proposal. If the
+// change moves or restores the sequencer, it fences the other ledgers.
+// It fails without the operator keys, and if no ledger answers unless all are restored.
 func Open(ctx context.Context, config Config) (*Operator, error) {
 	o, err := lockDirectory(ctx, config)
 	if err != nil {
@@ -68,7 +67,7 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 		err = o.catchUp(ctx)
 	}
 	if err == nil {
-		err = o.resumeProposal(ctx)
+		err = o.prepareSequencer(ctx)
 	}
 	if err == nil {
 		// The ledgers may have a handover to keys that this directory lacks.
@@ -85,6 +84,26 @@ func Open(ctx context.Context, config Config) (*Operator, error) {
 		o.Logf("Cannot replace the revoked certificates in %s: %v", o.Directory, err)
 	}
 	return o, nil
+}
+
+// prepareSequencer begins a move if the change needs one, and finishes an interrupted proposal.
+func (o *Operator) prepareSequencer(ctx context.Context) error {
+	for { // The proposal, or another command, may finish a move that is not the one of this change.
+		if o.needsMove() {
+			if err := o.beginMove(ctx); err != nil {
+				return err
+			}
+		}
+		if err := o.resumeProposal(ctx); err != nil {
+			return err
+		}
+		if o.move != nil {
+			return o.carryRevisions(ctx)
+		}
+		if !o.needsMove() {
+			return nil
+		}
+	}
 }
 
 // CheckOperatorKeys fails unless directory has enough operator keys to sign a revision.
@@ -129,7 +148,12 @@ func (o *Operator) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, states, err := o.surveyWithReplicas(ctx, saved)
+	current, states, err := o.surveyWithSequencer(ctx, saved)
+	if err == nil && o.move != nil {
+		if newest := o.fetchFromProcesses(ctx, current); newest != current {
+			current, states, err = Survey(ctx, o.Ledgers, newest)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -138,11 +162,19 @@ func (o *Operator) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	o.current = current
+	o.setRegistry(current)
+	clear(o.states)
 	for index, ledger := range current.Records().Ledgers {
 		o.states[ledger.ID] = states[index]
 	}
 	return o.saveSurvey(current, states)
+}
+
+// setRegistry also ends a move that current has.
+func (o *Operator) setRegistry(current *registry.Registry) {
+	if o.current = current; o.move != nil && current.GetTerm() >= o.move.Term {
+		o.move = nil
+	}
 }
 
 // Close releases the lock.
@@ -165,6 +197,7 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 	if _, err := o.getSequencer(); err != nil && !o.isOffline {
 		return err
 	}
+	changes.Sequencer = o.move
 	signed, err := o.current.SignRevision(description, changes, o.Directory.GetOperatorKeyring())
 	if err != nil {
 		return err
@@ -190,13 +223,18 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 // install sends each reachable ledger the revisions that it lacks. It skips ledgers that were added
 // after the last catchUp.
 func (o *Operator) install(ctx context.Context) error {
-	var states []*LedgerState
-	for _, ledger := range o.current.Records().Ledgers {
-		if state := o.states[ledger.ID]; state != nil && state.isReachable() && state.Revision < o.current.Revision() {
-			states = append(states, state)
+	err := forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
+		if _, move := o.current.GetLastMove(); state.isSuperseded {
+			_ = o.Ledgers.SubmitRevision(ctx, o.current, state.Ledger, move) // The move stops it, unless it has stopped.
 		}
-	}
-	err := forEachLedger(states, func(state *LedgerState) error { return installRevisions(ctx, o.Ledgers, o.current, state) })
+		if !state.isReachable() {
+			return nil
+		}
+		if err := o.carryPastFence(ctx, state); err != nil || !state.isReachable() {
+			return err
+		}
+		return installRevisions(ctx, o.Ledgers, o.current, state)
+	})
 	if err == nil && !o.isOffline && !slices.ContainsFunc(o.GetStatus().Ledgers, (*LedgerState).isReachable) {
 		err = ir.Errorf(ir.CodeUnavailable, "no ledger answers")
 	}

@@ -67,11 +67,15 @@ func TestRevisionThatTheRestoredSequencerLostReachesNoLedger(t *testing.T) {
 	other := n.openCopy()
 	requireNoError(t, other.AddClient(t.Context(), "lost", registry.ClientWriter))
 	requireNoError(t, other.Close())
-	n.registries["a"], n.isDown, n.sequencer = backup, map[string]bool{"a": true}, "b"
+	n.registries["a"], n.isDown = backup, map[string]bool{"a": true}
 	requireNoError(t, n.restoreLedgers("a"))
-	n.isDown, n.sequencer = nil, ""
-	_, err := Open(t.Context(), other.Config)
-	requireCode(t, err, ir.CodeInvalidRevision)
+	n.isDown = nil
+	reopened, err := Open(t.Context(), other.Config)
+	requireNoError(t, err)
+	requireNoError(t, reopened.Close())
+	if reopened.Registry().GetClient("lost") != nil {
+		t.Error("the other directory has kept the lost revision")
+	}
 	n.resume(false)
 	n.requireAgreement(1)
 }

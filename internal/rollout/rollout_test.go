@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -26,25 +26,23 @@ type fakeNetwork struct {
 	t         *testing.T
 	directory netdir.Directory
 	copies    []netdir.Directory
-	// sequencer is Config.Sequencer in directory.
-	sequencer string
 
 	mutex      sync.Mutex
 	registries map[string]*registry.Registry
 	// A ledger that is down answers nothing, and a read-only one takes no revision.
 	isDown, isReadOnly map[string]bool
-	// hasRunningReplica is set for the ledgers that are down, and of which a replica answers FetchStatus.
-	hasRunningReplica map[string]bool
-	// proposalTables maps a replica's name to its *probe.ProposalTable.
-	proposalTables sync.Map
-	// areAgentsOutdated makes FetchStatus fail for agents as it does for an earlier release.
-	areAgentsOutdated bool
+	// fenceTerms has the term of each ledger's last fence, and isSuperseded its stop after a move.
+	fenceTerms   map[string]registry.Term
+	isSuperseded map[string]bool
+	// agentRegistry is the registry of every agent, or nil while they are down. agentRulesVersion is their binary's.
+	agentRegistry     *registry.Registry
+	agentRulesVersion uint32
 	// stoppedLedger has evidence of a rollback.
 	stoppedLedger string
 	// areAddedProcessesListening is the result of CheckListening for added processes, and for all while a is down.
 	areAddedProcessesListening bool
-	// replicaStatuses is the result of ListReplicaStatuses.
-	replicaStatuses []netdir.ReplicaStatus
+	// replicaRulesVersion is that of every replica's binary.
+	replicaRulesVersion uint32
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -61,19 +59,24 @@ func requireCode(t *testing.T, err error, expected ir.Code) {
 	}
 }
 
-// newFakeNetwork returns ledgers a and b with one link, on hostCount hosts or else on the local one.
-func newFakeNetwork(t *testing.T, hostCount int) *fakeNetwork {
+// newFakeNetwork returns ledgers a and b with one link, and otherLedgers, on hostCount hosts or else on the local one.
+func newFakeNetwork(t *testing.T, hostCount int, otherLedgers ...string) *fakeNetwork {
 	options := topology.Options{Protocols: standard.NewSet()}
 	for index := range hostCount {
 		options.Hosts = append(options.Hosts, topology.Host{Name: fmt.Sprint("node", index), Address: fmt.Sprint("127.0.0.", index+1), Cores: 1})
 	}
 	n := &fakeNetwork{t: t, directory: netdir.Directory(t.TempDir()), isDown: map[string]bool{}, isReadOnly: map[string]bool{}}
-	built, err := deploy.Init(n.directory, &topology.Topology{
-		Ledgers: []topology.Ledger{{Name: "a", Replicas: 4, FinalityDelay: 100}, {Name: "b", Replicas: 4, FinalityDelay: 100}},
-		Links:   []topology.Link{{Between: []string{"a", "b"}, Protocol: "light_client"}},
-	}, options)
+	n.fenceTerms, n.isSuperseded, n.replicaRulesVersion = map[string]registry.Term{}, map[string]bool{}, registry.RulesVersion
+	description := &topology.Topology{Links: []topology.Link{{Between: []string{"a", "b"}, Protocol: "light_client"}}}
+	for _, name := range append([]string{"a", "b"}, otherLedgers...) {
+		description.Ledgers = append(description.Ledgers, topology.Ledger{Name: name, Replicas: 4, FinalityDelay: 100})
+	}
+	built, err := deploy.Init(n.directory, description, options)
 	requireNoError(t, err)
-	n.registries = map[string]*registry.Registry{"a": built.Registry, "b": built.Registry}
+	n.registries = map[string]*registry.Registry{}
+	for _, ledger := range description.Ledgers {
+		n.registries[ledger.Name] = built.Registry
+	}
 	return n
 }
 
@@ -97,13 +100,23 @@ func (n *fakeNetwork) SubmitRevision(_ context.Context, dialed *registry.Registr
 	if err := n.checkLeader(dialed, name); err != nil {
 		return err
 	}
+	if hasRevision(n.registries[name], signed) {
+		return nil
+	}
+	if n.registries[name].IsSupersededBy(signed) {
+		n.isSuperseded[name] = true
+		return nil
+	}
 	next, err := n.registries[name].Apply(signed)
 	if err != nil {
 		return err
 	}
+	if next.GetTerm() < n.fenceTerms[name] {
+		return ir.Errorf(ir.CodeInvalidRevision, "%s is fenced", name)
+	}
 	if !slices.ContainsFunc(append([]netdir.Directory{n.directory}, n.copies...), func(directory netdir.Directory) bool {
 		if proposal, _ := os.ReadFile(directory.GetProposalPath()); bytes.Equal(proposal, signed) {
-			return name == cmp.Or(n.sequencer, "a")
+			return name == n.registries[name].GetSequencer().Name
 		}
 		saved, err := directory.LoadRegistry()
 		return err == nil && saved.Revision() >= next.Revision()
@@ -139,13 +152,61 @@ func (n *fakeNetwork) FetchSigningKeys(context.Context, netdir.Directory, *regis
 	return nil
 }
 
-func (n *fakeNetwork) ListReplicaStatuses(context.Context, *registry.Registry, ir.LedgerID) []netdir.ReplicaStatus {
-	return n.replicaStatuses
+func (n *fakeNetwork) ListReplicaStatuses(_ context.Context, current *registry.Registry, id ir.LedgerID) []netdir.ReplicaStatus {
+	if n.isDown[current.GetLedgerName(id)] {
+		return nil
+	}
+	return slices.Repeat([]netdir.ReplicaStatus{{RulesVersion: n.replicaRulesVersion}}, 4)
+}
+
+func (n *fakeNetwork) FetchStatus(
+	_ context.Context, process *registry.Process, request probe.StatusRequest,
+) (probe.Status, error) {
+	if process.Role == registry.RoleReplica || n.agentRegistry == nil {
+		return probe.Status{}, ir.Errorf(ir.CodeUnavailable, "%s is down", process.Name)
+	}
+	status := probe.Status{RulesVersion: n.agentRulesVersion}
+	if number := request.RequestedNumber; number > 0 && number <= n.agentRegistry.Revision() {
+		status.RequestedRevision = n.agentRegistry.Revisions()[number-1]
+	}
+	return status, nil
+}
+
+func (n *fakeNetwork) GetFenceTerm(ctx context.Context, current *registry.Registry, name string) (registry.Term, error) {
+	_, _, err := n.ListRevisions(ctx, current, name, 0)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.fenceTerms[name], err
+}
+
+func (n *fakeNetwork) SubmitFence(_ context.Context, dialed *registry.Registry, name string, fence *ir.FenceTransaction) (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isDown[name] || n.isReadOnly[name] {
+		return ir.Errorf(ir.CodeUnavailable, "%s is down", name)
+	}
+	next, term := n.registries[name], registry.Term(fence.Term)
+	if term < max(n.fenceTerms[name], next.GetTerm()) {
+		return ir.Errorf(ir.CodeInvalidRevision, "%s has a later term", name)
+	}
+	for _, signed := range fence.Revisions {
+		if hasRevision(next, signed) {
+			continue
+		}
+		if next, err = next.Apply(signed); err != nil {
+			return err
+		}
+	}
+	if err := next.CheckFence(dialed.GetLedgerByName(name).ID, fence); err != nil {
+		return err
+	}
+	n.registries[name], n.fenceTerms[name] = next, term
+	return nil
 }
 
 // runChange runs change like one command, and returns the status after it.
 func (n *fakeNetwork) runChange(change func(*Operator) error) (*Status, error) {
-	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Sequencer: n.sequencer, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
+	operator, err := Open(n.t.Context(), Config{Directory: n.directory, Protocols: standard.NewSet(), Ledgers: n, Logf: n.t.Logf})
 	if err != nil {
 		return nil, err
 	}
@@ -218,16 +279,14 @@ func TestConcurrentCommandsSignEachNumberOnce(t *testing.T) {
 func TestOldDirectoryCatchesUpAndDetectsFork(t *testing.T) {
 	n := newFakeNetwork(t, 0)
 	requireNoError(t, n.addClient("first"))
-	n.isDown["a"], n.sequencer = true, "b"
 	requireNoError(t, n.addClient("second"))
 	requireNoError(t, os.RemoveAll(n.directory.GetRevisionsDirectory()))
-	n.isDown["a"], n.sequencer = false, ""
 	requireNoError(t, n.addClient("third"))
 	if revision := n.registries["a"].Revision(); revision != 3 {
 		t.Fatalf("ledger a has revision %d, expected 3", revision)
 	}
 
-	// Another copy of the directory commits revision 4 with the sequencer b while b is cut off.
+	// Only a revision that bypasses the sequencer can differ.
 	signed, err := n.registries["b"].SignRevision("fork", registry.Records{}, n.directory.GetOperatorKeyring())
 	requireNoError(t, err)
 	n.registries["b"], err = n.registries["b"].Apply(signed)
@@ -318,19 +377,19 @@ func TestInterruptedRotationResumes(t *testing.T) {
 	if ir.GetCode(err) != ir.CodeUnavailable || status.Revision != 0 {
 		t.Fatalf("the status is %+v and the error %v, expected an uncommitted revision", status, err)
 	}
-	n.isReadOnly["b"], n.sequencer = false, "b"
+	n.isReadOnly["a"] = false
 	status, err = n.runChange(func(*Operator) error { return nil })
 	if err != nil || status.Revision != 1 || !slices.Equal(status.StagedKeySets, []string{"a-validators"}) {
 		t.Fatalf("the status is %+v and the error %v, expected a staged epoch in revision 1", status, err)
 	}
-	if status = n.resume(false); status.Complete || !slices.Equal(status.ListLaggingLedgers(), []string{"a"}) {
-		t.Fatalf("the status is %+v, expected that only a lags", status)
+	if status = n.resume(false); status.Complete || !slices.Equal(status.ListLaggingLedgers(), []string{"b"}) {
+		t.Fatalf("the status is %+v, expected that only b lags", status)
 	}
-	n.requireEpochs("grace active")
-	n.isReadOnly["a"] = false
+	n.isReadOnly["b"] = false
 	if status = n.resume(false); !status.Complete || status.Revision != 2 {
 		t.Errorf("the status is %+v, expected a complete revision 2", status)
 	}
+	n.requireEpochs("grace active")
 }
 
 func TestProposalWithALostResponseIsCommittedOnce(t *testing.T) {
@@ -416,10 +475,11 @@ func TestRefusedRevocationNamesEveryFlagThatItNeeds(t *testing.T) {
 	}
 	_, err := n.runChange(revoke)
 	requireCode(t, err, ir.CodeUnavailable)
-	if !strings.Contains(err.Error(), "--no-rollback") || !strings.Contains(err.Error(), "--sequencer") {
-		t.Fatalf("the error is %q, expected it to name --no-rollback and --sequencer", err)
+	if !strings.Contains(err.Error(), "--no-rollback") || !strings.Contains(err.Error(), "move-sequencer") {
+		t.Fatalf("the error is %q, expected it to name --no-rollback and move-sequencer", err)
 	}
-	n.sequencer, revocation.SkipsRollbackCheck = "b", true
+	requireNoError(t, n.moveSequencer(n.directory, n, "b"))
+	revocation.SkipsRollbackCheck = true
 	_, err = n.runChange(revoke)
 	requireNoError(t, err)
 }
@@ -470,18 +530,4 @@ func TestLedgerIsAddedAfterAMoveToAHighPort(t *testing.T) {
 			owners[address] = process.Name
 		}
 	}
-}
-
-func TestLedgerIsNotAddedToHostsOfAnEarlierRelease(t *testing.T) {
-	n := newFakeNetwork(t, 4)
-	addLedger := func(o *Operator) error {
-		return o.Extend(t.Context(), []topology.Ledger{{Name: "c", Replicas: 4}}, nil, Activation{})
-	}
-	n.replicaStatuses = []netdir.ReplicaStatus{{Name: "a-r1", RulesVersion: 3}, {Name: "a-r2", RulesVersion: 2}}
-	_, err := n.runChange(addLedger)
-	requireCode(t, err, ir.CodeInvalidArgument)
-	n.requireAgreement(0)
-	n.replicaStatuses[1].RulesVersion = 3
-	_, err = n.runChange(addLedger)
-	requireNoError(t, err)
 }

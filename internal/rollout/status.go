@@ -25,6 +25,9 @@ type Status struct {
 	Revision uint64 `json:"revision"`
 	// Complete says that every ledger has Revision and that nothing waits for its commit or activation.
 	Complete bool `json:"complete"`
+	// Sequencer names the ledger that orders revisions. It takes none while IsMoveUnfinished is set.
+	Sequencer        string `json:"sequencer"`
+	IsMoveUnfinished bool   `json:"move_unfinished,omitempty"`
 	// Signed lists the revisions that the command made.
 	Signed  []Summary      `json:"signed,omitempty"`
 	Ledgers []*LedgerState `json:"ledgers"`
@@ -37,14 +40,15 @@ type Status struct {
 
 // NewStatus returns the status of current's rollout to ledgers with states.
 func NewStatus(current *registry.Registry, states []*LedgerState) *Status {
-	status := &Status{Revision: current.Revision(), Ledgers: states}
+	status := &Status{Revision: current.Revision(), Sequencer: current.GetSequencer().Name, Ledgers: states}
+	status.IsMoveUnfinished = slices.ContainsFunc(states, func(s *LedgerState) bool { return s.FenceTerm > current.GetTerm() })
 	for _, link := range listPendingLinks(current) {
 		status.PendingLinks = append(status.PendingLinks, current.FormatLink(link.ID))
 	}
 	for _, keySet := range listStagedKeySets(current) {
 		status.StagedKeySets = append(status.StagedKeySets, keySet.Name)
 	}
-	status.Complete = !status.NeedsActivation() && len(status.ListLaggingLedgers()) == 0
+	status.Complete = !status.IsMoveUnfinished && !status.NeedsActivation() && len(status.ListLaggingLedgers()) == 0
 	return status
 }
 

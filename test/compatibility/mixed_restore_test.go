@@ -2,11 +2,8 @@ package compatibility
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
-	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -34,11 +31,6 @@ func TestRestoreDuringARollingUpgradeEndsWithTheUpgrade(t *testing.T) {
 	network.Executable = current
 	network.Run("up", "b-r1", "b-r2", "--timeout", "1s") // The replicas start, and cannot become ready.
 
-	testnet.WaitUntil(t, "health names the replicas to upgrade", func() bool {
-		return slices.ContainsFunc(strings.Split(network.Run("--json", "health").Stdout, "\n"), func(line string) bool {
-			return strings.Contains(line, string(health.CauseMixedReleases)) && strings.Contains(line, "down b-r3 b-r4")
-		})
-	})
 	network.MustRun("down", "b-r3", "b-r4")
 	network.MustRun("up", "b-r3", "b-r4")
 	testnet.WaitUntil(t, "the ledger is restored", func() bool {

@@ -69,14 +69,13 @@ func TestNoRevisionIsSentToARevokedCertificate(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
 	credentials, err := network.Directory.LoadProcessCredentials("a-r1")
 	network.RequireNoError(err)
-	for _, request := range []probe.StatusRequest{{OfferedRevision: []byte("x")}, {Proposals: &probe.ProposalRequest{}}} {
-		record := *network.LoadRegistry().GetProcess("relayer-1")
-		_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
-		network.RequireNoError(err)
-		record.Generation++ // A revocation that the process lacks.
-		_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
-		if ir.GetCode(err) != ir.CodeUnauthorized {
-			t.Errorf("the error of %+v is %v, expected %s", request, err, ir.CodeUnauthorized)
-		}
+	request := probe.StatusRequest{OfferedRevision: []byte("x")}
+	record := *network.LoadRegistry().GetProcess("relayer-1")
+	_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
+	network.RequireNoError(err)
+	record.Generation++ // A revocation that the process lacks.
+	_, err = probe.FetchStatus(t.Context(), credentials, &record, request)
+	if ir.GetCode(err) != ir.CodeUnauthorized {
+		t.Errorf("the error of %+v is %v, expected %s", request, err, ir.CodeUnauthorized)
 	}
 }

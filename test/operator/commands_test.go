@@ -10,13 +10,13 @@ import (
 	"github.com/fallowmere/hopgate/protocol/standard"
 )
 
-// Another revision with the proposal's number would fork the registry if the silent sequencer has committed it.
-func TestSubstituteSequencerDoesNotDiscardAReplacement(t *testing.T) {
+// Another revision with the proposal's number would stop the silent sequencer if that has committed the proposal.
+func TestMoveOfTheSequencerDoesNotDiscardAReplacement(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-	proposeReplacement(t, network, "a-r1", "")
+	proposeReplacement(t, network, "a-r1")
 	network.MustRun("down", "a")
-	network.MustRun("client", "add", "shop", "--sequencer", "b", "--timeout", "3s")
+	network.MustRun("registry", "move-sequencer", "b", "--timeout", "3s")
 	if generation := network.LoadRegistry().GetGeneration("a-r1"); generation != 1 {
 		t.Errorf("a-r1 has generation %d, expected 1", generation)
 	}

@@ -34,12 +34,12 @@ func (readOnlyLedgers) SubmitRevision(context.Context, *registry.Registry, strin
 }
 
 // proposeReplacement leaves the replacement of the replica called name signed and not committed.
-func proposeReplacement(t *testing.T, network *testnet.Network, name, sequencer string) {
+func proposeReplacement(t *testing.T, network *testnet.Network, name string) {
 	t.Helper()
 	credentials, err := network.Directory.LoadProcessCredentials(netdir.OperatorTool)
 	network.RequireNoError(err)
 	operator, err := rollout.Open(t.Context(), rollout.Config{
-		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf, Sequencer: sequencer,
+		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf,
 		Ledgers: readOnlyLedgers{rollout.NewAPILedgers(credentials, time.Minute)},
 	})
 	network.RequireNoError(err)
@@ -64,7 +64,7 @@ func TestInterruptedReplacementResumes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-			proposeReplacement(t, network, "b-r1", "")
+			proposeReplacement(t, network, "b-r1")
 			if entries, err := os.ReadDir(network.Directory.GetDataDirectory("b-r1")); len(entries) == 0 {
 				t.Fatalf("the data of b-r1 is gone before the commit (error %v)", err)
 			}
@@ -149,7 +149,7 @@ func TestRollingRestartDoesNotCountAPausedAgent(t *testing.T) {
 func TestInterruptedReplacementIsDiscardedWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-	proposeReplacement(t, network, "b-r1", "")
+	proposeReplacement(t, network, "b-r1")
 	network.MustRun("down", "b-r2")
 	requireFailure(t, network.Run("client", "add", "shop"), "a replacement needs 3")
 	network.MustRun("client", "add", "shop")
@@ -178,12 +178,12 @@ func TestReplacementWithoutAQuorumKeepsTheLastLog(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
 	id := sendMessage(network)
-	proposeReplacement(t, network, "a-r4", "")
+	proposeReplacement(t, network, "a-r4")
 	network.MustRun("down", "a-r1", "a-r2", "a-r3")
 	for _, name := range []string{"a-r1", "a-r2", "a-r3"} {
 		network.RequireNoError(os.RemoveAll(network.Directory.GetDataDirectory(name)))
 	}
-	network.MustRun("client", "add", "shop", "--sequencer", "b", "--timeout", "3s")
+	network.MustRun("registry", "move-sequencer", "b", "--timeout", "3s")
 	network.MustRun("down", "a")
 	network.MustRun("up", "--force-recovery", "a", "--timeout", "1m")
 	network.MustRun("registry", "resume")
@@ -196,10 +196,10 @@ func TestReplacementWithoutAQuorumKeepsTheLastLog(t *testing.T) {
 	requireEmptyStart(t, network, "a-r4")
 }
 
-func TestUndecidedAbandonedReplacementKeepsItsDisk(t *testing.T) {
+func TestDiscardedReplacementThatIsCommittedLaterKeepsItsDisk(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
-	proposeReplacement(t, network, "b-r1", "")
+	proposeReplacement(t, network, "b-r1")
 	signed, err := os.ReadFile(network.Directory.GetProposalPath())
 	network.RequireNoError(err)
 	network.MustRun("down", "b-r2")
@@ -209,11 +209,11 @@ func TestUndecidedAbandonedReplacementKeepsItsDisk(t *testing.T) {
 	_, err = rollout.Open(t.Context(), rollout.Config{
 		Directory: network.Directory, Protocols: standard.NewSet(), Logf: t.Logf, Ledgers: readOnlyLedgers{ledgers},
 	})
-	if err == nil || !strings.Contains(err.Error(), "a may still install it") {
-		t.Fatalf("Open returned %v, expected an undecided proposal", err)
+	if err == nil || !strings.Contains(err.Error(), "is discarded") {
+		t.Fatalf("Open returned %v, expected a discarded proposal", err)
 	}
 	network.RequireNoError(ledgers.SubmitRevision(t.Context(), network.LoadRegistry(), "a", signed))
-	requireFailure(t, network.Run("registry", "resume"), `"abandon an unfinished change" is discarded`)
+	network.MustRun("client", "add", "shop")
 	network.MustRun("down", "b-r1")
 	network.MustRun("up")
 	waitUntilAllServe(t, network)

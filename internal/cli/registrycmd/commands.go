@@ -51,24 +51,27 @@ type changeFunc func(ctx context.Context, operator *rollout.Operator, arguments 
 func newChangeCommand(c *command.Context, use, summary string, checkArguments cobra.PositionalArgs, change changeFunc) *cobra.Command {
 	changeCommand := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
 	timeout := addTimeoutFlag(changeCommand)
-	sequencer := changeCommand.Flags().String("sequencer", "", "ledger that orders revisions "+
-		"(default the first); another is safe only with one copy of the operator's directory")
-	ignoresProposals := changeCommand.Flags().Bool("ignore-proposals", false, "proceed despite another command's "+
-		"unfinished proposal to another sequencer; the registry forks if that ledger still commits it")
+	// A script that has one of these flags gets the remedy instead of a usage error.
+	sequencer, ignoresProposals := changeCommand.Flags().String("sequencer", "", ""), changeCommand.Flags().Bool("ignore-proposals", false, "")
+	changeCommand.Flags().Lookup("sequencer").Hidden, changeCommand.Flags().Lookup("ignore-proposals").Hidden = true, true
 	changeCommand.RunE = func(running *cobra.Command, arguments []string) error {
 		if err := checkTimeout(*timeout); err != nil {
 			return err
 		}
 		config := rollout.Config{
-			Directory:        c.Directory,
-			Protocols:        standard.NewSet(),
-			Sequencer:        *sequencer,
-			IgnoresProposals: *ignoresProposals,
-			Timeout:          *timeout,
-			Logf:             c.Logf,
+			Directory: c.Directory,
+			Protocols: standard.NewSet(),
+			Timeout:   *timeout,
+			Logf:      c.Logf,
 		}
-		if running.Name() == restoreCommandName {
-			config.RestoredLedgers = arguments
+		switch running.Name() {
+		case restoreCommandName:
+			config.RestoredLedgers, *sequencer = arguments, "" // It selects the ledger itself.
+		case moveCommandName:
+			config.NextSequencer = arguments[0]
+		}
+		if err := checkSequencerFlags(c, *sequencer, *ignoresProposals); err != nil {
+			return err
 		}
 		operator, err := rollout.Open(running.Context(), config)
 		if err != nil {
@@ -84,11 +87,26 @@ func newChangeCommand(c *command.Context, use, summary string, checkArguments co
 	return changeCommand
 }
 
+func checkSequencerFlags(c *command.Context, sequencer string, ignoresProposals bool) error {
+	if sequencer == "" && !ignoresProposals {
+		return nil
+	}
+	saved, err := c.Directory.LoadRegistry()
+	if err == nil && (ignoresProposals || sequencer != saved.GetSequencer().Name) {
+		return command.UsageErrorf("only the sequencer %s orders revisions, so omit --sequencer and --ignore-proposals; "+
+			"if it is down, first run `hopgate registry move-sequencer LEDGER`", saved.GetSequencer().Name)
+	}
+	return err
+}
+
 func describeStatus(status *rollout.Status) string {
 	lagging := status.ListLaggingLedgers()
 	lines := []string{fmt.Sprintf("Revision %d is on %d of %d ledgers.", status.Revision, len(status.Ledgers)-len(lagging), len(status.Ledgers))}
 	if len(lagging) > 0 {
 		lines = append(lines, fmt.Sprintf("Not confirmed by %s. Relayers or `hopgate registry resume` install it when they are up.", strings.Join(lagging, ", ")))
+	}
+	if status.IsMoveUnfinished {
+		lines = append(lines, "A move of the sequencer is unfinished. Repeat `hopgate registry move-sequencer LEDGER`, or the restore that began it.")
 	}
 	if proposal := status.Proposal; proposal != nil {
 		lines = append(lines, fmt.Sprintf("Revision %d (%s) is signed and not in effect. Run `hopgate registry resume`.",

@@ -16,6 +16,8 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
+const moveCommandName = "move-sequencer"
+
 func newRegistryCommand(c *command.Context) *cobra.Command {
 	var activation rollout.Activation
 	var areKeysInstalled bool
@@ -42,8 +44,15 @@ func newRegistryCommand(c *command.Context) *cobra.Command {
 		cobra.NoArgs, func(ctx context.Context, operator *rollout.Operator, _ []string) error {
 			return operator.RotateOperators(ctx)
 		})
-	return newGroup("registry", "Show the revisions, finish their rollout and rotate the operator keys",
-		newShowCommand(c), newStatusCommand(c), resume, activateRules, rotateOperator)
+	moveSequencer := newChangeCommand(c, moveCommandName+" LEDGER", "Let another ledger order revisions; needs every ledger but the sequencer",
+		cobra.ExactArgs(1), func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
+			if arguments[0] == "" {
+				return command.UsageErrorf("LEDGER is empty, expected the name of a ledger")
+			}
+			return operator.MoveSequencer(ctx)
+		})
+	return newGroup("registry", "Show the revisions, finish their rollout, move the sequencer and rotate the operator keys",
+		newShowCommand(c), newStatusCommand(c), resume, activateRules, moveSequencer, rotateOperator)
 }
 
 func newShowCommand(c *command.Context) *cobra.Command {
@@ -132,7 +141,7 @@ func newStatusCommand(c *command.Context) *cobra.Command {
 		if err := status.AddProposal(c.Directory, current); err != nil {
 			return err
 		}
-		if err := c.Print(status, "%s", describeStatus(status)); err != nil || status.Complete {
+		if err := c.Print(status, "The sequencer is %s. %s", status.Sequencer, describeStatus(status)); err != nil || status.Complete {
 			return err
 		}
 		return command.ErrReported

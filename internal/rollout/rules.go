@@ -1,0 +1,118 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// fenceRulesVersion is the first rules version whose binaries can decode a fence and a move of the sequencer.
+const fenceRulesVersion = 4
+
+// ActivateRules switches every ledger to the rules version, once every replica and running agent implements it.
+func (o *Operator) ActivateRules(ctx context.Context, version uint32) error {
+	for _, ledger := range o.current.Records().Ledgers {
+		if active := max(ledger.RulesVersion, registry.MinRulesVersion); active > version {
+			return ir.Errorf(ir.CodeInvalidArgument, "ledger %s has rules version %d, which cannot go back to %d",
+				ledger.Name, active, version)
+		}
+	}
+	changes := listRulesChanges(o.current, version)
+	if len(changes.Ledgers) == 0 {
+		o.Logf("Rules version %d is active already.", version)
+		return nil
+	}
+	if err := o.checkRulesSupport(ctx, version, nil); err != nil {
+		return err
+	}
+	return o.Revise(ctx, fmt.Sprint("activate rules version ", version), changes)
+}
+
+// ActivateRulesForRestore switches every ledger to the newest rules, because a restore under earlier ones can run a
+// transaction twice. It only warns unless every replica of the ledgers that are not restored confirms those rules.
+func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
+	changes := listRulesChanges(o.current, registry.RulesVersion)
+	if len(changes.Ledgers) == 0 {
+		return nil
+	}
+	description := fmt.Sprint("activate rules version ", registry.RulesVersion)
+	var err error
+	switch {
+	case o.isOffline:
+		err = errors.New("no replica runs")
+	case o.move != nil: // prepareMove has checked the binaries. The restore follows, so its sequencer must answer.
+		o.move.Ledger = o.move.Term.GetCoordinator()
+		description += ", and move the sequencer to " + o.current.GetLedgerName(o.move.Ledger)
+	default:
+		err = o.checkRulesSupport(ctx, registry.RulesVersion, o.RestoredLedgers)
+	}
+	if err != nil {
+		o.Logf("Warning: the restore runs under the earlier rules, which can run a transaction twice, because rules "+
+			"version %d is not confirmed: %v", registry.RulesVersion, err)
+		return ctx.Err()
+	}
+	o.Logf("Activating rules version %d first. Start the restored replicas with this release.", registry.RulesVersion)
+	return o.Revise(ctx, description, changes)
+}
+
+// listRulesChanges returns the records that bring every ledger of current to at least the rules version.
+func listRulesChanges(current *registry.Registry, version uint32) (changes registry.Records) {
+	for _, ledger := range current.Records().Ledgers {
+		if max(ledger.RulesVersion, registry.MinRulesVersion) < version {
+			ledger.RulesVersion = version
+			changes.Ledgers = append(changes.Ledgers, ledger)
+		}
+	}
+	return changes
+}
+
+// checkRulesSupport fails if a running process lacks the rules version, or if a replica does not answer whose ledger
+// is not in optionalLedgers.
+func (o *Operator) checkRulesSupport(ctx context.Context, version uint32, optionalLedgers []string) error {
+	feature := fmt.Sprint("rules version ", version)
+	var agentChecks errgroup.Group
+	for _, process := range o.current.Records().Processes {
+		if process.Role == registry.RoleReplica {
+			continue
+		}
+		agentChecks.Go(func() error {
+			status, err := o.Ledgers.FetchStatus(ctx, &process, probe.StatusRequest{})
+			if err == nil && status.RulesVersion < version || errors.Is(err, probe.ErrStatusUnsupported) {
+				return ir.Errorf(ir.CodeInvalidArgument, "%s on host %s runs a binary without %s; first upgrade every "+
+					"host with `hopgate restart --rolling`", process.Name, process.Host, feature)
+			}
+			return nil
+		})
+	}
+	hasRules := func(status netdir.ReplicaStatus) bool { return status.RulesVersion >= version }
+	return errors.Join(agentChecks.Wait(), o.checkBinaries(ctx, feature, optionalLedgers, hasRules))
+}
+
+// checkBinaries fails unless every replica's binary has feature. Only those of optionalLedgers need not answer. A
+// ledger whose binary cannot apply a revision would refuse it, and with it every later one.
+func (o *Operator) checkBinaries(
+	ctx context.Context, feature string, optionalLedgers []string, hasFeature func(netdir.ReplicaStatus) bool,
+) error {
+	return forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
+		id := o.current.GetLedgerByName(state.Ledger).ID
+		statuses := o.Ledgers.ListReplicaStatuses(ctx, o.current, id)
+		replicaCount := len(o.current.GetValidators(id).Members)
+		if len(statuses) < replicaCount && !slices.Contains(optionalLedgers, state.Ledger) {
+			return ir.Errorf(ir.CodeUnavailable, "%d of %d replicas answer, and all must confirm %s; start them with `hopgate up`",
+				len(statuses), replicaCount, feature)
+		}
+		if lacking := slices.DeleteFunc(statuses, hasFeature); len(lacking) > 0 {
+			return ir.Errorf(ir.CodeInvalidArgument, "%d replicas run a binary without %s; upgrade them with `hopgate restart --rolling`",
+				len(lacking), feature)
+		}
+		return nil
+	})
+}

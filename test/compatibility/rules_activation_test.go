@@ -1,0 +1,75 @@
+package compatibility
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+func TestRulesAreNotActivatedBesideAProcessOfRulesV3(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	for _, outdated := range []string{"relayer-1", "b-r1"} {
+		t.Run(outdated, func(t *testing.T) {
+			t.Parallel()
+			network, current := startEarlierPair(t, previous)
+			network.Executable = current
+			upgradeProcess := func(name string) {
+				network.MustRun("down", name)
+				network.MustRun("up", name)
+			}
+			for _, process := range network.LoadRegistry().Records().Processes {
+				if process.Name != outdated {
+					upgradeProcess(process.Name)
+				}
+			}
+			for _, arguments := range [][]string{{"activate-rules"}, {"move-sequencer", "b"}} {
+				result := network.Run(append([]string{"registry"}, arguments...)...)
+				if result.ExitCode != 1 || !strings.Contains(result.Stderr, "without rules version 4") {
+					t.Fatalf("%s gives %+v, expected a refusal", arguments[0], result)
+				}
+			}
+			upgradeProcess(outdated)
+			network.MustRun("registry", "activate-rules")
+		})
+	}
+}
+
+// The ledger a is the sequencer, so its restore moves that too.
+func TestRestoreFromABackupOfRulesV3ActivatesTheNewestRules(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	for restored, other := range map[string]string{"a": "b", "b": "a"} {
+		t.Run(restored, func(t *testing.T) {
+			t.Parallel()
+			network, current := startEarlierPair(t, previous)
+			send := []string{"send", "--from", restored, "--to", other, "--payload", "x", "--wait"}
+			replicas := []string{restored + "-r1", restored + "-r2", restored + "-r3", restored + "-r4"}
+			network.MustRun(send...)
+			for _, name := range replicas {
+				network.MustRun("chaos", "snapshot", name)
+			}
+			network.MustRun(send...)
+			network.Executable = current
+			network.MustRun("restart", "--rolling")
+			network.MustRun("down", restored)
+			for _, name := range replicas {
+				network.MustRun("chaos", "rollback", name)
+			}
+			network.MustRun("ledger", "restore", restored, "--timeout", "3s")
+			network.MustRun("up")
+			testnet.WaitUntil(t, "the ledger is restored", func() bool {
+				return network.Run("ledger", "losses", restored).ExitCode == 0
+			})
+			network.MustRun(send...)
+			network.MustRun("status", restored+"/"+other+"/inbox/10000000000001", "--wait")
+			network.MustRun("client", "add", "shop")
+			network.MustRun("registry", "status")
+			if version := network.LoadRegistry().GetLedgerByName(restored).RulesVersion; version != registry.RulesVersion {
+				t.Errorf("%s has rules version %d, expected %d", restored, version, registry.RulesVersion)
+			}
+		})
+	}
+}
