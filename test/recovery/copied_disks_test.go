@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func (f *fixture) copyTree(source, destination string) {
+	f.t.Helper()
+	f.RequireNoError(exec.CommandContext(f.t.Context(), "cp", "-a", source+"/.", destination).Run())
+}
+
+func (f *fixture) requireFailure(expected, line string) {
+	f.t.Helper()
+	if result := f.Run(strings.Fields(line)...); result.ExitCode == 0 || !strings.Contains(result.Stderr, expected) {
+		f.t.Fatalf("%s gives %+v, expected a failure with %q", line, result, expected)
+	}
+}
+
+func (f *fixture) requireNextID(expected string) {
+	f.t.Helper()
+	if id := f.runCommand("send --from a --to b --payload next"); id != expected {
+		f.t.Fatalf("the next message is %s, expected %s", id, expected)
+	}
+}
+
+// applyCopyRemedy runs the commands that health lists for the copied disks of the ledger a.
+func (f *fixture) applyCopyRemedy() {
+	f.t.Helper()
+	var commands [][]string
+	testnet.WaitUntil(f.t, "health reports disk_copied", func() bool {
+		for line := range strings.Lines(f.Run("health", "--json").Stdout) {
+			var finding health.Finding
+			f.RequireNoError(json.Unmarshal([]byte(line), &finding))
+			if finding.Name == "a" && finding.Cause == health.CauseDiskCopied {
+				commands = finding.Commands
+			}
+		}
+		return commands != nil
+	})
+	for _, command := range commands {
+		f.MustRun(command...)
+	}
+}
+
+func TestCopyOfAWholeNetworkServesOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	data := f.Directory.GetDataDirectory("")
+	f.requireExecution()
+	f.runCommand("down")
+	f.copyTree(data, f.backupDirectory)
+	f.runCommand("up")
+	f.requireExecution()
+	f.runCommand("down")
+	f.RequireNoError(os.RemoveAll(data))
+	f.copyTree(f.backupDirectory, data)
+
+	f.requireFailure("`hopgate ledger restore a b`", "up")
+	if output := f.runCommand("ps"); strings.Count(output, "awaits restore") != 2*len(replicas) {
+		t.Fatalf("ps prints %s, expected every replica to await a restore", output)
+	}
+	f.Run("ledger", "skip-witness", "a", "b", "--ledger", "a,b")
+	f.requireFailure("", "send --from a --to b --payload refused --request-timeout 2s")
+	f.applyCopyRemedy()
+	f.requireNextID("a/b/inbox/10000000000001")
+}
+
+func TestBackupThatWasRestoredBeforeNeedsAnotherRestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.backUpDisks()
+	f.rollBackDisks()
+	f.runCommand("ledger restore a")
+	f.runCommand("up a")
+	f.requireNextID("a/b/inbox/10000000000001")
+	f.runCommand("down", slices.Concat(f.LoadRegistry().GetLedgerByName("a").Relayers, []string{"b"})...)
+	f.rollBackDisks()
+	f.requireFailure("`hopgate ledger restore a`", "up")
+	f.applyCopyRemedy()
+	f.requireNextID("a/b/inbox/20000000000001")
+}
+
+func TestMovedLedgerServesAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.runCommand("down a")
+	for _, name := range replicas {
+		directory, moved := f.Directory.GetDataDirectory(name), filepath.Join(f.backupDirectory, name)
+		f.copyTree(directory, moved)
+		f.RequireNoError(os.RemoveAll(directory))
+		f.copyTree(moved, directory)
+	}
+	if result := f.Run("up", "a"); result.ExitCode != 0 || !strings.Contains(result.Stderr, "4 replicas are waiting for a restore") {
+		t.Fatalf("up a gives %+v, expected 4 replicas that wait for a restore", result)
+	}
+	f.runCommand("down a")
+	f.runCommand("up --force-recovery a")
+	f.requireNextID("a/b/inbox/2")
+	f.runCommand("down")
+	f.runCommand("up")
+	f.requireNextID("a/b/inbox/3")
+}
+
+func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	f.backUpDisks()
+	f.requireFailure("a-r1 is running", "up --await-restore a")
+	f.rollBackDisks()
+	f.SimulateVolumeSnapshots(replicas...)
+	f.runCommand("up --await-restore a")
+	f.applyCopyRemedy()
+	f.requireNextID("a/b/inbox/10000000000001")
+}
