@@ -1,6 +1,6 @@
 # A rollback that no witness saw, and wrong clocks that no witness contradicts
 
-**Found by** the analysis of [k1](k1-undetected-rollback.md) and [reboot-expires-early](reboot-expires-early.md). **Both are open**.
+**Found by** the analysis of [k1](k1-undetected-rollback.md) and [reboot-expires-early](reboot-expires-early.md). **Both are open**, the first only for volume snapshots: [a file copy can be recognized](copied-disks.md).
 
 **Symptoms.** A ledger that starts from old disks without `ledger restore` reuses IDs and can execute a message again, if no witness has [accepted anything](restart-before-the-witness-has-a-checkpoint.md) of a lost block.
 A ledger whose machines all reboot with clocks that are ahead expires messages early, if the same holds for every ledger that it can ask.
@@ -15,4 +15,4 @@ The twin must serve, so this run does too.
 | Continue from the last block's time | A source that is behind sets deadlines that are too early |
 | Ask the operator after every start of the whole network | The operator's answer is the fix, and `ledger restore` is that answer already. No network would return from a power cut by itself |
 
-**Tests.** `TestKnownIssueRollbackOfEveryLedgerReusesIDs`, `TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly`.
+**Tests.** `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`, `TestKnownIssueRebootOfEveryLedgerWithTheSameWrongClocksExpiresEarly`.

@@ -1,0 +1,41 @@
+# A ledger on copied disks
+
+**Problem.** `down`, `cp -a` of an earlier backup and `up` gave one ID to two messages whenever no witness had anything of a lost block.
+[undetectable-faults.md](undetectable-faults.md) called that run equal to a power cut, and four known issues were holes in ever finer rules about the witnesses' evidence.
+The premise was wrong for every restore that copies files: the copy is another file.
+
+## Recognizing a copy
+
+`ORIGIN` contains its own inode number and birth time.
+
+| Option | Verdict |
+|---|---|
+| Inode number alone | ext4 reuses the number after `rm` and `cp -a`. It remains the fallback without a birth time, and on macOS, where a copy can keep the birth time |
+| Change time | `chown`, `chmod` and a new hard link change it, and container volumes get a `chown` at each start |
+| Device number | A remount can change it |
+| A file that is written once | A copy into the existing file, or a tool that skips unchanged files, keeps it valid. So an original replaces it at each start, state commit and stop. That costs two syncs each time |
+| Replacing it, and nothing else | A backup of hard links keeps the old inode with its valid content. So the replica overwrites the old content after the rename |
+
+A copy keeps the mismatch, so it needs no second mark, and a crash at any point leaves either the old or the new valid file.
+
+## Keeping the group from serving
+
+A committed entry is on a majority, so it is safe if originals > members - majority.
+
+| Option | Verdict |
+|---|---|
+| Count copies as empty disks, which elect nobody | The least code. But the group could not learn of its restore without a restart, nor answer its neighbours' checks |
+| The leader counts the originals at each election | Wrong. A waiting group raises its terms. If the operator then puts three of five originals back, a copy wins the election, counts three originals, and serves without their last blocks |
+| A second durable mark for disks that have followed such a leader | It must be spread, and cleared on every replica at the right moment. A crash between two of those writes undoes a restore |
+| **A range of terms** | Chosen. The poll decides once, and the group joins in the upper half of its history's terms. Raft stores and spreads that. A restore and a forced recovery already move to another history, so nothing has to be cleared |
+
+The cost of the range: its logs beat every original's. So a poll that finds enough originals does not join while an answer has such a term, and the replica with that term sets its data aside.
+
+**A restore is used once.** The first design let any known restore release the copies. But an operator who restores, finds that the backup was the wrong one, and copies another, starts with the same revision.
+`DIR/run/NAME.incarnation` therefore has the highest incarnation that the replica has applied. If that file is rolled back too while the revision survives, only the witnesses can tell.
+
+**Mixed groups.** The flag is the kind of the poll's reply, not a frame before it, because a lost frame would turn a copy into an original. 635ed7f gets the old reply, counts every disk as before, and serves in any term.
+
+## What remains
+
+A volume snapshot, and a directory that is renamed away and back, keep their identity. `up --await-restore` marks them. Without it the witnesses are the only check: `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`.
