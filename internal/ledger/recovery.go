@@ -158,7 +158,7 @@ func (r *Replica) handlePollTimer() {
 	if now-state.loggedAt >= pollLogInterval {
 		state.loggedAt = now
 		r.env.Logger().Warn("recovery needs a leader, or answers from all members with most disks not empty; force it "+
-			"only if a member is gone for good, and name that member with --lost-replicas if other disks are empty",
+			"only if a member is gone for good, and name that member with --lost-replicas if other disks are empty or copies",
 			"ledger", r.config.Ledger, "silent_members", r.getSilentMembers())
 	}
 	r.sendPolls()
@@ -171,8 +171,9 @@ func (r *Replica) canForceRecovery() bool {
 	if answerCount < r.majority || emptyCount == answerCount && floor.index == 0 {
 		return false
 	}
-	silentCount := len(r.members) - answerCount
-	return emptyCount+silentCount < r.majority || !slices.ContainsFunc(r.peers, func(peer *member) bool {
+	// With a restore, the operator has accepted the loss of what the copies lack.
+	isRestorable := r.getRestoreTerm() > 0 && answerCount-emptyCount > len(r.members)-r.majority
+	return isRestorable || r.hasEnoughOriginals(floor) || !slices.ContainsFunc(r.peers, func(peer *member) bool {
 		return r.recovery.answers[peer.index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.name)
 	})
 }

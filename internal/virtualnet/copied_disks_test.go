@@ -138,7 +138,7 @@ func TestForcedRecoveryServesFromCopies(t *testing.T) {
 					n.requireAwaitedRestore(alpha, 20*time.Second)
 				}
 				n.powerOff(n.listReplicas(alpha))
-				n.isForced = true
+				n.isForced, n.lostReplicas = true, n.listReplicas(alpha)[startedCount:]
 				n.startAll(n.listReplicas(alpha)[:startedCount])
 				n.requireSaved(last)
 				n.isForced = false
@@ -146,6 +146,37 @@ func TestForcedRecoveryServesFromCopies(t *testing.T) {
 				n.exchangeMessages()
 			})
 		}
+	}
+}
+
+func TestForcedCopiesWaitForASilentOriginalUnlessTheyAreRestored(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRestored=%t", isRestored), func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			n.exchangeMessages()
+			n.powerOff(n.listRelayers())
+			replicas := n.listReplicas(alpha)
+			copies := toFileCopies(n.copyDisks(replicas[:4]...))
+			last := n.saveMessage(alpha, "last")
+			n.World.RunFor(time.Second)
+			if n.powerOff(replicas); isRestored {
+				n.signRestore(beta)
+				for _, name := range replicas {
+					n.SetRegistry(name, n.current)
+				}
+			}
+			n.isForced = true
+			n.restartFrom(copies)
+			isServing := n.World.RunUntil(func() bool { return n.GetLeader(alpha) != "" }, time.Minute)
+			if isServing != isRestored {
+				t.Fatalf("alpha serves without %s: %t, expected %t", replicas[4], isServing, isRestored)
+			}
+			if !isRestored {
+				n.Start(replicas[4])
+				n.requireSaved(last)
+			}
+		})
 	}
 }
 
