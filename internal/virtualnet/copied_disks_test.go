@@ -274,3 +274,19 @@ func TestCopiesDoNotServeAfterTheEvidenceIsDismissed(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartDuringAForcedRecoveryFromCopiesDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	n := startPair(t, "committee")
+	last, _ := n.exchangeMessages()
+	n.World.RunFor(time.Second)
+	replicas := n.listReplicas(alpha)
+	n.isForced = true
+	n.restartFrom(toFileCopies(n.backUpAlpha()))
+	log := n.Disks[replicas[0]].Log()
+	lastIndex := log.GetLastIndex()
+	n.waitUntil("the new history has an entry", func() bool { return log.GetLastIndex() > lastIndex })
+	n.isForced = false
+	n.startAll(replicas)
+	n.requireSaved(last)
+}
