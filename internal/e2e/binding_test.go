@@ -182,6 +182,7 @@ func TestSourceRestoredFromOneBackupReportsNoFalseExecution(t *testing.T) {
 		"--wait")[0]
 	network.MustRun("down")
 	copyReplicaData(t, network, getBackup, network.Directory.GetDataDirectory)
+	network.SimulateVolumeSnapshots("a-r1", "a-r2", "a-r3", "a-r4")
 	network.MustRun("up", "a")
 	testnet.WaitUntil(t, "the operator has wrongly let a serve without b", func() bool {
 		return network.Run("ledger", "skip-witness", "b").ExitCode == 0
