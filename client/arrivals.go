@@ -16,6 +16,15 @@ import (
 type arrivalReader struct {
 	client *Client
 	lists  map[ir.LinkID]*arrivalList
+	// accepted has the responses of FindArrival for accepted batches.
+	accepted map[batchKey]*hopgatev1.FindArrivalResponse
+	// refusalSearchCount counts the calls of findRefusal for a batch that has refusals.
+	refusalSearchCount int
+}
+
+type batchKey struct {
+	link         ir.LinkID
+	senderHeight uint64
 }
 
 // arrivalList is one ListArrivals request. The other fields are valid once done is closed.
@@ -33,7 +42,9 @@ type linkArrival struct {
 }
 
 func newArrivalReader(c *Client) *arrivalReader {
-	return &arrivalReader{client: c, lists: map[ir.LinkID]*arrivalList{}}
+	return &arrivalReader{
+		client: c, lists: map[ir.LinkID]*arrivalList{}, accepted: map[batchKey]*hopgatev1.FindArrivalResponse{},
+	}
 }
 
 // prefetchPreferredPath prefetches the path that id takes unless its sender restricted it or an attempt failed.
@@ -81,7 +92,7 @@ func (r *arrivalReader) readLinkState(ctx context.Context, link ir.LinkID) (bloc
 }
 
 // findArrival returns what FindArrival answers for the link of profile and senderHeight. It sends that
-// request only for a batch that may be older than the link's list.
+// request only for a batch that may be older than the link's list, or may have refusals.
 func (r *arrivalReader) findArrival(ctx context.Context, profile *registry.Profile, senderHeight uint64) (*linkArrival, error) {
 	r.prefetchLink(ctx, profile.ID)
 	list := r.lists[profile.ID]
@@ -94,14 +105,40 @@ func (r *arrivalReader) findArrival(ctx context.Context, profile *registry.Profi
 	switch {
 	case index < 0:
 		response.Blocked, response.WindowEnd = list.response.Blocked, list.response.WindowEnd
-	case index == 0 && list.response.Truncated:
+	case index == 0 && list.response.Truncated, arrivals[index].Height <= list.response.LastRefusalHeight:
 		var err error
-		request := &hopgatev1.FindArrivalRequest{Link: uint32(profile.ID), SenderHeight: senderHeight}
-		if response, err = readForStatus(ctx, r.client, profile.To.ID, &r.client.hedges.arrival, service.FindArrival, request); err != nil {
+		if response, err = r.readAccepted(ctx, profile, senderHeight); err != nil {
 			return nil, err
 		}
 	case arrivals[index].SenderHeight == senderHeight:
 		response.Height, response.Time = arrivals[index].Height, arrivals[index].Time
 	}
 	return &linkArrival{FindArrivalResponse: response, readAt: list.readAt}, nil
+}
+
+// readAccepted sends FindArrival, once per batch.
+func (r *arrivalReader) readAccepted(
+	ctx context.Context, profile *registry.Profile, senderHeight uint64,
+) (response *hopgatev1.FindArrivalResponse, err error) {
+	key := batchKey{link: profile.ID, senderHeight: senderHeight}
+	if r.accepted[key] == nil {
+		request := &hopgatev1.FindArrivalRequest{Link: uint32(profile.ID), SenderHeight: senderHeight}
+		r.accepted[key], err = readForStatus(ctx, r.client, profile.To.ID, &r.client.hedges.arrival, service.FindArrival, request)
+	}
+	return r.accepted[key], err
+}
+
+// findRefusal returns why the receiver of the hop at hopIndex refused the message id in the batch of arrival, or nil.
+// A refusal that blames this hop's own evidence is that of another submission, because the batch was accepted.
+func (r *arrivalReader) findRefusal(arrival *linkArrival, id string, hopIndex int) *hopgatev1.Error {
+	if len(arrival.Refusals) > 0 {
+		r.refusalSearchCount++
+	}
+	for _, refusal := range arrival.Refusals {
+		blamesEvidence := int(refusal.Error.GetHop()) == hopIndex+1 && refusal.Error.Code != string(ir.CodePolicyViolation)
+		if refusal.ClaimedId == id && !blamesEvidence {
+			return refusal.Error
+		}
+	}
+	return nil
 }

@@ -108,6 +108,14 @@ func Open(directory string, options Options) (*Client, error) {
 	return New(Config{Options: options, Registry: current, Key: secrets.Key, NewTLSConfig: secrets.Credentials.ClientConfig}), nil
 }
 
+// Clone returns a client with the keys, options and registry of c, and without its connections and the digests
+// and verdicts that it remembers. The caller closes it.
+func (c *Client) Clone() *Client {
+	config := c.config
+	config.Registry = c.Registry()
+	return New(config)
+}
+
 // New returns a client that needs no network directory.
 func New(config Config) *Client {
 	config.FailoverTimeout = cmp.Or(config.FailoverTimeout, time.Second)

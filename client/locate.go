@@ -28,22 +28,41 @@ func (c *Client) locate(ctx context.Context, source *hopgatev1.SourceStatus, arr
 	return status
 }
 
-// walkAttempts is walkPath for the latest attempt of source, which must have one.
+// walkAttempts is walkPath for the latest attempt of source, which must have one, or for the first if that is ahead.
 func (c *Client) walkAttempts(
 	ctx context.Context, status *Status, source *hopgatev1.SourceStatus, arrivals *arrivalReader,
 ) (hasArrived bool) {
 	first, latest := source.Attempts[0], getLatestAttempt(source)
 	hasArrived = c.walkPath(ctx, status, latest, arrivals)
 	isSamePath := slices.EqualFunc(first.Path, latest.Path, func(a, b *hopgatev1.Link) bool { return a.Id == b.Id })
-	isInTransit := status.BlockedBy == BlockedByFinality || status.BlockedBy == BlockedByRelay
-	if isInTransit && first != latest && isSamePath {
-		// A new attempt is not late until it reaches the fault that blocks the first, and then not for as long.
-		earlier := convertSourceStatus(source)
-		if c.walkPath(ctx, earlier, first, arrivals); earlier.BlockedBy.isPathFault() {
-			status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
-		}
+	// Another path may have a ledger that does not answer, which is worth a timeout only while that attempt is on time.
+	if first == latest || hasArrived || !isSamePath && !isFirstAttemptOnTime(source) {
+		return hasArrived
 	}
-	return hasArrived
+	earlier := &Status{ID: status.ID, Hops: convertPath(first.Path), ExpectedBy: convertTime(first.ExpectedBy)}
+	c.walkPath(ctx, earlier, first, arrivals)
+	isAhead := !status.BlockedBy.isInTransit() || !earlier.ExpectedBy.After(status.ExpectedBy)
+	switch {
+	case earlier.BlockedBy.isInTransit() && first.ExpectedBy != nil && isAhead:
+		earlier.FollowsFirstAttempt = true
+		status.copyTrace(earlier)
+	case isSamePath && earlier.BlockedBy.isPathFault() &&
+		(status.BlockedBy == BlockedByFinality || status.BlockedBy == BlockedByRelay):
+		// A new attempt is not late until it reaches the fault that blocks the first, and then not for as long.
+		status.BlockedBy, status.Reason = earlier.BlockedBy, earlier.Reason
+	}
+	return false
+}
+
+// isFirstAttemptOnTime reports whether source has several attempts, and the first one's expected time has not passed.
+func isFirstAttemptOnTime(source *hopgatev1.SourceStatus) bool {
+	return len(source.Attempts) > 1 && time.Since(convertTime(source.Attempts[0].ExpectedBy)) < relayTolerance
+}
+
+// copyTrace copies the fields that walkAttempts sets, except for Unreachable.
+func (s *Status) copyTrace(trace *Status) {
+	s.At, s.BlockedBy, s.Reason, s.Late = trace.At, trace.BlockedBy, trace.Reason, trace.Late
+	s.Hops, s.ExpectedBy, s.FollowsFirstAttempt = slices.Clone(trace.Hops), trace.ExpectedBy, trace.FollowsFirstAttempt
 }
 
 // getLatestAttempt returns nil if source has no attempt.
@@ -53,6 +72,9 @@ func getLatestAttempt(source *hopgatev1.SourceStatus) *hopgatev1.Attempt {
 	}
 	return source.Attempts[len(source.Attempts)-1]
 }
+
+// isInTransit reports whether b is one of a path's own delays.
+func (b Blocker) isInTransit() bool { return b == BlockedByFinality || b == BlockedByChallengeWindow }
 
 // isPathFault reports whether b holds up every attempt that reaches the same hop.
 func (b Blocker) isPathFault() bool {
@@ -69,11 +91,19 @@ func (s *Status) markLate() {
 	}
 }
 
-// explainOverdue sets Late and BlockedBy, and prefixes Reason, if the source knows that the message is late.
+// explainOverdue adds what the source knows to a traced status. If the message is late, it sets Late and BlockedBy,
+// and prefixes Reason.
 func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 	hasPassed := func(at time.Time) bool { return !at.IsZero() && now.After(at) }
+	if !hasPassed(s.Deadline) && source.ChannelClosedBy == "" {
+		s.explainOtherAttempts()
+	}
 	var cause string
 	switch {
+	case source.ChannelClosedBy != "":
+		s.BlockedBy, s.BlockerID = BlockedByClosedChannel, source.ChannelClosedBy
+		cause = fmt.Sprintf("%s has failed, which closed the ordered channel %q; the source waits for the "+
+			"destination's verdict, and requests it with cancel attempts", s.BlockerID, s.Channel)
 	case hasPassed(s.Deadline):
 		s.BlockedBy = BlockedByDeadline
 		cause = "the deadline has passed; the message expires unless the destination has executed it"
@@ -96,6 +126,16 @@ func (s *Status) explainOverdue(source *hopgatev1.SourceStatus, now time.Time) {
 		cause += "; " + s.Reason
 	}
 	s.Late, s.Reason = true, cause
+}
+
+// explainOtherAttempts appends to Reason that the attempt in Hops need not be the one that decides the message.
+func (s *Status) explainOtherAttempts() {
+	switch {
+	case s.Cancelling:
+		s.Reason += "; a cancellation is requested, but a delivery that arrives before it still executes the message"
+	case len(s.Attempts) > 1 && !s.FollowsFirstAttempt && s.BlockedBy == BlockedByChallengeWindow:
+		s.Reason += "; an earlier attempt may arrive sooner"
+	}
 }
 
 // walkPath follows attempt to the first hop that it has not passed, and reports whether it passed all.
@@ -134,12 +174,16 @@ func (c *Client) walkPath(
 			return false
 		}
 		height, sentAt = arrival.Height, convertTime(arrival.Time)
-		status.At = link.To
-		status.Hops[index].Passed = true
 		status.Hops[index].Time = sentAt
+		if refusal := arrivals.findRefusal(arrival, status.ID, index); refusal != nil {
+			status.Hops[index].Refusal, status.BlockedBy, status.Late = ir.Code(refusal.Code), BlockedByRetry, true
+			status.Reason = fmt.Sprintf("%s refused the attempt with %s: %s", link.To, refusal.Code, refusal.Detail)
+			return false
+		}
+		status.At, status.Hops[index].Passed = link.To, true
 	}
 	status.BlockedBy = BlockedByRetry
-	status.Reason = fmt.Sprintf("the attempt's batch reached %s without an outcome: the attempt was dropped or refused (see `hopgate refusals`), and the source will retry", status.At)
+	status.Reason = fmt.Sprintf("the attempt's batch reached %s without an outcome: the attempt was dropped or refused (see `hopgate refusals`)", status.At)
 	return true
 }
 

@@ -31,6 +31,9 @@ const (
 	BlockedByLink        Blocker = "link"
 	BlockedByUnreachable Blocker = "ledger_unreachable"
 	BlockedByPredecessor Blocker = "channel_predecessor"
+	// BlockedByClosedChannel means that an earlier message of the ordered channel has failed, and the source
+	// has yet to learn this message's verdict.
+	BlockedByClosedChannel Blocker = "channel_closed"
 	// BlockedByApplication means that the destination has verified the message, and its application has deferred it.
 	BlockedByApplication Blocker = "application"
 	// BlockedByRetry means that an attempt is lost or overdue, and the source makes further ones.
@@ -62,6 +65,8 @@ type Hop struct {
 	Unknown bool `json:"unknown,omitempty"`
 	// Blocked marks a hop that is not passed, on a link that accepts nothing.
 	Blocked bool `json:"blocked,omitempty"`
+	// Refusal is the code with which the receiver refused the attempt. The hop is then not passed.
+	Refusal ir.Code `json:"refusal,omitempty"`
 	// WindowEnd is the estimated end of the challenge window of the hop that the message waits for.
 	WindowEnd time.Time `json:"window_end,omitzero"`
 	// Receipt is the receipt's hash in hexadecimal, once the destination has verified it.
@@ -72,6 +77,8 @@ type Hop struct {
 
 // Attempt is one try of a message.
 type Attempt struct {
+	// Number identifies the attempt in proofs and refusals. It is 1 for the first one. Later numbers come from a
+	// counter of the stream, so they do not count the message's attempts.
 	Number uint64 `json:"number"`
 	// Kind is "deliver", "cancel" or "expire".
 	Kind string `json:"kind"`
@@ -113,6 +120,9 @@ type Status struct {
 	Hops []Hop `json:"hops"`
 	// Attempts holds the first and the latest attempt of a pending message, or the deciding one.
 	Attempts []Attempt `json:"attempts,omitempty"`
+	// FollowsFirstAttempt is set if Hops and ExpectedBy are those of the first attempt, because that is in transit
+	// and is expected before the latest one.
+	FollowsFirstAttempt bool `json:"follows_first_attempt,omitempty"`
 
 	// Late marks a pending message that is overdue, or that waits for more than its path's delays. A retry
 	// does not clear it. Reason says why.
@@ -120,10 +130,10 @@ type Status struct {
 	// At is the last ledger that is known to have accepted a pending message.
 	At        string  `json:"at,omitempty"`
 	BlockedBy Blocker `json:"blocked_by,omitempty"`
-	// BlockerID is the undecided message at the head of the channel, with BlockedByPredecessor. It is empty for
-	// messages that were saved under rules version 1.
+	// BlockerID is the undecided message at the head of the channel with BlockedByPredecessor, and the failed one
+	// with BlockedByClosedChannel. It is empty for messages that were saved under rules version 1.
 	BlockerID string `json:"blocker_id,omitempty"`
-	// ExpectedBy is when the latest attempt's outcome is final if nothing fails.
+	// ExpectedBy is when the outcome of the attempt in Hops is final if nothing fails.
 	ExpectedBy time.Time `json:"expected_by,omitzero"`
 	Cancelling bool      `json:"cancelling,omitempty"`
 
@@ -139,6 +149,14 @@ type Status struct {
 
 func convertLink(link *hopgatev1.Link) Link {
 	return Link{From: link.GetFrom(), To: link.GetTo(), Protocol: link.GetProtocol(), Settlement: link.GetSettlement()}
+}
+
+func convertPath(path []*hopgatev1.Link) []Hop {
+	hops := make([]Hop, len(path))
+	for index, link := range path {
+		hops[index] = Hop{Link: convertLink(link), LinkID: ir.LinkID(link.Id)}
+	}
+	return hops
 }
 
 func convertAttempt(attempt *hopgatev1.Attempt) Attempt {
@@ -181,7 +199,7 @@ func (s *Status) setVerdictWithoutResult(verdict string) {
 // setArrival copies what the destination has verified.
 func (s *Status) setArrival(destination *hopgatev1.GetDestinationStatusResponse) {
 	s.setHeader(destination.Header)
-	s.Hops = []Hop{}
+	s.Hops, s.FollowsFirstAttempt = []Hop{}, false
 	for _, hop := range destination.Hops {
 		s.Hops = append(s.Hops, Hop{
 			Link: convertLink(hop.Link), LinkID: ir.LinkID(hop.Link.GetId()),
@@ -206,10 +224,7 @@ func convertSourceStatus(source *hopgatev1.SourceStatus) *Status {
 	status.Cancelling, status.Caller = source.Cancelling, source.Caller
 	for _, attempt := range source.Attempts {
 		status.Attempts = append(status.Attempts, convertAttempt(attempt))
-		status.Hops = status.Hops[:0]
-		for _, link := range attempt.Path {
-			status.Hops = append(status.Hops, Hop{Link: convertLink(link), LinkID: ir.LinkID(link.Id)})
-		}
+		status.Hops = convertPath(attempt.Path)
 	}
 	if source.NeedsResolution {
 		status.NeedsResolution, status.OutcomeUnknown, status.Late = true, true, true

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 	"github.com/fallowmere/hopgate/registry"
@@ -135,7 +137,17 @@ type listTracer struct {
 // attemptTrace is the result of walkAttempts for the attempts that the source made at height.
 type attemptTrace struct {
 	height uint64
+	// first is the first attempt of the traced message.
+	first *hopgatev1.Attempt
+	// hasRefusals is set if a traced batch has refusals, each of which concerns one message.
+	hasRefusals bool
 	*Status
+}
+
+// appliesTo reports whether walkAttempts would repeat t for source, whose latest attempt has the same path.
+func (t attemptTrace) appliesTo(source *hopgatev1.SourceStatus) bool {
+	return t.height == getLatestAttempt(source).Height && !t.hasRefusals &&
+		(proto.Equal(t.first, source.Attempts[0]) || !t.FollowsFirstAttempt && !isFirstAttemptOnTime(source))
 }
 
 func newListTracer(c *Client) *listTracer {
@@ -171,9 +183,6 @@ func (t *listTracer) readPage(
 			continue
 		}
 		status.OutcomeUnknown, status.Reason = true, "waits for the outcome of its latest attempt"
-		if status.Cancelling {
-			status.Reason = "waits for the outcome of its cancellation"
-		}
 		if len(sources[index].Attempts) > 0 {
 			t.traceAttempt(ctx, status, sources[index], &traceBudget)
 		}
@@ -219,7 +228,7 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *h
 	path := ir.NewPath(links...)
 	trace, isTraced := t.latest[path]
 	switch {
-	case isTraced && trace.height == attempt.Height:
+	case isTraced && trace.appliesTo(source):
 	case isTraced && trace.height < attempt.Height && trace.BlockedBy.isPathFault():
 		// Links are FIFO queues, so the fault also holds up every later attempt on the path.
 		status.BlockedBy, status.Reason = trace.BlockedBy, trace.Reason
@@ -228,14 +237,14 @@ func (t *listTracer) traceAttempt(ctx context.Context, status *Status, source *h
 		return
 	default:
 		*budget--
-		trace = attemptTrace{height: attempt.Height, Status: convertSourceStatus(source)}
+		trace = attemptTrace{height: attempt.Height, first: source.Attempts[0], Status: convertSourceStatus(source)}
+		searchCount := t.arrivals.refusalSearchCount
 		if t.client.walkAttempts(ctx, trace.Status, source, t.arrivals) {
 			trace.BlockedBy = ""
 			trace.Reason = "has reached " + trace.At + ", and waits for the decision there or for its acknowledgement"
 		}
+		trace.hasRefusals = t.arrivals.refusalSearchCount > searchCount
 		t.latest[path] = trace
 	}
-	status.At, status.BlockedBy, status.Reason = trace.At, trace.BlockedBy, trace.Reason
-	status.ExpectedBy = trace.ExpectedBy
-	copy(status.Hops, trace.Hops)
+	status.copyTrace(trace.Status)
 }

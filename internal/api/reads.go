@@ -88,12 +88,17 @@ func (s *server) checkInboundLink(gateway inspect.Gateway, link ir.LinkID) *ir.E
 
 func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopgatev1.FindArrivalRequest]) (*connect.Response[hopgatev1.FindArrivalResponse], error) {
 	link := ir.LinkID(request.Msg.Link)
-	arrival, _, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (inspect.Arrival, *ir.Error) {
+	type result struct {
+		inspect.Arrival
+		refusals []inspect.Refusal
+	}
+	arrival, current, err := readMonotonic(ctx, s, func(gateway inspect.Gateway) (result, *ir.Error) {
 		if err := s.checkInboundLink(gateway, link); err != nil {
-			return inspect.Arrival{}, err
+			return result{}, err
 		}
-		return gateway.FindArrival(link, request.Msg.SenderHeight), nil
-	}, func(arrival inspect.Arrival) bool { return arrival.Accepted })
+		arrival := gateway.FindArrival(link, request.Msg.SenderHeight)
+		return result{arrival, listArrivalRefusals(gateway, link, arrival.Height)}, nil
+	}, func(arrival result) bool { return arrival.Accepted })
 	if err != nil {
 		return nil, toRPCError(err)
 	}
@@ -103,15 +108,18 @@ func (s *server) FindArrival(ctx context.Context, request *connect.Request[hopga
 		Time:      convertTime(arrival.Time),
 		Blocked:   arrival.Blocked,
 		WindowEnd: convertTime(arrival.WindowEnd),
+		Refusals:  convertAll(arrival.refusals, converter{current}.convertRefusal),
 	}), nil
 }
 
 func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopgatev1.ListArrivalsRequest]) (*connect.Response[hopgatev1.ListArrivalsResponse], error) {
 	link := ir.LinkID(request.Msg.Link)
+	var lastRefusalHeight uint64
 	return serveRead(ctx, s, func(gateway inspect.Gateway) (inspect.ArrivalList, *ir.Error) {
 		if err := s.checkInboundLink(gateway, link); err != nil {
 			return inspect.ArrivalList{}, err
 		}
+		lastRefusalHeight = getLastRefusalHeight(gateway)
 		return gateway.ListArrivals(link, maxArrivalCount), nil
 	}, func(list inspect.ArrivalList, _ *registry.Registry) *hopgatev1.ListArrivalsResponse {
 		arrivals := convertAll(list.Batches, func(batch inspect.AcceptedBatch) *hopgatev1.Arrival {
@@ -119,7 +127,7 @@ func (s *server) ListArrivals(ctx context.Context, request *connect.Request[hopg
 		})
 		return &hopgatev1.ListArrivalsResponse{
 			Arrivals: arrivals, Truncated: list.IsTruncated, Blocked: list.Blocked,
-			WindowEnd: convertTime(list.WindowEnd),
+			WindowEnd: convertTime(list.WindowEnd), LastRefusalHeight: lastRefusalHeight,
 		}
 	})
 }

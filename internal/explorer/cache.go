@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
@@ -76,7 +77,7 @@ func (c *cache[T]) getResult() result[T] {
 	case time.Since(c.updatedAt) > maxAge:
 		return result[T]{IsLoading: true}
 	case c.err != nil:
-		return result[T]{Error: c.err.Error()}
+		return result[T]{Error: ir.AsError(c.err, ir.CodeUnavailable).Detail}
 	}
 	return result[T]{Value: c.value}
 }

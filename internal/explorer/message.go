@@ -31,16 +31,27 @@ type hopView struct {
 	WindowMs ir.Duration `json:"window_ms,omitempty"`
 }
 
-func (s *server) parseID(r *http.Request) (ir.MessageID, error) {
-	return s.network.ParseMessageID(r.Context(), r.URL.Query().Get("id"))
+// parseMessage returns the parameters id and digest. The digest is optional.
+func (s *server) parseMessage(r *http.Request) (id ir.MessageID, digest ir.Hash, err error) {
+	if text := r.URL.Query().Get("digest"); text != "" && digest.UnmarshalText([]byte(text)) != nil {
+		return id, digest, ir.Errorf(ir.CodeInvalidArgument, "digest is %.80q, expected 64 hexadecimal digits", text)
+	}
+	id, err = s.network.ParseMessageID(r.Context(), r.URL.Query().Get("id"))
+	return id, digest, err
 }
 
 func (s *server) getMessage(r *http.Request) (any, error) {
-	id, err := s.parseID(r)
+	id, digest, err := s.parseMessage(r)
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.network.GetStatus(r.Context(), id)
+	network := s.network
+	if digest != (ir.Hash{}) {
+		// A client remembers the digest as confirmed, which must not apply to the lookups of other viewers.
+		network = network.Clone()
+		defer network.Close()
+	}
+	status, err := network.GetStatusByDigest(r.Context(), id, digest)
 	if err != nil {
 		return nil, err
 	}
@@ -63,11 +74,11 @@ func describeHops(current *registry.Registry, status *client.Status) []hopView {
 }
 
 func (s *server) fetchProof(r *http.Request) (*ir.Proof, error) {
-	id, err := s.parseID(r)
+	id, digest, err := s.parseMessage(r)
 	if err != nil {
 		return nil, err
 	}
-	return s.network.GetProof(r.Context(), id)
+	return s.network.GetProofByDigest(r.Context(), id, digest)
 }
 
 func (s *server) getProof(r *http.Request) (any, error) {
@@ -100,7 +111,7 @@ func (s *server) getEvidence(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, _ := s.parseID(r) // fetchProof has parsed it.
+	id, _, _ := s.parseMessage(r) // fetchProof has parsed it.
 	checked, expectedID := verifyProof(s.network.Registry(), proof), s.network.FormatMessageID(id)
 	if checked.Error == nil && checked.ID != expectedID {
 		failure := ir.Errorf(ir.CodeWrongEndpoint, "the proof is of message %s, expected %s", checked.ID, expectedID)

@@ -15,26 +15,31 @@ type Advice struct {
 	Messages *MessageQuery `json:"messages,omitempty"`
 }
 
+// closedChannelRemedy is how the messages of a closed ordered channel are sent again.
+const closedChannelRemedy = "send the channel's failed messages again, in order, on a new channel or after " +
+	"`hopgate channel delete`"
+
+// adviceByVerdict has remedies that precede the resend, which getResendAdvice appends for a failed message.
 var adviceByVerdict = map[string]Advice{
 	ir.VerdictExpired.String(): {
 		Explanation: "The message had not executed by its deadline, and it never will.",
-		Remedy:      "Check the path with `hopgate health`, then send it again, with a longer timeout if needed.",
+		Remedy:      "Check the path with `hopgate health`, and choose a longer timeout if needed. Then",
 	},
 	ir.VerdictCancelled.String(): {
 		Explanation: "A cancellation was decided before the message executed, and it never will.",
-		Remedy:      "Send it again if it is still needed.",
+		Remedy:      "If it is still needed,",
 	},
 	ir.VerdictPolicyRefused.String(): {
 		Explanation: "The application's policy does not allow this source or sender, so the message did not execute.",
-		Remedy:      "Check `hopgate policy list`, change the policy with `hopgate policy set`, then send it again.",
+		Remedy:      "Check `hopgate policy list`, and change the policy with `hopgate policy set`. Then",
 	},
 	ir.VerdictChannelClosed.String(): {
 		Explanation: "An earlier message of its ordered channel failed, so this one did not execute.",
-		Remedy:      "Send the channel's failed messages again, in order, on a new channel.",
+		Remedy:      "That failure has closed the channel, so",
 	},
 	ir.VerdictIDConflict.String(): {
 		Explanation: "The destination decided another message under this ID, so this one did not execute.",
-		Remedy:      "Repair the stream as `hopgate health` advises, then send it again.",
+		Remedy:      "Repair the stream as `hopgate health` advises. Then",
 	},
 	ir.VerdictApplicationError.String(): {
 		Explanation: "The application ran and returned an error, and its writes were rolled back.",
@@ -42,11 +47,27 @@ var adviceByVerdict = map[string]Advice{
 	},
 }
 
+// getResendAdvice completes the remedy of a failed message.
+func getResendAdvice(status *client.Status) string {
+	switch {
+	case status.Verdict == ir.VerdictChannelClosed.String():
+		return closedChannelRemedy + "."
+	case status.Ordered:
+		return closedChannelRemedy + ": the failure has closed its ordered channel."
+	case status.Deadline.IsZero(): // No ledger that answers has the header.
+		return "send it again. If it was ordered, its channel is closed: " + closedChannelRemedy + "."
+	}
+	return "send it again."
+}
+
 // GetAdvice returns nil for a message that is pending or has executed without an error.
 func GetAdvice(status *client.Status) *Advice {
 	advice, isFound := adviceByVerdict[status.Verdict]
 	if !isFound {
 		return nil
+	}
+	if status.State == client.StateFailed {
+		advice.Remedy += " " + getResendAdvice(status)
 	}
 	if status.Resolved && status.ResolvedVerdict == "" && status.State == client.StateFailed {
 		advice.Explanation = "No ledger could tell the outcome, and an administrator settled the message as failed."

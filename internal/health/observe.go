@@ -26,6 +26,8 @@ const (
 	probeTimeout = 5 * time.Second
 	// channelListTimeout is how long all pages of a ledger's channels may take.
 	channelListTimeout = 30 * time.Second
+	// installationTimeout is the part of probeTimeout in which a ledger may catch up with the newest revision.
+	installationTimeout, installationPollInterval = 4 * time.Second, 100 * time.Millisecond
 	// maxRefusalCount is the length of a ledger's refusal log.
 	maxRefusalCount = 8192
 	// ledgerConcurrency and processConcurrency bound the open connections.
@@ -85,7 +87,7 @@ func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Obs
 	group.Go(func() { observed.Processes = o.observeProcesses(ctx) })
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,
 		func(ledger registry.Ledger) (string, LedgerObservation) {
-			observed := o.observeLedger(ctx, ledger.Name)
+			observed := o.observeLedger(ctx, ledger.Name, observed.Registry.Revision())
 			ctx, cancel := context.WithTimeout(ctx, channelListTimeout)
 			defer cancel()
 			observed.ChannelsErr = o.Client.CompleteChannels(ctx, observed.Overview)
@@ -124,18 +126,33 @@ func resampleDisks(observed Observation, fetchJobAge func(registry.Process) time
 		}))
 }
 
-func (o *Observer) observeLedger(ctx context.Context, name string) (observed LedgerObservation) {
+func (o *Observer) observeLedger(ctx context.Context, name string, revision uint64) (observed LedgerObservation) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	group.Go(func() { observed.Replicas, _ = o.Client.ListReplicas(ctx, name) }) // name is in the registry.
-	observed.Overview, observed.Err = o.Client.GetOverview(ctx, name)
+	observed.Overview, observed.Err = o.readCurrentOverview(ctx, name, revision)
 	if len(observed.Overview.GetRefusals()) > 0 {
 		observed.Refusals, observed.RefusalsErr = o.ReadRefusals(ctx, name)
 	}
 	observed.ForkedRevision = o.findForkedRevision(ctx, name, observed.Overview.GetRevision())
 	group.Wait()
 	return observed
+}
+
+// readCurrentOverview returns the overview of the ledger called name once that has installed revision, or else the
+// last one before installationTimeout. Ledgers install a revision one after another, so one sample cannot tell a
+// change in progress from an interrupted one.
+func (o *Observer) readCurrentOverview(ctx context.Context, name string, revision uint64) (*client.Overview, error) {
+	installation, cancel := context.WithTimeout(ctx, installationTimeout)
+	defer cancel()
+	overview, err := o.Client.GetOverview(ctx, name)
+	for err == nil && overview.Revision < revision && timeutil.Sleep(installation, installationPollInterval) {
+		if later, err := o.Client.GetOverview(installation, name); err == nil {
+			overview = later
+		}
+	}
+	return overview, err
 }
 
 // findForkedRevision compares the last revision that both the observer and the ledger called name have, which binds

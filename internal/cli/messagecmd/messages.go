@@ -56,11 +56,11 @@ func newMessagesCommand(c *command.Context) *cobra.Command {
 func printUnsettled(
 	ctx context.Context, c *command.Context, network *client.Client, filter client.MessageFilter,
 ) error {
-	header := []string{"ID", "CHANNEL", "SENT", "ATTEMPTS", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
+	header := []string{"ID", "CHANNEL", "SENT", "LATEST ATTEMPT", "STATUS", "EXPECTED BY", "DEADLINE", "REASON"}
 	list := newListPrinter(c, header, func(status *client.Status) []any {
 		first, last := status.Attempts[0], status.Attempts[len(status.Attempts)-1]
 		return []any{
-			status.ID, cmp.Or(status.Channel, "-"), formatTime(first.Time), last.Number, formatState(status),
+			status.ID, cmp.Or(status.Channel, "-"), formatTime(first.Time), formatTime(last.Time), formatState(status),
 			formatTime(status.ExpectedBy), formatTime(status.Deadline), status.Reason,
 		}
 	})

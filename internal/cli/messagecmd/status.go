@@ -104,14 +104,21 @@ func printStatus(c *command.Context, status *client.Status) error {
 	if status.State == client.StatePending {
 		addRow("deadline", formatTime(status.Deadline))
 	}
-	for _, attempt := range status.Attempts {
-		addRow(fmt.Sprint("attempt ", attempt.Number), attempt.Kind+" over "+strings.Join(attempt.Path, ","))
+	for index, attempt := range status.Attempts {
+		text := attempt.Kind + " over " + strings.Join(attempt.Path, ",")
+		if len(status.Attempts) > 1 && (index == 0) == status.FollowsFirstAttempt {
+			text += ", whose hops follow"
+		}
+		addRow(getAttemptLabel(status, attempt), text)
 	}
 	for index, hop := range status.Hops {
 		progress := "not passed"
-		if hop.Passed {
+		switch {
+		case hop.Passed:
 			progress = "received " + formatTime(hop.Time)
-		} else if hop.Unknown {
+		case hop.Refusal != "":
+			progress = "refused with " + string(hop.Refusal)
+		case hop.Unknown:
 			progress = "unknown"
 		}
 		if hop.Receipt != "" {
@@ -120,6 +127,17 @@ func printStatus(c *command.Context, status *client.Status) error {
 		fmt.Fprintf(table, "hop %d:\t%s\t%s\n", index+1, formatLink(hop.From, hop.To, hop.Protocol), progress)
 	}
 	return table.Flush()
+}
+
+// getAttemptLabel omits attempt.Number, which is not a count of the message's attempts.
+func getAttemptLabel(status *client.Status, attempt client.Attempt) string {
+	switch {
+	case status.Verdict != "":
+		return "deciding attempt"
+	case attempt.Number == 1:
+		return "first attempt"
+	}
+	return "latest attempt"
 }
 
 // formatState returns the state, with the lateness of a pending message.

@@ -676,7 +676,9 @@ type FindArrivalResponse struct {
 	// Why the link accepts nothing.
 	Blocked string `protobuf:"bytes,4,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// When the challenge window of the link's next batch ends, if that batch is claimed. An outage extends it.
-	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	WindowEnd *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	// The refusals of messages on the link that the accepting block logged, except for duplicate_message.
+	Refusals      []*Refusal `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *FindArrivalResponse) GetBlocked() string {
 func (x *FindArrivalResponse) GetWindowEnd() *timestamppb.Timestamp {
 	if x != nil {
 		return x.WindowEnd
+	}
+	return nil
+}
+
+func (x *FindArrivalResponse) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -861,9 +870,11 @@ type ListArrivalsResponse struct {
 	// Why the link accepts nothing.
 	Blocked string `protobuf:"bytes,3,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// As in FindArrivalResponse.
-	WindowEnd     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WindowEnd *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	// The height of the ledger's newest refusal. A batch that a later block accepted has none.
+	LastRefusalHeight uint64 `protobuf:"varint,5,opt,name=last_refusal_height,json=lastRefusalHeight,proto3" json:"last_refusal_height,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListArrivalsResponse) Reset() {
@@ -922,6 +933,13 @@ func (x *ListArrivalsResponse) GetWindowEnd() *timestamppb.Timestamp {
 		return x.WindowEnd
 	}
 	return nil
+}
+
+func (x *ListArrivalsResponse) GetLastRefusalHeight() uint64 {
+	if x != nil {
+		return x.LastRefusalHeight
+	}
+	return 0
 }
 
 type ListUnsettledRequest struct {
@@ -2812,26 +2830,28 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\breleased\x18\x0e \x01(\bR\breleased\"M\n" +
 	"\x12FindArrivalRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\x12#\n" +
-	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\xce\x01\n" +
+	"\rsender_height\x18\x02 \x01(\x04R\fsenderHeight\"\xff\x01\n" +
 	"\x13FindArrivalResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
 	"\ablocked\x18\x04 \x01(\tR\ablocked\x129\n" +
 	"\n" +
-	"window_end\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\")\n" +
+	"window_end\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x12/\n" +
+	"\brefusals\x18\x06 \x03(\v2\x13.hopgate.v1.RefusalR\brefusals\")\n" +
 	"\x13ListArrivalsRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\rR\x04link\"v\n" +
 	"\aArrival\x12#\n" +
 	"\rsender_height\x18\x01 \x01(\x04R\fsenderHeight\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xba\x01\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xea\x01\n" +
 	"\x14ListArrivalsResponse\x12/\n" +
 	"\barrivals\x18\x01 \x03(\v2\x13.hopgate.v1.ArrivalR\barrivals\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12\x18\n" +
 	"\ablocked\x18\x03 \x01(\tR\ablocked\x129\n" +
 	"\n" +
-	"window_end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\"\xe6\x01\n" +
+	"window_end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x12.\n" +
+	"\x13last_refusal_height\x18\x05 \x01(\x04R\x11lastRefusalHeight\"\xe6\x01\n" +
 	"\x14ListUnsettledRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x14\n" +
@@ -3077,78 +3097,79 @@ var file_hopgate_v1_ledger_proto_depIdxs = []int32{
 	52, // 6: hopgate.v1.GetDestinationStatusResponse.hops:type_name -> hopgate.v1.Hop
 	49, // 7: hopgate.v1.FindArrivalResponse.time:type_name -> google.protobuf.Timestamp
 	49, // 8: hopgate.v1.FindArrivalResponse.window_end:type_name -> google.protobuf.Timestamp
-	49, // 9: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
-	12, // 10: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
-	49, // 11: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
-	48, // 12: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
-	53, // 13: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
-	54, // 14: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	54, // 15: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
-	0,  // 16: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
-	0,  // 17: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
-	49, // 18: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
-	55, // 19: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
-	45, // 20: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
-	56, // 21: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
-	57, // 22: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
-	58, // 23: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
-	59, // 24: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	60, // 25: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	61, // 26: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
-	62, // 27: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
-	47, // 28: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
-	39, // 29: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
-	38, // 30: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
-	59, // 31: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
-	60, // 32: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
-	49, // 33: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
-	49, // 34: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
-	40, // 35: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
-	1,  // 36: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
-	3,  // 37: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
-	5,  // 38: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
-	7,  // 39: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
-	9,  // 40: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
-	11, // 41: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
-	14, // 42: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
-	16, // 43: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
-	18, // 44: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
-	20, // 45: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
-	22, // 46: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
-	24, // 47: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
-	26, // 48: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
-	28, // 49: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
-	30, // 50: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
-	32, // 51: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
-	34, // 52: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
-	36, // 53: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
-	41, // 54: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
-	43, // 55: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
-	2,  // 56: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
-	4,  // 57: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
-	6,  // 58: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
-	8,  // 59: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
-	10, // 60: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
-	13, // 61: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
-	15, // 62: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
-	17, // 63: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
-	19, // 64: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
-	21, // 65: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
-	23, // 66: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
-	25, // 67: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
-	27, // 68: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
-	29, // 69: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
-	31, // 70: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
-	33, // 71: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
-	35, // 72: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
-	37, // 73: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
-	42, // 74: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
-	44, // 75: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
-	56, // [56:76] is the sub-list for method output_type
-	36, // [36:56] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	53, // 9: hopgate.v1.FindArrivalResponse.refusals:type_name -> hopgate.v1.Refusal
+	49, // 10: hopgate.v1.Arrival.time:type_name -> google.protobuf.Timestamp
+	12, // 11: hopgate.v1.ListArrivalsResponse.arrivals:type_name -> hopgate.v1.Arrival
+	49, // 12: hopgate.v1.ListArrivalsResponse.window_end:type_name -> google.protobuf.Timestamp
+	48, // 13: hopgate.v1.ListUnsettledResponse.messages:type_name -> hopgate.v1.SourceStatus
+	53, // 14: hopgate.v1.ListRefusalsResponse.refusals:type_name -> hopgate.v1.Refusal
+	54, // 15: hopgate.v1.ReadInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	54, // 16: hopgate.v1.FollowInboxResponse.entries:type_name -> hopgate.v1.InboxEntry
+	0,  // 17: hopgate.v1.GetLogBoundsRequest.log:type_name -> hopgate.v1.Log
+	0,  // 18: hopgate.v1.FollowLogRequest.log:type_name -> hopgate.v1.Log
+	49, // 19: hopgate.v1.GetOverviewResponse.time:type_name -> google.protobuf.Timestamp
+	55, // 20: hopgate.v1.GetOverviewResponse.totals:type_name -> hopgate.v1.Totals
+	45, // 21: hopgate.v1.GetOverviewResponse.refusals:type_name -> hopgate.v1.GetOverviewResponse.RefusalsEntry
+	56, // 22: hopgate.v1.GetOverviewResponse.outbound:type_name -> hopgate.v1.OutboundLink
+	57, // 23: hopgate.v1.GetOverviewResponse.inbound:type_name -> hopgate.v1.InboundLink
+	58, // 24: hopgate.v1.GetOverviewResponse.streams:type_name -> hopgate.v1.Stream
+	59, // 25: hopgate.v1.GetOverviewResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	60, // 26: hopgate.v1.GetOverviewResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	61, // 27: hopgate.v1.GetOverviewResponse.applications:type_name -> hopgate.v1.ApplicationState
+	62, // 28: hopgate.v1.GetOverviewResponse.deferred_streams:type_name -> hopgate.v1.DeferredStream
+	47, // 29: hopgate.v1.GetOverviewResponse.rollback:type_name -> hopgate.v1.Error
+	39, // 30: hopgate.v1.GetOverviewResponse.restore:type_name -> hopgate.v1.Restore
+	38, // 31: hopgate.v1.GetOverviewResponse.archive:type_name -> hopgate.v1.ArchiveState
+	59, // 32: hopgate.v1.ListChannelsResponse.stalled_channels:type_name -> hopgate.v1.StalledChannel
+	60, // 33: hopgate.v1.ListChannelsResponse.closed_channels:type_name -> hopgate.v1.ClosedChannel
+	49, // 34: hopgate.v1.ArchiveState.oldest_time:type_name -> google.protobuf.Timestamp
+	49, // 35: hopgate.v1.Restore.time:type_name -> google.protobuf.Timestamp
+	40, // 36: hopgate.v1.Restore.unknown_ranges:type_name -> hopgate.v1.SequenceRange
+	1,  // 37: hopgate.v1.LedgerService.Submit:input_type -> hopgate.v1.SubmitRequest
+	3,  // 38: hopgate.v1.LedgerService.SubmitStream:input_type -> hopgate.v1.SubmitStreamRequest
+	5,  // 39: hopgate.v1.LedgerService.GetSourceStatus:input_type -> hopgate.v1.GetSourceStatusRequest
+	7,  // 40: hopgate.v1.LedgerService.GetDestinationStatus:input_type -> hopgate.v1.GetDestinationStatusRequest
+	9,  // 41: hopgate.v1.LedgerService.FindArrival:input_type -> hopgate.v1.FindArrivalRequest
+	11, // 42: hopgate.v1.LedgerService.ListArrivals:input_type -> hopgate.v1.ListArrivalsRequest
+	14, // 43: hopgate.v1.LedgerService.ListUnsettled:input_type -> hopgate.v1.ListUnsettledRequest
+	16, // 44: hopgate.v1.LedgerService.GetProof:input_type -> hopgate.v1.GetProofRequest
+	18, // 45: hopgate.v1.LedgerService.CertifyHistory:input_type -> hopgate.v1.CertifyHistoryRequest
+	20, // 46: hopgate.v1.LedgerService.ListRefusals:input_type -> hopgate.v1.ListRefusalsRequest
+	22, // 47: hopgate.v1.LedgerService.Query:input_type -> hopgate.v1.QueryRequest
+	24, // 48: hopgate.v1.LedgerService.FollowQuery:input_type -> hopgate.v1.FollowQueryRequest
+	26, // 49: hopgate.v1.LedgerService.ReadInbox:input_type -> hopgate.v1.ReadInboxRequest
+	28, // 50: hopgate.v1.LedgerService.FollowInbox:input_type -> hopgate.v1.FollowInboxRequest
+	30, // 51: hopgate.v1.LedgerService.GetLogBounds:input_type -> hopgate.v1.GetLogBoundsRequest
+	32, // 52: hopgate.v1.LedgerService.FollowLog:input_type -> hopgate.v1.FollowLogRequest
+	34, // 53: hopgate.v1.LedgerService.GetOverview:input_type -> hopgate.v1.GetOverviewRequest
+	36, // 54: hopgate.v1.LedgerService.ListChannels:input_type -> hopgate.v1.ListChannelsRequest
+	41, // 55: hopgate.v1.LedgerService.ListRevisions:input_type -> hopgate.v1.ListRevisionsRequest
+	43, // 56: hopgate.v1.LedgerService.GetReplicaStatus:input_type -> hopgate.v1.GetReplicaStatusRequest
+	2,  // 57: hopgate.v1.LedgerService.Submit:output_type -> hopgate.v1.SubmitResponse
+	4,  // 58: hopgate.v1.LedgerService.SubmitStream:output_type -> hopgate.v1.SubmitStreamResponse
+	6,  // 59: hopgate.v1.LedgerService.GetSourceStatus:output_type -> hopgate.v1.GetSourceStatusResponse
+	8,  // 60: hopgate.v1.LedgerService.GetDestinationStatus:output_type -> hopgate.v1.GetDestinationStatusResponse
+	10, // 61: hopgate.v1.LedgerService.FindArrival:output_type -> hopgate.v1.FindArrivalResponse
+	13, // 62: hopgate.v1.LedgerService.ListArrivals:output_type -> hopgate.v1.ListArrivalsResponse
+	15, // 63: hopgate.v1.LedgerService.ListUnsettled:output_type -> hopgate.v1.ListUnsettledResponse
+	17, // 64: hopgate.v1.LedgerService.GetProof:output_type -> hopgate.v1.GetProofResponse
+	19, // 65: hopgate.v1.LedgerService.CertifyHistory:output_type -> hopgate.v1.CertifyHistoryResponse
+	21, // 66: hopgate.v1.LedgerService.ListRefusals:output_type -> hopgate.v1.ListRefusalsResponse
+	23, // 67: hopgate.v1.LedgerService.Query:output_type -> hopgate.v1.QueryResponse
+	25, // 68: hopgate.v1.LedgerService.FollowQuery:output_type -> hopgate.v1.FollowQueryResponse
+	27, // 69: hopgate.v1.LedgerService.ReadInbox:output_type -> hopgate.v1.ReadInboxResponse
+	29, // 70: hopgate.v1.LedgerService.FollowInbox:output_type -> hopgate.v1.FollowInboxResponse
+	31, // 71: hopgate.v1.LedgerService.GetLogBounds:output_type -> hopgate.v1.GetLogBoundsResponse
+	33, // 72: hopgate.v1.LedgerService.FollowLog:output_type -> hopgate.v1.FollowLogResponse
+	35, // 73: hopgate.v1.LedgerService.GetOverview:output_type -> hopgate.v1.GetOverviewResponse
+	37, // 74: hopgate.v1.LedgerService.ListChannels:output_type -> hopgate.v1.ListChannelsResponse
+	42, // 75: hopgate.v1.LedgerService.ListRevisions:output_type -> hopgate.v1.ListRevisionsResponse
+	44, // 76: hopgate.v1.LedgerService.GetReplicaStatus:output_type -> hopgate.v1.GetReplicaStatusResponse
+	57, // [57:77] is the sub-list for method output_type
+	37, // [37:57] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_hopgate_v1_ledger_proto_init() }

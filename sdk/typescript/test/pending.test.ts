@@ -45,3 +45,55 @@ test("an extended window is no late relay", async () => {
   );
   assert.equal(blockedBy, "challenge_window");
 });
+
+const optimisticRegistry = {
+  records: { links: new Map([[2, { challenge_window_ms: 3_600_000 }]]) },
+  resolveLedger: () => ({ finality_delay_ms: 0 }),
+} as unknown as Registry;
+
+function createAttempt(ageMs: number) {
+  const formatTime = (offsetMs: number) => new Date(Date.now() + offsetMs).toISOString();
+  return { path: [{ id: 2, from: "a", to: "b" }], height: "1", time: formatTime(-ageMs), expectedBy: formatTime(3_600_000 - ageMs) };
+}
+
+test("a cancellation does not move the expected time of the delivery", async () => {
+  const [first, latest] = [createAttempt(60_000), createAttempt(0)];
+  const source = { attempts: [first, latest], expectedBy: latest.expectedBy, cancelling: true };
+  const { expectedBy, reason = "" } = await explainPending(
+    () => optimisticRegistry,
+    source,
+    undefined,
+    () => Promise.resolve({}),
+  );
+  assert.equal(expectedBy?.toISOString(), first.expectedBy);
+  assert.match(reason, /still executes the message/);
+});
+
+test("only the refusal of the attempt itself is named", async () => {
+  const source = { id: "a/b/inbox/1", attempts: [createAttempt(0)], noPath: "the policy allows none" };
+  const refusals = [
+    { claimedId: "a/b/inbox/2", error: { code: "backlog_full" } },
+    { claimedId: source.id, error: { code: "duplicate_batch", hop: 1 } },
+    { claimedId: source.id, error: { code: "policy_violation", hop: 1, detail: "text" } },
+  ];
+  const arrival = { accepted: true, height: "2", time: new Date().toISOString(), refusals };
+  const { reason = "" } = await explainPending(
+    () => optimisticRegistry,
+    source,
+    undefined,
+    () => Promise.resolve(arrival),
+  );
+  assert.match(reason, /allows none; b refused the attempt with policy_violation: text$/);
+});
+
+test("a closed channel is named with its failed message", async () => {
+  const source = { attempts: [createAttempt(0)], channelClosedBy: "a/b/inbox/1" };
+  const { blockedBy, reason = "" } = await explainPending(
+    () => optimisticRegistry,
+    source,
+    undefined,
+    () => Promise.resolve({}),
+  );
+  assert.equal(blockedBy, "channel_closed");
+  assert.match(reason, /^a\/b\/inbox\/1 has failed/);
+});

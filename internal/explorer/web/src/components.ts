@@ -1,6 +1,7 @@
 import type { Resource } from "./api";
 import { type Child, createElement } from "./dom";
 import { decodeBytes, escapeControls, formatBytes, formatIdentifier } from "./format";
+import { renderReason } from "./reason";
 import type { Direction } from "./types";
 import { getLedgerUrl, getMessageUrl } from "./urls";
 
@@ -20,7 +21,10 @@ export function renderLedgerLink(name: string): Child {
   return createElement("a", { href: getLedgerUrl(name), class: "nowrap" }, name);
 }
 
+/** Renders `id` as a link, unless its sequence is 0: that is an acknowledgement, which has no page and reversed ends. */
 export function renderMessageLink(id: string): Child {
+  const streamName = id.replace(/^([^/]*)\/([^/]*)\/(.*)\/0$/s, "$2/$1/$3");
+  if (streamName !== id) return ["Acknowledgement for ", renderUserText(streamName)];
   return createElement("a", { href: getMessageUrl(id), class: "code" }, escapeControls(id));
 }
 
@@ -78,8 +82,12 @@ export function renderNotice(tone: Tone, title: string, ...content: Child[]): Ch
   );
 }
 
-export function renderEmpty(text: string): Child {
+export function renderEmpty(text: Child): Child {
   return createElement("p", "empty", text);
+}
+
+export function renderUnavailable(detail: string): Child {
+  return renderEmpty(["Unavailable: ", renderReason(detail)]);
 }
 
 export function renderLoading(): Child {
@@ -150,7 +158,7 @@ export function renderResource<T>({ value, error }: Resource<T>, renderValue: (v
     renderNotice(
       "bad",
       value ? "This page is out of date" : (titles[error.status] ?? "Unavailable"),
-      renderUserText(error.message),
+      renderReason(error.message),
     );
   return [createElement("div", "notices", notice), value ? renderValue(value) : !error && renderLoading()];
 }

@@ -43,7 +43,7 @@ export function patchContent(parent: Element, ...children: Child[]): void {
 }
 
 function patchChildren(parent: Element, template: Element): void {
-  // Rows must not move while the user is about to follow a message link in them.
+  // Rows must not move while the user is about to follow a message link in them. app.css labels such a list.
   if (parent.matches("tbody:has(a.code:is(:hover, :focus-visible)), .problems:has(a:is(:hover, :focus-visible))"))
     return;
   const expectedNodes = [...template.childNodes];

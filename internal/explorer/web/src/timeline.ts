@@ -8,7 +8,7 @@ import {
 } from "./components";
 import { type Child, createElement } from "./dom";
 import { formatDuration, formatIdentifier, formatQuantity, formatTime } from "./format";
-import type { Hop, Status, ValidProof } from "./types";
+import type { Attempt, Hop, Status, ValidProof } from "./types";
 
 type StepState = "done" | "current" | "future" | "failed";
 
@@ -53,7 +53,9 @@ function renderCountdown({ window_ms: windowMs, window_end: windowEnd }: Hop, no
 }
 
 function describeHopState(hop: Hop, isCurrent: boolean): string {
-  if (hop.passed) return `Accepted by ${hop.to}`;
+  if (hop.refusal) return `Refused by ${hop.to} with ${hop.refusal}`;
+  // Without a receipt, only the arrival of the attempt's batch is known.
+  if (hop.passed) return `${hop.receipt ? "Accepted" : "Received"} by ${hop.to}`;
   if (hop.unknown) return "Unknown";
   if (hop.blocked) return "Blocked: the link accepts nothing";
   return isCurrent ? "In progress" : "Not started";
@@ -72,21 +74,38 @@ function describeHop(hop: Hop, isCurrent: boolean, threshold: number | undefined
 /** Names the attempts that are requests about a message, and cannot execute it. */
 const REQUEST_NAMES: Record<string, string> = { expire: "Expiry request", cancel: "Cancellation request" };
 
-export function getRequestName({ attempts }: Status): string | undefined {
-  return REQUEST_NAMES[attempts?.at(-1)?.kind ?? ""];
+/** Returns the attempt whose hops `status` has. */
+function getTracedAttempt({ attempts, follows_first_attempt: followsFirst }: Status): Attempt | undefined {
+  return attempts?.at(followsFirst ? 0 : -1);
 }
 
-/** Renders the deciding or the latest attempt as of `now`. The path of a request is not the message's journey. */
+export function getRequestName(status: Status): string | undefined {
+  const kind = getTracedAttempt(status)?.kind ?? "";
+  // On a closed channel the source makes cancel attempts by itself, to get the verdict.
+  const isChannelClosed = (status.verdict ?? status.blocked_by) === "channel_closed";
+  return kind === "cancel" && isChannelClosed ? "Verdict request" : REQUEST_NAMES[kind];
+}
+
+export function getAttemptLabel({ verdict }: Status, { number }: Attempt): string {
+  if (verdict) return "Deciding";
+  return number === 1 ? "First" : "Latest";
+}
+
+/** Says what is known of the deliveries of a message whose traced attempt is a request. */
+function describeDeliveries({ attempts, verdict, outcome_unknown: isUnknown }: Status): string {
+  if (verdict) return "No delivery led to an outcome. The ledgers do not keep the paths of those attempts.";
+  const path = attempts?.find(({ kind }) => kind === "deliver")?.path.join(" → ");
+  const outcome = isUnknown ? "Whether a delivery has executed it is unknown." : "It has no outcome so far.";
+  return path ? `The message was sent over ${path}. ${outcome}` : outcome;
+}
+
+/** Renders the traced attempt as of `now`. The path of a request is not the message's journey. */
 export function renderJourney(status: Status, proof: ValidProof | undefined, now: number): Child {
   const requestName = getRequestName(status);
   const timeline = renderTimeline(status, proof, now);
   if (!requestName) return renderCard("Journey", "block times", timeline);
-  const path = status.attempts?.find(({ kind }) => kind === "deliver")?.path.join(" → ");
-  const summary = path
-    ? `The message was sent over ${path}, and no delivery has led to an outcome.`
-    : "No delivery led to an outcome. The ledgers do not keep the paths of those attempts.";
   return [
-    renderCard("Journey", "", renderEmpty(summary)),
+    renderCard("Journey", "", renderEmpty(describeDeliveries(status))),
     renderCard(requestName, "it cannot execute the message", timeline),
   ];
 }
@@ -96,12 +115,12 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
   if (hops.length === 0)
     return renderEmpty("The path is not available: it was pruned, or the ledger that knows it does not answer.");
   const [source = "", destination = ""] = status.id.split("/");
-  const attempt = status.attempts?.at(-1);
+  const attempt = getTracedAttempt(status);
   const sentAt = proof?.sent_at ? new Date(proof.sent_at).toISOString() : attempt?.time;
   const currentIndex = hops.findIndex(({ passed }) => !passed);
   const renderHop = (hop: Hop, index: number) =>
     renderStep(
-      hop.passed ? "done" : index === currentIndex ? "current" : "future",
+      hop.refusal ? "failed" : hop.passed ? "done" : index === currentIndex ? "current" : "future",
       [createElement("span", "muted", `Hop ${index + 1}`), renderDirection(hop), renderProtocol(hop)],
       hop.time,
       index > 0 ? hops[index - 1]?.time : sentAt,
@@ -128,10 +147,10 @@ function renderTimeline(status: Status, proof: ValidProof | undefined, now: numb
     "timeline",
     renderStep(
       "done",
-      createElement("span", "", getRequestName(status) ? "Requested by " : "Sent from ", renderLedgerLink(source)),
+      createElement("span", "", "Sent from ", renderLedgerLink(source)),
       sentAt,
       undefined,
-      attempt && createElement("div", "muted", `Attempt ${attempt.number}, ${attempt.kind}`),
+      attempt && createElement("div", "muted", `${getAttemptLabel(status, attempt)} attempt, ${attempt.kind}`),
     ),
     hops.map(renderHop),
     renderStep(

@@ -74,9 +74,18 @@ export interface Hop extends Direction {
   passed: boolean;
   unknown?: boolean;
   blocked?: boolean;
+  refusal?: string;
   receipt?: string;
   time?: string;
   window_end?: string;
+}
+
+export interface Attempt {
+  /** It is 1 for the first attempt. Later numbers are the stream's, and do not count the message's attempts. */
+  number: number;
+  kind: string;
+  path: string[];
+  time?: string;
 }
 
 export interface Status {
@@ -87,7 +96,8 @@ export interface Status {
   result?: string;
   decided_at?: string;
   hops: Hop[];
-  attempts?: { number: number; kind: string; path: string[]; time?: string }[];
+  attempts?: Attempt[];
+  follows_first_attempt?: boolean;
   at?: string;
   digest?: string;
   outcome_unknown?: boolean;

@@ -15,8 +15,8 @@ export function getLedgerUrl(name: string): string {
   return buildUrl(`ledger/${encodeURIComponent(name)}`);
 }
 
-export function getMessageUrl(id: string): string {
-  return buildUrl(`message/${id.split("/").map(encodeURIComponent).join("/")}`);
+export function getMessageUrl(id: string, digest?: string): string {
+  return buildUrl(`message/${id.split("/").map(encodeURIComponent).join("/")}`, { digest });
 }
 
 export function getMessagesUrl({ failed, ...filter }: MessageQuery): string {

@@ -359,7 +359,7 @@ test("a blocked hop has no countdown, and a channel's name stays as it is", asyn
   runCommand("cancel", secondId);
   await page.goto(`/message/${secondId}`);
   await waitForText("Blocked: the link accepts nothing");
-  assert.equal(await page.getByText("Accepted by").count(), 0);
+  assert.equal(await page.getByText(/(Accepted|Received) by/).count(), 0);
 });
 
 test("what only a stopped ledger knows is unknown", async (context) => {
@@ -371,7 +371,7 @@ test("what only a stopped ledger knows is unknown", async (context) => {
   });
   const flags = "--from alpha --to rollup --payload text --path alpha,bypass,beta,gamma,rollup";
   await page.goto(`/message/${sendMessage(flags)}`);
-  await waitForText("Accepted by gamma");
+  await waitForText("Received by gamma");
   runCommand("down bypass");
   await waitForText("the later link gamma->rollup accepts nothing");
   assert.equal(await page.locator(".timeline").getByText("Unknown").count(), 3);
@@ -384,6 +384,124 @@ test("what only a stopped ledger knows is unknown", async (context) => {
   await waitForText("No answer from bypass.");
   await waitForText("No match on the ledgers that answer.");
   assert.equal(await page.getByText("No channel is stalled or closed.").count(), 0);
+});
+
+test("a cancellation keeps the countdown of the delivery", async () => {
+  const id = sendMessage("--from gamma --to rollup --payload text");
+  runCommand("cancel", id);
+  await page.goto(`/message/${id}`);
+  await waitForText("Latest", findCard("Attempts"));
+  assert.equal(await findCard("Journey").getByRole("timer").count(), 1);
+  await waitForText("First attempt, deliver");
+  await waitForText("still executes the message");
+  await saveScreenshot("cancelling");
+  await waitForText("Executed on");
+});
+
+test("a source's proof gives way to the destination's, and a digest replaces the source", async (context) => {
+  const { id, digest } = JSON.parse(runCommand("send --json --wait --from beta --to bypass --payload sample"));
+  while (runCommand("messages --ledger beta").includes(id)) await page.waitForTimeout(100);
+  context.after(() => runCommand("up bypass beta"));
+  runCommand("down bypass");
+  await page.goto(`/message/${id}`);
+  await waitForText("This kind of proof has no hops");
+  await saveScreenshot("source-proof");
+  runCommand("up bypass");
+  await waitForText("sample", findCard("Payload"));
+
+  const other = JSON.parse(runCommand("send --json --wait --from beta --to bypass --payload other"));
+  runCommand("down beta");
+  await page.goto(`/message/${other.id}`);
+  await waitForText("ask with the digest");
+  await saveScreenshot("digest");
+  for (const [text, expectedText] of [
+    [digest.slice(1), "expected 64 hexadecimal digits"],
+    [other.digest, "Valid proof"],
+  ]) {
+    await page.getByLabel("Digest that the send returned").fill(text);
+    await page.keyboard.press("Enter");
+    await waitForText(expectedText);
+  }
+  await page.goto(`/message/${other.id}`);
+  await waitForText("ask with the digest");
+});
+
+test("an expiry request claims no outcome while the destination is down", async (context) => {
+  context.after(() => {
+    runCommand("up gamma");
+    runCommand("chaos heal");
+  });
+  runCommand("chaos halt gamma beta --one-way");
+  const id = sendMessage("--wait --from alpha --to gamma --payload text --timeout 8s");
+  runCommand("down gamma");
+  await page.goto(`/message/${id}`);
+  await findCard("Expiry request").waitFor();
+  assert.match(await findCard("Journey").innerText(), /Whether a delivery has executed it is unknown/);
+  await saveScreenshot("unknown-expiry");
+});
+
+test("errors show commands as code, and no code before their text", async (context) => {
+  context.after(() => runCommand("up bypass"));
+  runCommand("down bypass");
+  for (const path of ["/ledger/bypass", "/message/bypass/beta/inbox/999"]) {
+    await page.goto(path);
+    await waitForText("Unavailable");
+    assert.doesNotMatch(await page.locator("main").innerText(), /`|^(Unavailable: )?unavailable: /m);
+  }
+});
+
+test("a refused attempt names its ledger and code", async (context) => {
+  runCommand("link pause 6");
+  const id = sendMessage("--from alpha --to gamma --payload text --path alpha,hub,beta,gamma");
+  await page.goto(`/message/${id}`);
+  await waitForText("Blocked: the link accepts nothing");
+  runCommand("policy set inbox --protocols committee");
+  context.after(() => runCommand("policy set inbox --protocols="));
+  runCommand("link resume 6");
+  await waitForText("Refused by gamma with policy_violation");
+  assert.doesNotMatch(await page.locator("main").innerText(), /(Accepted|Received) by gamma|will retry/);
+  await saveScreenshot("refused");
+});
+
+test("a message of a closed channel names the failed one", async (context) => {
+  runCommand("link pause 2");
+  context.after(async () => {
+    runCommand("link resume 2");
+    while (runCommand("messages --json --channel closing") !== "") await page.waitForTimeout(100);
+    runCommand("channel delete --from alpha --to beta --channel closing");
+  });
+  const [, secondId, thirdId] = ["hub", "bypass", "hub"].map((name) =>
+    sendMessage(`--from alpha --to beta --ordered --channel closing --payload text --path alpha,${name},beta`),
+  );
+  runCommand("cancel", secondId);
+  await page.goto(`/message/${thirdId}`);
+  await findCard("Verdict request").waitFor();
+  await waitForText("Its ordered channel is closed");
+  await page.getByRole("link", { name: secondId }).waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /cancelling|Requested by|Attempt \d/);
+  await saveScreenshot("closed-channel");
+
+  await page.goto("/messages?channel=closing");
+  const getPauseLabel = () =>
+    page.locator("main").evaluate((main) => main.ownerDocument.defaultView.getComputedStyle(main, "::after").content);
+  await page.getByRole("link", { name: thirdId }).hover();
+  assert.match(await getPauseLabel(), /paused/);
+  if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: join(SCREENSHOT_DIRECTORY, "paused-list.png") });
+  await page.mouse.move(0, 0);
+  assert.equal(await getPauseLabel(), "none");
+});
+
+test("the refusal of an acknowledgement has no link to a message", async (context) => {
+  runCommand("chaos halt beta hub --one-way");
+  sendMessage("--wait --from alpha --to beta --payload text --path alpha,hub,beta");
+  runCommand("policy set inbox --protocols committee");
+  context.after(() => runCommand("policy set inbox --protocols="));
+  runCommand("chaos heal");
+  await page.goto("/refusals?ledger=alpha&code=policy_violation");
+  await waitForText("the policy does not accept");
+  assert.equal(await page.locator('a[href$="/0"]').count(), 0);
+  await waitForText("Acknowledgement for alpha/beta/inbox");
+  await saveScreenshot("acknowledgement");
 });
 
 test("a stalled channel leads to its blocker, and a stalled link to its messages", async () => {

@@ -496,7 +496,7 @@ export class Client {
       const reason = "the destination cannot tell whether this message executed; it waits for `hopgate resolve`";
       return { state: "pending", outcomeUnknown: true, late: true, blockedBy: "operator", reason };
     }
-    const { late, blockedBy, reason } = await explainPending(
+    const { late, blockedBy, reason, ...trace } = await explainPending(
       () => this.#registry,
       status,
       explainArrival(arrival),
@@ -512,9 +512,9 @@ export class Client {
       late: late || arrival?.verdict === "outcome_unknown",
       blockedBy,
       reason: unknown === undefined ? reason : [unknown, reason].filter(Boolean).join("; "),
-      expectedBy: expectedBy ? new Date(expectedBy) : undefined,
+      expectedBy: trace.expectedBy ?? (expectedBy ? new Date(expectedBy) : undefined),
       waitsFor: arrival?.waitsFor ? BigInt(arrival.waitsFor) : undefined,
-      blockerId: arrival?.blockerSequence && id.replace(/\d+$/, arrival.blockerSequence),
+      blockerId: arrival?.blockerSequence ? id.replace(/\d+$/, arrival.blockerSequence) : status.channelClosedBy,
       noPath,
     };
   }

@@ -7,9 +7,10 @@ const RELAY_TOLERANCE_MS = 2000;
 /** A sender's height that no link has accepted, for which `FindArrival` says whether the link is blocked. */
 const MAX_HEIGHT = String(2n ** 64n - 1n);
 const PATH_FAULTS: readonly (Blocker | undefined)[] = ["relay", "link", "ledger_unreachable"];
+const PATH_DELAYS: readonly (Blocker | undefined)[] = ["finality", "challenge_window"];
 
 type SourceStatus = Responses["GetSourceStatus"]["status"];
-type Explanation = Pick<Pending, "blockedBy" | "reason">;
+type Explanation = Pick<Pending, "blockedBy" | "reason" | "expectedBy"> & { late?: boolean };
 
 /** Asks the receiver of `link`. It resolves to undefined if that ledger does not answer. */
 export type FindArrival = (link: RawLink, senderHeight: string) => Promise<Responses["FindArrival"] | undefined>;
@@ -45,8 +46,8 @@ async function explainUntraced(link: RawLink, laterLinks: RawLink[], find: FindA
   return { blockedBy: "ledger_unreachable", reason: `ledger ${link.to}, the next on the path, does not answer${doubt}${blockedLinks}` };
 }
 
-/** Follows `attempt` to the first hop that it has not passed. */
-async function walkPath(getRegistry: () => Registry, attempt: RawAttempt, find: FindArrival): Promise<Explanation> {
+/** Follows `attempt` of the message `id` to the first hop that it has not passed. */
+async function walkPath(getRegistry: () => Registry, id: string | undefined, attempt: RawAttempt, find: FindArrival): Promise<Explanation> {
   let { height, time } = attempt;
   for (const [index, link] of attempt.path.entries()) {
     const arrival = await find(link, height);
@@ -56,9 +57,32 @@ async function walkPath(getRegistry: () => Registry, attempt: RawAttempt, find: 
     }
     if (!arrival.accepted) return explainHop(getRegistry(), link, time, arrival.windowEnd);
     if (!arrival.height || !arrival.time) break;
+    // A refusal that blames this hop's own evidence is that of another submission, because the batch was accepted.
+    const refusal = arrival.refusals?.find(
+      ({ claimedId, error }) => claimedId === id && (error.hop !== index + 1 || error.code === "policy_violation"),
+    )?.error;
+    if (refusal) {
+      return { blockedBy: "retry", late: true, reason: `${link.to} refused the attempt with ${refusal.code}: ${refusal.detail ?? ""}` };
+    }
     ({ height, time } = { height: arrival.height, time: arrival.time });
   }
-  return { blockedBy: "retry", reason: "no link holds the attempt; the source retries unless it learns an outcome" };
+  return { blockedBy: "retry", reason: "no link holds the attempt: it has arrived, or was dropped" };
+}
+
+/** Is `walkPath` for the latest attempt of `source`, or for the first if that is ahead. Only then it sets `expectedBy`. */
+async function walkAttempts(getRegistry: () => Registry, source: SourceStatus, find: FindArrival): Promise<Explanation> {
+  const [first, latest = first] = source.attempts ?? [];
+  if (!first || !latest) return {};
+  const onPath = await walkPath(getRegistry, source.id, latest, find);
+  const isSamePath = first.path.map(({ id }) => id).join() === latest.path.map(({ id }) => id).join();
+  const expectedAt = Date.parse(first.expectedBy ?? ""); // It is NaN from an older replica, so each comparison is false.
+  // Another path may have a ledger that does not answer, which is worth a timeout only while that attempt is on time.
+  if (first === latest || !(isSamePath || Date.now() < expectedAt + RELAY_TOLERANCE_MS)) return onPath;
+  const earlier = await walkPath(getRegistry, source.id, first, find);
+  const isAhead = PATH_DELAYS.includes(onPath.blockedBy) ? expectedAt <= Date.parse(source.expectedBy ?? "") : expectedAt > 0;
+  if (PATH_DELAYS.includes(earlier.blockedBy) && isAhead) return { ...earlier, expectedBy: new Date(expectedAt) };
+  // A new attempt is not late until it reaches the fault that blocks the first.
+  return isSamePath && onPath.blockedBy === "finality" && PATH_FAULTS.includes(earlier.blockedBy) ? earlier : onPath;
 }
 
 /** Explains a message that the source has not settled. `atDestination` is what the destination says that it waits for. */
@@ -69,28 +93,26 @@ export async function explainPending(
   find: FindArrival,
 ): Promise<Explanation & Pick<Pending, "late">> {
   if (atDestination) return { ...atDestination, late: true };
-  const [first, latest = first] = source.attempts ?? [];
-  let onPath = latest ? await walkPath(getRegistry, latest, find) : {};
+  const onPath = await walkAttempts(getRegistry, source, find);
   const isOverdue = hasPassed(source.overdueAt) || hasPassed(source.settleBy);
-  if (isOverdue && onPath.blockedBy === "finality" && first && first !== latest) {
-    // A new attempt is not late until it reaches the fault that blocks the first.
-    const isSamePath = first.path.map(({ id }) => id).join() === latest?.path.map(({ id }) => id).join();
-    const earlier = isSamePath ? await walkPath(getRegistry, first, find) : {};
-    if (PATH_FAULTS.includes(earlier.blockedBy)) onPath = earlier;
-  }
   const isPathFault = PATH_FAULTS.includes(onPath.blockedBy);
   const addCause = (blockedBy: Blocker | undefined, cause: string) => ({
+    ...onPath,
     late: true,
     blockedBy,
     reason: onPath.reason ? `${cause}; ${onPath.reason}` : cause,
   });
+  if (source.channelClosedBy) return addCause("channel_closed", `${source.channelClosedBy} has failed, which closed the ordered channel`);
   if (hasPassed(source.header?.deadline)) return addCause("deadline", "the deadline has passed");
+  if (source.cancelling) {
+    onPath.reason = `${onPath.reason ?? ""}; a cancellation is requested, but a delivery that arrives before it still executes the message`;
+  }
   if (source.noPath) return addCause("no_path", `the source has no path for another attempt: ${source.noPath}`);
   if (source.deferred && !isPathFault) {
     const reason = "the destination's application has deferred it, and the source retries; `hopgate health` shows why";
     return { late: true, blockedBy: "application", reason };
   }
-  if (!isOverdue) return { ...onPath, late: isPathFault };
+  if (!isOverdue) return { ...onPath, late: onPath.late ?? isPathFault };
   const keepsBlocker = isPathFault || onPath.blockedBy === "challenge_window";
   return addCause(keepsBlocker ? onPath.blockedBy : "retry", "the outcome is overdue and the source retries");
 }

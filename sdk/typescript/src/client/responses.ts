@@ -25,8 +25,10 @@ export interface RawAttempt {
   path: RawLink[];
   height: string;
   time: string;
+  expectedBy?: string;
 }
 interface RawSourceStatus {
+  id?: string;
   verdict?: Verdict;
   digest?: string;
   needsResolution?: boolean;
@@ -38,6 +40,8 @@ interface RawSourceStatus {
   settleBy?: string;
   overdueAt?: string;
   deferred?: boolean;
+  cancelling?: boolean;
+  channelClosedBy?: string;
   noPath?: string;
 }
 
@@ -45,7 +49,14 @@ interface RawSourceStatus {
 export interface Responses {
   Submit: { results?: RawOperationResult[] };
   GetSourceStatus: { status: RawSourceStatus };
-  FindArrival: { accepted?: boolean; height?: string; time?: string; blocked?: string; windowEnd?: string };
+  FindArrival: {
+    accepted?: boolean;
+    height?: string;
+    time?: string;
+    blocked?: string;
+    windowEnd?: string;
+    refusals?: { claimedId?: string; error: { code: string; hop?: number; detail?: string } }[];
+  };
   GetDestinationStatus: {
     verdict?: Verdict | "outcome_unknown";
     digest?: string;
@@ -102,6 +113,7 @@ export type Blocker =
   | "link"
   | "ledger_unreachable"
   | "channel_predecessor"
+  | "channel_closed"
   | "retry"
   | "no_path"
   | "deadline"
@@ -124,7 +136,7 @@ export interface Pending {
   expectedBy?: Date;
   /** The channel sequence that an early ordered message waits for at its destination. */
   waitsFor?: bigint;
-  /** The ID of the message that holds up its ordered channel. */
+  /** The ID of the message that holds up its ordered channel, or whose failure has closed it. */
   blockerId?: string;
   /** Why the source has no allowed path for another attempt. */
   noPath?: string;

@@ -3,7 +3,6 @@ import {
   type Page,
   renderBadge,
   renderCard,
-  renderEmpty,
   renderHeading,
   renderLedgerLink,
   renderLoading,
@@ -12,6 +11,7 @@ import {
   renderResource,
   renderStatistics,
   renderTable,
+  renderUnavailable,
   type Tone,
 } from "../components";
 import { type Child, createElement, patchContent } from "../dom";
@@ -44,7 +44,7 @@ export function showLedger({ root, signal }: Page, name: string): void {
 
 function renderResult<T>({ value, error, loading }: Result<T>, renderValue: (value: T | null) => Child): Child {
   if (loading) return renderLoading();
-  return error ? renderEmpty(`Unavailable: ${error}`) : renderValue(value);
+  return error ? renderUnavailable(error) : renderValue(value);
 }
 
 function renderLedger(ledger: Ledger, links: Link[], details: LedgerDetails): Child {
@@ -142,7 +142,8 @@ function renderStreamState({ overdue, no_path: noPath, unknown_count: unknownCou
     unknownCount && `${formatCount(unknownCount)} with an unknown outcome`,
     conflict && "ID conflict",
   ].filter((label) => typeof label === "string");
-  return labels.length > 0 ? [labels.map((label) => [renderBadge("warning", label), " "]), noPath] : "not overdue";
+  if (labels.length === 0) return "not overdue";
+  return [labels.map((label) => [renderBadge("warning", label), " "]), noPath && renderReason(noPath)];
 }
 
 function renderStreams(ledger: string, { streams }: LedgerDetails): Child {

@@ -13,6 +13,7 @@ import {
   renderNotice,
   renderResource,
   renderTable,
+  renderUnavailable,
   renderUserText,
   renderVerdict,
 } from "../components";
@@ -20,12 +21,14 @@ import { type Child, createElement, patchContent } from "../dom";
 import { formatDuration, formatQuantity, formatTime } from "../format";
 import { renderMessagesLink } from "../problems";
 import { renderReason } from "../reason";
-import { getRequestName, renderJourney } from "../timeline";
+import { getAttemptLabel, getRequestName, renderJourney } from "../timeline";
 import type { Status, Verification } from "../types";
-import { buildUrl } from "../urls";
+import { buildUrl, getMessageUrl } from "../urls";
 import { renderPayload, renderValidity } from "./verify";
 
 const COUNTDOWN_INTERVAL_MS = 100;
+/** How often a source's proof is requested again, because the destination's may have become available. */
+const SOURCE_PROOF_POLL_INTERVAL_MS = 5000;
 
 const BLOCKER_TITLES: Record<string, string> = {
   finality: "Waiting for finality",
@@ -34,6 +37,7 @@ const BLOCKER_TITLES: Record<string, string> = {
   link: "A link of its path is closed",
   ledger_unreachable: "A ledger does not answer",
   channel_predecessor: "Waiting for an earlier message of its channel",
+  channel_closed: "Its ordered channel is closed",
   application: "The application cannot execute it yet",
   operator: "The outcome is unknown",
   retry: "Waiting for a retry",
@@ -46,26 +50,48 @@ function isUnprovable({ resolved, resolved_verdict: resolvedVerdict, unreachable
   return resolved === true && resolvedVerdict === undefined && unreachable.length === 0;
 }
 
-export function showMessage({ root, signal }: Page, id: string): void {
+function createDigestForm({ navigate }: Page, id: string, digest: string): HTMLElement {
+  const input = createElement("input", { name: "digest", type: "search", value: digest, spellcheck: "false" });
+  const form = createElement(
+    "form",
+    { class: "filters", "aria-label": "Ask with a digest" },
+    createElement("label", "", "Digest that the send returned", input),
+    createElement("button", "", "Ask"),
+  );
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    navigate(getMessageUrl(id, input.value.trim()));
+  });
+  return form;
+}
+
+export function showMessage(page: Page, id: string): void {
+  const { root, signal } = page;
+  const query = { id, digest: page.parameters.get("digest") ?? "" };
+  const [output, digestForm] = [createElement("div", "stack"), createDigestForm(page, id, query.digest)];
+  patchContent(root, digestForm, output);
   let clockOffsetMs = 0;
   let evidence: Resource<Verification> | undefined;
   let downloadError: string | undefined;
   const render = () => {
     if (status.value?.verdict && !isUnprovable(status.value)) {
       evidence ??= pollResource(
-        () => fetchJson<Verification>(buildUrl("api/evidence", { id }), signal),
+        () => fetchJson<Verification>(buildUrl("api/evidence", query), signal),
         signal,
         render,
-        () => true,
+        (value) => value.error !== undefined || !value.by_source,
+        SOURCE_PROOF_POLL_INTERVAL_MS,
       );
     }
+    // A digest replaces the answer of a source that is unavailable, or that no longer has the message.
+    digestForm.hidden = !query.digest && !status.value?.unconfirmed && status.error?.status !== 503;
     patchContent(
-      root,
+      output,
       renderResource(status, (value) => renderMessage(value, evidence, downloadError, Date.now() + clockOffsetMs)),
     );
   };
   const loadStatus = async () => {
-    const value = await fetchJson<Status & { now: string }>(buildUrl("api/message", { id }), signal);
+    const value = await fetchJson<Status & { now: string }>(buildUrl("api/message", query), signal);
     clockOffsetMs = Date.parse(value.now) - Date.now();
     return value;
   };
@@ -84,16 +110,16 @@ export function showMessage({ root, signal }: Page, id: string): void {
   root.addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLButtonElement && target.name === "download")) return;
     downloadError = undefined;
-    void downloadProof(id, signal)
+    void downloadProof(query, signal)
       .catch((error: unknown) => (downloadError = convertError(error).message))
       .then(render);
   });
   render();
 }
 
-async function downloadProof(id: string, signal: AbortSignal): Promise<void> {
-  const url = URL.createObjectURL(await (await sendRequest(buildUrl("api/proof", { id }), signal)).blob());
-  createElement("a", { href: url, download: `${id.replaceAll("/", "_")}.proof.json` }).click();
+async function downloadProof(query: { id: string; digest: string }, signal: AbortSignal): Promise<void> {
+  const url = URL.createObjectURL(await (await sendRequest(buildUrl("api/proof", query), signal)).blob());
+  createElement("a", { href: url, download: `${query.id.replaceAll("/", "_")}.proof.json` }).click();
   URL.revokeObjectURL(url);
 }
 
@@ -118,7 +144,8 @@ function renderWaitReason(status: Status, now: number): Child {
     createElement(
       "div",
       "actions",
-      blockerId && createElement("span", "", "Waits for ", renderMessageLink(blockerId)),
+      blockerId &&
+        createElement("span", "", blocker === "channel_closed" ? "Closed by " : "Waits for ", renderMessageLink(blockerId)),
       createElement("a", { href: buildUrl("problems") }, "Show the network's problems"),
     );
   return renderNotice(late ? "warning" : "active", title, renderReason(reason), expectation, links);
@@ -165,13 +192,16 @@ function renderEvidence(
 ): Child {
   if (status.outcome_unknown) return renderEmpty("No proof is shown while the outcome is unknown.");
   if (!evidence) return renderEmpty("A proof is available once the destination has decided.");
-  if (!evidence.value) return evidence.error ? renderEmpty(`Unavailable: ${evidence.error.message}`) : renderLoading();
+  if (!evidence.value) return evidence.error ? renderUnavailable(evidence.error.message) : renderLoading();
   return createElement(
     "div",
     "stack card-body",
     renderValidity(evidence.value),
+    !evidence.value.error &&
+      evidence.value.by_source &&
+      createElement("p", "muted", "The destination has the full proof, but does not answer or has pruned it."),
     createElement("button", { class: "primary", name: "download", type: "button" }, "Download proof"),
-    downloadError && renderNotice("bad", "The download failed", downloadError),
+    downloadError && renderNotice("bad", "The download failed", renderReason(downloadError)),
   );
 }
 
@@ -233,11 +263,11 @@ function renderMessage(
         ),
         renderCard(
           "Attempts",
-          verdict ? "the deciding one" : "the first and the latest",
+          "",
           renderTable(
             attempts,
             "Not available.",
-            ["No.", ({ number }) => String(number), "nowrap"],
+            ["Attempt", (attempt) => getAttemptLabel(status, attempt), "nowrap"],
             ["Kind", ({ kind }) => kind, "nowrap"],
             ["Path", ({ path }) => path.join(" → ")],
           ),
