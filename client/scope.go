@@ -45,10 +45,12 @@ func (c *Client) getIncarnationSample(ledger ir.LedgerID) incarnationSample {
 // recordHeartbeat handles the time, the incarnation and the rules version of a heartbeat.
 func (p *Producer) recordHeartbeat(heartbeat ledgerReport) {
 	p.client.recordReport(p.ledger, heartbeat)
+	// A replica of an earlier release reports no incarnation.
+	incarnation := max(ir.Incarnation(heartbeat.GetIncarnation()), p.client.Registry().GetLedger(p.ledger).Incarnation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.hasFences = p.hasFences || heartbeat.GetRulesVersion() >= minRulesVersionWithFences
-	p.ledgerScope = scope{isSet: heartbeat.GetRulesVersion() >= 4, incarnation: ir.Incarnation(heartbeat.GetIncarnation())}
+	p.ledgerScope = scope{isSet: heartbeat.GetRulesVersion() >= 4, incarnation: incarnation}
 }
 
 // fetchIncarnation returns the incarnation for a new key: the current one if the ledger answers, or else the last known.
@@ -68,9 +70,8 @@ func (c *Client) fetchIncarnation(ctx context.Context, ledgerName string) (ir.Le
 
 // selectScope returns the scope of the producer's next transaction. It needs the mutex.
 func (p *Producer) selectScope() scope {
-	if p.window.lastSequence == 0 && p.options.keyCreatedAt == 0 {
-		// A replica of an earlier release reports no incarnation.
-		p.window.incarnation = max(p.ledgerScope.incarnation, p.client.Registry().GetLedger(p.ledger).Incarnation)
+	if p.window.lastSequence == 0 {
+		p.window.incarnation = p.ledgerScope.incarnation
 	}
 	switch key := p.options.key; {
 	case !p.ledgerScope.isSet:
@@ -100,6 +101,9 @@ func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.T
 	transaction.ValidUntil = signedAt.Add(ir.DefaultValidity)
 	if generated := p.options.key.generated; generated != nil {
 		transaction.ValidUntil = generated.clampValidUntil(transaction.ValidUntil)
+		if !selected.isSet && generated.incarnation < p.ledgerScope.incarnation {
+			transaction.ValidUntil = 0 // Like an earlier scope, this gets the stored response or a refusal.
+		}
 	}
 	switch {
 	case selected.isSet:

@@ -109,6 +109,9 @@ func TestGeneratedKeyIsDatedBelowRulesVersion4(t *testing.T) {
 	if actual := l.last.Load().KeyCreatedAt; actual != createdAt {
 		t.Errorf("KeyCreatedAt is %d, expected %d", actual, createdAt)
 	}
+	if err := l.sendMessage(formatKey(1, createdAt.Add(ir.ProducerRetention)), time.Time{}); err == nil {
+		t.Error("a key of an earlier incarnation saved a message")
+	}
 }
 
 func TestRecordOfAGeneratedKeyOutlivesItsTransactions(t *testing.T) {

@@ -16,6 +16,7 @@ func TestTransactionVectors(t *testing.T) {
 		Name, Sender, Key, Application, Input, Transaction string
 		Network, Seed                                      ir.Hash
 		Ledger                                             ir.LedgerID
+		Incarnation                                        ir.Incarnation
 		RulesVersion                                       uint32 `json:"rules_version"`
 		TimeMs                                             int64  `json:"time_ms"`
 	}
@@ -30,7 +31,7 @@ func TestTransactionVectors(t *testing.T) {
 		c := &Client{config: Config{Options: Options{Name: vector.Sender}}}
 		origin, err := c.findKeyOrigin(vector.Ledger, vector.Key, time.Time{})
 		p := &Producer{
-			client: c, ledger: vector.Ledger, ledgerScope: scope{isSet: vector.RulesVersion >= 4},
+			client: c, ledger: vector.Ledger, ledgerScope: scope{isSet: vector.RulesVersion >= 4, incarnation: vector.Incarnation},
 			options: ProducerOptions{key: origin, keyCreatedAt: origin.createdAt},
 		}
 		transaction := &ir.ClientTransaction{

@@ -20,7 +20,9 @@ accepted step, a slow client). Three patches (`WallTime`, `MaxWallTime`, `Steppe
   byte precedes it. No dated transaction has that value.
 - With `valid_until` exactly 24 hours before the expiry, the record ends in the millisecond in which a repeat is still valid. The lower bound is 1 ms later.
 - A scope *above* the ledger's incarnation gets `rate_limited`. The SDKs treat `rolled_back` as final, and the ledger may still install that restore.
-- A producer keeps its first scope. Otherwise one whose record the backup lacks would continue without an error, and its sender would not learn of the restore.
+- A producer keeps the incarnation in which it started. Otherwise one whose record the backup lacks would continue without an error, and its sender would not learn of the restore.
+  It first took the scope of its first *scoped* transaction, and a test under load showed that one from before the activation then passed a restore.
+- Below rules version 4, a generated key of an earlier incarnation is signed with `valid_until` 0. The ledger still returns a stored response, and otherwise refuses it.
 - The TypeScript SDK has no stream, so `ListRevisions` reports the incarnation and the rules version too. The client's registry can be ahead of the ledger.
 - A free-text key is scoped only by the very value that `GetKeyTime` returned. Comparing monotonic readings by order would also have covered `time.Now()`, but `GetKeyTime`
   shifts its result to the ledger's time, and a time from before the restore could then pass. Each client keeps the last 65,536 values or more.

@@ -149,6 +149,9 @@ func explainUnknownFate(err error, key string, createdAt time.Time) error {
 	if !errors.Is(err, client.ErrUnknownFate) {
 		return err
 	}
+	if ir.GetCode(err) == ir.CodeTransactionExpired { // No command lasts as long as a transaction, so the key has expired.
+		return fmt.Errorf("%w. Check whether that write took effect, and use a new key if not", err)
+	}
 	flags := "--idempotency-key " + quoteArgument(key)
 	if !createdAt.IsZero() {
 		flags += " --key-created-at " + createdAt.UTC().Format(time.RFC3339Nano)

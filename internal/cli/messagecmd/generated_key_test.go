@@ -3,6 +3,7 @@ package messagecmd
 import (
 	"crypto/rand"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +35,15 @@ func TestGeneratedKeyIsReplacedOnceAfterARefusalOfItsScopeOrTime(t *testing.T) {
 		if !errors.Is(err, test.err) || len(keys) != test.expectedKeyCount || writeCount != len(keys) {
 			t.Errorf("%s: %d writes with %d keys returned %v, expected %d keys and %v",
 				name, writeCount, len(keys), err, test.expectedKeyCount, test.err)
+		}
+	}
+}
+
+func TestExpiredKeyIsNotRecommendedForARepeat(t *testing.T) {
+	for code, isRecommended := range map[ir.Code]bool{ir.CodeUnavailable: true, ir.CodeTransactionExpired: false} {
+		err := explainUnknownFate(errors.Join(client.ErrUnknownFate, ir.Errorf(code, "refused")), "key", time.Time{})
+		if strings.Contains(err.Error(), "--idempotency-key key") != isRecommended {
+			t.Errorf("the error is %q, expected a recommendation of the key: %t", err, isRecommended)
 		}
 	}
 }

@@ -144,6 +144,12 @@ export function encodeReconcile(sender: string, reconciliation: Reconciliation):
   return writer.writeRaw(Uint8Array.of(channels ? 1 : 0, keys ? 1 : 0)).finish();
 }
 
+function getValidUntil({ key, incarnation = 0 }: Producer, signedAtMs: number, scope: number | undefined): number {
+  if (!key?.generated) return signedAtMs + VALIDITY_MS;
+  // Like an earlier scope, an expired transaction gets the stored response or a refusal.
+  return scope === undefined && key.generated.incarnation < incarnation ? 0 : clampValidUntil(key.generated, signedAtMs + VALIDITY_MS);
+}
+
 /** Returns the producer's next transaction, which acknowledges all of its earlier ones. */
 export function signTransaction(
   network: Uint8Array,
@@ -160,12 +166,11 @@ export function signTransaction(
     "too_large",
     `transaction has ${operations.length} operations in ${body.length} bytes, the limits are ${MAX_OPERATIONS} and ${MAX_OPERATIONS_SIZE}; split the batch`,
   );
-  const [generated, validUntilMs] = [producer.key?.generated, signedAtMs + VALIDITY_MS];
   const writer = new Writer().writeUint(ledger).writeText(credentials.name).writeRaw(producer.id);
   writer
     .writeUint(producer.sequence)
     .writeUint(producer.sequence - 1n)
-    .writeUint(generated ? clampValidUntil(generated, validUntilMs) : validUntilMs);
+    .writeUint(getValidUntil(producer, signedAtMs, scope));
   // A restored ledger needs the scope, or below rules version 4 the time, to tell a new producer from one of its lost blocks.
   const prefix = (scope === undefined ? writer.writeUint(producer.key?.createdAtMs ?? signedAtMs) : writer.writeByte(0).writeUint(scope)).finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
