@@ -63,47 +63,54 @@ func newRandomFaults(random *rand.Rand, hasFences bool) func(*ir.ClientTransacti
 	}
 }
 
-// The sender ignores errors until it calls Flush. It then returns to each channel's first message without an effect.
 func TestProducerSkipsNoMessageUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	const channelCount, messageCount = 3, 20
 	for seed := range uint64(12) {
-		random, rulesVersion := rand.New(rand.NewPCG(seed, 0)), 2+uint32(seed%3)
-		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, newRandomFaults(rand.New(rand.NewPCG(seed, 1)), rulesVersion >= 3))
-		ledger.rulesVersion.Store(rulesVersion)
-		producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: time.Microsecond, BufferBytes: 1 + 300*int(seed%2)})
-		var acceptedCounts [channelCount]int
-		for acceptedCounts != [channelCount]int{messageCount, messageCount, messageCount} {
-			nextIndexes := acceptedCounts
-			for range 15 {
-				channel := random.IntN(channelCount)
-				if nextIndexes[channel] == messageCount {
-					continue
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			checkRandomFaults(t, seed)
+		})
+	}
+}
+
+// checkRandomFaults has a sender that ignores errors until it calls Flush. It then returns to each channel's first
+// message without an effect.
+func checkRandomFaults(t *testing.T, seed uint64) {
+	const channelCount, messageCount = 3, 20
+	random, rulesVersion := rand.New(rand.NewPCG(seed, 0)), 2+uint32(seed%3)
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, newRandomFaults(rand.New(rand.NewPCG(seed, 1)), rulesVersion >= 3))
+	ledger.rulesVersion.Store(rulesVersion)
+	producer := newProducer(t, sdk, client.ProducerOptions{BatchInterval: time.Microsecond, BufferBytes: 1 + 300*int(seed%2)})
+	var acceptedCounts [channelCount]int
+	for acceptedCounts != [channelCount]int{messageCount, messageCount, messageCount} {
+		nextIndexes := acceptedCounts
+		for range 15 {
+			channel := random.IntN(channelCount)
+			if nextIndexes[channel] == messageCount {
+				continue
+			}
+			message := newOrderedMessage(strconv.Itoa(channel+channelCount*nextIndexes[channel]), "")
+			message.Channel = strconv.Itoa(channel)
+			nextIndexes[channel]++
+			_ = producer.Send(t.Context(), message, func(_ ir.MessageID, err error) { // An error leaves acceptedCounts.
+				if err == nil || errors.Is(err, client.ErrUnknownFate) {
+					acceptedCounts[channel]++
 				}
-				message := newOrderedMessage(strconv.Itoa(channel+channelCount*nextIndexes[channel]), "")
-				message.Channel = strconv.Itoa(channel)
-				nextIndexes[channel]++
-				_ = producer.Send(t.Context(), message, func(_ ir.MessageID, err error) { // An error leaves acceptedCounts.
-					if err == nil || errors.Is(err, client.ErrUnknownFate) {
-						acceptedCounts[channel]++
-					}
-				})
-			}
-			mustSucceed(t, producer.Flush(t.Context()))
+			})
 		}
-		sdk.WaitForRecoveries()
-		var savedCounts [channelCount]int
-		for _, payload := range ledger.getPayloads() {
-			number, _ := strconv.Atoi(payload)
-			if number/channelCount != savedCounts[number%channelCount] {
-				t.Fatalf("seed %d: the ledger saved %v, in which %d is out of order", seed, ledger.getPayloads(), number)
-			}
-			savedCounts[number%channelCount]++
+		mustSucceed(t, producer.Flush(t.Context()))
+	}
+	sdk.WaitForRecoveries()
+	var savedCounts [channelCount]int
+	for _, payload := range ledger.getPayloads() {
+		number, _ := strconv.Atoi(payload)
+		if number/channelCount != savedCounts[number%channelCount] {
+			t.Fatalf("seed %d: the ledger saved %v, in which %d is out of order", seed, ledger.getPayloads(), number)
 		}
-		if savedCounts != acceptedCounts || sdk.CountChannels() > 0 {
-			t.Errorf("seed %d: the ledger saved %v of %v messages, and the client keeps %d channels, expected all and 0",
-				seed, savedCounts, acceptedCounts, sdk.CountChannels())
-		}
-		sdk.Close()
+		savedCounts[number%channelCount]++
+	}
+	if savedCounts != acceptedCounts || sdk.CountChannels() > 0 {
+		t.Errorf("seed %d: the ledger saved %v of %v messages, and the client keeps %d channels, expected all and 0",
+			seed, savedCounts, acceptedCounts, sdk.CountChannels())
 	}
 }

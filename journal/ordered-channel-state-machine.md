@@ -24,6 +24,11 @@ Two observations removed most of the code:
   and "behind a failed message" equals "fenced". That is one comparison of indexes.
 - **A sender that waits for each result needs one check.** An unknown fate that arises after `Client.Send` has started belongs to a concurrent message. The second check in the shared producer's queue protected nothing.
 
+`BenchmarkProducer` with ordered messages, on 4 cores of a loaded machine and alternately, took 1,355, 1,660 and 1,406 ns per message before, and 1,370, 1,508 and 1,471 ns after.
+
+A seeded model of an application, a producer and a ledger checks the machine. It caught five of six planted mistakes; the sixth needs a second sender, and has a test of its own.
+The wait for an empty window is outside the package, so a second seeded test runs the real producer against a ledger whose fences cover all channels. It fails without that wait.
+
 ## Ledgers without fences
 
 | Option | Result |
