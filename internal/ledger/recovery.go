@@ -149,7 +149,7 @@ func (r *Replica) handlePollTimer() {
 		if len(r.peers) > 0 {
 			term = max(term, (getHistory(floor.term)+1)*historySpan)
 		}
-		r.joinPolledGroup("majority", term, floor, r.hasEnoughOriginals(floor) && !isUnverifiedTerm(term))
+		r.joinPolledGroup("majority", term, floor, r.hasEnoughOriginals() && !isUnverifiedTerm(term))
 		return
 	}
 	if r.log == nil || isLate && r.followRestore() || r.finishPartialRound() {
@@ -173,7 +173,7 @@ func (r *Replica) canForceRecovery() bool {
 	}
 	// With a restore, the operator has accepted the loss of what the copies lack.
 	isRestorable := r.getRestoreTerm() > 0 && answerCount-emptyCount > len(r.members)-r.majority
-	return isRestorable || r.hasEnoughOriginals(floor) || !slices.ContainsFunc(r.peers, func(peer *member) bool {
+	return isRestorable || r.hasEnoughOriginals() || !slices.ContainsFunc(r.peers, func(peer *member) bool {
 		return r.recovery.answers[peer.index].round == 0 && !slices.Contains(r.config.LostReplicas, peer.name)
 	})
 }
@@ -266,10 +266,10 @@ func (r *Replica) finishPollRound(isPartial bool) {
 	}
 	term, floor, _, emptyCount := r.summarizePoll()
 	// With most disks empty, a committed entry may be lost, or this is no ledger at all: only an operator can decide.
-	if emptyCount >= r.majority || !isPartial && r.prepareRestore() || r.node == nil && r.postponeJoin(term, floor) {
+	if emptyCount >= r.majority || !isPartial && r.prepareRestore() || r.node == nil && r.postponeJoin(term) {
 		return
 	}
-	proof, hasOriginals := "poll", r.hasEnoughOriginals(floor)
+	proof, hasOriginals := "poll", r.hasEnoughOriginals()
 	if isPartial {
 		proof, state.needsFence, state.answers = "partial poll", true, nil
 	}

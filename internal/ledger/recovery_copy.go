@@ -14,20 +14,23 @@ func isUnverifiedTerm(term uint64) bool { return term%historySpan >= unverifiedT
 // awaitsRestore reports whether the replica's group may have lost committed entries to copies of its disks.
 func (r *Replica) awaitsRestore() bool { return isUnverifiedTerm(r.hardState.Term) }
 
-// hasEnoughOriginals reports whether the poll's originals intersect every majority. floor is that of summarizePoll.
-func (r *Replica) hasEnoughOriginals(floor logPosition) bool {
+// hasEnoughOriginals reports whether the poll's originals intersect every majority.
+func (r *Replica) hasEnoughOriginals() bool {
+	term, floor, _, _ := r.summarizePoll()
 	originalCount := 0
 	for _, answer := range r.recovery.answers {
-		if answer.round > 0 && !answer.isCopy && !answer.countsAsEmpty(floor) && !isUnverifiedTerm(answer.term) {
+		// A member that has missed the start of a later history has acknowledged none of its entries.
+		isUnverified := isUnverifiedTerm(answer.term) && getHistory(answer.term) == getHistory(term)
+		if answer.round > 0 && !answer.isCopy && !answer.countsAsEmpty(floor) && !isUnverified {
 			originalCount++
 		}
 	}
 	return originalCount > len(r.members)-r.majority
 }
 
-// postponeJoin reports whether a replica must not join its group with the term and the floor of a complete poll.
-func (r *Replica) postponeJoin(term uint64, floor logPosition) bool {
-	if !r.hasEnoughOriginals(floor) {
+// postponeJoin reports whether a replica must not join its group with the term of a complete poll.
+func (r *Replica) postponeJoin(term uint64) bool {
+	if !r.hasEnoughOriginals() {
 		// A leader that still serves proves more with a fence.
 		return !isUnverifiedTerm(term) && r.env.Elapsed()-r.recovery.startedAt < forcedPollDelay &&
 			r.hasCurrentPeer()

@@ -290,3 +290,21 @@ func TestRestartDuringAForcedRecoveryFromCopiesDoesNotUndoIt(t *testing.T) {
 	n.startAll(replicas)
 	n.requireSaved(last)
 }
+
+func TestMembersThatMissedTheRestoreCountAsOriginals(t *testing.T) {
+	t.Parallel()
+	n, _, _ := startCopiedAlpha(t)
+	replicas := n.listReplicas(alpha)
+	leader, _ := n.findWaitingLeader(alpha)
+	followers := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return name == leader })
+	n.World.Partition(followers[:2], append([]string{leader}, followers[2:]...))
+	n.signRestore(beta)
+	n.waitForLeader(alpha)
+	last := n.saveMessage(alpha, "last")
+	n.powerOff(replicas)
+	n.World.Heal()
+	n.Disks[leader] = n.Disks[leader].CopyFiles()
+	n.startAll(replicas)
+	n.waitForLeader(alpha)
+	n.requireSaved(last)
+}

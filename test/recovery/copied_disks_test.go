@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -81,9 +80,9 @@ func TestBackupThatWasRestoredBeforeNeedsAnotherRestore(t *testing.T) {
 	f.backUpDisks()
 	f.rollBackDisks()
 	f.runCommand("ledger restore a")
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // b gets nothing of the next blocks.
 	f.runCommand("up a")
 	f.requireNextID("a/b/inbox/10000000000001")
-	f.runCommand("down", slices.Concat(f.LoadRegistry().GetLedgerByName("a").Relayers, []string{"b"})...)
 	f.rollBackDisks()
 	f.requireFailure("`hopgate ledger restore a`", "up")
 	f.applyCopyRemedy()
