@@ -31,8 +31,10 @@ A committed entry is on a majority, so it is safe if originals > members - major
 
 The cost of the range: its logs beat every original's. So a poll that finds enough originals does not join while an answer has such a term, and the replica with that term sets its data aside.
 
-**A wrong guess.** At first no answer with such a term counted as an original. In 4 of 300 simulated rollbacks, members that were cut off during the restore then made one more copy a majority, and the restored
-ledger stopped again. They have acknowledged nothing in the later history, so they count.
+**Two wrong guesses,** which stopped a restored ledger again. The 200 usual seeds found neither; seeds with file copies and a rollback did.
+
+- No answer with such a term counted as an original. Members that were cut off during the restore then made one more copy a majority (1 of 300 seeds). They have acknowledged nothing in the later history, so they count.
+- A poll is no snapshot. A slow member combined the copies' answers from before the restore with one log from after it (18 of 800 seeds). A poll with too few originals now counts only if the one before it had a floor of the same history.
 
 **A restore is used once.** The first design let any known restore release the copies. But an operator who restores, finds that the backup was the wrong one, and copies another, starts with the same revision.
 `DIR/run/NAME.incarnation` therefore has the highest incarnation that the replica has applied. If that file is rolled back too while the revision survives, only the witnesses can tell.

@@ -53,6 +53,8 @@ type recovery struct {
 	attemptCount int
 	startedAt    time.Duration
 	loggedAt     time.Duration
+	// suspectFloor is the floor of the last complete poll that had too few originals, or nil.
+	suspectFloor *logPosition
 	pollTimer    deadline
 }
 
@@ -266,7 +268,7 @@ func (r *Replica) finishPollRound(isPartial bool) {
 	}
 	term, floor, _, emptyCount := r.summarizePoll()
 	// With most disks empty, a committed entry may be lost, or this is no ledger at all: only an operator can decide.
-	if emptyCount >= r.majority || !isPartial && r.prepareRestore() || r.node == nil && r.postponeJoin(term) {
+	if emptyCount >= r.majority || !isPartial && r.prepareRestore() || r.node == nil && r.postponeJoin(term, floor) {
 		return
 	}
 	proof, hasOriginals := "poll", r.hasEnoughOriginals()

@@ -28,18 +28,27 @@ func (r *Replica) hasEnoughOriginals() bool {
 	return originalCount > len(r.members)-r.majority
 }
 
-// postponeJoin reports whether a replica must not join its group with the term of a complete poll.
-func (r *Replica) postponeJoin(term uint64) bool {
-	if !r.hasEnoughOriginals() {
-		// A leader that still serves proves more with a fence.
-		return !isUnverifiedTerm(term) && r.env.Elapsed()-r.recovery.startedAt < forcedPollDelay &&
-			r.hasCurrentPeer()
+// postponeJoin reports whether a replica must not join its group with the term and the floor of a complete poll.
+func (r *Replica) postponeJoin(term uint64, floor logPosition) bool {
+	state, hasOriginals := &r.recovery, r.hasEnoughOriginals()
+	switch {
+	case isUnverifiedTerm(term):
+		// If the originals are back, a log of an unverified term would win the election against theirs.
+		if hasOriginals && r.awaitsRestore() {
+			r.abandonUnverifiedDisk()
+		}
+		return hasOriginals
+	case hasOriginals:
+		return false
+	case state.suspectFloor == nil || getHistory(state.suspectFloor.term) != getHistory(floor.term):
+		// The answers of the copies may precede the restore that began the floor's history. Later ones do not.
+		state.suspectFloor = &floor
+		r.startPoll()
+		r.sendPolls()
+		return true
 	}
-	// The originals are back. A log of an unverified term would win the election against theirs.
-	if isUnverifiedTerm(term) && r.awaitsRestore() {
-		r.abandonUnverifiedDisk()
-	}
-	return isUnverifiedTerm(term)
+	// A leader that still serves proves more with a fence.
+	return r.env.Elapsed()-state.startedAt < forcedPollDelay && r.hasCurrentPeer()
 }
 
 func (r *Replica) hasCurrentPeer() bool {

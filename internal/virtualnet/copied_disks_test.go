@@ -308,3 +308,42 @@ func TestMembersThatMissedTheRestoreCountAsOriginals(t *testing.T) {
 	n.waitForLeader(alpha)
 	n.requireSaved(last)
 }
+
+// One member gets the answers of three peers from before they accept the restore, and that of the fourth with an entry
+// of the new history. Some frameCount ends the fourth's frames between the two rounds of that poll.
+func TestOutdatedAnswersOfCopiesDoNotUndoARestore(t *testing.T) {
+	for frameCount := range 12 {
+		t.Run(fmt.Sprintf("frameCount=%d", frameCount), func(t *testing.T) {
+			t.Parallel()
+			n := startPair(t, "committee")
+			n.callAlpha()
+			replicas := n.listReplicas(alpha)
+			disks := toFileCopies(n.backUpAlpha())
+			n.powerOff(replicas)
+			n.signRestore(beta)
+			for _, name := range replicas {
+				n.SetRegistry(name, n.current)
+			}
+			n.restartFrom(disks)
+			polling, late, remainingCount := replicas[0], replicas[1], frameCount
+			n.World.Filter = func(from, to string, _ []byte) bool {
+				if to != polling || !slices.Contains(replicas, from) {
+					return true
+				}
+				log := n.Disks[from].Log()
+				switch {
+				case from != late:
+					return n.Disks[from].IsCopy()
+				case log.GetHardState().Term < ir.IncarnationSpan || log.GetTerm(log.GetLastIndex()) > ir.IncarnationSpan:
+					return true
+				}
+				remainingCount--
+				return remainingCount >= 0
+			}
+			n.World.RunFor(5 * time.Second)
+			n.World.Filter = nil
+			n.World.RunFor(5 * time.Second)
+			n.waitForLeader(alpha)
+		})
+	}
+}
