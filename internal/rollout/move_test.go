@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -39,12 +40,12 @@ func (n *fakeNetwork) commitOnSequencerAlone() *Operator {
 	return other
 }
 
-// requireNoFork checks that the ledgers that are not stopped have the same revisions.
+// requireNoFork checks that all ledgers have the same revisions. Only the old sequencer a may be stopped instead.
 func (n *fakeNetwork) requireNoFork() {
 	n.t.Helper()
 	for name, current := range n.registries {
-		if !n.isSuperseded[name] && (findConflict(current.Revisions(), n.registries["b"].Revisions()) > 0 ||
-			current.Revision() != n.registries["b"].Revision()) {
+		isExempt := name == "a" && n.isSuperseded[name]
+		if !isExempt && !slices.EqualFunc(current.Revisions(), n.registries["b"].Revisions(), bytes.Equal) {
 			n.t.Fatalf("the revisions of %s differ from those of b", name)
 		}
 	}

@@ -86,9 +86,9 @@ func (f *fixture) backUpLedger(ledger string) {
 	f.MustRun("up", ledger)
 }
 
-func (f *fixture) restoreLedger(ledger, sequencer string) {
+func (f *fixture) restoreLedger(ledger string) {
 	f.copyReplicas(ledger, f.backupDirectory, filepath.Join(string(f.Directory), "data"))
-	f.MustRun("ledger", "restore", ledger, "--sequencer", sequencer)
+	f.MustRun("ledger", "restore", ledger)
 	f.MustRun("up", ledger)
 }
 

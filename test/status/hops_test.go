@@ -67,7 +67,7 @@ links: [{between: [a, b], protocol: optimistic, challenge_window_ms: 600000}]`)
 	})
 	f.backUpLedger("b")
 	minWindowEnd := time.Now().Add(10 * time.Minute)
-	f.restoreLedger("b", "a")
+	f.restoreLedger("b")
 	listed := testnet.RunJSON[client.Status](f.Network, "messages", "--ledger", "a")[0]
 	view := f.readMessage(id)
 	for _, end := range []time.Time{view.Hops[0].WindowEnd, view.ExpectedBy, listed.ExpectedBy} {

@@ -37,7 +37,7 @@ func TestExecutionThatARestoreLostHasAnUnknownOutcome(t *testing.T) {
 			f.MustRun("down", process.Name)
 		}
 	}
-	f.restoreLedger("b", "a")
+	f.restoreLedger("b")
 	f.waitForOutput("--json health", "restore_pending")
 	expectUnknownOutcome()
 	f.expectOutput("proof "+lost, 1, "rolled_back")
@@ -75,7 +75,7 @@ func TestResolutionAgreesWithTheDecisionOfTheDestination(t *testing.T) {
 		outbox := client.FindOutboundLink(overview, 3)
 		return err == nil && outbox.GetFirst() == outbox.GetNext()
 	})
-	f.restoreLedger("a", "b")
+	f.restoreLedger("a")
 	f.waitForOutput("messages --ledger a --unknown", id)
 
 	f.runCommand("down b")

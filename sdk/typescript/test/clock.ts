@@ -30,7 +30,7 @@ test("a client whose clock is ahead writes, and saves no lost key again", { time
   const ledgerKey = { idempotencyKey: "ledger", keyCreatedAt: await client.getKeyTime("a") };
   await client.send("a", message, ledgerKey);
 
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   for (const lostKey of [delayedKey, ledgerKey]) await assert.rejects(client.send("a", message, lostKey), { code: "rolled_back" });
   await client.send("a", message);
   await client.send("a", message, { idempotencyKey: "new", keyCreatedAt: await client.getKeyTime("a") });
@@ -46,7 +46,7 @@ test("a write without a key that starts before a restore is saved", { timeout: 1
     client.close();
   });
   await copyData("a", "data", "backup");
-  const [id] = await Promise.all([client.send("a", { destination: "b", payload: "x" }), restoreLedger("a", "b")]);
+  const [id] = await Promise.all([client.send("a", { destination: "b", payload: "x" }), restoreLedger("a")]);
   assert.equal((await client.waitForOutcome(id)).verdict, "executed");
 });
 
@@ -68,7 +68,7 @@ test("a new producer's write is signed again if its machine was suspended during
   delayNextSubmission(context, async () => {
     const suspendedAt = getCorrectTime();
     await copyData("a", "data", "backup");
-    await restoreLedger("a", "b");
+    await restoreLedger("a");
     context.mock.method(performance, "now", () => suspendedAt);
   });
   assert.match(await client.send("a", { destination: "b", payload: "x" }), /^a\/b\/inbox\//);
@@ -85,7 +85,7 @@ test("the refusal of a key renews an incarnation from before a restore", { timeo
   context.mock.method(performance, "now", () => suspendedAt);
   await sendNewKey();
   await copyData("a", "data", "backup");
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   await assert.rejects(sendNewKey(), { code: "rolled_back" });
   await sendNewKey();
 });
@@ -149,7 +149,7 @@ test("a reconciliation overtakes no ordered send in progress", { timeout: 180_00
 
 test("a reconciliation ends a refused resend only of an unreconciled client", { timeout: 180_000 }, async (context) => {
   await copyData("a", "data", "backup");
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   const client = await Client.open(directory, { requestTimeoutMs: 60_000 });
   context.after(() => {
     client.close();

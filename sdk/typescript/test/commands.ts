@@ -16,8 +16,8 @@ export async function copyData(ledger: string, source: string, target: string): 
   }
 }
 
-export async function restoreLedger(ledger: string, sequencer: string): Promise<void> {
+export async function restoreLedger(ledger: string): Promise<void> {
   await copyData(ledger, "backup", "data");
-  await runCommand(`ledger restore ${ledger} --sequencer ${sequencer}`);
+  await runCommand(`ledger restore ${ledger}`);
   await runCommand("up");
 }

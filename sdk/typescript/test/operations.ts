@@ -64,7 +64,7 @@ test("new sends after a restore are saved once each, although their producers pr
   const sendConcurrently = () => Promise.all(sequences.map(() => client.send("a", MESSAGE)));
   await sendConcurrently();
   await copyData("a", "data", "backup");
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   assert.deepEqual(
     (await sendConcurrently()).sort(),
     sequences.map((sequence) => `a/b/inbox/${10 ** 13 + sequence}`),

@@ -31,7 +31,7 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
   await copyData("a", "backup", "data");
   await runCommand("up a --timeout 8s").catch(() => undefined); // It can fail for a ledger that stops as rolled back.
   await assert.rejects(reader.getStatus(lostId), { code: "rolled_back" });
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   await assert.rejects(sender.getStatus("a/b/inbox/2"), { code: "unknown_message" });
   await expectUnconfirmed("operator");
 
@@ -45,7 +45,7 @@ test("a message that one end has lost has an unknown outcome", { timeout: 180_00
 
   await copyData("b", "data", "backup");
   const id = await reader.send("a", { destination: "b", payload: "sent during the outage" });
-  await restoreLedger("b", "a");
+  await restoreLedger("b");
   await assert.rejects(reader.waitForOutcome(id), { code: "outcome_unknown" });
   await runCommand(`resolve ${id} --as failed`);
   const resolved = await reader.waitForOutcome(id);

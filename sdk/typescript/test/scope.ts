@@ -24,7 +24,7 @@ test("a client whose clock is behind saves each key once, across the activation 
   const lostText = { idempotencyKey: "lost", keyCreatedAt: await client.getKeyTime("a") };
   await client.send("a", message, lostText);
 
-  await restoreLedger("a", "b");
+  await restoreLedger("a");
   const getCorrectTime = Date.now.bind(Date);
   context.mock.method(Date, "now", () => getCorrectTime() - 3 * 3_600_000);
   await client.send("a", message, { idempotencyKey: await client.newIdempotencyKey("a") });

@@ -27,8 +27,8 @@ test("the destination's decision comes with the source's resolution", { timeout:
   await waitForOutput('query --ledger a --app lending --input {"method":"position","loan":"a/1"}', "refunded", signal);
   await client.call("a", "lending", borrow); // Its attempt lets b release the first result.
   await client.waitForOutcome("a/b/lending/2");
-  await runCommand("ledger restore b --sequencer a"); // This drops the acknowledgement from b's outbox.
-  await restoreLedger("a", "b");
+  await runCommand("ledger restore b"); // This drops the acknowledgement from b's outbox.
+  await restoreLedger("a");
   await waitForOutput("messages --ledger a --unknown", id, signal);
   assert.equal((await client.waitForOutcome(id)).needsResolution, true);
   await runCommand(`resolve ${id} --as application_error`);
@@ -42,7 +42,7 @@ test("an execution that a restore has lost has an unknown outcome", { timeout: 1
   await runCommand("chaos halt b a --one-way");
   const id = (await runCommand("send --from a --to b --payload lost")).stdout.trim();
   await client.waitForOutcome(id);
-  await restoreLedger("b", "a");
+  await restoreLedger("b");
   await waitForOutput(`status ${id}`, "cannot tell", signal);
   const status = await client.getStatus(id);
   assert.ok(status.state === "pending" && status.outcomeUnknown && status.late, JSON.stringify(status));
