@@ -81,6 +81,9 @@ func listWorkloads() []workload {
 		newReadWorkload(destinationID, rpc.LedgerServiceListArrivalsProcedure, func(*rand.Rand) proto.Message {
 			return &hopgatev1.ListArrivalsRequest{Link: destinationLink}
 		}),
+		newReadWorkload(sourceID, rpc.LedgerServiceListChannelsProcedure, func(*rand.Rand) proto.Message {
+			return &hopgatev1.ListChannelsRequest{}
+		}),
 		newReadWorkload(sourceID, rpc.LedgerServiceGetOverviewProcedure, func(*rand.Rand) proto.Message {
 			return &hopgatev1.GetOverviewRequest{}
 		}),
