@@ -196,6 +196,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
 	mayBeFinal := false
+	var last *replicaError
 	for index := replicas.selectFrom(int(replicas.leader.Load())); ; replicas = c.getReplicas(ledger) {
 		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)
 		if failure == nil {
@@ -204,11 +205,14 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 		}
 		mayBeFinal, err = mayBeFinal || unrefused, failure.cause
 		if failure.isRetryable() {
+			if last == nil || ctx.Err() == nil { // A try that ctx has ended says nothing about the ledger.
+				last = failure
+			}
 			index = policy.selectNext(ctx, replicas, index, failure)
 			if ctx.Err() == nil && c.lifetime.Err() == nil {
 				continue
 			}
-			err = newUnreachableError(ledgerName, failure)
+			err = newUnreachableError(ledgerName, last)
 		}
 		if mayBeFinal {
 			err = newUnknownFateError(err)

@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The figures in this file are of commit e47890b. Its code is in the product; [storage-port.md](storage-port.md) has the port.
 
 # The memory of a state commit
 

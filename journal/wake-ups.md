@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The figures in this file are of commit e47890b. Its runtime is in the product; [runtime-port.md](runtime-port.md) has the port and what it omits.
 
 # Wake-ups, polls and the agents' cost
 
