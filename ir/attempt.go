@@ -1,6 +1,7 @@
 package ir
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -37,8 +38,9 @@ func (p Path) Reverse() (reversed Path) {
 
 // Append appends the canonical encoding.
 func (p Path) Append(buffer []byte) []byte {
-	buffer = wire.AppendUint(buffer, p.Len())
-	for _, link := range p.Links() {
+	links := p.Links()
+	buffer = append(buffer, byte(len(links)))
+	for _, link := range links {
 		buffer = wire.AppendUint(buffer, link)
 	}
 	return buffer
@@ -122,6 +124,6 @@ func ReadAttempt(reader *wire.Reader) Attempt {
 
 // Hash returns the attempt hash, which starts the receipt chain.
 func (a *Attempt) Hash(messageDigest Hash) Hash {
-	var storage [48]byte
-	return hashTagged(tagAttempt, messageDigest, a.Append(storage[:0]))
+	var storage hashInput
+	return sha256.Sum256(a.Append(storage.start(tagAttempt, &messageDigest)))
 }

@@ -24,7 +24,7 @@ type RawHop struct {
 	Checkpoint Checkpoint
 	ReceivedAt Time
 	Evidence   []byte
-	// Proof has one leaf position per packet that refers to the hop, in the packets' order.
+	// Proof is a checkpoint proof with one leaf position per packet that refers to the hop, in the packets' order.
 	Proof []byte
 }
 
@@ -34,6 +34,24 @@ type RawPacket struct {
 	Attempt         Attempt
 	// HopIndices refers to RawBundle.Hops.
 	HopIndices []int
+	// Gaps tells forwarders how much of the ancestry of each passed hop, and of the next one, to pass on.
+	Gaps [MaxHops]uint8
+}
+
+// hasGapsOffset is added to the number of a packet's hop indices if its gaps follow them.
+const hasGapsOffset = MaxHops + 1
+
+func (p *RawPacket) appendHops(buffer []byte) []byte {
+	hopCount := len(p.HopIndices)
+	var gaps []byte
+	if p.Gaps != [MaxHops]uint8{} && hopCount < MaxHops {
+		gaps, hopCount = p.Gaps[:hopCount+1], hopCount+hasGapsOffset
+	}
+	buffer = wire.AppendUint(buffer, hopCount)
+	for _, hopIndex := range p.HopIndices {
+		buffer = wire.AppendUint(buffer, hopIndex)
+	}
+	return append(buffer, gaps...)
 }
 
 // Encode returns the canonical encoding.
@@ -58,10 +76,7 @@ func (b *RawBundle) Append(buffer []byte) []byte {
 	for index := range b.Packets {
 		packet := &b.Packets[index]
 		buffer = packet.Attempt.Append(wire.AppendBytes(wire.AppendBytes(buffer, packet.Header), packet.Payload))
-		buffer = wire.AppendUint(buffer, len(packet.HopIndices))
-		for _, hopIndex := range packet.HopIndices {
-			buffer = wire.AppendUint(buffer, hopIndex)
-		}
+		buffer = packet.appendHops(buffer)
 	}
 	return buffer
 }
@@ -70,8 +85,10 @@ func (b *RawBundle) Append(buffer []byte) []byte {
 const minHopSize, minPacketSize = 8, 7
 
 // DecodeRawBundle decodes a bundle without hashing it.
-func DecodeRawBundle(encoded []byte) (RawBundle, error) {
-	var linker bundleLinker
+func DecodeRawBundle(encoded []byte) (RawBundle, error) { return LinkedFormat.decodeRawBundle(encoded) }
+
+func (f DeliveryFormat) decodeRawBundle(encoded []byte) (RawBundle, error) {
+	linker := bundleLinker{format: f}
 	err := linker.decodeRaw(encoded)
 	return linker.raw, err
 }
@@ -100,9 +117,15 @@ func (l *bundleLinker) decodeRaw(encoded []byte) error {
 	hopIndices := slices.Grow(l.hopIndices[:0], 2*len(bundle.Packets))
 	for index := range bundle.Packets {
 		packet := RawPacket{Header: reader.Bytes(MaxHeaderSize), Payload: reader.Bytes(MaxPayloadSize), Attempt: ReadAttempt(reader)}
-		start := len(hopIndices)
-		for range reader.Bounded(MaxHops) {
+		start, hopCount := len(hopIndices), int(reader.Bounded(l.format.getMaxHopCountValue()))
+		for range hopCount % hasGapsOffset {
 			hopIndices = append(hopIndices, int(reader.Bounded(MaxHops*MaxBatchPackets)))
+		}
+		if hopCount >= hasGapsOffset {
+			gapCount := copy(packet.Gaps[:], reader.Fixed(hopCount-hasGapsOffset+1))
+			if packet.Gaps == [MaxHops]uint8{} || gapCount >= packet.Attempt.Path.Len() {
+				reader.Fail("packet %d has gaps that are all 0, or that no forwarder will read", index)
+			}
 		}
 		packet.HopIndices = hopIndices[start:len(hopIndices):len(hopIndices)]
 		bundle.Packets[index] = packet
@@ -114,17 +137,17 @@ func (l *bundleLinker) decodeRaw(encoded []byte) error {
 // DecodeBundle decodes packets and recomputes every receipt and checkpoint root from them. It
 // checks the structure only; the verifier checks the evidence. The packets alias encoded.
 func DecodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
-	return decodeBundle(network, encoded, new(merkle.Forest))
+	return LinkedFormat.decodeBundle(network, encoded)
 }
 
-func decodeBundle(network Hash, encoded []byte, forest *merkle.Forest) ([]*Packet, error) {
+func (f DeliveryFormat) decodeBundle(network Hash, encoded []byte) ([]*Packet, error) {
 	linker := bundleLinkers.Get().(*bundleLinker)
 	defer bundleLinkers.Put(linker)
 	defer linker.reset()
+	linker.format = f
 	if err := linker.decodeRaw(encoded); err != nil {
 		return nil, err
 	}
-	linker.forest = forest
 	linker.hops = make([]Hop, len(linker.raw.Hops))
 	linker.usages = resizeSlice(linker.usages, len(linker.hops))
 	packets, err := linker.linkPackets(network)
@@ -138,18 +161,19 @@ func decodeBundle(network Hash, encoded []byte, forest *merkle.Forest) ([]*Packe
 type hopUsage struct {
 	position  int // in every referring packet's path
 	leafCount int32
-	leaves    []merkle.Node
+	leaves    []Hash
 }
 
 // bundleLinker converts the wire form of a bundle to packets. It keeps its temporary memory between bundles.
 type bundleLinker struct {
+	format DeliveryFormat
 	raw    RawBundle
-	forest *merkle.Forest
+	arena  merkle.Arena
 	hops   []Hop
 	usages []hopUsage
 	// hopIndices and leaves are the memory of the slices in raw.Packets and in usages.
 	hopIndices []int
-	leaves     []merkle.Node
+	leaves     []Hash
 }
 
 var bundleLinkers = sync.Pool{New: func() any { return &bundleLinker{} }}
@@ -158,7 +182,7 @@ var bundleLinkers = sync.Pool{New: func() any { return &bundleLinker{} }}
 func (l *bundleLinker) reset() {
 	clear(l.raw.Hops)
 	clear(l.raw.Packets)
-	l.forest, l.hops = nil, nil
+	l.arena, l.hops = merkle.Arena{}, nil
 }
 
 // linkPackets resolves the references. Hops are numbered in the order of their first use.
@@ -173,7 +197,7 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		packet.Payload = raw.Payload
 		packet.PayloadHash = sha256.Sum256(raw.Payload)
 		packet.Attempt = raw.Attempt
-		packet.hopCount = len(raw.HopIndices)
+		packet.hopCount, packet.gaps = len(raw.HopIndices), raw.Gaps
 		for position, index := range raw.HopIndices {
 			if index == usedCount && index < len(l.hops) {
 				l.usages[index] = hopUsage{position: position}
@@ -197,13 +221,12 @@ func (l *bundleLinker) linkPackets(network Hash) ([]*Packet, error) {
 		return nil, fmt.Errorf("%w: %d packets use %d of %d hop records", wire.ErrMalformed, len(packets), usedCount, len(l.hops))
 	}
 	l.leaves = resizeSlice(l.leaves, referenceCount)
-	leaves, proofSize := l.leaves, 0
+	leaves := l.leaves
 	for index := range l.usages {
 		usage := &l.usages[index]
 		usage.leaves, leaves = leaves[:0:usage.leafCount], leaves[usage.leafCount:]
-		proofSize += len(l.raw.Hops[index].Proof)
 	}
-	l.forest.Grow(referenceCount+len(packets)+1, proofSize+typicalProofSize) // includes the tree of Delivery.Open
+	l.arena = merkle.NewArena(len(l.hops), referenceCount)
 	return packets, nil
 }
 
@@ -214,32 +237,43 @@ func (l *bundleLinker) extendChains(network Hash, packets []*Packet, position in
 			index := l.raw.Packets[packetIndex].HopIndices[position]
 			packet.PreviousReceipt = packet.LastReceipt
 			packet.LastReceipt = hashLeaf(packet.LastReceipt, position, l.raw.Hops[index].Link, l.raw.Hops[index].Sequence)
-			l.usages[index].leaves = append(l.usages[index].leaves, l.forest.AddLeaf(packet.LastReceipt))
+			l.usages[index].leaves = append(l.usages[index].leaves, packet.LastReceipt)
 		}
 	}
 	for index := range l.hops {
-		if raw := &l.raw.Hops[index]; l.usages[index].position == position {
-			root, err := l.forest.AddProof(raw.Proof, l.usages[index].leaves, MaxProofDepth)
-			if err != nil {
+		if l.usages[index].position == position {
+			if err := l.sealHop(network, index); err != nil {
 				return Errorf(CodeMalformed, "Merkle proof: %v", err).AtHop(position)
 			}
-			l.hops[index] = Hop{
-				Link:       raw.Link,
-				Sequence:   raw.Sequence,
-				Checkpoint: raw.Checkpoint,
-				ReceivedAt: raw.ReceivedAt,
-				Evidence:   raw.Evidence,
-				fullProof:  raw.Proof,
-				leafCount:  len(l.usages[index].leaves),
-			}
-			l.hops[index].sizePerPacket = shareHopSize(len(raw.Evidence)+len(raw.Proof), len(l.usages[index].leaves))
-			l.hops[index].seal(network, l.forest, root)
 		}
 	}
 	for _, packet := range packets {
 		if position < packet.hopCount {
 			packet.LastReceipt = packet.hops[position].hashReceipt(packet.LastReceipt)
 		}
+	}
+	return nil
+}
+
+// sealHop builds the hop at index from its record and its leaves.
+func (l *bundleLinker) sealHop(network Hash, index int) error {
+	raw, hop, leaves := &l.raw.Hops[index], &l.hops[index], l.usages[index].leaves
+	hop.Link, hop.Sequence, hop.Checkpoint, hop.ReceivedAt = raw.Link, raw.Sequence, raw.Checkpoint, raw.ReceivedAt
+	hop.Evidence, hop.sizePerPacket = raw.Evidence, shareHopSize(len(raw.Evidence)+len(raw.Proof), len(leaves))
+	found, proof, err := l.format.cutCoverPath(raw.Proof, hop.Checkpoint)
+	if err != nil {
+		return err
+	}
+	if hop.ancestry, proof, err = l.format.cutAncestry(proof); err != nil {
+		return err
+	}
+	var treeRoot Hash
+	if hop.tree, treeRoot, err = l.arena.OpenProof(proof, leaves, MaxProofDepth); err != nil {
+		return err
+	}
+	hop.seal(network, treeRoot)
+	if found != nil {
+		hop.setCoverPath(network, found)
 	}
 	return nil
 }

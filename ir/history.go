@@ -9,8 +9,14 @@ import (
 	"github.com/fallowmere/hopgate/merkle"
 )
 
-// historyVersion is the format version of a History with a RevisionDigest. One without has version 1.
-const historyVersion = 2
+// Format versions of a History. It has the lowest one that can encode it.
+const (
+	digestHistoryVersion = 2 // adds RevisionDigest
+	coverHistoryVersion  = 3 // adds Covers, CoverDistance and the parts that are deliveries
+)
+
+// minCoverSize is the size of the shortest encoded Cover.
+const minCoverSize = 37
 
 // Decision is an outcome with the packet that led to it.
 type Decision struct {
@@ -28,6 +34,11 @@ type History struct {
 	// OutcomesProof leads from the root over the decisions' leaves to the checkpoint's root.
 	OutcomesProof []byte
 	Decisions     []Decision
+	// The Cover of each of the decisions' hops is in Covers, or in those of the CoverDistance previous records.
+	Covers        []*Cover
+	CoverDistance uint64
+	// Arrivals are deliveries that the block accepted. They change only how the decisions' packets are encoded.
+	Arrivals []*Arrival
 }
 
 // Encode returns the canonical encoding. There must be at least one decision.
@@ -35,21 +46,26 @@ func (h *History) Encode() []byte { return new(Encoder).AppendHistory(nil, h) }
 
 // AppendHistory appends what h.Encode returns.
 func (e *Encoder) AppendHistory(buffer []byte, h *History) []byte {
-	packets := make([]*Packet, len(h.Decisions))
-	for index, decision := range h.Decisions {
-		packets[index] = decision.Packet
+	for _, cover := range h.Covers {
+		e.sources = append(e.sources, cover.Evidence)
 	}
-	bundles := e.splitBundles(packets)
-	buffer = slices.Grow(buffer, 112+len(h.OutcomesProof)+len(bundles[0].Encoded)+2*len(packets))
-	if h.RevisionDigest == (Hash{}) {
-		buffer = h.Checkpoint.Append(append(buffer, Version))
-	} else {
-		buffer = append(h.Checkpoint.Append(append(buffer, historyVersion)), h.RevisionDigest[:]...)
+	parts, hasDelivery := e.splitHistory(h)
+	version := h.getVersion(hasDelivery)
+	buffer = slices.Grow(buffer, 112+len(h.OutcomesProof)+len(parts[0].bundle)+2*len(h.Decisions))
+	buffer = h.Checkpoint.Append(append(buffer, version))
+	if version >= digestHistoryVersion {
+		buffer = append(buffer, h.RevisionDigest[:]...)
+	}
+	if version == coverHistoryVersion {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, h.CoverDistance), len(h.Covers))
+		for _, cover := range h.Covers {
+			buffer = cover.Append(buffer)
+		}
 	}
 	buffer = wire.AppendBytes(wire.AppendUint(buffer, h.Revision), h.OutcomesProof)
-	buffer = wire.AppendUint(buffer, len(bundles))
-	for _, bundle := range bundles {
-		buffer = wire.AppendBytes(buffer, bundle.Encoded)
+	buffer = wire.AppendUint(buffer, len(parts))
+	for index := range parts {
+		buffer = parts[index].appendEncoding(buffer)
 	}
 	for _, decision := range h.Decisions {
 		buffer = decision.Outcome.Append(buffer)
@@ -60,26 +76,57 @@ func (e *Encoder) AppendHistory(buffer []byte, h *History) []byte {
 // DecodeHistoryCheckpoint returns the checkpoint of an encoded History without decoding the rest.
 func DecodeHistoryCheckpoint(encoded []byte) (Checkpoint, error) {
 	reader := wire.NewReader(encoded)
-	reader.VersionUpTo(historyVersion)
+	reader.VersionUpTo(coverHistoryVersion)
 	return ReadCheckpoint(reader), reader.Err()
+}
+
+// DecodeHistoryCovers returns the covers of an encoded History without decoding the rest. They alias encoded.
+func DecodeHistoryCovers(encoded []byte) ([]*Cover, error) {
+	reader := wire.NewReader(encoded)
+	history := readHistoryPrefix(reader)
+	return history.Covers, reader.Err()
+}
+
+func readHistoryPrefix(reader *wire.Reader) *History {
+	version, history := reader.VersionUpTo(coverHistoryVersion), &History{Checkpoint: ReadCheckpoint(reader)}
+	if version >= digestHistoryVersion {
+		history.RevisionDigest = reader.Hash()
+	}
+	if version == coverHistoryVersion {
+		history.CoverDistance = reader.Uint()
+		for range reader.Count(minCoverSize) {
+			history.Covers = append(history.Covers, ReadCover(reader))
+		}
+	}
+	return history
+}
+
+func (h *History) getVersion(hasDelivery bool) byte {
+	switch {
+	case hasDelivery || len(h.Covers) > 0 || h.CoverDistance > 0:
+		return coverHistoryVersion
+	case h.RevisionDigest != Hash{}:
+		return digestHistoryVersion
+	}
+	return Version
 }
 
 // DecodeHistory decodes a History. The result aliases encoded.
 func DecodeHistory(network Hash, encoded []byte) (*History, error) {
 	reader := wire.NewReader(encoded)
-	version, history := reader.VersionUpTo(historyVersion), &History{Checkpoint: ReadCheckpoint(reader)}
-	if version == historyVersion {
-		history.RevisionDigest = readDigest(reader)
-	}
+	history := readHistoryPrefix(reader)
 	history.Revision, history.OutcomesProof = reader.Uint(), reader.Blob()
 	for range reader.Count(1) {
-		packets, err := DecodeBundle(network, reader.Bytes(MaxBatchSize))
+		packets, err := history.readPart(network, reader)
 		if err != nil {
 			return nil, err
 		}
 		for _, packet := range packets {
 			history.Decisions = append(history.Decisions, Decision{Packet: packet})
 		}
+	}
+	if reader.Err() == nil && encoded[0] != history.getVersion(len(history.Arrivals) > 0) {
+		reader.Fail("version %d does not match the history's revision digest, covers and deliveries", encoded[0])
 	}
 	if len(history.Decisions) == 0 {
 		reader.Fail("history without a decision")
@@ -121,25 +168,22 @@ func (h *History) BuildJourney(index int) (*Journey, error) {
 
 // OutcomeTree is the Merkle tree over a History's decisions. It is safe for concurrent use.
 type OutcomeTree struct {
-	history *History
-	forest  merkle.Forest
-	root    merkle.Node
+	history  *History
+	ancestry ancestry
+	tree     merkle.Tree
 }
 
 // BuildOutcomeTree hashes every decision once, for any number of journeys.
 func (h *History) BuildOutcomeTree() (*OutcomeTree, error) {
-	var forest merkle.Forest
-	forest.Grow(len(h.Decisions), len(h.OutcomesProof))
-	leaves := make([]merkle.Node, len(h.Decisions))
-	for leafIndex, leaf := range h.ComputeLeaves() {
-		leaves[leafIndex] = forest.AddLeaf(leaf)
-	}
-	root, err := forest.AddProof(h.OutcomesProof, []merkle.Node{forest.JoinBalanced(leaves)}, MaxCheckpointDepth)
-	if err != nil || forest.Hash(root) != h.Checkpoint.Root {
+	leaves := h.ComputeLeaves()
+	root, err := ComputeCheckpointRoot(h.Checkpoint, h.OutcomesProof, merkle.ComputeRoot(leaves), MaxCheckpointDepth)
+	if err != nil || root != h.Checkpoint.Root {
 		return nil, fmt.Errorf("%w: the decisions at height %d do not lead to their checkpoint's root",
 			wire.ErrMalformed, h.Checkpoint.Height)
 	}
-	return &OutcomeTree{history: h, forest: forest, root: root}, nil
+	previous, merkleProof, _ := LinkedFormat.cutAncestry(h.OutcomesProof) // ComputeCheckpointRoot has accepted it
+	tree, _ := merkle.BuildBalanced(leaves, merkleProof)
+	return &OutcomeTree{history: h, ancestry: previous, tree: tree}, nil
 }
 
 // BuildJourney returns the journey of the decision at index. It does not alias the history.
@@ -148,6 +192,7 @@ func (t *OutcomeTree) BuildJourney(index int) *Journey {
 	decision.Outcome.Result = bytes.Clone(decision.Outcome.Result)
 	return &Journey{
 		Bundle: EncodeBundle([]*Packet{decision.Packet}), Outcome: decision.Outcome, Revision: h.Revision,
-		Checkpoint: h.Checkpoint, OutcomeProof: t.forest.AppendProof(nil, t.root, []int32{int32(index)}),
+		Checkpoint:   h.Checkpoint,
+		OutcomeProof: t.tree.AppendProof(t.ancestry.appendSuffix(nil, 0), []int32{int32(index)}),
 	}
 }

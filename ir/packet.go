@@ -5,59 +5,13 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
-	"github.com/fallowmere/hopgate/merkle"
 )
-
-// Hop is the record of one batch's traversal of one link. All packets of that batch share it. A
-// Hop comes from Delivery.Open or DecodeBundle, which compute Checkpoint.Root from the packets, so
-// authentic Evidence for Checkpoint proves that the sender put those packets on Link.
-type Hop struct {
-	Link LinkID
-	// Sequence is the batch's sequence on Link.
-	Sequence   uint64
-	Checkpoint Checkpoint
-	// ReceivedAt is the time of the receiver's block that accepted the batch.
-	ReceivedAt Time
-	// Evidence authenticates Checkpoint under the link's protocol.
-	Evidence []byte
-	// CheckpointDigest is Checkpoint.Hash.
-	CheckpointDigest Hash
-
-	sizePerPacket  int // the record's bytes in its bundle or delivery, divided among its packets
-	evidenceDigest Hash
-	forest         *merkle.Forest
-	root           merkle.Node
-	// fullProof proves all leafCount provable leaves. Only DecodeBundle sets them.
-	fullProof []byte
-	leafCount int
-}
-
-// appendProof appends the proof of the leaves at leafIndices, which are strictly increasing. A set
-// of leaves has exactly one proof, so the decoded one serves again without a read of the tree.
-func (h *Hop) appendProof(buffer []byte, leafIndices []int32) []byte {
-	if len(leafIndices) == h.leafCount {
-		return append(buffer, h.fullProof...)
-	}
-	return h.forest.AppendProof(buffer, h.root, leafIndices)
-}
-
-// seal sets the checkpoint's root and the digests that depend on it.
-func (h *Hop) seal(network Hash, forest *merkle.Forest, root merkle.Node) {
-	h.forest, h.root, h.Checkpoint.Root = forest, root, forest.Hash(root)
-	h.CheckpointDigest = h.Checkpoint.Hash(network)
-	h.evidenceDigest = hashTagged(tagEvidence, h.CheckpointDigest, h.Evidence)
-}
-
-// hashReceipt returns the receipt for a leaf of the hop's batch.
-func (h *Hop) hashReceipt(leaf Hash) Hash {
-	var storage [10]byte
-	return hashTagged(tagReceipt, leaf, h.evidenceDigest[:], wire.AppendUint(storage[:0], h.ReceivedAt))
-}
 
 // hashLeaf returns the Merkle leaf of a packet whose chain ends with previous.
 func hashLeaf(previous Hash, hopIndex int, link LinkID, sequence uint64) Hash {
-	var storage [16]byte
-	return hashTagged(tagPacket, previous, wire.AppendUint(wire.AppendUint(append(storage[:0], byte(hopIndex)), link), sequence))
+	var storage hashInput
+	input := append(storage.start(tagPacket, &previous), byte(hopIndex))
+	return sha256.Sum256(wire.AppendUint(wire.AppendUint(input, link), sequence))
 }
 
 // Packet is one attempt with the hops that it has passed.
@@ -76,6 +30,8 @@ type Packet struct {
 	hopCount    int
 	hops        [MaxHops]*Hop
 	leafIndices [MaxHops]int32 // among the provable leaves of each hop's tree
+	// gaps has, per hop, the number of skipped checkpoints that the destination needs in the hop's ancestry.
+	gaps [MaxHops]uint8
 }
 
 // NewPacket returns an attempt at its source.
@@ -131,9 +87,16 @@ func (p *Packet) ComputeReceipts() []Hash {
 	return receipts
 }
 
-// AppendHopProof appends the Merkle proof of the packet's leaf in the hop at hopIndex.
+// AppendHopProof appends the checkpoint proof of the packet's leaf in the hop at hopIndex.
 func (p *Packet) AppendHopProof(buffer []byte, hopIndex int) []byte {
-	return p.hops[hopIndex].appendProof(buffer, p.leafIndices[hopIndex:hopIndex+1])
+	return p.hops[hopIndex].appendProof(buffer, p.leafIndices[hopIndex:hopIndex+1], 0)
+}
+
+// WithHop returns a copy of the packet in which hop, a result of Cover.Extend, replaces the one at hopIndex.
+func (p *Packet) WithHop(hopIndex int, hop *Hop) *Packet {
+	changed := *p
+	changed.hops[hopIndex] = hop
+	return &changed
 }
 
 // comparePackets orders packets by the rest of their path. Packets that stay together are then

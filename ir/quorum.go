@@ -50,9 +50,13 @@ func (q *Quorum) Append(buffer []byte) []byte {
 	return buffer
 }
 
+func readQuorumPrefix(reader *wire.Reader) (epoch, signers uint32) {
+	return reader.Uint32(), uint32(reader.Bounded(1<<MaxSigners - 1))
+}
+
 // ReadQuorum reads a quorum.
-func ReadQuorum(reader *wire.Reader) Quorum {
-	quorum := Quorum{Epoch: reader.Uint32(), Signers: uint32(reader.Bounded(1<<MaxSigners - 1))}
+func ReadQuorum(reader *wire.Reader) (quorum Quorum) {
+	quorum.Epoch, quorum.Signers = readQuorumPrefix(reader)
 	quorum.Signatures = make([]Signature, bits.OnesCount32(quorum.Signers))
 	for index := range quorum.Signatures {
 		copy(quorum.Signatures[index][:], reader.Fixed(ed25519.SignatureSize))

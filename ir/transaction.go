@@ -38,7 +38,12 @@ func startTransaction(kind transactionKind, capacity int) []byte {
 }
 
 // DecodeTransaction decodes any transaction. The result aliases encoded.
-func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
+func DecodeTransaction(encoded []byte) (Transaction, error) {
+	return LinkedFormat.DecodeTransaction(encoded)
+}
+
+// DecodeTransaction decodes any transaction, and a delivery in format f. The result aliases encoded.
+func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	if len(encoded) > MaxTransactionSize {
 		return nil, Errorf(CodeTooLarge, "transaction has %d bytes, the limit is %d", len(encoded), MaxTransactionSize)
 	}
@@ -48,7 +53,7 @@ func DecodeTransaction(encoded []byte) (transaction Transaction, err error) {
 	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
-		transaction = readDelivery(reader)
+		transaction = f.readDelivery(reader)
 	case transactionCursor:
 		transaction = &CursorTransaction{Cursor: Cursor{Link: ReadLinkID(reader), Sequence: reader.Uint()}, Certificate: ReadQuorum(reader)}
 	case transactionProtocol:

@@ -119,18 +119,31 @@ func (l LinkID) SettlementEnds() (from, to LedgerID) {
 
 // Domain tags: the first byte of every hashed value. merkle.InnerTag is 0x01.
 const (
-	tagMessage     = 0x02
-	tagAttempt     = 0x03
-	tagPacket      = 0x04
-	tagEvidence    = 0x05
-	tagReceipt     = 0x06
-	tagBatch       = 0x07
-	tagOutcome     = 0x08
-	tagStatement   = 0x09
-	tagTransaction = 0x0a
-	tagRole        = 0x0b
-	tagCommitment  = 0x0c
+	tagMessage      = 0x02
+	tagAttempt      = 0x03
+	tagPacket       = 0x04
+	tagEvidence     = 0x05
+	tagReceipt      = 0x06
+	tagBatch        = 0x07
+	tagOutcome      = 0x08
+	tagStatement    = 0x09
+	tagTransaction  = 0x0a
+	tagRole         = 0x0b
+	tagCommitment   = 0x0c
+	tagBody         = 0x0d
+	tagLink         = 0x0e
+	tagEpochReceipt = 0x0f
 )
+
+// hashInput is stack memory for the input of a short hash. The hashes per packet and hop use it in place of hashTagged.
+type hashInput [96]byte
+
+// start returns the input with tag and prefix.
+func (i *hashInput) start(tag byte, prefix *Hash) []byte {
+	i[0] = tag
+	*(*Hash)(i[1:]) = *prefix
+	return i[:1+len(prefix)]
+}
 
 // hashTagged returns SHA-256 of tag, prefix and the concatenated parts.
 func hashTagged(tag byte, prefix Hash, parts ...[]byte) Hash {

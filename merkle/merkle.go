@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 )
@@ -64,127 +63,64 @@ func ComputeRoot(leaves []Hash) Hash {
 	return HashInner(ComputeRoot(leaves[:split]), ComputeRoot(leaves[split:]))
 }
 
-// Node identifies a subtree in a Forest.
-type Node int32
-
-type node struct {
-	hash        Hash
-	left, right Node  // -1 for a leaf or a pruned subtree
-	leafCount   int32 // provable leaves in the subtree
-}
-
-// Forest stores partial trees in one allocation. The zero value is empty.
-type Forest struct{ nodes []node }
-
-// Grow reserves space for trees over leafCount leaves and the pruned subtrees in proofSize bytes of proofs.
-func (f *Forest) Grow(leafCount, proofSize int) {
-	f.nodes = slices.Grow(f.nodes, 2*(leafCount+proofSize/(1+sha256.Size)))
-}
-
-func (f *Forest) add(added node) Node {
-	f.nodes = append(f.nodes, added)
-	return Node(len(f.nodes) - 1)
-}
-
-// Hash returns the hash of a subtree.
-func (f *Forest) Hash(root Node) Hash { return f.nodes[root].hash }
-
-// AddLeaf adds a provable leaf.
-func (f *Forest) AddLeaf(hash Hash) Node {
-	return f.add(node{hash: hash, left: -1, right: -1, leafCount: 1})
-}
-
-// AddPruned adds a subtree of which only the hash is known.
-func (f *Forest) AddPruned(hash Hash) Node {
-	return f.add(node{hash: hash, left: -1, right: -1, leafCount: 0})
-}
-
-// Join adds the parent of two subtrees.
-func (f *Forest) Join(left, right Node) Node {
-	leftNode, rightNode := &f.nodes[left], &f.nodes[right]
-	return f.add(node{
-		hash:      HashInner(leftNode.hash, rightNode.hash),
-		left:      left,
-		right:     right,
-		leafCount: leftNode.leafCount + rightNode.leafCount,
-	})
-}
-
-// JoinBalanced adds the balanced tree over subtrees, which must not be empty.
-func (f *Forest) JoinBalanced(subtrees []Node) Node {
-	if len(subtrees) == 1 {
-		return subtrees[0]
-	}
-	split := splitBalanced(len(subtrees))
-	return f.Join(f.JoinBalanced(subtrees[:split]), f.JoinBalanced(subtrees[split:]))
-}
-
-// AppendProof appends the proof of the provable leaves at indices, which must be non-empty,
-// strictly increasing and within the tree.
-func (f *Forest) AppendProof(buffer []byte, root Node, indices []int32) []byte {
-	return f.appendSubtree(buffer, root, indices, 0)
-}
-
-func (f *Forest) appendSubtree(buffer []byte, root Node, indices []int32, firstIndex int32) []byte {
-	current := &f.nodes[root]
-	if len(indices) == 0 {
-		return append(append(buffer, kindPruned), current.hash[:]...)
-	}
-	if current.left < 0 {
-		return append(buffer, kindLeaf)
-	}
-	rightIndex := firstIndex + f.nodes[current.left].leafCount
-	split, _ := slices.BinarySearch(indices, rightIndex)
-	buffer = f.appendSubtree(append(buffer, kindInner), current.left, indices[:split], firstIndex)
-	return f.appendSubtree(buffer, current.right, indices[split:], rightIndex)
-}
-
-// AddProof adds the tree that proof describes, with leaves in its leaf positions from left to
-// right, and returns the root. The leaves are proved if the root's hash is the authenticated one.
+// OpenProof returns the tree that proof describes, with leaves in its leaf positions from left to right, and its
+// root. The leaves are proved if that is the authenticated one. The tree aliases proof.
 //
 // It fails unless proof has exactly len(leaves) leaf positions, at least one, no node deeper than
 // maxDepth, no inner node without a leaf position below it, and no trailing bytes.
-func (f *Forest) AddProof(proof []byte, leaves []Node, maxDepth int) (Node, error) {
-	decoder := proofDecoder{forest: f, reader: *wire.NewReader(proof), leaves: leaves}
-	root := decoder.readSubtree(maxDepth)
+func (a *Arena) OpenProof(proof []byte, leaves []Hash, maxDepth int) (tree Tree, root Hash, err error) {
+	branches := a.takeBranches(len(leaves))
+	decoder := proofDecoder{reader: *wire.NewReader(proof), leaves: leaves, branches: branches}
+	root = decoder.readSubtree(maxDepth)
 	if len(leaves) == 0 || len(decoder.leaves) > 0 {
 		decoder.reader.Fail("proof has %d leaf positions for %d leaves", len(leaves)-len(decoder.leaves), len(leaves))
 	}
-	return root, decoder.reader.Finish()
+	return Tree{proof: proof, branches: branches}, root, decoder.reader.Finish()
 }
 
+// proofDecoder has the leaves that it has not used, and the branches that it has not written.
 type proofDecoder struct {
-	forest *Forest
-	reader wire.Reader
-	leaves []Node
+	reader   wire.Reader
+	leaves   []Hash
+	branches []branch
 }
 
-func (d *proofDecoder) readSubtree(remainingDepth int) Node {
+func (d *proofDecoder) readSubtree(remainingDepth int) Hash {
 	switch kind := d.reader.Byte(); {
 	case kind == kindPruned:
-		return d.forest.AddPruned(d.reader.Hash())
+		return d.reader.Hash()
 	case kind == kindLeaf && len(d.leaves) > 0:
 		leaf := d.leaves[0]
 		d.leaves = d.leaves[1:]
 		return leaf
 	case kind == kindInner && remainingDepth > 0:
-		leafCount := len(d.leaves)
-		left := d.readSubtree(remainingDepth - 1)
-		right := d.readSubtree(remainingDepth - 1)
-		if len(d.leaves) == leafCount {
-			d.reader.Fail("inner node without a proved leaf")
-		}
-		return d.forest.Join(left, right)
+		return d.readChildren(remainingDepth - 1)
 	default:
 		d.reader.Fail("node kind %d is unknown, too deep or a surplus leaf", kind)
-		return d.forest.AddPruned(Hash{})
+		return Hash{}
 	}
+}
+
+func (d *proofDecoder) readChildren(remainingDepth int) Hash {
+	start, startCount := d.reader.Offset(), len(d.leaves)
+	left := d.readSubtree(remainingDepth)
+	middle, middleCount := d.reader.Offset(), len(d.leaves)
+	right := d.readSubtree(remainingDepth)
+	switch {
+	case len(d.leaves) == startCount:
+		d.reader.Fail("inner node without a proved leaf")
+	case len(d.leaves) < middleCount && middleCount < startCount:
+		d.branches[0] = branch{
+			left: left, right: right, start: int32(start), middle: int32(middle), end: int32(d.reader.Offset()),
+			leftLeafCount: int32(startCount - middleCount),
+		}
+		d.branches = d.branches[1:]
+	}
+	return HashInner(left, right)
 }
 
 // ComputeProofRoot returns the root that proof gives to a single leaf.
 func ComputeProofRoot(proof []byte, leaf Hash, maxDepth int) (Hash, error) {
-	var forest Forest
-	forest.Grow(1, len(proof))
-	root, err := forest.AddProof(proof, []Node{forest.AddLeaf(leaf)}, maxDepth)
-	return forest.Hash(root), err
+	_, root, err := new(Arena).OpenProof(proof, []Hash{leaf}, maxDepth)
+	return root, err
 }

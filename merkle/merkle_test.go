@@ -17,29 +17,24 @@ func createLeaves(count int) []Hash {
 	return leaves
 }
 
-func addLeaves(forest *Forest, leaves []Hash) (nodes []Node) {
-	for _, leaf := range leaves {
-		nodes = append(nodes, forest.AddLeaf(leaf))
-	}
-	return nodes
-}
-
 // proveSubset proves the leaves whose bits are set in mask.
 func proveSubset(leaves []Hash, mask uint) (proof []byte, proved []Hash) {
-	var forest Forest
 	var indices []int32
 	for index, leaf := range leaves {
 		if mask&(1<<index) != 0 {
 			indices, proved = append(indices, int32(index)), append(proved, leaf)
 		}
 	}
-	return forest.AppendProof(nil, forest.JoinBalanced(addLeaves(&forest, leaves)), indices), proved
+	tree, root := BuildBalanced(leaves)
+	if len(indices) == 0 {
+		return appendPruned(nil, &root), nil
+	}
+	return tree.AppendProof(nil, indices), proved
 }
 
 func verifyProof(proof []byte, proved []Hash, expected Hash) bool {
-	var forest Forest
-	root, err := forest.AddProof(proof, addLeaves(&forest, proved), testMaxDepth)
-	return err == nil && forest.Hash(root) == expected
+	_, root, err := new(Arena).OpenProof(proof, proved, testMaxDepth)
+	return err == nil && root == expected
 }
 
 func TestRootMatchesDefinition(t *testing.T) {
@@ -55,15 +50,14 @@ func TestEverySubsetProvesAndPrunes(t *testing.T) {
 		leaves := createLeaves(count)
 		for mask := uint(1); mask < 1<<count; mask++ {
 			proof, proved := proveSubset(leaves, mask)
-			var forest Forest
-			root, err := forest.AddProof(proof, addLeaves(&forest, proved), testMaxDepth)
-			if err != nil || forest.Hash(root) != ComputeRoot(leaves) {
+			tree, root, err := new(Arena).OpenProof(proof, proved, testMaxDepth)
+			if err != nil || root != ComputeRoot(leaves) {
 				t.Fatalf("subset %b of %d leaves does not prove: %v", mask, count, err)
 			}
 			for index, leaf := range proved {
-				pruned := forest.AppendProof(nil, root, []int32{int32(index)})
+				pruned := tree.AppendProof(nil, []int32{int32(index)})
 				expected, _ := proveSubset(leaves, 1<<slices.Index(leaves, leaf))
-				if hash, err := ComputeProofRoot(pruned, leaf, testMaxDepth); err != nil || hash != forest.Hash(root) || !bytes.Equal(pruned, expected) {
+				if hash, err := ComputeProofRoot(pruned, leaf, testMaxDepth); err != nil || hash != root || !bytes.Equal(pruned, expected) {
 					t.Fatalf("subset %b of %d leaves pruned to index %d is %x (%v), expected %x", mask, count, index, pruned, err, expected)
 				}
 			}

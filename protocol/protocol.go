@@ -31,6 +31,8 @@ type Protocol interface {
 
 	// DecodeEvidence returns the attestations, at least one, that together authenticate the
 	// checkpoint with checkpointDigest. It refuses every encoding but the canonical one.
+	// An attestation's Digest must not depend on the link: evidence covers the earlier checkpoints of its ledger
+	// on all links with the same protocol and key sets.
 	DecodeEvidence(profile *registry.Profile, checkpointDigest ir.Hash, evidence []byte) ([]Attestation, *ir.Error)
 
 	// CheckDelivery says whether the receiver may accept an authentic checkpoint now. It only reads.

@@ -212,15 +212,23 @@ func (r *Registry) ApplyAll(revisions [][]byte) (next *Registry, err error) {
 	return next, nil
 }
 
+// CheckSigners checks that quorum names exactly a threshold of the epoch's members.
+func (e *Epoch) CheckSigners(quorum ir.Quorum) *ir.Error {
+	switch {
+	case len(quorum.Signatures) < e.Threshold:
+		return ir.Errorf(ir.CodeBelowThreshold, "%d signatures, the threshold is %d", len(quorum.Signatures), e.Threshold)
+	case len(quorum.Signatures) > e.Threshold || quorum.Signers>>len(e.Keys) != 0 || bits.OnesCount32(quorum.Signers) != e.Threshold:
+		return ir.Errorf(ir.CodeMalformed, "signer bitmap %b does not name exactly %d of %d members",
+			quorum.Signers, e.Threshold, len(e.Keys))
+	}
+	return nil
+}
+
 // AppendChecks appends the signature checks that quorum must pass to sign digest for the epoch. It
 // fails unless exactly Threshold members signed, so that evidence has no spare signature.
 func (e *Epoch) AppendChecks(checks []signature.Check, digest ir.Hash, quorum ir.Quorum) ([]signature.Check, *ir.Error) {
-	switch {
-	case len(quorum.Signatures) < e.Threshold:
-		return checks, ir.Errorf(ir.CodeBelowThreshold, "%d signatures, the threshold is %d", len(quorum.Signatures), e.Threshold)
-	case len(quorum.Signatures) > e.Threshold || quorum.Signers>>len(e.Keys) != 0 || bits.OnesCount32(quorum.Signers) != e.Threshold:
-		return checks, ir.Errorf(ir.CodeMalformed, "signer bitmap %b does not name exactly %d of %d members",
-			quorum.Signers, e.Threshold, len(e.Keys))
+	if err := e.CheckSigners(quorum); err != nil {
+		return checks, err
 	}
 	checks = slices.Grow(checks, e.Threshold)
 	signatures := quorum.Signatures

@@ -74,7 +74,7 @@ func listJourneyKeys(
 		if !hop.Link.IsSettlement() {
 			keys = append(keys, registry.NewLinkKey(hop.Link), registry.NewApplicationKey(header.ID.Application))
 		}
-		attestations, _ := protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.CheckpointDigest, hop.Evidence)
+		attestations, _ := protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.SignedDigest, hop.Evidence)
 		for _, attestation := range attestations {
 			if attestation.KeySet != nil {
 				keys = append(keys, registry.NewEpochKey(attestation.KeySet.Name, attestation.Quorum.Epoch))

@@ -25,15 +25,19 @@ type Result struct {
 	// Profile is set for a hop on a known link.
 	Profile *registry.Profile
 
-	checks []signature.Check // until Batch.Verify
+	attestations []protocol.Attestation // until Batch.addPending
+	checks       []signature.Check      // until Batch.Verify
 	// isSkipped is set for a hop whose checks were dropped.
 	isSkipped bool
+	// needsOwnEvidence is set for a hop that no cover may authenticate.
+	needsOwnEvidence bool
 }
 
 // Batch collects checks at one time, so that their signatures are verified together.
 type Batch struct {
 	Verifier
 	now     ir.Time
+	group   *Group // until Group.Verify, or nil
 	pending []*Result
 	hops    map[*ir.Hop]*Result
 	// hasInactiveHop is set once a hop has a revoked or ended epoch, or a removed link.
@@ -71,39 +75,57 @@ func (b *Batch) AddSignature(check signature.Check) *Result {
 
 // AddAttestations adds the check that there is at least one attestation and that all are valid.
 func (b *Batch) AddAttestations(attestations ...protocol.Attestation) *Result {
-	result := &Result{}
-	if len(attestations) == 0 {
-		result.Err = ir.Errorf(ir.CodeBelowThreshold, "no attestation")
+	result := &Result{attestations: attestations}
+	result.Threshold, result.Err = b.checkQuorums(attestations)
+	return b.addPending(result)
+}
+
+// addPending adds the signatures of a result of checkQuorums, unless it has failed. It returns result.
+func (b *Batch) addPending(result *Result) *Result {
+	for index := 0; index < len(result.attestations) && result.Err == nil; index++ {
+		attestation := &result.attestations[index]
+		epoch := attestation.KeySet.GetEpoch(attestation.Quorum.Epoch)
+		result.checks, result.Err = epoch.AppendChecks(result.checks, attestation.Digest, attestation.Quorum)
 	}
-	for index := 0; index < len(attestations) && result.Err == nil; index++ {
-		result.Err = b.addAttestation(result, &attestations[index])
-	}
-	if result.Err == nil {
+	if result.attestations = nil; result.Err == nil {
 		b.pending = append(b.pending, result)
 	}
 	return result
 }
 
-func (b *Batch) addAttestation(result *Result, attestation *protocol.Attestation) (err *ir.Error) {
-	keySet := attestation.KeySet
-	number := attestation.Quorum.Epoch
+// checkQuorums checks the epochs and signers of attestations, and returns the highest threshold.
+func (b *Batch) checkQuorums(attestations []protocol.Attestation) (threshold int, _ *ir.Error) {
+	if len(attestations) == 0 {
+		return 0, ir.Errorf(ir.CodeBelowThreshold, "no attestation")
+	}
+	for index := range attestations {
+		epoch, err := b.getValidEpoch(attestations[index].KeySet, attestations[index].Quorum.Epoch)
+		if err == nil {
+			threshold, err = max(threshold, epoch.Threshold), epoch.CheckSigners(attestations[index].Quorum)
+		}
+		if err != nil {
+			return threshold, err
+		}
+	}
+	return threshold, nil
+}
+
+func (b *Batch) getValidEpoch(keySet *registry.KeySet, number uint32) (*registry.Epoch, *ir.Error) {
 	if keySet == nil {
-		return ir.Errorf(ir.CodeUnknownEpoch, "the registry has no key set for the signers")
+		return nil, ir.Errorf(ir.CodeUnknownEpoch, "the registry has no key set for the signers")
 	}
 	epoch := keySet.GetEpoch(number)
 	switch {
 	case epoch == nil:
-		return ir.Errorf(ir.CodeUnknownEpoch, "key set %s has no epoch %d at registry revision %d",
+		return nil, ir.Errorf(ir.CodeUnknownEpoch, "key set %s has no epoch %d at registry revision %d",
 			keySet.Name, number, b.Registry.Revision())
 	case epoch.Revoked:
-		return ir.Errorf(ir.CodeInactiveProfile, "epoch %d of key set %s is revoked", number, keySet.Name)
+		return nil, ir.Errorf(ir.CodeInactiveProfile, "epoch %d of key set %s is revoked", number, keySet.Name)
 	case epoch.ValidUntil != 0 && b.now > epoch.ValidUntil:
-		return ir.Errorf(ir.CodeInactiveProfile, "epoch %d of key set %s ended at %d, before %d",
+		return nil, ir.Errorf(ir.CodeInactiveProfile, "epoch %d of key set %s ended at %d, before %d",
 			number, keySet.Name, epoch.ValidUntil, b.now)
 	}
-	result.Threshold = max(result.Threshold, epoch.Threshold)
-	result.checks, err = epoch.AppendChecks(result.checks, attestation.Digest, attestation.Quorum)
-	return err
+	return epoch, nil
 }
 
 // Verify verifies the signatures of the checks added since its last call.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // ClockTolerance is how far the clocks of two ledgers may differ before a later ledger takes a
@@ -13,43 +13,59 @@ const ClockTolerance ir.Duration = 250
 
 // AddEvidence adds the check that evidence authenticates checkpoint on link.
 func (b *Batch) AddEvidence(link ir.LinkID, checkpoint ir.Checkpoint, evidence []byte) *Result {
-	return b.addEvidence(link, checkpoint, checkpoint.Hash(b.Registry.Network()), evidence)
+	return b.addPending(b.checkEvidence(link, &checkpoint, checkpoint.Hash(b.Registry.Network()), evidence))
 }
 
-func (b *Batch) addEvidence(link ir.LinkID, checkpoint ir.Checkpoint, checkpointDigest ir.Hash, evidence []byte) *Result {
+// checkEvidence applies every rule for a hop's evidence but the validity of its signatures.
+func (b *Batch) checkEvidence(link ir.LinkID, checkpoint *ir.Checkpoint, digest ir.Hash, evidence []byte) *Result {
 	profile := b.Registry.GetProfile(link)
 	if profile == nil || b.Protocols[profile.Link.Protocol] == nil {
 		return &Result{Err: ir.Errorf(ir.CodeUnknownLink, "link %d is unknown at registry revision %d", link, b.Registry.Revision())}
 	}
-	var attestations []protocol.Attestation
-	var err *ir.Error
+	result := &Result{Err: b.checkCheckpoint(profile, checkpoint), Profile: profile}
+	if result.Err == nil {
+		result.attestations, result.Err = b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, digest, evidence)
+	}
+	if result.Err == nil {
+		result.Threshold, result.Err = b.checkQuorums(result.attestations)
+	}
+	return result
+}
+
+func (b *Batch) checkCheckpoint(profile *registry.Profile, checkpoint *ir.Checkpoint) *ir.Error {
 	switch {
 	case profile.Link.Removed:
-		err = ir.Errorf(ir.CodeInactiveProfile, "%s is removed", b.Registry.FormatLink(link))
+		return ir.Errorf(ir.CodeInactiveProfile, "%s is removed", b.Registry.FormatLink(profile.ID))
 	case checkpoint.Ledger != profile.From.ID:
-		err = ir.Errorf(ir.CodeWrongEndpoint, "the checkpoint is of %s, which is not the sender of %s",
-			b.Registry.GetLedgerName(checkpoint.Ledger), b.Registry.FormatLink(link))
+		return ir.Errorf(ir.CodeWrongEndpoint, "the checkpoint is of %s, which is not the sender of %s",
+			b.Registry.GetLedgerName(checkpoint.Ledger), b.Registry.FormatLink(profile.ID))
 	case checkpoint.Height == 0 || checkpoint.Time == 0 || checkpoint.Root == ir.Hash{}:
-		err = ir.Errorf(ir.CodeMalformed, "the checkpoint's height, time or root is zero")
-	default:
-		attestations, err = b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, checkpointDigest, evidence)
+		return ir.Errorf(ir.CodeMalformed, "the checkpoint's height, time or root is zero")
 	}
-	if err != nil {
-		return &Result{Err: err, Profile: profile}
-	}
-	result := b.AddAttestations(attestations...)
-	result.Profile = profile
-	return result
+	return nil
 }
 
 // AddHop adds the check of a hop's evidence, unless the batch has it already.
 func (b *Batch) AddHop(hop *ir.Hop) *Result {
 	result := b.hops[hop]
-	if result == nil {
-		result = b.addEvidence(hop.Link, hop.Checkpoint, hop.CheckpointDigest, hop.Evidence)
-		b.hops[hop] = result
-		b.hasInactiveHop = b.hasInactiveHop || result.isInactive()
+	if result != nil {
+		return result
 	}
+	if b.group != nil && hop.IsCoverable() {
+		result = b.group.addHop(b, hop)
+	} else {
+		result = b.addPending(b.checkEvidence(hop.Link, &hop.Checkpoint, hop.SignedDigest, hop.Evidence))
+	}
+	b.hops[hop] = result
+	b.hasInactiveHop = b.hasInactiveHop || result.isInactive()
+	return result
+}
+
+// AddForwardedHop is AddHop for a hop whose evidence the caller passes on. Its own signatures must be valid, because
+// the next ledger may have no cover for it. It can still be the anchor of other hops.
+func (b *Batch) AddForwardedHop(hop *ir.Hop) *Result {
+	result := b.AddHop(hop)
+	result.needsOwnEvidence = true
 	return result
 }
 
@@ -57,6 +73,16 @@ func (b *Batch) AddHop(hop *ir.Hop) *Result {
 func (b *Batch) AddPacket(packet *ir.Packet) {
 	for _, hop := range packet.Hops() {
 		b.AddHop(hop)
+	}
+}
+
+// AddVerifiedPacket is AddPacket without the signature checks, for a packet that has passed CheckChain before.
+// Its epochs and links may have become inactive since, but their keys cannot change.
+func (b *Batch) AddVerifiedPacket(packet *ir.Packet) {
+	for _, hop := range packet.Hops() {
+		if b.hops[hop] == nil {
+			b.hops[hop] = b.checkEvidence(hop.Link, &hop.Checkpoint, hop.SignedDigest, hop.Evidence)
+		}
 	}
 }
 

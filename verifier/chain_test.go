@@ -62,7 +62,13 @@ func selectSenderKeys(n *forgetest.Network, link ir.LinkID) signature.Keyring {
 
 // FULL-CHAIN and NO-PARTIAL. The signature cache is shared, so genuine material is cached already.
 func TestEveryAttackIsRefused(t *testing.T) {
-	n := forgetest.New(t)
+	t.Run("unlinked", func(t *testing.T) { checkAttacks(t, forgetest.New(t), forge.ListAttacks()) })
+	t.Run("linked", func(t *testing.T) {
+		checkAttacks(t, forgetest.NewLinked(t), append(forge.ListAttacks(), forge.ListLinkAttacks()...))
+	})
+}
+
+func checkAttacks(t *testing.T, n *forgetest.Network, attacks []forge.Attack) {
 	n.Rotate(0, "a-attestor", "b-validator", "c-proposer", "c-watcher", "d-attestor")
 	checker, runCounts := newChecker(n.Registry), map[string]int{}
 	for hopCount := 1; hopCount <= ir.MaxHops; hopCount++ {
@@ -70,7 +76,7 @@ func TestEveryAttackIsRefused(t *testing.T) {
 		now := material.Genuine.Checkpoint.Time.Add(forgetest.Window + ir.Second)
 		for _, position := range []forge.Position{{}, {Sequence: 2, Height: 400, Time: material.Genuine.Checkpoint.Time + 5}} {
 			material.Position = position
-			for _, attack := range forge.ListAttacks() {
+			for _, attack := range attacks {
 				if err := checkDelivery(checker, material.Genuine, destination, now); err != nil {
 					t.Fatalf("the genuine delivery over %d hops is refused before %s: %v", hopCount, attack.Name, err)
 				}
@@ -91,7 +97,7 @@ func TestEveryAttackIsRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, attack := range forge.ListAttacks() {
+	for _, attack := range attacks {
 		if runCounts[attack.Name] == 0 {
 			t.Errorf("%s never applied", attack.Name)
 		}

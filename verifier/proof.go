@@ -130,7 +130,7 @@ func (b *Batch) buildReport(contents *Contents, certificate protocol.Attestation
 				Threshold:  result.Threshold,
 				ReceivedAt: hop.ReceivedAt,
 			})
-			attestations, _ := b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.CheckpointDigest, hop.Evidence) // CheckChain accepted it
+			attestations, _ := b.Protocols[profile.Link.Protocol].DecodeEvidence(profile, hop.SignedDigest, hop.Evidence) // CheckChain accepted it
 			report.addWarnings(fmt.Sprintf("hop %d", index+1), trusted, attestations...)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/merkle"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -132,7 +131,9 @@ func openJourney(journey *ir.Journey, deciding, last *registry.Registry) (*Conte
 		DecisionRegistry: deciding, Header: header, Packet: packet, Checkpoint: journey.Checkpoint,
 	}
 	leaf := journey.Outcome.Hash(packet, journey.Revision, deciding.GetRevisionDigest())
-	if contents.Checkpoint.Root, err = merkle.ComputeProofRoot(journey.OutcomeProof, leaf, ir.MaxProofDepth); err != nil {
+	contents.Checkpoint.Root, err = ir.ComputeCheckpointRoot(
+		journey.Checkpoint, journey.OutcomeProof, leaf, ir.MaxProofDepth)
+	if err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "the outcome's Merkle proof: %v", err)
 	}
 	return contents, nil

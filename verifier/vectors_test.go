@@ -15,6 +15,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/forge/forgetest"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/merkle"
 	"github.com/fallowmere/hopgate/proofjson"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/verifier"
@@ -47,6 +48,9 @@ func checkJSONVector(t *testing.T, name string, value any) {
 	checkVector(t, name, append(encoded, '\n'))
 }
 
+// hashVectorNames maps a valid case to the file with its intermediate hashes.
+var hashVectorNames = map[string]string{"executed_4_hops": "hashes.json", "linked_4_hops": "linked_hashes.json"}
+
 func TestVectors(t *testing.T) {
 	n := forgetest.New(t)
 	checkJSONVector(t, "manifest.json", n.Manifest)
@@ -68,8 +72,8 @@ func TestVectors(t *testing.T) {
 		text, err := proofjson.Encode(n.Registry, test.Proof)
 		n.Check(err)
 		checkVector(t, filepath.Join("json", test.Name+".json"), text)
-		if test.Name == "executed_4_hops" {
-			checkJSONVector(t, "hashes.json", computeHashes(t, n, test.Proof.Journey))
+		if name, ok := hashVectorNames[test.Name]; ok {
+			checkJSONVector(t, name, computeHashes(t, n, test.Proof.Journey))
 		}
 	}
 	checkJSONVector(t, "proofs.json", proofs)
@@ -145,18 +149,33 @@ func computeHashes(t *testing.T, n *forgetest.Network, journey *ir.Journey) map[
 	for index, hop := range packet.Hops() {
 		leaf := hashParts(0x04, previous, []byte{byte(index)}, encodeUint(uint64(hop.Link)), encodeUint(hop.Sequence))
 		checkpointDigest := hashParts(0x09, network[:], hop.Checkpoint.Encode())
-		evidenceDigest := hashParts(0x05, checkpointDigest, hop.Evidence)
-		previous = hashParts(0x06, leaf, evidenceDigest, encodeUint(uint64(hop.ReceivedAt)))
+		statement, receivedAt := hop.Checkpoint.Encode(), encodeUint(uint64(hop.ReceivedAt))
+		hashes := map[string]any{
+			"packet_leaf": text(leaf), "root": hop.Checkpoint.Root,
+			"checkpoint": text(statement), "checkpoint_digest": text(checkpointDigest),
+		}
+		if proof := packet.AppendHopProof(nil, index); proof[0] == 0x04 {
+			treeRoot, err := merkle.ComputeProofRoot(proof[34:], ir.Hash(leaf), ir.MaxProofDepth)
+			n.Check(err)
+			bodyHash := hashParts(0x0d, treeRoot[:], statement[1:len(statement)-32])
+			if ir.Hash(hashParts(0x0e, proof[1:33], bodyHash)) != hop.Checkpoint.Root {
+				t.Errorf("hop %d: the linked root differs from the specification's", index+1)
+			}
+			epochs := bytes.Repeat([]byte{1}, max(len(n.Registry.GetProfile(hop.Link).KeySets), 1))
+			previous = hashParts(0x0f, leaf, checkpointDigest, receivedAt, epochs)
+			hashes["tree_root"], hashes["body_hash"] = treeRoot, text(bodyHash)
+		} else {
+			evidenceDigest := hashParts(0x05, checkpointDigest, hop.Evidence)
+			previous, hashes["evidence_digest"] = hashParts(0x06, leaf, evidenceDigest, receivedAt), text(evidenceDigest)
+		}
 		roleDigests := map[string]string{}
 		for role := range n.Registry.GetProfile(hop.Link).KeySets {
-			if roleDigests[role] = text(hashParts(0x0b, checkpointDigest, []byte(role))); roleDigests[role] != ir.HashForRole(role, hop.CheckpointDigest).String() {
+			if roleDigests[role] = text(hashParts(0x0b, checkpointDigest, []byte(role))); roleDigests[role] != ir.HashForRole(role, hop.SignedDigest).String() {
 				t.Errorf("hop %d: the digest of role %s differs from the specification's", index+1, role)
 			}
 		}
-		hops = append(hops, map[string]any{
-			"packet_leaf": text(leaf), "root": hop.Checkpoint.Root, "checkpoint": text(hop.Checkpoint.Encode()), "checkpoint_digest": text(checkpointDigest),
-			"role_digests": roleDigests, "evidence_digest": text(evidenceDigest), "receipt": text(previous),
-		})
+		hashes["role_digests"], hashes["receipt"] = roleDigests, text(previous)
+		hops = append(hops, hashes)
 	}
 	outcomeLeaf := hashParts(0x08, digest, previous, encodeUint(journey.Revision), journey.Outcome.Append(nil))
 	if ir.Hash(outcomeLeaf) != journey.Outcome.Hash(packet, journey.Revision, ir.Hash{}) {

@@ -8,6 +8,7 @@ import (
 
 // The Go verifier's files. The TypeScript verifier is edited in its compiled form.
 const (
+	goAncestry    = "ir/ancestry.go"
 	goAttestation = "verifier/attestation.go"
 	goChain       = "verifier/chain.go"
 	goContents    = "verifier/proof_contents.go"
@@ -19,6 +20,7 @@ const (
 	jsDirectory   = "sdk/typescript/dist/src/verifier/"
 	jsAttestation = jsDirectory + "attestation.js"
 	jsChain       = jsDirectory + "chain.js"
+	jsCheckpoint  = jsDirectory + "checkpoint.js"
 	jsDocument    = jsDirectory + "document.js"
 	jsProof       = jsDirectory + "proof.js"
 	jsRegistry    = jsDirectory + "registry.js"
@@ -66,12 +68,30 @@ func allowTrailingBytes(path, arguments string) mutation.Edit {
 
 func listRemovals() []removal {
 	return slices.Concat(attestationRemovals, revisionRemovals, excerptRemovals, chainRemovals, hopRemovals,
-		proofRemovals, jsonRemovals)
+		proofRemovals, jsonRemovals, linkRemovals)
+}
+
+var linkRemovals = []removal{
+	newRemoval("cover_path_without_successor",
+		forceFalse(goAncestry, "len(found.bodyHashes) == 0"),
+		replaceText(jsCheckpoint, "successors.length > 0", "true")),
+	newRemoval("cover_path_too_long",
+		replaceText(goAncestry, "(reader, MaxCoverLength)", "(reader, 99)"),
+		replaceText(jsCheckpoint, "(reader, MAX_SUCCESSOR_COUNT)", "(reader, 99)")),
+	newRemoval("anchor_at_same_height",
+		replaceText(goAncestry, "c.Height > earlier.Height", "true"),
+		replaceText(jsCheckpoint, "height > position.height", "true")),
+	newRemoval("anchor_at_earlier_time",
+		replaceText(goAncestry, "c.Time >= earlier.Time", "true"),
+		replaceText(jsCheckpoint, "time >= position.time", "true")),
+	newRemoval("anchor_after_restore",
+		forceTrue(goAncestry, "c.GetIncarnation() =="), forceTrue(jsCheckpoint, "height / INCARNATION_SPAN ===")),
 }
 
 var attestationRemovals = []removal{
 	newRemoval("unknown_epoch",
 		replaceText(goAttestation, "keySet.GetEpoch(number)", "keySet.GetEpoch(1)"),
+		replaceText(goAttestation, "GetEpoch(attestation.Quorum.Epoch)", "GetEpoch(1)"),
 		replaceText(goProof, "number := attestation.Quorum.Epoch", "number := uint32(1)"),
 		replaceText(jsAttestation, "keySet.epochs[quorum.epoch - 1]", "keySet.epochs[0]")),
 	newRemoval("revoked_epoch",
@@ -184,7 +204,7 @@ var hopRemovals = []removal{
 	newRemoval("evidence_with_trailing_byte",
 		replaceText("ir/quorum.go", "reader.Finish()", "reader.Err()"), allowTrailingBytes(jsChain, "hop.evidence")),
 	newRemoval("evidence_with_altered_signature",
-		replaceText(goChain, "result := b.AddAttestations(attestations...)", "result, _ := &Result{}, attestations"),
+		replaceText(goChain, "result = b.addPending(b.checkEvidence(", "result = (b.checkEvidence("),
 		replaceText(jsChain, "checkAttestations(attestations, now)", "0")),
 	newRemoval("path_starts_elsewhere",
 		replaceText(goChain, "profile.From.ID != visited", "index > 0 && profile.From.ID != visited"),

@@ -37,13 +37,16 @@ type Attack struct {
 	// IsReplay says that the evidence is valid. Submitted after Material.Genuine, it is refused by
 	// the receiver's cursor or replay state and not by the chain checker.
 	IsReplay bool
+	// IsCoverable says that only signatures of a genuine upstream hop are invalid. If that hop is linked, a
+	// verifier.Group that has a cover of it accepts the message.
+	IsCoverable bool
 
 	mutate func(*draft) error
 }
 
 // FindAttack returns the attack called name.
 func FindAttack(name string) (Attack, bool) {
-	attacks := ListAttacks()
+	attacks := append(ListAttacks(), ListLinkAttacks()...)
 	if index := slices.IndexFunc(attacks, func(attack Attack) bool { return attack.Name == name }); index >= 0 {
 		return attacks[index], true
 	}
@@ -123,7 +126,11 @@ func (d *draft) rebuildBody() {
 		d.delivery.PacketsRoot = ir.NewDeliveries(d.delivery.Link, d.delivery.Sequence, packets)[0].PacketsRoot
 	}
 	checkpoint := d.delivery.Checkpoint
-	ir.SealCheckpoint(&checkpoint, []*ir.Delivery{&d.delivery}, nil)
+	var chain *ir.Chain
+	if d.material.Genuine.IsLinked() {
+		chain = new(ir.Chain)
+	}
+	chain.Seal(&checkpoint, []*ir.Delivery{&d.delivery}, nil)
 }
 
 func (d *draft) signDelivery() (err error) {

@@ -25,6 +25,11 @@ func markReplay(attack Attack) Attack {
 	return attack
 }
 
+func markCoverable(attack Attack) Attack {
+	attack.IsCoverable = true
+	return attack
+}
+
 // edit adapts a change that cannot fail.
 func edit(change func(*draft)) func(*draft) error {
 	return func(d *draft) error {
@@ -54,9 +59,9 @@ func listAdversarialClasses() []Attack {
 	return []Attack{
 		newSenderAttack("altered_payload", 2, ir.CodeInvalidSignature, edit(alterPayload)),
 		newSenderAttack("altered_context", 2, ir.CodeInvalidSignature, edit(func(d *draft) { d.header.Deadline++ })),
-		newSenderAttack("altered_evidence", 2, ir.CodeInvalidSignature, edit(func(d *draft) {
+		markCoverable(newSenderAttack("altered_evidence", 2, ir.CodeInvalidSignature, edit(func(d *draft) {
 			d.bundle.Hops[0].Evidence[len(d.bundle.Hops[0].Evidence)-8] ^= 1
-		})),
+		}))),
 		newSenderAttack("deleted_receipt", 2, ir.CodeIncompleteChain, edit(func(d *draft) {
 			d.bundle.Hops = d.bundle.Hops[1:]
 			d.getPacket().HopIndices = d.getPacket().HopIndices[:len(d.bundle.Hops)]
@@ -109,7 +114,8 @@ func listIncidents() []Attack {
 		})),
 		// BNB 2022, Dragonberry 2022 and Hyperbridge 2026: loose Merkle proofs.
 		newRelayerAttack("spare_proof_node", 1, ir.CodeInvalidSignature, edit(func(d *draft) {
-			d.delivery.Proof = slices.Concat([]byte{merkleInner, merklePruned}, make([]byte, len(ir.Hash{})), d.delivery.Proof)
+			ancestry, proof := splitAncestry(d.delivery.Proof)
+			d.delivery.Proof = slices.Concat(ancestry, []byte{merkleInner, merklePruned}, make([]byte, hashSize), proof)
 		})),
 		newSenderAttack("spare_proof_leaf", 2, ir.CodeMalformed, editFirstProof(func(proof []byte) []byte {
 			return slices.Concat([]byte{merkleInner, merkleLeaf}, proof)
@@ -162,7 +168,10 @@ func listIncidents() []Attack {
 func alterPayload(d *draft) { d.getPacket().Payload = append(d.getPacket().Payload, '!') }
 
 func editFirstProof(change func([]byte) []byte) func(*draft) error {
-	return edit(func(d *draft) { d.bundle.Hops[0].Proof = change(d.bundle.Hops[0].Proof) })
+	return edit(func(d *draft) {
+		ancestry, proof := splitAncestry(d.bundle.Hops[0].Proof)
+		d.bundle.Hops[0].Proof = slices.Concat(ancestry, change(proof))
+	})
 }
 
 // spliceAttempts takes the attempt and the first hop from Other, and the later hops from Genuine.
@@ -225,7 +234,7 @@ func forgeHistory(d *draft) error {
 			return err
 		}
 		hop := packets[0].Hops()[index]
-		if d.bundle.Hops[index].Evidence, err = buildEvidence(d.Registry.GetProfile(hop.Link), hop.CheckpointDigest, signWithSenderKeys); err != nil {
+		if d.bundle.Hops[index].Evidence, err = buildEvidence(d.Registry.GetProfile(hop.Link), hop.SignedDigest, signWithSenderKeys); err != nil {
 			return err
 		}
 	}

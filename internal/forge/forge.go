@@ -15,6 +15,8 @@ import (
 type Forge struct {
 	Registry *registry.Registry
 	Keyring  ir.Keyring
+	// LinksCheckpoints makes Deliver link a checkpoint whose Position has no Chain, as the first of a new chain.
+	LinksCheckpoints bool
 }
 
 // signFunc returns a quorum of keySet for digest.

@@ -17,6 +17,8 @@ type Position struct {
 	Sequence uint64
 	Height   uint64
 	Time     ir.Time
+	// Chain, unless nil, has the sender's earlier checkpoints, and gets that of the batch.
+	Chain *ir.Chain
 }
 
 // Deliver returns the authentic delivery of packets, which must fit one batch, on link.
@@ -25,12 +27,16 @@ func (f Forge) Deliver(link ir.LinkID, position Position, packets ...*ir.Packet)
 	if err != nil {
 		return nil, err
 	}
-	deliveries := ir.NewDeliveries(link, position.Sequence, packets)
+	encoder := ir.Encoder{Chain: position.Chain}
+	if encoder.Chain == nil && f.LinksCheckpoints {
+		encoder.Chain = new(ir.Chain)
+	}
+	deliveries := encoder.AppendDeliveries(nil, link, position.Sequence, packets)
 	if len(deliveries) != 1 {
 		return nil, fmt.Errorf("%d packets make %d batches, expected 1", len(packets), len(deliveries))
 	}
 	checkpoint := ir.Checkpoint{Ledger: profile.From.ID, Height: position.Height, Time: position.Time}
-	ir.SealCheckpoint(&checkpoint, deliveries, nil)
+	encoder.Chain.Seal(&checkpoint, deliveries, nil)
 	deliveries[0].Evidence, err = f.SignCheckpoint(link, checkpoint)
 	return deliveries[0], err
 }

@@ -234,7 +234,7 @@ func (g *Gateway) checkDelivery(
 // admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
 func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
 	link := g.getLinkAdmission(delivery.Link)
-	bundle, _ := ir.DecodeRawBundle(delivery.Body) // a malformed body costs what decoded of it
+	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
 	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
 	}

@@ -127,7 +127,7 @@ func (t *preparedTransaction) countForgedSignatures(batch *verifier.Batch) {
 
 // decodeTransaction adds a transaction's checks to batch, except those of a delivery's evidence.
 func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prepared preparedTransaction) {
-	decoded, decodeErr := ir.DecodeTransaction(encoded)
+	decoded, decodeErr := ir.UnlinkedFormat.DecodeTransaction(encoded)
 	err := ir.AsError(decodeErr, ir.CodeMalformed)
 	prepared.decoded = decoded
 	switch transaction := decoded.(type) {

@@ -51,7 +51,7 @@ func getLink(transaction ir.Transaction) ir.LinkID {
 func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
 	refusal := ir.Refusal{Err: *err, Link: getLink(transaction), Count: 1}
 	if delivery, ok := transaction.(*ir.Delivery); ok {
-		if bundle, decodeErr := ir.DecodeRawBundle(delivery.Body); decodeErr == nil && len(bundle.Packets) > 0 {
+		if bundle, decodeErr := delivery.DecodeRawBody(); decodeErr == nil && len(bundle.Packets) > 0 {
 			first := &bundle.Packets[0]
 			refusal.ID = readClaimedID(first.Header)
 			if err.Hop == 0 {

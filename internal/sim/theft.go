@@ -131,7 +131,7 @@ func (s *simulation) checkEvidenceEpochs(l *ledgerState, revision uint64) {
 		for _, hop := range decided.Packet.Hops() {
 			profile := s.operator.history[revision].GetProfile(hop.Link)
 			rules := s.Protocols[profile.Link.Protocol]
-			attestations, _ := rules.DecodeEvidence(profile, hop.CheckpointDigest, hop.Evidence)
+			attestations, _ := rules.DecodeEvidence(profile, hop.SignedDigest, hop.Evidence)
 			for _, signed := range attestations {
 				if epoch := signed.KeySet.GetEpoch(signed.Quorum.Epoch); epoch == nil || epoch.Revoked {
 					s.fail(CheckRevokedKeys, "%s decided a message under epoch %d of %s, which revision %d rejects",

@@ -117,7 +117,7 @@ func ListValidCases(tb testing.TB) (cases []Case) {
 	n = New(tb)
 	n.Rotate(0, "e-validator")
 	add("status_after_revision", n.proveStatus(ir.VerdictExpired))
-	return append(cases, listValidHistoryCases(tb)...)
+	return slices.Concat(cases, listValidHistoryCases(tb), listValidLinkCases(tb))
 }
 
 // listValidHistoryCases returns proofs after each kind of change to the registry.
@@ -170,23 +170,28 @@ func ListInvalidCases(tb testing.TB) []Case {
 	return slices.Concat(
 		listAttestationCases(tb), listRevisionCases(tb), listRecordCases(tb), listExcerptCases(tb), listForkCases(tb),
 		listAttemptCases(n), listHopCases(n), listPolicyCases(n), listOutcomeCases(n), listVerdictCases(n),
-		listStatusCases(n), listJSONCases(n), listAttackCases(n),
+		listStatusCases(n), listJSONCases(n), listAttackCases(n, "", catalogAttacks), listLinkCases(tb),
 	)
+}
+
+// refusedAttack is an attack with the hop that the refusal of its proof names.
+type refusedAttack struct {
+	name string
+	hop  int
+}
+
+var catalogAttacks = []refusedAttack{
+	{"altered_payload", 1}, {"altered_context", 1}, {"altered_evidence", 1}, {"deleted_receipt", 0}, {"reordered_receipts", 1},
+	{"cross_execution_splice", 2}, {"substituted_profile", 1}, {"wrong_registry_version", 4}, {"fake_verifier", 4}, {"wrong_endpoint", 4},
+	{"zero_height", 4}, {"evidence_with_own_key", 4}, {"below_threshold", 4}, {"repeated_signer", 4}, {"forged_history", 1},
+	{"omitted_history", 1}, {"foreign_network", 4}, {"foreign_role", 4}, {"skipped_window", 3},
 }
 
 // listAttackCases returns forged deliveries as a destination that accepted them would prove them.
 // A forgery may break several rules, all of which rule P6 includes.
-func listAttackCases(n *Network) (cases []Case) {
+func listAttackCases(n *Network, namePrefix string, attacks []refusedAttack) (cases []Case) {
 	material := n.NewMaterial(NewMessage(4))
-	for _, expected := range []struct {
-		name string
-		hop  int
-	}{
-		{"altered_payload", 1}, {"altered_context", 1}, {"altered_evidence", 1}, {"deleted_receipt", 0}, {"reordered_receipts", 1},
-		{"cross_execution_splice", 2}, {"substituted_profile", 1}, {"wrong_registry_version", 4}, {"fake_verifier", 4}, {"wrong_endpoint", 4},
-		{"zero_height", 4}, {"evidence_with_own_key", 4}, {"below_threshold", 4}, {"repeated_signer", 4}, {"forged_history", 1},
-		{"omitted_history", 1}, {"foreign_network", 4}, {"foreign_role", 4}, {"skipped_window", 3},
-	} {
+	for _, expected := range attacks {
 		attack, _ := forge.FindAttack(expected.name)
 		delivery, err := n.BuildAttack(attack, material)
 		n.Check(err)
@@ -198,7 +203,7 @@ func listAttackCases(n *Network) (cases []Case) {
 			Packets:    arrival.Packets,
 			ReceivedAt: receivedAt,
 		}, ir.VerdictExecuted, 0)
-		cases = append(cases, newCase("P6", attack.Name, attack.Code, expected.hop, proof))
+		cases = append(cases, newCase("P6", namePrefix+attack.Name, attack.Code, expected.hop, proof))
 	}
 	return cases
 }

@@ -36,9 +36,9 @@ for (const directory of [".", "version1"])
     });
   }
 
-test("intermediate hashes equal hashes.json", () => {
-  const expected = JSON.parse(readVectorFile("hashes.json").toString()) as Record<string, unknown> & { hops: Record<string, unknown>[] };
-  const proof = decodeProof(getVectorProof("executed_4_hops"));
+function checkHashes(fileName: string, vectorName: string): void {
+  const expected = JSON.parse(readVectorFile(fileName).toString()) as Record<string, unknown> & { hops: Record<string, unknown>[] };
+  const proof = decodeProof(getVectorProof(vectorName));
   assert.equal(proof.kind, "journey");
   const { payloadHash, messageDigest, attemptHash, checkpoint, hops } = openJourney(genesis, proof);
   assert.deepEqual([payloadHash, messageDigest, attemptHash, checkpoint.digest].map(bytesToHex), [
@@ -51,6 +51,11 @@ test("intermediate hashes equal hashes.json", () => {
     hops.map((hop) => [hop.checkpoint.root, hop.checkpoint.digest, hop.receipt].map(bytesToHex)),
     expected.hops.map((hop) => [hop.root, hop.checkpoint_digest, hop.receipt]),
   );
+}
+
+test("intermediate hashes equal hashes.json and linked_hashes.json", () => {
+  checkHashes("hashes.json", "executed_4_hops");
+  checkHashes("linked_hashes.json", "linked_4_hops");
 });
 
 test("known revisions add warnings and refuse a conflicting history", () => {

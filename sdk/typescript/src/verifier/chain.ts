@@ -40,7 +40,7 @@ function authenticateHop(registry: RegistryView, hop: Hop, now: number): Checked
   const attestations = decodeExactly(hop.evidence, (reader) =>
     roles.map((role): Attestation => ({
       keySet: registry.records.keySets.get(role === null ? profile.from.validators : (profile.keySets.get(role) ?? "")),
-      digest: role === null ? checkpoint.digest : hashRole(checkpoint.digest, role),
+      digest: role === null ? hop.signedDigest : hashRole(hop.signedDigest, role),
       quorum: readQuorum(reader),
     })),
   );

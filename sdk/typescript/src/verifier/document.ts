@@ -1,8 +1,9 @@
 // The JSON form of proofs: the specification's section 9.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Checkpoint } from "./checkpoint.js";
 import { checkRule, relabelErrors } from "./errors.js";
 import { parseJson, removeByteOrderMark } from "./json.js";
-import { type Checkpoint, decodeProof, getDecidingRegistry, type JourneyProof, openJourney, type Proof, PROOF_KINDS } from "./proof.js";
+import { decodeProof, getDecidingRegistry, type JourneyProof, openJourney, type Proof, PROOF_KINDS } from "./proof.js";
 import type { Registry } from "./registry.js";
 import { openRevisions, type Registries } from "./revisions.js";
 import { asBase64, asBoolean, asCounter, asEnum, asList, asLowerHex, asMap, asNumber, asObject, asOptional, asText } from "./schema.js";

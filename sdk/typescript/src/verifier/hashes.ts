@@ -1,7 +1,17 @@
 // The hashes and Merkle proofs of the specification's sections 3 and 4.
 import { sha256 } from "@noble/hashes/sha2.js";
-import { checkRule } from "./errors.js";
-import { type Attempt, encodeAttempt, encodeOutcome, encodePosition, encodeStatus, type Outcome, type Position, type Status } from "./values.js";
+import { checkRule, HopgateError } from "./errors.js";
+import {
+  type Attempt,
+  encodeAttempt,
+  encodeOutcome,
+  encodePosition,
+  encodeStatus,
+  type Outcome,
+  type Position,
+  readQuorum,
+  type Status,
+} from "./values.js";
 import { decodeExactly, encodeText, type Reader, Writer } from "./wire.js";
 
 const MAX_TREE_DEPTH = 40;
@@ -25,7 +35,25 @@ export function hashPacketLeaf(previous: Uint8Array, hopIndex: number, link: num
   return hashTagged(0x04, previous, Uint8Array.of(hopIndex), encodeUint(link), encodeUint(batchSequence));
 }
 
-export function hashReceipt(packetLeaf: Uint8Array, checkpointDigest: Uint8Array, evidence: Uint8Array, receivedAt: number): Uint8Array {
+/** Returns the epochs of evidence that is exactly one or two quorums, and otherwise none. */
+function listEpochs(evidence: Uint8Array): number[] {
+  try {
+    return decodeExactly(evidence, (reader) => [readQuorum(reader).epoch, ...(reader.remaining > 0 ? [readQuorum(reader).epoch] : [])]);
+  } catch (error) {
+    if (error instanceof HopgateError) return [];
+    throw error;
+  }
+}
+
+export function hashReceipt(
+  packetLeaf: Uint8Array,
+  checkpointDigest: Uint8Array,
+  evidence: Uint8Array,
+  receivedAt: number,
+  isLinked: boolean,
+): Uint8Array {
+  const epochs = isLinked ? listEpochs(evidence) : [];
+  if (epochs.length > 0) return hashTagged(0x0f, packetLeaf, checkpointDigest, encodeUint(receivedAt), ...epochs.map(encodeUint));
   return hashTagged(0x06, packetLeaf, hashTagged(0x05, checkpointDigest, evidence), encodeUint(receivedAt));
 }
 

@@ -1,7 +1,8 @@
 // The binary form of proofs and the values that it implies: the specification's sections 7 and 8.
 import { sha256 } from "@noble/hashes/sha2.js";
+import { type Checkpoint, openCheckpoint } from "./checkpoint.js";
 import { checkRule, relabelErrors } from "./errors.js";
-import { computeRoot, hashAttempt, hashCheckpoint, hashMessage, hashOutcomeLeaf, hashPacketLeaf, hashReceipt } from "./hashes.js";
+import { hashAttempt, hashMessage, hashOutcomeLeaf, hashPacketLeaf, hashReceipt } from "./hashes.js";
 import type { Registries } from "./revisions.js";
 import {
   type Attempt,
@@ -46,14 +47,12 @@ export interface StatusProof extends Tail, Status {
 }
 export type Proof = JourneyProof | StatusProof;
 
-export interface Checkpoint extends Position {
-  root: Uint8Array;
-  digest: Uint8Array;
-}
 export interface Hop {
   link: number;
   batchSequence: bigint;
   checkpoint: Checkpoint;
+  /** The digest of the checkpoint that `evidence` signs. */
+  signedDigest: Uint8Array;
   receivedAt: number;
   evidence: Uint8Array;
   receipt: Uint8Array;
@@ -123,18 +122,18 @@ function readBundle(reader: Reader) {
   const records = reader.readList(MAX_HOPS, readHopRecord);
   checkRule(reader.readUint() === 1n, "malformed", "a proof's bundle must have one packet");
   const packet = { encodedHeader: reader.readBytes(8192), payload: reader.readBytes(MAX_PAYLOAD_SIZE), attempt: readAttempt(reader) };
-  const indices = reader.readList(MAX_HOPS, () => reader.readBounded(MAX_HOPS));
+  const form = reader.readBounded(2 * MAX_HOPS);
+  const indices = Array.from({ length: form % (MAX_HOPS + 1) }, () => reader.readBounded(MAX_HOPS));
+  if (form > MAX_HOPS) {
+    const gaps = reader.readRaw(indices.length + 1);
+    checkRule(gaps.some(Boolean) && gaps.length < packet.attempt.path.length, "malformed", "gaps are all 0, or no forwarder will read them");
+  }
   checkRule(
     indices.length === records.length && indices.every((value, index) => value === index),
     "malformed",
     "packet must use the bundle's hop records in order",
   );
   return { records, ...packet };
-}
-
-function completeCheckpoint(network: Uint8Array, position: Position, merkleProof: Uint8Array, leaf: Uint8Array): Checkpoint {
-  const root = computeRoot(merkleProof, leaf);
-  return { ...position, root, digest: hashCheckpoint(network, position, root) };
 }
 
 /** Applies rules P4, P5 and C1. */
@@ -146,16 +145,13 @@ export function openJourney({ network, revisionDigest }: RegistryView, proof: Jo
   let receipt = attemptHash;
   const hops = records.map(({ position, merkleProof, ...hop }, index): Hop => {
     const leaf = hashPacketLeaf(receipt, index, hop.link, hop.batchSequence);
-    const checkpoint = relabelErrors({ hop: index + 1 }, () => completeCheckpoint(network, position, merkleProof, leaf));
-    receipt = hashReceipt(leaf, checkpoint.digest, hop.evidence, hop.receivedAt);
-    return { ...hop, checkpoint, receipt };
+    const { checkpoint, anchor, isLinked } = relabelErrors({ hop: index + 1 }, () => openCheckpoint(network, position, merkleProof, leaf));
+    receipt = hashReceipt(leaf, checkpoint.digest, hop.evidence, hop.receivedAt, isLinked);
+    return { ...hop, checkpoint, signedDigest: (anchor ?? checkpoint).digest, receipt };
   });
   const header = decodeExactly(encodedHeader, readHeader);
-  const checkpoint = completeCheckpoint(
-    network,
-    proof.position,
-    proof.merkleProof,
-    hashOutcomeLeaf(messageDigest, receipt, proof.revision, proof.outcome, revisionDigest),
-  );
+  const outcomeLeaf = hashOutcomeLeaf(messageDigest, receipt, proof.revision, proof.outcome, revisionDigest);
+  const { checkpoint, anchor } = openCheckpoint(network, proof.position, proof.merkleProof, outcomeLeaf);
+  checkRule(!anchor, "malformed", "outcome's proof has a cover path");
   return { header, payload, payloadHash, messageDigest, attempt, attemptHash, hops, checkpoint };
 }

@@ -1,0 +1,126 @@
+package merkle
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Tree is a proof with the hashes that are needed to prune it to any subset of its leaves. Those are the children
+// of its branches only, so a tree of one leaf is just its proof. A Tree is immutable.
+type Tree struct {
+	proof []byte
+	// branches has one element fewer than the tree has leaves, in postorder.
+	branches []branch
+}
+
+// branch is an inner node with leaves on both sides.
+type branch struct {
+	left, right Hash
+	// The subtrees are proof[start:middle] and proof[middle:end].
+	start, middle, end int32
+	leftLeafCount      int32
+}
+
+// Arena is memory that several trees share. The zero value allocates for each tree.
+type Arena struct{ free []branch }
+
+// NewArena returns memory for treeCount trees with leafCount leaves in total.
+func NewArena(treeCount, leafCount int) Arena {
+	return Arena{free: make([]branch, leafCount-treeCount)}
+}
+
+func (a *Arena) takeBranches(leafCount int) (branches []branch) {
+	count := max(leafCount-1, 0)
+	if count > len(a.free) {
+		return make([]branch, count)
+	}
+	branches, a.free = a.free[:count:count], a.free[count:]
+	return branches
+}
+
+// AppendLeftSibling appends the proof of one leaf that is the right child of the root, next to sibling.
+func AppendLeftSibling(buffer []byte, sibling Hash) []byte {
+	return append(appendPruned(append(buffer, kindInner), &sibling), kindLeaf)
+}
+
+// BuildBalanced returns the balanced tree over leaves, which must not be empty, and its root. The tree is nested in
+// outerProofs: each is a well-formed proof of one leaf, which the next one or the balanced tree replaces.
+func BuildBalanced(leaves []Hash, outerProofs ...[]byte) (tree Tree, balancedRoot Hash) {
+	size := 2 * len(leaves)
+	for _, outer := range outerProofs {
+		size += len(outer)
+	}
+	tree = Tree{proof: make([]byte, 0, size), branches: make([]branch, 0, len(leaves)-1)}
+	for _, outer := range outerProofs {
+		tree.proof = append(tree.proof, outer[:findLeaf(outer)]...)
+	}
+	balancedRoot = tree.addBalanced(leaves)
+	for _, outer := range slices.Backward(outerProofs) {
+		tree.proof = append(tree.proof, outer[findLeaf(outer)+1:]...)
+	}
+	return tree, balancedRoot
+}
+
+// findLeaf returns the offset of the first leaf in a well-formed proof.
+func findLeaf(proof []byte) (offset int) {
+	for ; proof[offset] != kindLeaf; offset++ {
+		if proof[offset] == kindPruned {
+			offset += sha256.Size
+		}
+	}
+	return offset
+}
+
+func (t *Tree) addBalanced(leaves []Hash) Hash {
+	if len(leaves) == 1 {
+		t.proof = append(t.proof, kindLeaf)
+		return leaves[0]
+	}
+	t.proof = append(t.proof, kindInner)
+	split := splitBalanced(len(leaves))
+	added := branch{start: int32(len(t.proof)), leftLeafCount: int32(split)}
+	added.left = t.addBalanced(leaves[:split])
+	added.middle = int32(len(t.proof))
+	added.right = t.addBalanced(leaves[split:])
+	added.end = int32(len(t.proof))
+	t.branches = append(t.branches, added)
+	return HashInner(added.left, added.right)
+}
+
+// GetLeafCount returns the number of leaves.
+func (t *Tree) GetLeafCount() int { return len(t.branches) + 1 }
+
+// GetProof returns the proof of all leaves.
+func (t *Tree) GetProof() []byte { return t.proof }
+
+// AppendProof appends the proof of the leaves at indices, which must be non-empty, strictly increasing and
+// within the tree.
+func (t *Tree) AppendProof(buffer []byte, indices []int32) []byte {
+	return t.appendSubtree(buffer, subtree{end: int32(len(t.proof)), branches: t.branches}, indices)
+}
+
+// subtree is the part proof[start:end] of a Tree. Its leaves have the indices from firstIndex on.
+type subtree struct {
+	start, end, firstIndex int32
+	hash                   *Hash
+	branches               []branch
+}
+
+func (t *Tree) appendSubtree(buffer []byte, part subtree, indices []int32) []byte {
+	if len(indices) == 0 {
+		return appendPruned(buffer, part.hash)
+	}
+	if len(indices) > len(part.branches) {
+		return append(buffer, t.proof[part.start:part.end]...)
+	}
+	top, below := &part.branches[len(part.branches)-1], part.branches[:len(part.branches)-1]
+	left := subtree{top.start, top.middle, part.firstIndex, &top.left, below[:top.leftLeafCount-1]}
+	right := subtree{top.middle, top.end, part.firstIndex + top.leftLeafCount, &top.right, below[top.leftLeafCount-1:]}
+	split, _ := slices.BinarySearch(indices, right.firstIndex)
+	buffer = t.appendSubtree(append(buffer, t.proof[part.start:top.start]...), left, indices[:split])
+	return append(t.appendSubtree(buffer, right, indices[split:]), t.proof[top.end:part.end]...)
+}
+
+func appendPruned(buffer []byte, hash *Hash) []byte {
+	return append(append(buffer, kindPruned), hash[:]...)
+}
