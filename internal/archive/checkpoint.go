@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -19,9 +20,10 @@ func getFirstIndex(index uint64) uint64 { return index - getPosition(index) + 1 
 // checkpointSet has checkpoints of one history by their records' indices.
 type checkpointSet map[uint64]ir.Checkpoint
 
+// save writes the lowest index first, so that a lookup can compare the range that each file shows to be absent.
 func (s checkpointSet) save(directory string) error {
-	for index, checkpoint := range s {
-		if err := writeFrameFile(segment{directory, index}.getPath(checkpointSuffix), checkpoint.Append(nil)); err != nil {
+	for _, index := range slices.Sorted(maps.Keys(s)) {
+		if err := writeFrameFile(segment{directory, index}.getPath(checkpointSuffix), s[index].Append(nil)); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -182,6 +183,36 @@ func TestOlderBackupFillsAGapOfAnEarlierDirectory(t *testing.T) {
 	a.expectDefects("records 4 to 5 are missing")
 	a.runArchiver(2, history[:9], 3)
 	a.expectDefects()
+}
+
+// The archiver of incarnation 0 was killed between the checkpoints of a skipped range and the next segment.
+func TestInterruptedSkipBeforeARestoreStaysAGap(t *testing.T) {
+	a, history := newTestArchive(t), newHistory(0, nil, 10)
+	a.runArchiver(0, history[:5], 1)
+	requireNoError(t, checkpointSet{9: history[8], 10: history[9]}.save(a.getDirectory(0)))
+	a.runArchiver(1, history, 10)
+	a.expectDefects("records 6 to 9 are missing")
+}
+
+// Incarnation 0 has 20 records, of which the backup has 5. Incarnation 1 adds 4, and incarnation 2 starts after them.
+func TestLostRecordsOfAnEarlierIncarnationAreAGap(t *testing.T) {
+	original := newHistory(0, nil, 20)
+	restored := newHistory(1, original[:5], 4)
+	for lostIncarnation, expected := range []string{"records 1 to 20 are missing", fmt.Sprintf("to %d are missing", 2*span+9)} {
+		a := newTestArchive(t)
+		a.runArchiver(0, original, 1)
+		a.runArchiver(1, restored, 6)
+		a.runArchiver(2, newHistory(2, restored, 2), 10)
+		a.expectDefects()
+		segments, err := listSegments(a.getDirectory(ir.Incarnation(lostIncarnation)))
+		requireNoError(t, err)
+		for _, lost := range segments {
+			requireNoError(t, os.Remove(lost.getPath(segmentSuffix)))
+		}
+		if defects := a.listDefects(); !strings.Contains(fmt.Sprint(defects), expected) {
+			t.Errorf("without incarnation %d, got the defects %q, expected %q", lostIncarnation, defects, expected)
+		}
+	}
 }
 
 // Earlier releases saved no checkpoints, and empty files that claim a common prefix.

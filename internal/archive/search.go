@@ -12,7 +12,7 @@ import (
 type directorySearch struct {
 	found        *record
 	segmentCount int
-	// absent has the ranges that no segment covers, up to the synced index or the last record.
+	// absent has the ranges that no segment covers, up to the synced index, the last checkpoint or the last record.
 	absent []Gap
 	// damage describes the damaged files.
 	damage []string
@@ -27,7 +27,11 @@ func (s *directorySearch) addAbsent(first, end uint64) {
 
 // searchDirectory looks for the record that holds id in directory's segments and saved tails.
 func searchDirectory(directory string, id ir.MessageID) (search directorySearch, err error) {
-	syncedIndex := loadSyncedIndex(directory) // A running archiver writes it after the records.
+	// A running archiver writes the synced index after the records, and a checkpoint before the segment that follows it.
+	endIndex := loadSyncedIndex(directory)
+	if checkpoints, _ := listNumberedFiles(directory, checkpointSuffix); len(checkpoints) > 0 {
+		endIndex = max(endIndex, checkpoints[len(checkpoints)-1].firstIndex)
+	}
 	segments, err := listSegments(directory)
 	if err != nil {
 		return search, err
@@ -68,6 +72,6 @@ func searchDirectory(directory string, id ir.MessageID) (search directorySearch,
 	if search.found = findTailRecord(directory, id); search.found != nil {
 		return search, nil
 	}
-	search.addAbsent(nextIndex, syncedIndex)
+	search.addAbsent(nextIndex, endIndex)
 	return search, firstScanErr
 }
