@@ -24,3 +24,11 @@ can. It would also add a term to the documented equation of `totals`.
 | `Version.GetDeadline` for each migrated key | Chosen. It shares the migration's steps and failure handling |
 
 **Cost.** The upgrade to version 4 copies governance's state once, in the background.
+
+## A restore to a backup with lending 1
+
+**Problem.** An application advanced one version at the end of each block, starting in the block after the revision. A ledger that was restored to a backup with version 1 thus served
+one block with version 1 and one with version 2. On real processes, a repayment that waited for the ledger's start ran in the second, and was kept although the collateral was gone.
+
+**Decision.** Under rules version 4, the block that installs a revision also passes every version that has no migration. Refusing calls until an upgrade ends would also cover
+migrations, but would stop an application for as long as its migration takes, and lending has none.

@@ -61,3 +61,31 @@ func TestRefundAboveThePoolLeavesTheLoanDisputed(t *testing.T) {
 	f.call("hub", apptest.Administrator, refund)
 	expectEqual(t, "the borrower's balance", f.getBalance("hub", "alice"), 100)
 }
+
+// A ledger that is restored to a backup with version 1 installs the upgrade with the restore, and must dispute the next payment.
+func TestNoBlockAfterTheUpgradeRunsAnEarlierVersion(t *testing.T) {
+	network := apptest.New(t, apptest.Options{Versions: map[string]uint32{lending.Name: 1}}, lending.Application{})
+	network.StartUpgrade(lending.Name)
+	for _, name := range network.ListLedgers() {
+		expectEqual(t, "the version of "+name, network.GetLedger(name).GetVersion(lending.Name), 3)
+	}
+}
+
+func TestLateFailureOfARefundedPaymentDisputesItsSuccessorOnlyOnce(t *testing.T) {
+	for first, second := range map[string]string{"repay": "liquidate", "liquidate": "repay"} {
+		f, loan := newUpgradedFixture(t, 3, repayAfterBackup)
+		f.call("hub", "alice", lending.Request{Method: first, Loan: loan})
+		for err := error(nil); err == nil; { // It ends once the loan is disputed, with repeats in flight.
+			_, err = f.GetLedger("hub").Call(lending.Name, lending.Request{Method: "release", Loan: loan})
+		}
+		f.call("hub", apptest.Administrator, lending.Request{Method: "refund", Loan: loan})
+		f.call("hub", "alice", lending.Request{Method: second, Loan: loan})
+		f.Settle()
+		expectEqual(t, "the loan's state", f.findLoan("hub", loan).State, lending.LoanDisputed)
+		expectEqual(t, "the payer's balance", f.getBalance("hub", "alice"), 0)
+		f.call("hub", apptest.Administrator, lending.Request{Method: "refund", Loan: loan})
+		f.Settle()
+		expectEqual(t, "the loan's state", f.findLoan("hub", loan).State, lending.LoanActive)
+		expectEqual(t, "the payer's balance", f.getBalance("hub", "alice"), 100)
+	}
+}

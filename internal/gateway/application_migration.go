@@ -67,7 +67,7 @@ func (a *application) getMigrateFunc() app.MigrateFunc {
 // continueMigration does one block's step, and reports whether the state is now that of the next version.
 func (g *Gateway) continueMigration(a *application) bool {
 	state := a.state
-	if app.GetVersion(a.versions[state.Version+1]).Migrate == nil {
+	if !a.needsMigration() {
 		return true
 	}
 	if state.Migration == nil {

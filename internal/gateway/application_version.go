@@ -122,11 +122,30 @@ func (g *Gateway) upgradeApplications() {
 	for application := range g.rotateApplications() {
 		application.deleteObsoleteKeys(g.store)
 		if g.isUpgrading(application) && g.continueMigration(application) {
-			application.state.Version++
-			application.selectVersion(g.store)
-			application.state.Deferrals.noteChange()
+			application.advanceVersion(g.store)
 		}
 	}
+}
+
+// skipVersionsWithoutMigration takes each application as far towards the registry's version as needs no conversion.
+// A restored ledger thus does not serve with a version that its lost blocks had replaced.
+func (g *Gateway) skipVersionsWithoutMigration() {
+	for application := range g.rotateApplications() {
+		for g.isUpgrading(application) && !application.needsMigration() {
+			application.advanceVersion(g.store)
+		}
+	}
+}
+
+// needsMigration reports whether the next version converts the state.
+func (a *application) needsMigration() bool {
+	return app.GetVersion(a.versions[a.state.Version+1]).Migrate != nil
+}
+
+func (a *application) advanceVersion(store statemachine.Store) {
+	a.state.Version++
+	a.selectVersion(store)
+	a.state.Deferrals.noteChange()
 }
 
 // getApplicationWake is GetNextWake for migrations, deferrals and requested blocks.

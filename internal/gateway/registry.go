@@ -133,6 +133,9 @@ func (g *Gateway) activateRegistry() {
 	for _, application := range g.state.Applications {
 		application.MigrationError = ""
 	}
+	if g.hasRulesV4() {
+		g.skipVersionsWithoutMigration()
+	}
 	g.startIncarnations(before)
 	if countInvalidations(g.registry) > countInvalidations(before) {
 		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.
