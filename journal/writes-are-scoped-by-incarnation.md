@@ -32,7 +32,14 @@ accepted step, a slow client). Three patches (`WallTime`, `MaxWallTime`, `Steppe
 ## Cost
 
 After a restore, free-text keys without such a value, and all writes of earlier SDKs, wait for `ledger reconcile --keys`. From then on the ledger takes a lost one for new,
-as it did before for keys. For an earlier SDK's pending first transaction without a key, that is weaker than the date was, so the operator stops such clients first.
+as it did before for keys.
+
+The first version also admitted, from then on, an unscoped transaction that was signed before the restore. A paused program of 635ed7f, and a paused `send` with a free-text key,
+resent theirs and had it executed twice; 635ed7f refused both. Telling the operator to restart such programs was no fix. The ledger now keeps that release's check after
+the reconciliation: `valid_until` must be more than an SDK's validity after the restore's block time. It only refuses, and never a scoped transaction. Its cost is that a client of an
+earlier SDK whose clock is behind waits for that offset, as before. The time of the reconciliation would also cover a ledger whose clocks were behind at the restore, but needs a
+record per client, and would refuse a write that is signed just after it.
+
 The dated rules stay in `key_time.go`, for logs and restores of rules version 3. Free text after 24 hours has no fix.
 
 ## Tests

@@ -93,8 +93,7 @@ func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now i
 			"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
 			g.ledger.Name, g.ledger.Name, transaction.Sender)
 	}
-	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
-		"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
+	return g.checkValidUntil(transaction, limit)
 }
 
 // checkUnknownKey refuses a transaction whose idempotency key, if the ledger lacks it, a lost block may have had.

@@ -44,12 +44,24 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and a lost block may have applied this write, whose "+
 			"idempotency key or SDK names no incarnation; use a generated key and a current SDK, or reconcile and run "+
 			"`hopgate ledger reconcile %[1]s --keys --sender %[2]s`", g.ledger.Name, transaction.Sender)
-	case transaction.Acknowledged == 0 || !restore.isRecent(now):
+	case transaction.Acknowledged == 0:
+		// A reconciliation does not cover what an SDK still resends by itself.
+		return g.checkValidUntil(transaction, restore.Time.Add(ir.DefaultValidity))
+	case !restore.isRecent(now):
 		return nil
 	}
 	return ir.Errorf(ir.CodeRolledBack,
 		"the producer started before %s was restored, and lost blocks may have applied "+
 			"its transactions; reconcile them and use a new producer", g.ledger.Name)
+}
+
+// checkValidUntil refuses a transaction that expires no later than one that was signed at the restore, at limit.
+func (g *Gateway) checkValidUntil(transaction *ir.ClientTransaction, limit ir.Time) *ir.Error {
+	if transaction.ValidUntil > limit {
+		return nil
+	}
+	return ir.Errorf(ir.CodeRolledBack, "the transaction may precede the restore of %s, and a lost block may "+
+		"have applied it; reconcile it and sign a new one, with valid_until above %d", g.ledger.Name, limit)
 }
 
 // isRecent reports whether the record or a transaction of a producer from before the restore can still be unexpired.

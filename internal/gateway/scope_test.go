@@ -77,6 +77,20 @@ func TestUnscopedTransactionIsRefusedUntilItsSenderIsReconciled(t *testing.T) {
 	expectCode(t, f.submitFirstTransaction(ir.ClientTransaction{}, call), ir.CodeRolledBack)
 }
 
+// An SDK resends an unanswered transaction by itself, so its sender cannot promise that there is none.
+func TestReconciliationDoesNotAdmitATransactionThatWasSignedBeforeTheRestore(t *testing.T) {
+	f, call := newFixture(t), &ir.Call{Application: "script"}
+	signedAt := f.Now
+	f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Incarnation++ })
+	f.alpha.Execute(&ir.Reconcile{Keys: true})
+	for _, keyCreatedAt := range []ir.Time{0, ir.UnknownKeyTime, signedAt} {
+		transaction := ir.ClientTransaction{KeyCreatedAt: keyCreatedAt, ValidUntil: signedAt.Add(ir.DefaultValidity)}
+		expectCode(t, f.submitFirstTransaction(transaction, call), ir.CodeRolledBack)
+		transaction.ValidUntil = f.Now.Add(ir.DefaultValidity)
+		expectEqual(t, "the refusal of a new transaction", f.submitFirstTransaction(transaction, call), nil)
+	}
+}
+
 func TestReconciliationDoesNotAdmitAnUnscopedProducerOfTheLostBlocks(t *testing.T) {
 	f := newFixture(t)
 	f.restoreAlpha()
