@@ -72,6 +72,10 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 		client.Message{Destination: "beta", Payload: []byte("new"), IdempotencyKey: "new", KeyCreatedAt: keyTime})
 	n.RequireNoError(err)
 	n.MustRun(buildSend("--idempotency-key new --payload new")...)
+	printedKey := strings.TrimSpace(n.MustRun("idempotency-key", "--ledger", "alpha"))
+	for range 2 {
+		n.MustRun(buildSend("--payload printed --idempotency-key " + printedKey)...)
+	}
 	n.MustRun("ledger", "reconcile", "alpha", "--channels", "--sender", "admin")
 	n.MustRun(buildSend(ordered + "second")...)
 	n.MustRun(buildSend(ordered + "third")...)
@@ -88,7 +92,7 @@ links: [{between: [alpha, beta], protocol: light_client}]`})}
 		payloads = append(payloads, string(entry.Payload))
 		return nil
 	}))
-	if expected := strings.Fields("first keyed generated new second third undated"); !slices.Equal(payloads, expected) {
+	if expected := strings.Fields("first keyed generated new printed second third undated"); !slices.Equal(payloads, expected) {
 		t.Errorf("beta executed %q, expected %q", payloads, expected)
 	}
 }
