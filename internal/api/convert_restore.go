@@ -22,6 +22,7 @@ func (c converter) convertRestore(restore inspect.Restore) *hopgatev1.Restore {
 				Last:        unknown.Last,
 			}
 		}),
-		UnreconciledOwners: restore.UnreconciledOwners,
+		UnreconciledOwners:     restore.UnreconciledOwners,
+		UnreconciledKeyClients: restore.UnreconciledKeyClients,
 	}
 }

@@ -13,7 +13,7 @@ import (
 type restoreState struct {
 	// Time is 0 in incarnation 0.
 	Time ir.Time
-	// IsScoped is set by a restore under rules version 4, which compares no dates. The next three fields are 0 then.
+	// IsScoped is set by a restore under rules version 4, after which no date admits a write. The next three fields are 0 then.
 	IsScoped bool `json:",omitempty"`
 	// MaxWallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
 	// blocks may have accepted that step.
@@ -228,9 +228,13 @@ func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
 }
 
 func (g *Gateway) describeRestore() inspect.Restore {
-	return inspect.Restore{
+	described := inspect.Restore{
 		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
 		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),
 	}
+	if g.state.Restore.IsScoped {
+		described.UnreconciledKeyClients = slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Keys))
+	}
+	return described
 }

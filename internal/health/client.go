@@ -29,12 +29,20 @@ func (d *diagnosis) diagnoseClients(ledger *registry.Ledger) (findings []Finding
 			}
 		}
 	}
-	if owners := d.Ledgers[ledger.Name].Overview.GetRestore().GetUnreconciledOwners(); len(owners) > 0 {
+	restore := d.Ledgers[ledger.Name].Overview.GetRestore()
+	if owners := restore.GetUnreconciledOwners(); len(owners) > 0 {
 		problem := newProblem(CauseUnreconciled, "%s was restored, and refuses the ordered sends of %s",
 			ledger.Name, formatNames(owners))
 		problem.Remedy = "stop each sender, and run `hopgate ledger reconcile " + ledger.Name +
 			" --channels` with --sender CLIENT or --app NAME"
 		addFinding(ledger.Name+" senders", problem)
+	}
+	if clients := restore.GetUnreconciledKeyClients(); len(clients) > 0 {
+		problem := newProblem(CauseUnreconciled,
+			"%s was restored, and refuses the new free-text idempotency keys and the earlier SDKs of %s", ledger.Name, formatNames(clients))
+		problem.Remedy = "once a client repeats no write from before the restore, run `hopgate ledger reconcile " + ledger.Name +
+			" --keys` with --sender CLIENT"
+		addFinding(ledger.Name+" keys", problem)
 	}
 	return findings
 }

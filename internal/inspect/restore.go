@@ -14,6 +14,8 @@ type Restore struct {
 	UnknownRanges []SequenceRange
 	// UnreconciledOwners are the sorted owners whose ordered sends are refused.
 	UnreconciledOwners []string
+	// UnreconciledKeyClients are the sorted clients whose unknown producers are refused unless they sign the incarnation.
+	UnreconciledKeyClients []string
 }
 
 // SequenceRange is the sequences of a stream from First to Last, inclusive.

@@ -34,5 +34,11 @@ func TestUnreconciledOwnersAreNamed(t *testing.T) {
 	network.MustRun("ledger", "reconcile", "b", "--channels", "--all")
 	if output := network.Run("health").Stdout; strings.Contains(output, "ordered sends") {
 		t.Errorf("health names owners after their reconciliation:\n%s", output)
+	} else if !strings.Contains(output, "earlier SDKs of admin") || !strings.Contains(output, "ledger reconcile b --keys") {
+		t.Errorf("health does not name the clients whose keys are unreconciled:\n%s", output)
+	}
+	network.MustRun("ledger", "reconcile", "b", "--keys", "--all")
+	if output := network.Run("health").Stdout; strings.Contains(output, "ledger reconcile") {
+		t.Errorf("health recommends a reconciliation after the last one:\n%s", output)
 	}
 }

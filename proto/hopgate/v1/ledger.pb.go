@@ -2388,8 +2388,10 @@ type Restore struct {
 	UnknownRanges []*SequenceRange `protobuf:"bytes,4,rep,name=unknown_ranges,json=unknownRanges,proto3" json:"unknown_ranges,omitempty"`
 	// The clients, and applications as "application/NAME", whose ordered sends are refused until they are reconciled.
 	UnreconciledOwners []string `protobuf:"bytes,6,rep,name=unreconciled_owners,json=unreconciledOwners,proto3" json:"unreconciled_owners,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The clients whose unknown free-text idempotency keys, and other writes that sign no incarnation, are refused until they are reconciled.
+	UnreconciledKeyClients []string `protobuf:"bytes,7,rep,name=unreconciled_key_clients,json=unreconciledKeyClients,proto3" json:"unreconciled_key_clients,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -2453,6 +2455,13 @@ func (x *Restore) GetUnknownRanges() []*SequenceRange {
 func (x *Restore) GetUnreconciledOwners() []string {
 	if x != nil {
 		return x.UnreconciledOwners
+	}
+	return nil
+}
+
+func (x *Restore) GetUnreconciledKeyClients() []string {
+	if x != nil {
+		return x.UnreconciledKeyClients
 	}
 	return nil
 }
@@ -2948,13 +2957,14 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"oldestTime\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
-	"limitBytes\"\x92\x02\n" +
+	"limitBytes\"\xcc\x02\n" +
 	"\aRestore\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
 	"\x0fpending_sources\x18\x03 \x03(\tR\x0ependingSources\x12@\n" +
 	"\x0eunknown_ranges\x18\x04 \x03(\v2\x19.hopgate.v1.SequenceRangeR\runknownRanges\x12/\n" +
-	"\x13unreconciled_owners\x18\x06 \x03(\tR\x12unreconciledOwnersJ\x04\b\x05\x10\x06R\x13backup_history_next\"\x95\x01\n" +
+	"\x13unreconciled_owners\x18\x06 \x03(\tR\x12unreconciledOwners\x128\n" +
+	"\x18unreconciled_key_clients\x18\a \x03(\tR\x16unreconciledKeyClientsJ\x04\b\x05\x10\x06R\x13backup_history_next\"\x95\x01\n" +
 	"\rSequenceRange\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12 \n" +
