@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/sim"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -19,24 +20,29 @@ const reopenInterval = 7
 // TestBlocksOfRulesV1KeepTheirEffect replays whole logs, and compares each block's state digest with the one
 // that the release computed. The digest covers checkpoints, responses, events and the applications' writes.
 //
-// The logs are those of the simulator's seeds at commit 2c549c8, with testdata/blocks/record.patch applied.
+// The logs are those of the simulator's seeds at commit 2c549c8.
 func TestBlocksOfRulesV1KeepTheirEffect(t *testing.T) {
-	replayArchive(t, "testdata/blocks/rules-1.zip", true)
+	replayArchive(t, "testdata/blocks/rules-1.zip", 1)
 }
 
-// TestBlocksOfRulesV2KeepTheirEffect does the same for commit ea271bc, with testdata/blocks/record-2.patch
-// applied. Its seeds include restores, key thefts and clock steps.
+// TestBlocksOfRulesV2KeepTheirEffect does the same for commit ea271bc. Its seeds include
+// restores, key thefts and clock steps.
 func TestBlocksOfRulesV2KeepTheirEffect(t *testing.T) {
-	replayArchive(t, "testdata/blocks/rules-2.zip", false)
+	replayArchive(t, "testdata/blocks/rules-2.zip", 2)
 }
 
-// TestBlocksOfRulesV3KeepTheirEffect does the same for the commit that last changed the archive, with
-// testdata/blocks/record-2.patch applied by `patch -p1 -F3`.
+// TestBlocksOfRulesV3KeepTheirEffect does the same for the commit that last changed the archive.
 func TestBlocksOfRulesV3KeepTheirEffect(t *testing.T) {
-	replayArchive(t, "testdata/blocks/rules-3.zip", false)
+	replayArchive(t, "testdata/blocks/rules-3.zip", 3)
 }
 
-func replayArchive(t *testing.T, path string, hasRulesV1 bool) {
+// TestBlocksOfRulesV4KeepTheirEffect does the same for the archive that record-blocks.sh writes. Its applications
+// also defer messages and callbacks.
+func TestBlocksOfRulesV4KeepTheirEffect(t *testing.T) {
+	replayArchive(t, "testdata/blocks/rules-4.zip", 4)
+}
+
+func replayArchive(t *testing.T, path string, rulesVersion int) {
 	archive := must(zip.OpenReader(path))
 	t.Cleanup(func() { archive.Close() })
 	for _, run := range must(fs.ReadDir(archive, ".")) {
@@ -46,7 +52,11 @@ func replayArchive(t *testing.T, path string, hasRulesV1 bool) {
 			genesis := must(registry.New(must(registry.DecodeManifest(must(fs.ReadFile(files, "manifest.json"))))))
 			for _, record := range genesis.Records().Ledgers {
 				log := must(fs.ReadFile(files, fmt.Sprint(record.ID, ".blocks")))
-				if err := replayLog(newOpener(genesis, record.ID), log, hasRulesV1); err != nil {
+				open := newOpener(genesis, record.ID)
+				if rulesVersion >= 4 {
+					open = newOpenerWithApplications(genesis, record.ID, sim.ListReplayApplications(genesis))
+				}
+				if err := replayLog(open, log, rulesVersion); err != nil {
 					t.Errorf("ledger %s: %v", record.Name, err)
 				}
 			}
@@ -54,15 +64,18 @@ func replayArchive(t *testing.T, path string, hasRulesV1 bool) {
 	}
 }
 
-func replayLog(open statemachine.Open, log []byte, hasRulesV1 bool) error {
+func replayLog(open statemachine.Open, log []byte, rulesVersion int) error {
 	store := storage.NewMemoryStore()
 	machine := must(open(store))
 	for height := uint64(1); len(log) > 0; height++ {
 		reader := wire.NewReader(log)
 		expected := reader.Hash()
-		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: hasRulesV1}
-		if !hasRulesV1 {
+		block := statemachine.Block{Height: height, Time: ir.ReadTime(reader), HasRulesV1: rulesVersion == 1}
+		if rulesVersion >= 2 {
 			block.ClockStep, block.PrecedesService = ir.Duration(reader.Uint()), reader.Bool()
+		}
+		if rulesVersion >= 4 {
+			block.ClockLag = ir.Duration(reader.Uint())
 		}
 		for range reader.Count(1) {
 			block.Transactions = append(block.Transactions, reader.Blob())
