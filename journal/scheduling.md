@@ -1,4 +1,4 @@
-Commit e47890b has the code of this file's later additions. That code is not in the product.
+The priorities that this file describes are deleted; [runtime-port.md](runtime-port.md) has the runtime that replaced them.
 
 # Scheduling 384 processes on 32 cores
 

@@ -1,4 +1,4 @@
-Commit e47890b has the code of this file's later additions. That code is not in the product.
+The figures of this file's later additions are of commit e47890b. That code is in the product; [storage-port.md](storage-port.md) has the port.
 
 # Storage: recycled log segments, and queue records outside the LSM tree
 
