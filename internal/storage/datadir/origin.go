@@ -21,6 +21,9 @@ const (
 	originFormat = "%d %d\n"
 )
 
+var errReplaced = errors.New("the data directory was replaced or deleted while the replica was running; " +
+	"stop a replica before you copy a backup into its directory")
+
 // fileIdentity is what a copy of a file does not preserve, and a rename, chown, chmod or remount does.
 type fileIdentity struct {
 	inode uint64
@@ -32,44 +35,58 @@ func (i fileIdentity) matches(other fileIdentity) bool {
 	return i.inode == other.inode && (i.birthTime == other.birthTime || i.birthTime == 0 || other.birthTime == 0)
 }
 
+// originVersion is one instance of the file with its content. The zero value is a missing file.
+type originVersion struct {
+	exists   bool
+	identity fileIdentity
+	content  string
+}
+
+// isCopy reports whether the content is anything but the file's own identity. A directory without the file, as earlier
+// releases leave it, counts as an original.
+func (v originVersion) isCopy() bool {
+	var stored fileIdentity
+	_, syntaxErr := fmt.Sscanf(v.content, originFormat, &stored.inode, &stored.birthTime)
+	return v.exists && (syntaxErr != nil || !stored.matches(v.identity))
+}
+
+func readOriginVersion(fs vfs.FS, path string) (originVersion, error) {
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return originVersion{}, nil
+	}
+	if err != nil {
+		return originVersion{}, err
+	}
+	content, readErr := io.ReadAll(io.LimitReader(file, maxManifestSize))
+	identity, err := readFileIdentity(file)
+	return originVersion{exists: true, identity: identity, content: string(content)}, errors.Join(readErr, err, file.Close())
+}
+
 // originFile tells a data directory from its copies. The file contains its own identity, so a new file with that
 // content does not match. An original replaces the file at each Open, state commit and Close, so an earlier content that
 // is written into the existing file does not match either. A copy keeps the mismatch until clearCopy.
 type originFile struct {
-	fs        vfs.FS
-	directory string
-	// mutex guards isCopy and the file. A state commit runs on any goroutine.
+	fs   vfs.FS
+	path string
+	// mutex guards the fields below and the file. A state commit runs on any goroutine.
 	mutex  sync.Mutex
 	isCopy bool
+	// version is what this process has found or written at path.
+	version originVersion
 }
 
-// openOrigin examines directory. One without the file, as earlier releases leave it, counts as an original.
 func openOrigin(fs vfs.FS, directory string, isDeclaredCopy bool) (*originFile, error) {
-	origin := &originFile{fs: fs, directory: directory, isCopy: isDeclaredCopy}
+	path := filepath.Join(directory, originName)
+	version, err := readOriginVersion(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	origin := &originFile{fs: fs, path: path, isCopy: isDeclaredCopy || version.isCopy(), version: version}
 	if isDeclaredCopy {
 		return origin, origin.replaceFile()
 	}
-	file, err := fs.Open(filepath.Join(directory, originName))
-	if err == nil {
-		origin.isCopy, err = hasOtherIdentity(file)
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
 	return origin, origin.renew()
-}
-
-// hasOtherIdentity reports whether the content of file is anything but its own identity.
-func hasOtherIdentity(file vfs.File) (bool, error) {
-	content, err := io.ReadAll(io.LimitReader(file, maxManifestSize))
-	if err != nil {
-		return false, err
-	}
-	var stored fileIdentity
-	_, syntaxErr := fmt.Sscanf(string(content), originFormat, &stored.inode, &stored.birthTime)
-	actual, err := readFileIdentity(file)
-	return syntaxErr != nil || !stored.matches(actual), err
 }
 
 func (o *originFile) getIsCopy() bool {
@@ -98,28 +115,39 @@ func (o *originFile) clearCopy() error {
 	return o.replaceFile()
 }
 
-// replaceFile atomically installs a new file, which is empty for a copy. It then invalidates the content of the
-// previous one, which a backup made of hard links still has with its identity.
+// replaceFile fails with errReplaced if the file is not o.version. The directory is then not the one that this process
+// has opened, and a new file would make it an original.
 func (o *originFile) replaceFile() error {
-	path := filepath.Join(o.directory, originName)
-	var previous vfs.File
-	exists, err := hasEntry(o.fs, o.directory, originName)
-	if exists {
-		previous, err = o.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	version, err := readOriginVersion(o.fs, o.path)
+	if err == nil && version != o.version {
+		err = errReplaced
 	}
 	if err == nil {
-		err = diskfile.ReplaceFile(o.fs, path, o.writeIdentity)
-	}
-	if previous != nil {
-		if err == nil {
-			_, err = previous.WriteAt([]byte("replaced"), 0)
-		}
-		err = errors.Join(err, previous.Close())
+		err = o.installFile()
 	}
 	if err != nil {
-		return fmt.Errorf("storage: replace %s: %w", path, err)
+		return fmt.Errorf("storage: replace %s: %w", o.path, err)
 	}
 	return nil
+}
+
+// installFile atomically installs a new file, which is empty for a copy. It then invalidates the content of the
+// previous one, which a backup made of hard links still has with its identity.
+func (o *originFile) installFile() (err error) {
+	var previous vfs.File
+	if o.version.exists {
+		if previous, err = o.fs.OpenReadWrite(o.path, vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, previous.Close()) }()
+	}
+	if err = diskfile.ReplaceFile(o.fs, o.path, o.writeIdentity); err != nil {
+		return err
+	}
+	if o.version, err = readOriginVersion(o.fs, o.path); err == nil && previous != nil {
+		_, err = previous.WriteAt([]byte("replaced"), 0)
+	}
+	return err
 }
 
 func (o *originFile) writeIdentity(file vfs.File) error {

@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -133,4 +135,30 @@ func TestPowerLossKeepsAnOriginal(t *testing.T) {
 	recovered := openSmallDisk(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	defer recovered.Close()
 	requireEqual(t, "IsCopy", recovered.IsCopy(), false)
+}
+
+func TestBackupThatReplacesAnOpenDirectoryIsACopy(t *testing.T) {
+	for name, script := range map[string]string{
+		"copy after deletion": "rm -r data; cp -a backup data",
+		"copy in place":       "cat backup/ORIGIN > data/ORIGIN",
+		"renamed copy":        "mv data old; mv backup data",
+		"copy of the same":    "mv data old; cp -a old data",
+	} {
+		for _, isCopy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isCopy=%t", name, isCopy), func(t *testing.T) {
+				t.Parallel()
+				f := newOriginFixture(t)
+				f.runShell("cp -a data backup")
+				disk := f.openDisk(Options{IsCopy: isCopy})
+				f.runShell(script)
+				err := disk.ClearCopy()
+				if !isCopy {
+					err = commitState(disk.State(), storage.Position{})
+				}
+				requireEqual(t, "the write fails with errReplaced", errors.Is(err, errReplaced), true)
+				requireEqual(t, "Close fails with errReplaced", errors.Is(disk.Close(), errReplaced), true)
+				requireEqual(t, "IsCopy", f.checkIsCopy(), true)
+			})
+		}
+	}
 }
