@@ -21,7 +21,7 @@ type prefixCheck struct {
 }
 
 // drawIncarnation returns a multiple of 8 other than 0. Earlier builds draw an odd multiple of 1 if they answer no log
-// queries, of 2 if they lack the extended frames, and of 4 if they lack only frameCopyPollReply.
+// queries, of 2 if they lack the extended frames, and of 4 if they lack only the frames for copies.
 func (r *Replica) drawIncarnation() uint64 {
 	return (r.env.Random().Uint64()^uint64(r.env.Now().UnixNano()))&^7 | 8
 }

@@ -48,6 +48,8 @@ const (
 	frameCopyPollReply
 	// frameUnsynchronized says that the sender has Config.AwaitsClockSync.
 	frameUnsynchronized
+	// frameOriginalsPresent tells a member with an unverified term that the sender's poll has found enough originals.
+	frameOriginalsPresent
 )
 
 // member is a replica's view of a member of its ledger.
@@ -216,6 +218,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveLogAnswer(peer, reader)
 	case kind == frameRestore:
 		err = r.receiveRestore(reader)
+	case kind == frameOriginalsPresent:
+		err = r.receiveOriginalsPresent(reader)
 	case kind == frameRunning:
 		peer.servingIncarnation, err = peer.incarnation, reader.Finish()
 		peer.follower.hasReportedRunning = r.leader == r.self

@@ -93,6 +93,16 @@ func (r *Replica) startIncarnation() {
 	r.handlePollTimer()
 }
 
+// restartIncarnation discards the session, runs changeDisk, and starts another incarnation.
+func (r *Replica) restartIncarnation(isDiskReset bool, changeDisk func()) {
+	r.recovery.pollTimer.stop()
+	r.recovery = recovery{round: r.recovery.round, isDiskReset: isDiskReset}
+	r.suspend(func() {
+		changeDisk()
+		r.startIncarnation()
+	})
+}
+
 // openSession loads the log and the machine from the disk.
 func (r *Replica) openSession() {
 	disk := r.config.Disk

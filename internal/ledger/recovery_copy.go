@@ -1,5 +1,7 @@
 package ledger
 
+import "github.com/fallowmere/hopgate/internal/wire"
+
 // A copy of a disk may lack entries that its replica has acknowledged. An original is a disk that is neither a copy
 // nor empty. A committed entry is on a majority, so a poll with more than members - majority originals has seen it.
 //
@@ -36,6 +38,8 @@ func (r *Replica) postponeJoin(term uint64, floor logPosition) bool {
 		// If the originals are back, a log of an unverified term would win the election against theirs.
 		if hasOriginals && r.awaitsRestore() {
 			r.abandonUnverifiedDisk()
+		} else if hasOriginals {
+			r.sendOriginalsPresent()
 		}
 		return hasOriginals
 	case hasOriginals:
@@ -49,6 +53,24 @@ func (r *Replica) postponeJoin(term uint64, floor logPosition) bool {
 	}
 	// A leader that still serves proves more with a fence.
 	return r.env.Elapsed()-state.startedAt < forcedPollDelay && r.hasCurrentPeer()
+}
+
+func (r *Replica) sendOriginalsPresent() {
+	for _, peer := range r.peers {
+		if isUnverifiedTerm(r.recovery.answers[peer.index].term) && peer.acceptsCopyFrames() {
+			r.env.Send(peer.name, r.startPeerFrame(peer, frameOriginalsPresent, 0))
+		}
+	}
+}
+
+// receiveOriginalsPresent makes a member that has kept running poll again. The frame may be late, so only that poll
+// can set its data aside.
+func (r *Replica) receiveOriginalsPresent(reader *wire.Reader) error {
+	if err := reader.Finish(); err != nil || !r.awaitsRestore() {
+		return err
+	}
+	r.restartIncarnation(r.recovery.isDiskReset, func() { checkError(r.config.Disk.ReloadState()) })
+	return nil
 }
 
 func (r *Replica) hasCurrentPeer() bool {
@@ -92,11 +114,8 @@ func (r *Replica) joinPolledGroup(proof string, term uint64, floor logPosition, 
 func (r *Replica) abandonUnverifiedDisk() {
 	r.env.Logger().Warn("setting the data aside, because it continues copies, and enough replicas have their "+
 		"original disks again", "ledger", r.config.Ledger, "last_index", r.log.last.index)
-	r.recovery.pollTimer.stop()
-	r.recovery = recovery{round: r.recovery.round, isDiskReset: true}
-	r.suspend(func() {
+	r.restartIncarnation(true, func() {
 		r.config.Disk.Abandon()
 		checkError(r.config.Disk.Reset())
-		r.startIncarnation()
 	})
 }

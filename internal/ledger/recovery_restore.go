@@ -93,13 +93,10 @@ func (r *Replica) checkTermIncarnation() *ir.Error {
 func (r *Replica) truncateForRestore(restoreTerm, lastIndex uint64) {
 	r.env.Logger().Info("dropping the entries that are not known to be committed, because the ledger is restored",
 		"ledger", r.config.Ledger, "entry_count", r.log.last.index-lastIndex)
-	r.recovery.pollTimer.stop()
-	r.recovery = recovery{round: r.recovery.round, isDiskReset: r.recovery.isDiskReset}
 	lastIndex = min(lastIndex, r.getLastIssuedIndex())
-	r.suspend(func() {
+	r.restartIncarnation(r.recovery.isDiskReset, func() {
 		checkError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
 		checkError(r.config.Disk.ReloadState())
-		r.startIncarnation()
 	})
 }
 

@@ -245,6 +245,27 @@ func TestOriginalsThatReturnKeepTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestOriginalsThatReturnWhileAMinorityRunsOnCopiesServe(t *testing.T) {
+	for _, originalCount := range []int{3, 4} {
+		t.Run(fmt.Sprintf("originalCount=%d", originalCount), func(t *testing.T) {
+			t.Parallel()
+			n, last, originals := startCopiedAlpha(t)
+			running := n.listReplicas(alpha)[originalCount:]
+			for _, name := range running {
+				delete(originals, name)
+			}
+			n.restartFrom(originals)
+			n.requireSaved(last)
+			for _, name := range running {
+				n.waitUntil(name+" is current", func() bool { return n.GetReplica(name).Peek() != nil })
+				if _, count := n.Disks[name].CountSetAside(); count != 1 {
+					t.Errorf("%s has %d abandoned generations, expected 1", name, count)
+				}
+			}
+		})
+	}
+}
+
 func TestCopiesDoNotServeWhileARelayerHoldsALostBatch(t *testing.T) {
 	t.Parallel()
 	n, disks := startWithoutCheckpoints(t, "committee")
