@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -73,20 +74,55 @@ func TestCopyOfAWholeNetworkServesOnlyAfterARestore(t *testing.T) {
 	f.requireNextID("a/b/inbox/10000000000001")
 }
 
+// loseRestoredMessage restores a from a new backup, saves the message expected, of which b gets nothing, and returns to
+// that backup. It copies run/ to outputDirectory before the restore.
+func (f *fixture) loseRestoredMessage(expected, outputDirectory string) {
+	f.t.Helper()
+	f.backupDirectory = f.t.TempDir()
+	f.backUpDisks()
+	f.rollBackDisks()
+	f.copyTree(f.getRunDirectory(), outputDirectory)
+	f.runCommand("ledger restore a")
+	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
+	f.runCommand("up a")
+	f.requireNextID(expected)
+	f.rollBackDisks()
+}
+
+func (f *fixture) getRunDirectory() string { return filepath.Dir(f.Directory.GetLockPath(replicas[0])) }
+
 func TestBackupThatWasRestoredBeforeNeedsAnotherRestore(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.requireExecution()
-	f.backUpDisks()
-	f.rollBackDisks()
-	f.runCommand("ledger restore a")
-	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...) // b gets nothing of the next blocks.
-	f.runCommand("up a")
-	f.requireNextID("a/b/inbox/10000000000001")
-	f.rollBackDisks()
+	f.loseRestoredMessage("a/b/inbox/10000000000001", t.TempDir())
 	f.requireFailure("`hopgate ledger restore a`", "up")
 	f.applyCopyRemedy()
 	f.requireNextID("a/b/inbox/20000000000001")
+
+	// A tool that deletes no file keeps the newest revision, so it must keep the record of that restore's use too.
+	runBackup := t.TempDir()
+	f.requireExecution()
+	f.loseRestoredMessage("a/b/inbox/30000000000001", runBackup)
+	f.copyTree(runBackup, f.getRunDirectory())
+	f.requireFailure("`hopgate ledger restore a`", "up")
+}
+
+// Every file is as at the first start after the restore.
+func TestKnownIssueNewHostsUseARestoreAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	const lost = "a/b/inbox/10000000000001"
+	f.loseRestoredMessage(lost, t.TempDir())
+	paths, err := filepath.Glob(filepath.Join(f.getRunDirectory(), "a-r*"))
+	f.RequireNoError(err)
+	for _, path := range paths {
+		f.RequireNoError(os.Remove(path))
+	}
+	f.runCommand("up a")
+	id := strings.TrimSpace(f.Run("send", "--from", "a", "--to", "b", "--payload", "next").Stdout)
+	knownissue.Expect(t, id == lost, "copies on hosts without run/ serve under a restore that has served before")
 }
 
 func TestMovedLedgerServesAfterAForcedRecovery(t *testing.T) {
