@@ -82,6 +82,12 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.ledger }} has stopped because it lacks a block that its validators certified."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#backup-and-restore
+      - alert: HopgateLedgerOnCopiedDisks
+        expr: max by (ledger) (hopgate_replica_awaits_restore) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.ledger }} does not serve because too few of its replicas have their original disks."
+          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/operations.md#rollback-detection
       - alert: HopgateLinkFrozen
         expr: max by (link, from, to, protocol) (hopgate_link_frozen) == 1
         labels: {severity: critical}

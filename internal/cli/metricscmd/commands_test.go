@@ -154,6 +154,16 @@ func TestRunningNetworkExportsEveryNamedMetric(t *testing.T) {
 	}
 }
 
+func TestReplicasOnCopiesExportThatTheyAwaitARestore(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Topology: topology})
+	s := newScraper(t, network.MustRun("metrics", "config", "--client", "prometheus"))
+	s.waitForSums(map[string]float64{"hopgate_replica_awaits_restore": 0})
+	network.MustRun("down", "A")
+	network.Run("up", "--await-restore", "A", "--timeout", "2s") // A does not become ready.
+	testnet.WaitUntil(t, "A's replicas await a restore", func() bool { return strings.Count(network.MustRun("ps"), "awaits restore") == 4 })
+	s.waitForSums(map[string]float64{"hopgate_replica_awaits_restore": 4})
+}
+
 // checkNames compares the exported metrics with the dashboard, the rules and the manual.
 func checkNames(t *testing.T, exported string) {
 	for _, file := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json"} {
