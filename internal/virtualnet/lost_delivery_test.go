@@ -89,6 +89,19 @@ func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
 	n.requireNoForeignVerdict(reused)
 }
 
+func TestLostBatchThatArrivesAfterAMinuteGivesNoForeignVerdict(t *testing.T) {
+	t.Parallel()
+	n, delayed := rollBackWithDelayedBatch(t, "committee")
+	n.World.RunFor(2 * time.Minute)
+	if err := n.submitTransaction(beta, delayed).Err; err != nil {
+		t.Fatalf("beta refuses the delayed batch: %v", err)
+	}
+	reused := n.saveMessage(alpha, "other")
+	n.startAll(n.listRelayers())
+	n.World.RunFor(time.Minute)
+	n.requireNoForeignVerdict(reused)
+}
+
 func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 	for _, backlogCount := range []int{0, 20} {
 		t.Run(fmt.Sprintf("backlogCount=%d", backlogCount), func(t *testing.T) {
