@@ -37,7 +37,20 @@ The cost of the range: its logs beat every original's. So a poll that finds enou
 - A poll is no snapshot. A slow member combined the copies' answers from before the restore with one log from after it (18 of 800 seeds). A poll with too few originals now counts only if the one before it had a floor of the same history.
 
 **A restore is used once.** The first design let any known restore release the copies. But an operator who restores, finds that the backup was the wrong one, and copies another, starts with the same revision.
-`DIR/run/NAME.incarnation` therefore has the highest incarnation that the replica has applied. If that file is rolled back too while the revision survives, only the witnesses can tell.
+`DIR/run/NAME.incarnation.N` therefore records each incarnation that the replica has applied. It was first one file with the highest number. `rsync -a` of an older network directory overwrote that and kept the newer revision, and the ledger served under a used restore.
+A host that has lost `run/` still does (`TestKnownIssueNewHostsUseARestoreAgain`), because its files equal those of the first start after the restore. Three fixes were considered and not built:
+
+| Option | Verdict |
+|---|---|
+| Compare the copy's birth time with the revision's time | It depends on two hosts' clocks, and refuses a backup that is copied in after `ledger restore` |
+| A flag of `up` that releases the copies | Sound, but it breaks the restore procedure of 635ed7f |
+| Serve only once a witness has stored that the incarnation has begun | Sound while one witness keeps its disks. It needs a new transaction |
+
+**A directory that is replaced under its replica.** The first design wrote a new `ORIGIN` by path at each commit and stop. So `rm`, `cp -a`, `down`, `up` turned the copies into originals, and the ledger reused an ID, with `cp -a`, `tar` and `rsync --delete`.
+The replica now compares the file with the one that it last read or wrote, and stops if they differ. Marking the directory as a copy and continuing is not enough: the process acknowledges entries into unlinked files, and clears the mark once it is current.
+
+**Originals beside running copies.** Only a poll set an unverified log aside, and a running replica does not poll, so the originals waited until it restarted. They now send it `frameOriginalsPresent`, and it polls again.
+Setting the data aside on that frame would be shorter, but a late frame could then remove the most advanced log.
 
 **Mixed groups.** The flag is the kind of the poll's reply, not a frame before it, because a lost frame would turn a copy into an original. 635ed7f gets the old reply, counts every disk as before, and serves in any term.
 
