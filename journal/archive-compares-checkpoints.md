@@ -37,3 +37,7 @@ It costs one atomic file write per ledger and sync, at most every 2 s.
 waited a minute if a rollback had removed exactly that record. It now reads the bounds first (`TestRollbackCheckDoesNotWaitForARecordThatTheLedgerLacks`; 60 s without that). It is not
 shown that this was the observed stall. On 635ed7f, none occurred in 46 rollbacks under a paused archiver, or in 20 paused copies of 50 MB. A deadlock of the two streams over the
 client's response memory was a second guess. By reading, it needs a record above 16 MiB, and the server ends it after 10 s.
+
+**An interrupted skip.** An archiver that stopped between a skipped range's checkpoints and the next segment left no sign of that range. After a restore, those checkpoints joined
+the two directories, and the range was reported nowhere. A lookup now also takes the last saved checkpoint as the end of its directory. Writing the synced index first would instead
+show a false gap until the checkpoints follow (`TestInterruptedSkipBeforeARestoreStaysAGap`).
