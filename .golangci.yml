@@ -46,14 +46,14 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 2 imports only rows 1 and 2 }
         row3:
-          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go"]
+          files: ["!$test", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/**", "!**/internal/gateway/gatewaytest/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/apps/
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
-            - github.com/fallowmere/hopgate/internal/gateway$
+            - github.com/fallowmere/hopgate/internal/gateway
             - github.com/fallowmere/hopgate/internal/inspect
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/linkquery
@@ -70,6 +70,7 @@ linters:
             - github.com/fallowmere/hopgate/verifier
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
         row4:
           files: ["!$test", "**/internal/{atomicfile,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax
@@ -158,7 +159,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }

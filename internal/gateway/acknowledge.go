@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -106,7 +107,7 @@ func (g *Gateway) flushAcknowledgements() {
 		distance = 0
 	}
 	for index := range g.state.InStreams {
-		stream := getRotated(g.state.InStreams, index, distance)
+		stream := collections.GetRotated(g.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
 			if pending.DueAt <= g.state.Time {
 				if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {

@@ -1,12 +1,6 @@
 package gateway
 
-import (
-	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol"
-)
-
-// GetBase returns the final state, for protocol.GetFinalStore.
-func (s *overlayStore) GetBase() protocol.Store { return s.base }
+import "github.com/fallowmere/hopgate/ir"
 
 // NeedsHistorySearch implements linkquery.Server.
 func (g *Gateway) NeedsHistorySearch(height uint64) bool {

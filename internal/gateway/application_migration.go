@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -161,10 +162,10 @@ func (g *Gateway) listBlockRequests(a *application, pairs []keyValue) (times []i
 }
 
 // mirrorWrites applies a handler's writes to a running migration, before they change the active keyspace.
-func (g *Gateway) mirrorWrites(a *application, writes *overlayStore) {
+func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
 	migration := a.state.Migration
 	var changed []keyValue
-	writes.writes.Scan(func(key string, value []byte) bool {
+	writes.Writes.Scan(func(key string, value []byte) bool {
 		if pair := (keyValue{key: []byte(key), value: value}); key < string(migration.Cursor) {
 			changed = append(changed, pair)
 		} else {

@@ -5,6 +5,8 @@ import (
 	"iter"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -27,7 +29,7 @@ type application struct {
 	// The other fields are set once the registry has the application. handlers and store are the active version's.
 	state    *applicationState
 	handlers app.Application
-	store    prefixedStore
+	store    persist.PrefixedStore
 }
 
 // applicationState is the gateway's replicated state of one application.
@@ -56,12 +58,12 @@ func newApplication(newest app.Application, store statemachine.Store) (*applicat
 	}, err
 }
 
-func (a *application) openKeyspace(store statemachine.Store, keyspace uint64) prefixedStore {
-	prefix := []byte{prefixApplication}
+func (a *application) openKeyspace(store statemachine.Store, keyspace uint64) persist.PrefixedStore {
+	prefix := []byte{persist.PrefixApplication}
 	if keyspace > 0 {
-		prefix = wire.AppendUint([]byte{prefixKeyspace}, keyspace)
+		prefix = wire.AppendUint([]byte{persist.PrefixKeyspace}, keyspace)
 	}
-	return prefixedStore{store: store, prefix: wire.AppendBytes(prefix, a.name)}
+	return persist.PrefixedStore{Store: store, Prefix: wire.AppendBytes(prefix, a.name)}
 }
 
 // selectVersion points handlers and store to the version in state.
@@ -94,7 +96,7 @@ func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Erro
 func (g *Gateway) attachApplications() {
 	for _, record := range g.registry.Records().Applications {
 		application := g.applications[record.Name]
-		application.state = openEntry(&g.state.Applications, record.Name)
+		application.state = collections.OpenEntry(&g.state.Applications, record.Name)
 		application.state.Version = cmp.Or(application.state.Version, record.GetVersion())
 		application.selectVersion(g.store)
 	}
@@ -105,7 +107,7 @@ func (g *Gateway) rotateApplications() iter.Seq[*application] {
 	return func(yield func(*application) bool) {
 		records := g.registry.Records().Applications
 		for index := range records {
-			if !yield(g.applications[getRotated(records, index, g.state.Height).Name]) {
+			if !yield(g.applications[collections.GetRotated(records, index, g.state.Height).Name]) {
 				return
 			}
 		}

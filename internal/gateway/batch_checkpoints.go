@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -18,16 +19,10 @@ func (g *Gateway) getCheckpointCopies(link *outboundLink) statemachine.Queue {
 	return g.store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
 }
 
-func decodeCheckpoint(encoded []byte) ir.Checkpoint {
-	statement, err := ir.DecodeStatement(encoded)
-	checkStored(err)
-	return statement.(ir.Checkpoint)
-}
-
 // searchCheckpoints returns the index of the first checkpoint in copies that is not below height, or copies.Next().
 func searchCheckpoints(copies statemachine.Queue, height uint64) uint64 {
-	return searchQueueFromStart(copies.First(), copies.Next(), func(index uint64) bool {
-		return decodeCheckpoint(copies.Read(index)).Height >= height
+	return persist.SearchQueueFromStart(copies.First(), copies.Next(), func(index uint64) bool {
+		return persist.DecodeCheckpoint(copies.Read(index)).Height >= height
 	})
 }
 
@@ -38,7 +33,7 @@ func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64
 	if oldestHeight == before || !g.hasRulesV3() {
 		return oldestHeight
 	}
-	first := searchQueueFromEnd(link.batches.First(), link.batches.Next(), func(sequence uint64) bool {
+	first := persist.SearchQueueFromEnd(link.batches.First(), link.batches.Next(), func(sequence uint64) bool {
 		height, _ := link.readTimestamp(sequence)
 		return height > link.CopiedHeight
 	})
@@ -76,7 +71,7 @@ func (g *Gateway) findCheckpointCopy(height uint64) (ir.Checkpoint, bool) {
 		}
 		copies := g.getCheckpointCopies(link)
 		if encoded := copies.Read(searchCheckpoints(copies, height)); encoded != nil {
-			if checkpoint := decodeCheckpoint(encoded); checkpoint.Height == height {
+			if checkpoint := persist.DecodeCheckpoint(encoded); checkpoint.Height == height {
 				return checkpoint, true
 			}
 		}

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // maxDecidedAboveGap is how many settled decisions may follow an undecided sequence that the source
 // reports as settled. The source has skipped it, and the gap would keep the watermark from advancing.
@@ -50,7 +53,7 @@ func (g *Gateway) pruneDigests() {
 		g.releaseDigests(&stream.Digests, stream.SourceSettled)
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
-			checkStored(err)
+			persist.CheckStored(err)
 			stream.markUnknown(next)
 		}
 	}

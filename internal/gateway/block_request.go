@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -24,14 +25,14 @@ func (g *Gateway) appendBlockRequest(times []ir.Time, deadline time.Time) []ir.T
 	return append(times, ir.Time(deadline.UnixMilli()+1))
 }
 
-func (g *Gateway) openBlockRequests() prefixedStore {
-	return prefixedStore{store: g.store, prefix: []byte{prefixBlockRequest}}
+func (g *Gateway) openBlockRequests() persist.PrefixedStore {
+	return persist.PrefixedStore{Store: g.store, Prefix: []byte{persist.PrefixBlockRequest}}
 }
 
 // storeBlockRequests schedules a block at or after each of times.
 func (g *Gateway) storeBlockRequests(times []ir.Time) {
 	for _, requested := range times {
-		key, requests := appendOrdered(nil, uint64(requested)), g.openBlockRequests()
+		key, requests := persist.AppendOrdered(nil, uint64(requested)), g.openBlockRequests()
 		requests.Set(key, []byte{1})
 		g.block.effects.Write(key)
 		g.state.RequestedBlockAt = min(cmp.Or(g.state.RequestedBlockAt, ir.Never), requested)

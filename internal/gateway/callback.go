@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -29,10 +30,10 @@ func decodeCallback(record []byte) *callback {
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
 	header, err := ir.DecodeHeader(reader.Blob())
-	checkStored(err)
+	persist.CheckStored(err)
 	outcome := ir.Outcome{Verdict: ir.ReadAnyVerdict(reader), Result: reader.Blob()}
 	decoded := &callback{owner: owner, header: header, outcome: outcome, payload: reader.Rest()}
-	checkStored(reader.Finish())
+	persist.CheckStored(reader.Finish())
 	return decoded
 }
 

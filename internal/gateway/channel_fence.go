@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -35,7 +36,7 @@ type channelFences []channelFence
 
 func encodeFencedChannel(send *ir.Send) string {
 	stream := ir.Stream{Destination: send.Destination, Application: send.Application}
-	return string(encodeChannel(stream, "", send.Channel))
+	return string(persist.EncodeChannel(stream, "", send.Channel))
 }
 
 // encodeFencedStream returns a proper prefix of encodeFencedChannel(send), so it equals no channel's encoding.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -12,7 +13,7 @@ import (
 const channelPageLength = 1000
 
 // listedChannelPrefixes has the key prefixes of the listed channels, in the order of the list.
-var listedChannelPrefixes = []byte{prefixStall, prefixStalled, prefixClosedChannel}
+var listedChannelPrefixes = []byte{persist.PrefixStall, persist.PrefixStalled, persist.PrefixClosedChannel}
 
 // ListChannels implements inspect.Gateway. A token is the key at which its page starts.
 func (g *Gateway) ListChannels(token []byte) (inspect.ChannelPage, *ir.Error) {
@@ -27,9 +28,9 @@ func (g *Gateway) readChannelPage(token []byte) (page inspect.ChannelPage) {
 		switch prefix, name := key[0], key[1:]; {
 		case len(page.StalledChannels)+len(page.ClosedChannels) == channelPageLength:
 			page.NextChannelToken = key
-		case prefix == prefixStall:
+		case prefix == persist.PrefixStall:
 			page.StalledChannels = append(page.StalledChannels, g.describeStalledChannel(name))
-		case prefix == prefixStalled:
+		case prefix == persist.PrefixStalled:
 			page.StalledChannels = append(page.StalledChannels, g.describeChannelV1(name))
 		default:
 			page.ClosedChannels = append(page.ClosedChannels, g.describeClosedChannel(name))
@@ -49,33 +50,24 @@ func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
 		if bytes.HasPrefix(first, start) {
 			start = first
 		}
-		if keys = g.appendKeys(keys, start, limit); len(keys) == limit {
+		if keys = persist.AppendKeys(keys, g.store, start, limit); len(keys) == limit {
 			break
 		}
 	}
 	return keys
 }
 
-// appendKeys appends the keys from start on that have its first byte, until keys has the length limit.
-func (g *Gateway) appendKeys(keys [][]byte, start []byte, limit int) [][]byte {
-	g.store.Scan(start, []byte{start[0] + 1}, func(key, _ []byte) bool {
-		keys = append(keys, bytes.Clone(key))
-		return len(keys) < limit
-	})
-	return keys
-}
-
 func (g *Gateway) describeStalledChannel(name []byte) (stalled inspect.StalledChannel) {
 	var since uint64
-	decodeFields(g.store.Get(addPrefix(prefixStall, name)), &stalled.Waiting, &since)
+	persist.DecodeFields(g.store.Get(persist.AddPrefix(persist.PrefixStall, name)), &stalled.Waiting, &since)
 	stalled.Since = ir.Time(since)
-	stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
+	stalled.Stream, stalled.Sender, stalled.Channel = persist.DecodeChannel(name)
 	stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.store, name: name}.findGap()
 	return stalled
 }
 
 func (g *Gateway) describeClosedChannel(name []byte) (closed inspect.ClosedChannel) {
-	closed.Stream, closed.Sender, closed.Channel = decodeChannel(name)
+	closed.Stream, closed.Sender, closed.Channel = persist.DecodeChannel(name)
 	closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
 	return closed
 }

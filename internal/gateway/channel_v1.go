@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -37,7 +38,7 @@ func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
 
 // channelV1 is the destination's side of an ordered channel.
 type channelV1 struct {
-	// name is the result of encodeChannel.
+	// name is the result of persist.EncodeChannel.
 	name []byte
 	// next is the channel sequence that may execute next. closedAt is the lowest that has failed, or 0.
 	next, closedAt uint64
@@ -48,12 +49,12 @@ type channelV1 struct {
 
 func (g *Gateway) loadChannel(name []byte) *channelV1 {
 	c := &channelV1{name: name, next: 1}
-	c.isStored = decodeFields(g.store.Get(addPrefix(prefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
+	c.isStored = persist.DecodeFields(g.store.Get(persist.AddPrefix(persist.PrefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
 	return c
 }
 
 func (g *Gateway) saveChannel(c *channelV1) {
-	g.store.Set(addPrefix(prefixInChannel, c.name), encodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
+	g.store.Set(persist.AddPrefix(persist.PrefixInChannel, c.name), persist.EncodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
 }
 
 func (c *channelV1) isClosedFor(channelSequence uint64) bool {
@@ -61,12 +62,12 @@ func (c *channelV1) isClosedFor(channelSequence uint64) bool {
 }
 
 func (c *channelV1) getEarlyKey(channelSequence uint64) []byte {
-	return appendOrdered(addPrefix(prefixEarlyIndex, c.name), channelSequence)
+	return persist.AppendOrdered(persist.AddPrefix(persist.PrefixEarlyIndex, c.name), channelSequence)
 }
 
 // receiveOrderedV1 is tryDecision for a message of isOrderedV1. It stores an early message itself.
 func (g *Gateway) receiveOrderedV1(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
-	c := g.loadChannel(encodeChannel(stream.Stream, header.Sender, header.Channel))
+	c := g.loadChannel(persist.EncodeChannel(stream.Stream, header.Sender, header.Channel))
 	if !c.isStored {
 		if g.countChannels(stream.Stream.Source) >= maxChannelsV1 {
 			// The count never falls, so no message of this channel will execute and the failure needs no record.
@@ -126,7 +127,7 @@ func (g *Gateway) orderMessage(
 }
 
 func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, header *ir.Header) *ir.Error {
-	key := getMessageKey(prefixEarly, stream.Stream, header.ID.Sequence)
+	key := persist.GetMessageKey(persist.PrefixEarly, stream.Stream, header.ID.Sequence)
 	if g.store.Get(key) != nil {
 		return ir.Errorf(ir.CodeDuplicateMessage, "a different message with this identity waits for its predecessor")
 	}
@@ -142,12 +143,12 @@ func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, 
 			used, g.limits.EarlyBytes)
 	}
 	g.store.Set(key, bundle)
-	g.store.Set(c.getEarlyKey(header.ChannelSequence), encodeFields(header.ID.Sequence, uint64(len(bundle))))
+	g.store.Set(c.getEarlyKey(header.ChannelSequence), persist.EncodeFields(header.ID.Sequence, uint64(len(bundle))))
 	stream.EarlyBytes += uint64(len(bundle))
 	c.waiting++
 	if c.waiting == 1 {
 		c.stalledSince = uint64(g.state.Time)
-		g.store.Set(addPrefix(prefixStalled, c.name), []byte{1})
+		g.store.Set(persist.AddPrefix(persist.PrefixStalled, c.name), []byte{1})
 	}
 	return nil
 }
@@ -155,28 +156,28 @@ func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, 
 // removeEarly drops the message that waits at channelSequence, if there is one.
 func (g *Gateway) removeEarly(stream *inStream, c *channelV1, channelSequence uint64) {
 	var sequence, size uint64
-	if !decodeFields(g.store.Get(c.getEarlyKey(channelSequence)), &sequence, &size) {
+	if !persist.DecodeFields(g.store.Get(c.getEarlyKey(channelSequence)), &sequence, &size) {
 		return
 	}
 	g.store.Delete(c.getEarlyKey(channelSequence))
-	g.store.Delete(getMessageKey(prefixEarly, stream.Stream, sequence))
+	g.store.Delete(persist.GetMessageKey(persist.PrefixEarly, stream.Stream, sequence))
 	stream.EarlyBytes -= size
 	c.waiting--
 	if c.waiting == 0 {
-		g.store.Delete(addPrefix(prefixStalled, c.name))
+		g.store.Delete(persist.AddPrefix(persist.PrefixStalled, c.name))
 	}
 }
 
 // loadEarly returns the waiting packet of a message with its header, or nil.
 func (g *Gateway) loadEarly(stream ir.Stream, sequence uint64) (*ir.Packet, ir.Header) {
-	bundle := g.store.Get(getMessageKey(prefixEarly, stream, sequence))
+	bundle := g.store.Get(persist.GetMessageKey(persist.PrefixEarly, stream, sequence))
 	if bundle == nil {
 		return nil, ir.Header{}
 	}
 	packets, err := ir.DecodeBundle(g.network, bundle)
-	checkStored(err)
+	persist.CheckStored(err)
 	header, err := ir.DecodeHeader(packets[0].Header)
-	checkStored(err)
+	persist.CheckStored(err)
 	return packets[0], header
 }
 
@@ -186,10 +187,10 @@ func (g *Gateway) findDrainable(c *channelV1) (sequence uint64, ok bool) {
 		return 0, false
 	}
 	var size uint64
-	ok = decodeFields(g.store.Get(c.getEarlyKey(c.next)), &sequence, &size)
+	ok = persist.DecodeFields(g.store.Get(c.getEarlyKey(c.next)), &sequence, &size)
 	if !ok && c.closedAt != 0 {
-		g.store.Scan(c.getEarlyKey(c.closedAt), getPrefixEnd(addPrefix(prefixEarlyIndex, c.name)), func(_, value []byte) bool {
-			ok = decodeFields(value, &sequence, &size)
+		g.store.Scan(c.getEarlyKey(c.closedAt), persist.GetPrefixEnd(persist.AddPrefix(persist.PrefixEarlyIndex, c.name)), func(_, value []byte) bool {
+			ok = persist.DecodeFields(value, &sequence, &size)
 			return false
 		})
 	}
@@ -202,7 +203,7 @@ func (g *Gateway) drainChannelsV1() {
 	for budget := maxDrainedPerBlock; budget > 0 && len(g.state.Draining) > 0 && !g.work.isSpent(); {
 		c := g.loadChannel(g.state.Draining[0])
 		g.state.Draining = g.state.Draining[1:]
-		id, _, _ := decodeChannel(c.name)
+		id, _, _ := persist.DecodeChannel(c.name)
 		stream := g.inStreams[id]
 		sequence, ok := g.findDrainable(c)
 		for ; ok && budget > 0 && !g.work.isSpent(); budget-- {
@@ -238,9 +239,9 @@ func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) 
 // closeStalledChannelsV1 lets the next drains release the early messages of source, which have an unknown outcome
 // after a restore, like their predecessors. Limits.EarlyBytes bounds the channels of each source.
 func (g *Gateway) closeStalledChannelsV1(source ir.LedgerID) {
-	for _, key := range g.appendKeys(nil, []byte{prefixStalled}, math.MaxInt) {
+	for _, key := range persist.AppendKeys(nil, g.store, []byte{persist.PrefixStalled}, math.MaxInt) {
 		c := g.loadChannel(key[1:])
-		if stream, _, _ := decodeChannel(c.name); stream.Source == source {
+		if stream, _, _ := persist.DecodeChannel(c.name); stream.Source == source {
 			c.closedAt = min(cmp.Or(c.closedAt, c.next), c.next)
 			g.saveChannel(c)
 			g.state.Draining = append(g.state.Draining, c.name)
@@ -251,13 +252,13 @@ func (g *Gateway) closeStalledChannelsV1(source ir.LedgerID) {
 func (g *Gateway) describeChannelV1(name []byte) inspect.StalledChannel {
 	c := g.loadChannel(name)
 	stalled := inspect.StalledChannel{WaitsFor: c.next, Waiting: c.waiting, Since: ir.Time(c.stalledSince)}
-	stalled.Stream, stalled.Sender, stalled.Channel = decodeChannel(name)
+	stalled.Stream, stalled.Sender, stalled.Channel = persist.DecodeChannel(name)
 	return stalled
 }
 
 func (g *Gateway) describeEarlyV1(stream ir.Stream, sequence uint64, status *inspect.DestinationStatus) {
 	if packet, header := g.loadEarly(stream, sequence); packet != nil {
 		status.Packet = packet
-		status.WaitsFor = g.loadChannel(encodeChannel(stream, header.Sender, header.Channel)).next
+		status.WaitsFor = g.loadChannel(persist.EncodeChannel(stream, header.Sender, header.Channel)).next
 	}
 }

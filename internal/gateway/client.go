@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -37,24 +38,24 @@ func encodeProducer(transaction *ir.ClientTransaction) []byte {
 func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
 	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
 	p.acknowledged = p.last
-	if stored := g.store.Get(addPrefix(prefixProducer, key)); stored != nil {
+	if stored := g.store.Get(persist.AddPrefix(persist.PrefixProducer, key)); stored != nil {
 		reader := wire.NewReader(stored)
 		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
 		if p.isShared = reader.Remaining() > 0; p.isShared {
 			p.responseBytes = reader.Uint()
 			p.fences = readChannelFences(reader)
 		}
-		checkStored(reader.Finish())
+		persist.CheckStored(reader.Finish())
 	}
 	return p
 }
 
 func (g *Gateway) saveProducer(p *producer) {
-	value := encodeFields(p.last, p.acknowledged, p.expiresAt)
+	value := persist.EncodeFields(p.last, p.acknowledged, p.expiresAt)
 	if p.isShared {
 		value = appendChannelFences(wire.AppendUint(value, p.responseBytes), p.fences)
 	}
-	g.store.Set(addPrefix(prefixProducer, p.key), value)
+	g.store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), value)
 }
 
 // checkClientTransaction checks a transaction of a producer whose last sequence is last.
@@ -109,7 +110,7 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	if !p.isKnown {
 		g.state.ProducerCount++
 		g.recordProducerIncarnation(key)
-		g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
+		g.producerExpiries.Append(append(persist.EncodeFields(p.expiresAt), key...))
 	}
 	return encoded, nil
 }
@@ -152,10 +153,10 @@ func (g *Gateway) expireProducers() {
 		}
 		g.producerExpiries.Release(g.producerExpiries.First() + 1)
 		if !isExpired {
-			g.producerExpiries.Append(append(encodeFields(p.expiresAt), key...))
+			g.producerExpiries.Append(append(persist.EncodeFields(p.expiresAt), key...))
 			continue
 		}
-		g.store.Delete(addPrefix(prefixProducer, key))
+		g.store.Delete(persist.AddPrefix(persist.PrefixProducer, key))
 		g.deleteProducerIncarnation(key)
 		g.state.ProducerCount--
 		if p.isShared {

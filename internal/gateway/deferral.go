@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
@@ -103,7 +104,7 @@ func (g *Gateway) acceptDeferral(application *application, err error) bool {
 // storeDeferralReason keeps the reason of the message that was just deferred, for its status.
 func (g *Gateway) storeDeferralReason(id ir.MessageID) {
 	reason := g.applications[id.Application].state.Deferrals.Reason
-	g.store.Set(getMessageKey(prefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
+	g.store.Set(persist.GetMessageKey(persist.PrefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
 }
 
 func (g *Gateway) retryDeferredMessages() {

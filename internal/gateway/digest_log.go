@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -47,7 +48,7 @@ type digestRecord struct {
 func decodeDigestRecord(encoded []byte) digestRecord {
 	reader := wire.NewReader(encoded)
 	record := digestRecord{sequence: reader.Uint(), hasResult: reader.Bool(), digest: reader.Hash()}
-	checkStored(reader.Finish())
+	persist.CheckStored(reader.Finish())
 	return record
 }
 
@@ -80,7 +81,7 @@ func (d *digestLog) add(record digestRecord) {
 	}
 	d.releaseKeys(2) // more than this call adds, so that the release keeps up at any rate
 	d.Keyed.Add(record.sequence)
-	d.store.Set(getMessageKey(prefixDigest, d.stream, record.sequence), d.buffer)
+	d.store.Set(persist.GetMessageKey(persist.PrefixDigest, d.stream, record.sequence), d.buffer)
 }
 
 // get returns the digest of sequence if it is retained.
@@ -97,7 +98,7 @@ func (d *digestLog) findRecord(sequence uint64) digestRecord {
 		}
 		record := decodeDigestRecord(run.Read(start))
 		if record.sequence < sequence {
-			record = decodeDigestRecord(run.Read(searchQueueFromStart(start+1, run.Next(), func(index uint64) bool {
+			record = decodeDigestRecord(run.Read(persist.SearchQueueFromStart(start+1, run.Next(), func(index uint64) bool {
 				return decodeDigestRecord(run.Read(index)).sequence >= sequence
 			})))
 		}
@@ -106,7 +107,7 @@ func (d *digestLog) findRecord(sequence uint64) digestRecord {
 		}
 	}
 	if d.Keyed.Contains(sequence) {
-		return decodeDigestRecord(d.store.Get(getMessageKey(prefixDigest, d.stream, sequence)))
+		return decodeDigestRecord(d.store.Get(persist.GetMessageKey(persist.PrefixDigest, d.stream, sequence)))
 	}
 	return digestRecord{}
 }
@@ -143,6 +144,6 @@ func (d *digestLog) releaseKeys(limit int) {
 	for ; limit > 0 && !d.Keyed.IsEmpty() && d.Keyed.Minimum() <= d.ReleasedThrough; limit-- {
 		sequence := d.Keyed.Minimum()
 		d.Keyed.Remove(sequence)
-		d.store.Delete(getMessageKey(prefixDigest, d.stream, sequence))
+		d.store.Delete(persist.GetMessageKey(persist.PrefixDigest, d.stream, sequence))
 	}
 }

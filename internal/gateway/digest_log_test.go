@@ -4,12 +4,13 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 func newTestDigestRecord(sequence uint64) digestRecord {
-	digest := ir.HashMessage(ir.Hash{}, encodeFields(sequence), ir.Hash{})
+	digest := ir.HashMessage(ir.Hash{}, persist.EncodeFields(sequence), ir.Hash{})
 	return digestRecord{sequence: sequence, digest: digest, hasResult: sequence%3 == 0}
 }
 

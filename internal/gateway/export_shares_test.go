@@ -3,6 +3,8 @@ package gateway
 import (
 	"math"
 	"testing"
+
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 )
 
 // SetProducerLimits sets the limits until the end of t, which must not be parallel.
@@ -29,7 +31,7 @@ func (g *Gateway) CountHeldShares() int {
 		count += len(link.Reserve.Charges.Used)
 	}
 	// A closed channel counts until it is deleted.
-	if g.state.OwnedChannels.Total != uint64(len(g.appendKeys(nil, []byte{prefixClosedChannel}, math.MaxInt))) {
+	if g.state.OwnedChannels.Total != uint64(len(persist.AppendKeys(nil, g.store, []byte{persist.PrefixClosedChannel}, math.MaxInt))) {
 		count++
 	}
 	return count

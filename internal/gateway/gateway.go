@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -102,7 +103,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 			return nil, err
 		}
 		if _, hasCursors := handlers.(app.CursorProvider); hasCursors {
-			linked.queue = offsetQueue{Queue: linked.queue, offset: &g.state.Restore.CursorOffset}
+			linked.queue = persist.OffsetQueue{Queue: linked.queue, Offset: &g.state.Restore.CursorOffset}
 		}
 		g.applications[linked.name] = linked
 	}
@@ -121,7 +122,7 @@ func (g *Gateway) loadState() error {
 	g.state = state{
 		Version: stateVersionV1, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{},
 	}
-	if saved := g.store.Get([]byte{prefixState}); saved != nil {
+	if saved := g.store.Get([]byte{persist.PrefixState}); saved != nil {
 		if err := json.Unmarshal(saved, &g.state); err != nil {
 			return fmt.Errorf("decode the gateway's state: %w", err)
 		}
@@ -154,13 +155,6 @@ func (g *Gateway) newBatch(current *registry.Registry, now ir.Time) *verifier.Ba
 // Save implements statemachine.Machine.
 func (g *Gateway) Save() {
 	encoded, err := json.Marshal(&g.state)
-	checkStored(err)
-	g.store.Set([]byte{prefixState}, encoded)
-}
-
-// checkStored stops the replica if data that the gateway itself wrote cannot be coded.
-func checkStored(err error) {
-	if err != nil {
-		panic(statemachine.Fault{Err: fmt.Errorf("gateway state: %w", err)})
-	}
+	persist.CheckStored(err)
+	g.store.Set([]byte{persist.PrefixState}, encoded)
 }

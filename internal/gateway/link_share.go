@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -41,12 +42,12 @@ func (g *Gateway) chargeLinkShares(plan *sendPlan) {
 		send := &plan.sends[index]
 		for _, link := range send.group.Route.Path.Links() {
 			if g.isBottleneck(send.stream, send.group.Route, link) {
-				*openEntry(&counts, link)++
+				*collections.OpenEntry(&counts, link)++
 			}
 		}
 	}
 	for link, count := range counts {
-		openEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
+		collections.OpenEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -60,11 +61,11 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 	case s.Origin != originDelivery:
 	case gap >= 2*minGapDuration:
 		class := &earlier.BeforeLongOutages[min(bits.Len64(uint64(gap/(4*minGapDuration))), longOutageClassCount-1)]
-		*class = appendBounded(*class, s.encodeDelivery(), maxEarlierDeliveryCount)
+		*class = collections.AppendBounded(*class, s.encodeDelivery(), maxEarlierDeliveryCount)
 	case gap >= minGapDuration:
-		earlier.BeforeOutages = appendBounded(earlier.BeforeOutages, s.encodeDelivery(), maxEarlierDeliveryCount)
+		earlier.BeforeOutages = collections.AppendBounded(earlier.BeforeOutages, s.encodeDelivery(), maxEarlierDeliveryCount)
 	case next.Time.Sub(s.Time) >= minRestartGap:
-		earlier.BeforeGaps = appendBounded(earlier.BeforeGaps, s.encodeDelivery(), maxEarlierDeliveryCount)
+		earlier.BeforeGaps = collections.AppendBounded(earlier.BeforeGaps, s.encodeDelivery(), maxEarlierDeliveryCount)
 	}
 	return earlier
 }
@@ -171,7 +172,7 @@ func (g *Gateway) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) 
 func (g *Gateway) applyDismissal(dismissal *ir.EvidenceDismissal) {
 	dismissed := &g.state.Dismissed
 	for _, hash := range dismissal.StatementHashes {
-		dismissed.StatementHashes = appendBounded(dismissed.StatementHashes, hash, maxDismissedCount)
+		dismissed.StatementHashes = collections.AppendBounded(dismissed.StatementHashes, hash, maxDismissedCount)
 	}
 	if dismissed.WitnessTimes == nil {
 		dismissed.WitnessTimes = map[ir.LedgerID]ir.Time{}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -23,7 +24,7 @@ func (g *Gateway) checkProducerIncarnation(transaction *ir.ClientTransaction, no
 	}
 	key := encodeProducer(transaction)
 	p, startedIn := g.loadProducer(key, transaction), uint64(0)
-	decodeFields(g.store.Get(addPrefix(prefixProducerIncarnation, key)), &startedIn)
+	persist.DecodeFields(g.store.Get(persist.AddPrefix(persist.PrefixProducerIncarnation, key)), &startedIn)
 	switch {
 	case p.isKnown && transaction.Sequence <= p.last:
 		return nil
@@ -72,13 +73,13 @@ func (r *restoreState) isRecent(now ir.Time) bool {
 
 func (g *Gateway) recordProducerIncarnation(key []byte) {
 	if g.ledger.Incarnation > 0 {
-		g.store.Set(addPrefix(prefixProducerIncarnation, key), encodeFields(uint64(g.ledger.Incarnation)))
+		g.store.Set(persist.AddPrefix(persist.PrefixProducerIncarnation, key), persist.EncodeFields(uint64(g.ledger.Incarnation)))
 	}
 }
 
 func (g *Gateway) deleteProducerIncarnation(key []byte) {
 	if g.ledger.Incarnation > 0 {
-		g.store.Delete(addPrefix(prefixProducerIncarnation, key))
+		g.store.Delete(persist.AddPrefix(persist.PrefixProducerIncarnation, key))
 	}
 }
 

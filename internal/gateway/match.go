@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -121,7 +122,7 @@ func (g *Gateway) matchCommitment(
 		}
 	}
 	g.work.addWork(keyWork / 4 * int(count))
-	stream.Digests.prefetch(end, count*3/2+prefetchSlack)
+	stream.Digests.prefetch(end, count*3/2+persist.PrefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:
 		return group.Ranges, nil

@@ -3,8 +3,8 @@ package gateway
 import (
 	"encoding/binary"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -45,33 +45,33 @@ func (s *inStream) getPredecessorState(header *ir.Header, attempt *ir.Attempt) p
 // stalledChannel is a destination's index of one channel's early messages. It has keys only while there are any.
 type stalledChannel struct {
 	store statemachine.Store
-	// name is the result of encodeChannel.
+	// name is the result of persist.EncodeChannel.
 	name []byte
 }
 
 func (g *Gateway) getStalledChannel(header *ir.Header) stalledChannel {
-	return stalledChannel{store: g.store, name: encodeChannel(header.ID.Stream, header.Sender, header.Channel)}
+	return stalledChannel{store: g.store, name: persist.EncodeChannel(header.ID.Stream, header.Sender, header.Channel)}
 }
 
 func (c stalledChannel) getSuccessorKey(predecessor uint64) []byte {
-	return appendOrdered(addPrefix(prefixSuccessor, c.name), predecessor)
+	return persist.AppendOrdered(persist.AddPrefix(persist.PrefixSuccessor, c.name), predecessor)
 }
 
 // addMessage indexes an early message. since applies only if it is the channel's first.
 func (c stalledChannel) addMessage(header *ir.Header, since ir.Time) {
-	key, count, start := addPrefix(prefixStall, c.name), uint64(0), uint64(since)
-	decodeFields(c.store.Get(key), &count, &start)
-	c.store.Set(key, encodeFields(count+1, start))
+	key, count, start := persist.AddPrefix(persist.PrefixStall, c.name), uint64(0), uint64(since)
+	persist.DecodeFields(c.store.Get(key), &count, &start)
+	c.store.Set(key, persist.EncodeFields(count+1, start))
 	c.store.Set(c.getSuccessorKey(header.Extension.Predecessor),
-		encodeFields(header.ID.Sequence, header.ChannelSequence-1))
+		persist.EncodeFields(header.ID.Sequence, header.ChannelSequence-1))
 }
 
 // removeMessage undoes addMessage, and returns since when the channel has had early messages.
 func (c stalledChannel) removeMessage(header *ir.Header) ir.Time {
 	var count, start uint64
-	key := addPrefix(prefixStall, c.name)
-	if decodeFields(c.store.Get(key), &count, &start); count > 1 {
-		c.store.Set(key, encodeFields(count-1, start))
+	key := persist.AddPrefix(persist.PrefixStall, c.name)
+	if persist.DecodeFields(c.store.Get(key), &count, &start); count > 1 {
+		c.store.Set(key, persist.EncodeFields(count-1, start))
 	} else {
 		c.store.Delete(key)
 	}
@@ -81,10 +81,10 @@ func (c stalledChannel) removeMessage(header *ir.Header) ir.Time {
 
 // findGap returns the stream sequence and the channel sequence of the first early message's predecessor.
 func (c stalledChannel) findGap() (blocker, position uint64) {
-	prefix := addPrefix(prefixSuccessor, c.name)
-	c.store.Scan(prefix, getPrefixEnd(prefix), func(key, value []byte) bool {
+	prefix := persist.AddPrefix(persist.PrefixSuccessor, c.name)
+	c.store.Scan(prefix, persist.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		blocker = binary.BigEndian.Uint64(key[len(prefix):])
-		decodeFields(value, new(uint64), &position)
+		persist.DecodeFields(value, new(uint64), &position)
 		return false
 	})
 	return blocker, position
@@ -97,15 +97,7 @@ func (g *Gateway) releaseSuccessor(stream *inStream, header *ir.Header) {
 	}
 	var successor uint64
 	key := g.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
-	if decodeFields(g.store.Get(key), &successor, new(uint64)) {
+	if persist.DecodeFields(g.store.Get(key), &successor, new(uint64)) {
 		stream.Waiting.Ready.Add(successor)
 	}
-}
-
-// decodeChannel is the inverse of encodeChannel.
-func decodeChannel(name []byte) (stream ir.Stream, sender, channel string) {
-	reader := wire.NewReader(name)
-	stream.Source, stream.Destination = ir.ReadLedgerID(reader), ir.ReadLedgerID(reader)
-	stream.Application = ir.ReadName(reader)
-	return stream, ir.ReadName(reader), ir.ReadName(reader)
 }

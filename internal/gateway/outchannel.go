@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -16,7 +17,7 @@ var maxOwnedChannels uint64 = 1 << 20
 // outChannel is a source's record of an ordered channel that has unsettled messages or is closed. Any
 // other channel needs none: all of its messages have executed, so the next one has no predecessor to wait for.
 type outChannel struct {
-	// name is the result of encodeChannel.
+	// name is the result of persist.EncodeChannel.
 	name  []byte
 	owner string
 	// next is the next channel sequence, or 0 if the channel is closed. last is a stream sequence: that
@@ -31,17 +32,17 @@ type outChannel struct {
 func (c *outChannel) isClosed() bool { return c.next == 0 }
 
 func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
-	c := outChannel{name: encodeChannel(stream, sender, channel), owner: sender, next: 1}
+	c := outChannel{name: persist.EncodeChannel(stream, sender, channel), owner: sender, next: 1}
 	if sender == "" {
 		c.owner = formatApplicationOwner(stream.Application)
 	}
-	if record := g.store.Get(addPrefix(prefixOutChannel, c.name)); record != nil {
+	if record := g.store.Get(persist.AddPrefix(persist.PrefixOutChannel, c.name)); record != nil {
 		reader := wire.NewReader(record)
 		c.next, c.last = reader.Uint(), reader.Uint()
 		if c.isCounted = reader.Remaining() > 0; c.isCounted {
 			c.unsettledCount = reader.Uint()
 		}
-		checkStored(reader.Finish())
+		persist.CheckStored(reader.Finish())
 	}
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
@@ -61,11 +62,11 @@ func (g *Gateway) saveOutChannel(c *outChannel) {
 			g.state.OwnedChannels.Add(c.owner, 1)
 		}
 	}
-	g.store.Set(addPrefix(prefixOutChannel, c.name), record)
+	g.store.Set(persist.AddPrefix(persist.PrefixOutChannel, c.name), record)
 }
 
 func (g *Gateway) removeOutChannel(c *outChannel) {
-	g.store.Delete(addPrefix(prefixOutChannel, c.name))
+	g.store.Delete(persist.AddPrefix(persist.PrefixOutChannel, c.name))
 	if c.isCounted {
 		g.state.OwnedChannels.Release(c.owner, 1)
 	}
@@ -178,7 +179,7 @@ func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 		c.next, c.last = 0, header.ID.Sequence
 	}
 	if c.isClosed() && !g.hasRulesV1() { // a restore closes a channel without a failure
-		g.store.Set(addPrefix(prefixClosedChannel, c.name), []byte{1})
+		g.store.Set(persist.AddPrefix(persist.PrefixClosedChannel, c.name), []byte{1})
 	}
 	if c.isClosed() || c.unsettledCount > 0 {
 		g.saveOutChannel(&c)
@@ -220,7 +221,7 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 			"the stream has unsettled messages from before the upgrade; delete the channel once they have settled")
 	}
 	g.removeOutChannel(&c)
-	g.store.Delete(addPrefix(prefixClosedChannel, c.name))
+	g.store.Delete(persist.AddPrefix(persist.PrefixClosedChannel, c.name))
 	g.emit(&event.Event{
 		Kind: event.ChannelDeleted, ID: ir.MessageID{Stream: stream, Sequence: c.last},
 		Message: event.Message{Sender: operation.Sender, Channel: operation.Channel},

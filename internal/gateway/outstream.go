@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -103,7 +104,7 @@ func (m *savedMessage) getSize() uint64 { return uint64(len(m.header) + len(m.pa
 
 func (m *savedMessage) decodeHeader() ir.Header {
 	header, err := ir.DecodeHeader(m.header)
-	checkStored(err)
+	persist.CheckStored(err)
 	return header
 }
 
@@ -111,7 +112,7 @@ func (m *savedMessage) decodeHeader() ir.Header {
 func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage {
 	record := stream.messages.Read(sequence)
 	if record == nil {
-		record = g.store.Get(getMessageKey(prefixSpilled, stream.Stream, sequence))
+		record = g.store.Get(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
 	}
 	g.work.addWork(messageWork + len(record))
 	reader := wire.NewReader(record)
@@ -123,6 +124,6 @@ func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage 
 		Path:   ir.ReadPath(reader),
 	}
 	message := &savedMessage{sequence: sequence, first: first, header: reader.Blob(), payload: reader.Rest()}
-	checkStored(reader.Finish())
+	persist.CheckStored(reader.Finish())
 	return message
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -19,8 +20,6 @@ const (
 	archiveQuotaFactor = 64
 	// archiveReturnTimeout is how long a restored ledger without an archive cursor waits for an archiver.
 	archiveReturnTimeout = 24 * ir.Hour
-	// prefetchSlack is added to the records that a release prefetches, for the variance of small counts.
-	prefetchSlack = 16
 )
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
@@ -41,7 +40,7 @@ func (g *Gateway) prune() {
 	}
 	for _, stream := range g.state.InStreams {
 		if first := stream.index.First(); first < stream.index.Next() && g.history.First() > 1 {
-			releaseAndPrefetch(stream.index, searchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
+			persist.ReleaseAndPrefetch(stream.index, persist.SearchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
 				return stream.loadSpan(index).historyIndex >= g.history.First()
 			}))
 		}
@@ -55,15 +54,6 @@ func (g *Gateway) prune() {
 		oldestHeight = g.copyBatchCheckpoints(link, oldestHeight)
 	}
 	g.checkpoints.Release(oldestHeight % ir.IncarnationSpan)
-}
-
-// releaseAndPrefetch releases the records below before, and prefetches those that the next release
-// is expected to read: one and a half times as many.
-func releaseAndPrefetch(queue statemachine.Queue, before uint64) {
-	if first := queue.First(); before > first {
-		queue.Release(before)
-		queue.Prefetch(before, (before-first)*3/2+prefetchSlack)
-	}
 }
 
 // trimQueue releases the oldest records below limit until queue holds at most maxBytes. It

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -33,7 +34,7 @@ type queryView struct {
 	time        ir.Time
 	keyspace    uint64
 	// store has the previous values as its writes.
-	store                                overlayStore
+	store                                persist.OverlayStore
 	queueFirst, queueNext, queueSize     uint64
 	releasedRecords                      [][]byte // from queueFirst on
 	retainedPairWork, retainedRecordWork int
@@ -47,7 +48,7 @@ type queryView struct {
 func (g *Gateway) newQueryView(a *application) *queryView {
 	return &queryView{
 		gateway: g, application: a, registry: g.registry, ledger: g.ledger, time: g.state.Time,
-		keyspace: a.state.Keyspace, store: overlayStore{base: a.store},
+		keyspace: a.state.Keyspace, store: persist.OverlayStore{Base: a.store},
 		queueFirst: a.queue.First(), queueNext: a.queue.Next(), queueSize: a.queue.Size(),
 	}
 }
@@ -62,10 +63,10 @@ func (v *queryView) retainState(handler *handlerContext) {
 	if v.err != nil || v.isObsolete() {
 		return
 	}
-	handler.store.writes.Scan(func(key string, _ []byte) bool {
-		if _, isRetained := v.store.writes.Get(key); !isRetained {
-			previous := v.store.base.Get([]byte(key))
-			v.store.writes.Set(key, previous)
+	handler.store.Writes.Scan(func(key string, _ []byte) bool {
+		if _, isRetained := v.store.Writes.Get(key); !isRetained {
+			previous := v.store.Base.Get([]byte(key))
+			v.store.Writes.Set(key, previous)
 			v.retainedPairWork += keyWork + len(key) + len(previous)
 		}
 		return v.retainedPairWork <= maxRetainedPairWork

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -200,7 +201,7 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 		}
 		stream.ResultBytes += size
 		g.work.addWork(keyWork + len(outcome.Result))
-		g.store.Set(getMessageKey(prefixResult, stream.Stream, sequence), outcome.Result)
+		g.store.Set(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence), outcome.Result)
 	}
 	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
 	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.hasRulesV1() {
@@ -226,7 +227,7 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
 	outcome := ir.Outcome{Verdict: stream.Decided.get(sequence)}
 	if stream.Results.Contains(sequence) {
-		outcome.Result = g.store.Get(getMessageKey(prefixResult, stream.Stream, sequence))
+		outcome.Result = g.store.Get(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence))
 		g.work.addWork(keyWork + len(outcome.Result))
 	}
 	return outcome
@@ -245,7 +246,7 @@ func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
 			return
 		}
 		g.work.addWork(2 * keyWork)
-		key := getMessageKey(prefixResult, stream.Stream, sequence)
+		key := persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence)
 		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
 		stream.ResultShares.Resize(stream.ResultBytes, g.limits.BacklogBytes)
 		g.store.Delete(key)

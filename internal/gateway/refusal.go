@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -95,7 +96,7 @@ func (g *Gateway) countRefusal(refusal *ir.Refusal) {
 }
 
 func (g *Gateway) logRefusal(refusal ir.Refusal) {
-	if index := g.refusals.Append(refusal.Append(encodeFields(g.state.Height, uint64(g.state.Time)))); index > maxRefusals {
+	if index := g.refusals.Append(refusal.Append(persist.EncodeFields(g.state.Height, uint64(g.state.Time)))); index > maxRefusals {
 		g.refusals.Release(index - maxRefusals + 1)
 	}
 	g.countRefusal(&refusal)
@@ -116,7 +117,7 @@ func (g *Gateway) ListRefusals(after uint64, limit int) (refusals []inspect.Refu
 			Time:    ir.ReadTime(reader),
 			Refusal: ir.ReadRefusal(reader),
 		})
-		checkStored(reader.Finish())
+		persist.CheckStored(reader.Finish())
 	}
 	return refusals
 }

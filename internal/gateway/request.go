@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -153,8 +154,8 @@ func (g *Gateway) makeRequestedAttempt(stream *outStream, group *routeGroup, seq
 		return err
 	}
 	stream.Requested.Add(sequence)
-	record := attempt.Path.Append(encodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
-	g.store.Set(getMessageKey(prefixLastAttempt, stream.Stream, sequence), record)
+	record := attempt.Path.Append(persist.EncodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
+	g.store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence), record)
 	return nil
 }
 
@@ -163,10 +164,10 @@ func (g *Gateway) loadRequestedAttempt(stream *outStream, sequence uint64) inspe
 	if !stream.Requested.Contains(sequence) {
 		return inspect.AttemptStatus{}
 	}
-	reader := wire.NewReader(g.store.Get(getMessageKey(prefixLastAttempt, stream.Stream, sequence)))
+	reader := wire.NewReader(g.store.Get(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence)))
 	attempt := inspect.AttemptStatus{
 		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
 	}
-	checkStored(reader.Finish())
+	persist.CheckStored(reader.Finish())
 	return attempt
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -21,7 +22,7 @@ const (
 var maxResponseBytes uint64 = 2 << 30
 
 func getResponseKey(producerKey []byte, sequence uint64) []byte {
-	return appendOrdered(addPrefix(prefixResponse, producerKey), sequence)
+	return persist.AppendOrdered(persist.AddPrefix(persist.PrefixResponse, producerKey), sequence)
 }
 
 // storeResponse keeps the response to the producer's last transaction for a repeat of it.
@@ -54,7 +55,7 @@ func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHa
 		return response, nil
 	}
 	response, err := s2.Decode(nil, response[1:])
-	checkStored(err)
+	persist.CheckStored(err)
 	return response, nil
 }
 
@@ -65,7 +66,7 @@ func getResponseSize(stored []byte) int {
 		return len(response)
 	}
 	size, err := s2.DecodedLen(response[1:])
-	checkStored(err)
+	persist.CheckStored(err)
 	return size
 }
 

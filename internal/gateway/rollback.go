@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -30,7 +31,7 @@ type restartPoint struct {
 func (g *Gateway) recordRestart(input statemachine.Block, previousTime ir.Time) {
 	if input.PrecedesService && g.hasRulesV3() && len(g.state.Rollbacks) == 0 {
 		added := restartPoint{Height: g.state.Height, Time: g.state.Time, PreviousTime: previousTime}
-		g.state.Restarts = appendBounded(g.state.Restarts, added, maxRestartCount)
+		g.state.Restarts = collections.AppendBounded(g.state.Restarts, added, maxRestartCount)
 	}
 }
 
@@ -48,7 +49,7 @@ func (g *Gateway) markRestart(stream *outStream) {
 	}
 	added := streamRestart{First: stream.messages.Next(), Time: g.state.Restarts[len(g.state.Restarts)-1].Time}
 	if stream.findRestartBefore(added.First) < added.Time {
-		stream.Restarts = appendBounded(stream.Restarts, added, maxStreamRestartCount)
+		stream.Restarts = collections.AppendBounded(stream.Restarts, added, maxStreamRestartCount)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 )
 
 // sequenceSet is a compressed set of sequences. The zero value is empty.
@@ -46,7 +48,7 @@ func (s *sequenceSet) removeRun(first uint64) (end uint64) {
 	end = first + 1
 	if s.Contains(end) {
 		firstRank := s.Rank(first)
-		end = searchQueueFromStart(end, s.Maximum()+1, func(sequence uint64) bool {
+		end = persist.SearchQueueFromStart(end, s.Maximum()+1, func(sequence uint64) bool {
 			return s.Rank(sequence)-firstRank < sequence-first
 		})
 	}

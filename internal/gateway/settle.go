@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -146,10 +147,10 @@ func (g *Gateway) finishMessage(
 	delete(stream.heightCache, sequence)
 	group.remove(sequence)
 	if stream.Requested.CheckedRemove(sequence) {
-		g.store.Delete(getMessageKey(prefixLastAttempt, stream.Stream, sequence))
+		g.store.Delete(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence))
 	}
 	if sequence < stream.messages.First() {
-		g.store.Delete(getMessageKey(prefixSpilled, stream.Stream, sequence))
+		g.store.Delete(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
 	}
 	if header.ChannelSequence > 0 {
 		g.settleOrdered(header, outcome.Verdict)

@@ -3,6 +3,8 @@ package gateway
 import (
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -46,7 +48,7 @@ func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (
 func (g *Gateway) continueSettlement() {
 	defer g.work.setClass(g.work.setClass(workSettlement))
 	for index := range g.state.OutStreams {
-		stream := getRotated(g.state.OutStreams, index, g.state.Height)
+		stream := collections.GetRotated(g.state.OutStreams, index, g.state.Height)
 		for stream.isSettling() && !g.work.isSpent() {
 			g.applyDeferredAcknowledgement(stream)
 		}
@@ -61,7 +63,7 @@ func (g *Gateway) continueSettlement() {
 func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
 	queue := g.getDeferredQueue(stream)
 	packets, err := ir.DecodeBundle(g.network, queue.Read(queue.First()))
-	checkStored(err)
+	persist.CheckStored(err)
 	packet, isComplete := packets[0], true
 	g.work.addWork(hopWork * len(packet.Hops()))
 	g.block.batch.AddPacket(packet)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -41,7 +42,7 @@ func (b *backlogShares) addBytes(owner string, destination ir.LedgerID, size uin
 		return
 	}
 	b.Owners.Add(owner, size)
-	openEntry(&b.Destinations, destination).Add(owner, size)
+	collections.OpenEntry(&b.Destinations, destination).Add(owner, size)
 }
 
 func (b *backlogShares) releaseBytes(owner string, destination ir.LedgerID, size uint64) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 )
@@ -17,7 +18,7 @@ const (
 // speculation is a link's protocol state with the admitted transactions executed on top of it.
 type speculation struct {
 	pendingChanges []pendingChange
-	overlay        *overlayStore
+	overlay        *persist.OverlayStore
 	builtAt        ir.Time
 	// isStale is set once the final state may have changed under the overlay.
 	isStale bool
@@ -38,7 +39,7 @@ func (g *Gateway) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
 	link, view := g.getLinkAdmission(id), g.newLinkState(id)
 	view.Report, view.LogClaim = func(*ir.Error) {}, func(ir.Checkpoint) {}
 	if link.overlay == nil || link.isStale && (len(link.pendingChanges) == 0 || now.Sub(link.builtAt) > speculationLifetime) {
-		link.overlay = &overlayStore{base: view.Store}
+		link.overlay = &persist.OverlayStore{Base: view.Store}
 		link.builtAt = now
 		link.isStale = false
 		view.Store = link.overlay

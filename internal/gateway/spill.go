@@ -1,5 +1,7 @@
 package gateway
 
+import "github.com/fallowmere/hopgate/internal/gateway/persist"
+
 // A stream's queue may hold twice the unsettled messages and bytes, plus this slack.
 const spillSlackCount, spillSlackBytes = 1024, 64 << 20
 
@@ -11,7 +13,7 @@ const spillSlackCount, spillSlackBytes = 1024, 64 << 20
 func (g *Gateway) releaseSettled(stream *outStream) {
 	defer g.work.setClass(g.work.setClass(workSpill))
 	records := stream.messages.records
-	releaseAndPrefetch(records, stream.messages.getIndex(stream.Settled.Watermark+1))
+	persist.ReleaseAndPrefetch(records, stream.messages.getIndex(stream.Settled.Watermark+1))
 	maxLength := 2*stream.countUnsettled() + spillSlackCount
 	maxSize := 2*g.state.Shares.Backlog.getBound(stream.Stream.Destination, g.state.BacklogBytes) + spillSlackBytes
 	first, size := records.First(), records.Size()
@@ -25,10 +27,10 @@ func (g *Gateway) releaseSettled(stream *outStream) {
 			g.work.addWork(keyWork + len(record))
 			size -= uint64(len(record))
 			if isUnsettled {
-				g.store.Set(getMessageKey(prefixSpilled, stream.Stream, sequence), record)
+				g.store.Set(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence), record)
 			}
 		}
 	}
 	stream.IsSpilling = isExcessive()
-	releaseAndPrefetch(records, first)
+	persist.ReleaseAndPrefetch(records, first)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -93,11 +94,11 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 func (g *Gateway) findDecision(id ir.MessageID) *inspect.Decision {
 	decision, err := inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
 		candidate := g.LocateDecision(id, position)
-		checkStored(candidate.History.Load())
+		persist.CheckStored(candidate.History.Load())
 		return candidate, nil
 	})
 	if err != nil {
-		checkStored(err)
+		persist.CheckStored(err)
 	}
 	return &decision
 }
@@ -114,7 +115,7 @@ func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 
 func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
 	var time uint64
-	decodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
+	persist.DecodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
 	batch.Time = ir.Time(time)
 	return batch
 }
@@ -123,7 +124,7 @@ func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
 func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
 	if link := g.inbound[id]; link != nil {
 		isReached := func(index uint64) bool { return link.loadArrival(index).SenderHeight >= senderHeight }
-		if index := searchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
+		if index := persist.SearchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
 			batch := link.loadArrival(index)
 			if batch.SenderHeight > senderHeight {
 				return inspect.Arrival{Accepted: true}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -30,11 +31,6 @@ type dueGroup struct {
 	group  *routeGroup
 }
 
-// getRotated returns the element at index of elements rotated left by distance.
-func getRotated[T any](elements []T, index int, distance uint64) T {
-	return elements[(distance+uint64(index))%uint64(len(elements))]
-}
-
 // serviceGroups runs the timers that are due, as far as the budgets allow; the others stay due. The
 // first owner rotates from block to block, and so does each owner's first group, so none is starved.
 func (g *Gateway) serviceGroups() {
@@ -43,7 +39,7 @@ func (g *Gateway) serviceGroups() {
 	now, height := g.state.Time, g.state.Height
 	dueByOwner := map[string][]dueGroup{}
 	for index := range g.state.OutStreams {
-		stream := getRotated(g.state.OutStreams, index, height)
+		stream := collections.GetRotated(g.state.OutStreams, index, height)
 		for _, group := range stream.Groups {
 			if group.getWakeTime(now) <= now {
 				dueByOwner[group.Owner] = append(dueByOwner[group.Owner], dueGroup{stream, group})
@@ -52,13 +48,13 @@ func (g *Gateway) serviceGroups() {
 	}
 	owners := slices.Sorted(maps.Keys(dueByOwner))
 	for index := range owners {
-		due, distance := dueByOwner[getRotated(owners, index, height)], uint64(0)
+		due, distance := dueByOwner[collections.GetRotated(owners, index, height)], uint64(0)
 		if !g.hasRulesV1() {
 			slices.SortStableFunc(due, func(a, b dueGroup) int { return a.stream.Stream.Compare(b.stream.Stream) })
 			distance = height / uint64(len(owners))
 		}
 		for position := 0; position < len(due) && !g.work.isSpent(); position++ {
-			next := getRotated(due, position, distance)
+			next := collections.GetRotated(due, position, distance)
 			g.serviceGroup(next.stream, next.group)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -67,11 +68,11 @@ func (g *Gateway) startScan(
 	}
 	getSequence := func(rank uint64) uint64 {
 		sequence, err := scan.sequences.Select(rank)
-		checkStored(err)
+		persist.CheckStored(err)
 		return sequence
 	}
 	count := scan.sequences.GetCardinality()
-	rank := searchQueue(0, count, func(rank uint64) bool {
+	rank := persist.SearchQueue(0, count, func(rank uint64) bool {
 		return after.Height == 0 || *payloadBytes >= maxListedPayloadBytes ||
 			compareCursors(g.loadCursor(stream, getSequence(rank), payloadBytes), after) > 0
 	})

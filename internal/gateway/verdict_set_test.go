@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -28,9 +29,9 @@ func TestUnknownRangesKeepEarlierVerdicts(t *testing.T) {
 				}
 			}
 			encoded, err := json.Marshal(set)
-			checkStored(err)
+			persist.CheckStored(err)
 			set = &verdictSet{}
-			checkStored(json.Unmarshal(encoded, set))
+			persist.CheckStored(json.Unmarshal(encoded, set))
 			for sequence := range uint64(end + 2) {
 				if verdict := set.get(sequence); verdict != model[sequence] {
 					t.Fatalf("seed %d: sequence %d has verdict %d, expected %d", seed, sequence, verdict,

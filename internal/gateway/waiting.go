@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -73,13 +75,13 @@ func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage
 	if reason == 0 {
 		return nil
 	}
-	record := g.store.Get(getMessageKey(prefixWaiting, stream.Stream, sequence))
+	record := g.store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
 	packets, err := ir.DecodeBundle(g.network, reader.Rest())
-	checkStored(err)
+	persist.CheckStored(err)
 	header, err := ir.DecodeHeader(packets[0].Header)
-	checkStored(err)
+	persist.CheckStored(err)
 	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packets[0], header: header}
 }
 
@@ -88,7 +90,7 @@ func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *s
 	if reason != waitPredecessor {
 		return &g.applications[stream.Application].state.Deferrals.Bytes, g.limits.DeferredBytes
 	}
-	return openEntry(&g.state.EarlyBytes, stream.Source), g.limits.EarlyBytes
+	return collections.OpenEntry(&g.state.EarlyBytes, stream.Source), g.limits.EarlyBytes
 }
 
 // storeWaiting keeps a verified message that has waited since the given time.
@@ -111,7 +113,7 @@ func (g *Gateway) storeWaiting(
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence
-	g.store.Set(getMessageKey(prefixWaiting, stream.Stream, sequence), record)
+	g.store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:
 		g.block.earlyCount++
@@ -133,11 +135,11 @@ func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stal
 	sequence := message.header.ID.Sequence
 	quota, _ := g.getWaitingQuota(stream.Stream, message.reason)
 	quota.Release(message.owner, message.size)
-	g.store.Delete(getMessageKey(prefixWaiting, stream.Stream, sequence))
+	g.store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	stream.Waiting.Ready.Remove(sequence)
 	if stream.Waiting.Deferred.CheckedRemove(sequence) {
 		g.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
-		g.store.Delete(getMessageKey(prefixDeferralReason, stream.Stream, sequence))
+		g.store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
 	}
 	if !stream.Waiting.Early.CheckedRemove(sequence) {
 		return 0
@@ -209,7 +211,7 @@ func (g *Gateway) drainWaiting() {
 		limit += max(workLimits[workExecution]-g.work.used[workExecution], 0)
 	}
 	for index := range g.state.InStreams {
-		stream := getRotated(g.state.InStreams, index, g.state.Height)
+		stream := collections.GetRotated(g.state.InStreams, index, g.state.Height)
 		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.hasReached(limit); remaining-- {
 			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}
@@ -228,7 +230,7 @@ func (g *Gateway) describeWaiting(stream *inStream, sequence uint64, status *ins
 	case waitPredecessor:
 		status.BlockerSequence, status.WaitsFor = g.getStalledChannel(&message.header).findGap()
 	case waitApplication:
-		status.DeferralReason = string(g.store.Get(getMessageKey(prefixDeferralReason, stream.Stream, sequence)))
+		status.DeferralReason = string(g.store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
 	case waitBudget:
 		status.DeferralReason = "earlier messages have used the block's work budget"
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -37,11 +38,6 @@ type witnessedCheckpoints struct {
 	BeforeRotations [][]byte `json:",omitzero"`
 }
 
-// appendBounded returns a new list of the last maxCount elements of earlier and added.
-func appendBounded[T any](earlier []T, added T, maxCount int) []T {
-	return slices.Concat(earlier[max(len(earlier)+1-maxCount, 0):], []T{added})
-}
-
 // witnessState maps neighbours to their retained checkpoints.
 type witnessState map[ir.LedgerID]witnessedCheckpoints
 
@@ -64,10 +60,10 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 	}
 	retained := (*w)[certified.Checkpoint.Ledger]
 	if retained.Newest != nil && certified.Checkpoint.Time.Sub(retained.Time) >= minGapDuration {
-		retained.BeforeGaps = appendBounded(retained.BeforeGaps, retained.Newest, maxEarlierCount)
+		retained.BeforeGaps = collections.AppendBounded(retained.BeforeGaps, retained.Newest, maxEarlierCount)
 	}
 	if retained.Newest != nil && certified.Certificate.Epoch > retained.Epoch {
-		retained.BeforeRotations = appendBounded(retained.BeforeRotations, retained.Newest, maxEarlierCount)
+		retained.BeforeRotations = collections.AppendBounded(retained.BeforeRotations, retained.Newest, maxEarlierCount)
 	}
 	retained.Newest, retained.Time = certified.Encode(), certified.Checkpoint.Time
 	retained.Epoch, retained.Height = certified.Certificate.Epoch, certified.Checkpoint.Height
