@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -26,11 +27,11 @@ type pendingAcknowledgement struct {
 	Decisions []decisionGroup
 	// Sequences holds the messages that were decided before. Each is reported with its own digest, so
 	// that its outcome does not depend on a match of any other.
-	Sequences sequenceSet
+	Sequences seqset.Set
 	// Deferred holds the messages of reportDeferral.
-	Deferred sequenceSet
+	Deferred seqset.Set
 	// Dropped holds those of reportDrop.
-	Dropped sequenceSet `json:",omitzero"`
+	Dropped seqset.Set `json:",omitzero"`
 	// AttemptNumber is the highest among those attempts.
 	AttemptNumber uint64
 	DueAt         ir.Time
@@ -45,22 +46,22 @@ type decisionGroup struct {
 }
 
 // addDecision extends the last group's commitment, so that sending it reads no digest.
-func (p *pendingAcknowledgement) addDecision(record digestRecord) {
+func (p *pendingAcknowledgement) addDecision(record seqset.DigestRecord) {
 	if !p.Deferred.IsEmpty() {
-		p.Deferred.Remove(record.sequence) // the source would apply the notice instead of the outcome
+		p.Deferred.Remove(record.Sequence) // the source would apply the notice instead of the outcome
 	}
-	if len(p.Decisions) == 0 || !p.Decisions[len(p.Decisions)-1].canAppend(record.sequence) {
+	if len(p.Decisions) == 0 || !p.Decisions[len(p.Decisions)-1].canAppend(record.Sequence) {
 		p.Decisions = append(p.Decisions, decisionGroup{})
 	}
 	group := &p.Decisions[len(p.Decisions)-1]
-	if last := len(group.Runs) - 1; last >= 0 && group.Runs[last][1]+1 == record.sequence {
+	if last := len(group.Runs) - 1; last >= 0 && group.Runs[last][1]+1 == record.Sequence {
 		group.Runs[last][1]++
 	} else {
-		group.Runs = append(group.Runs, [2]uint64{record.sequence, record.sequence})
+		group.Runs = append(group.Runs, [2]uint64{record.Sequence, record.Sequence})
 	}
-	group.Commitment = ir.ExtendCommitment(group.Commitment, record.digest)
+	group.Commitment = ir.ExtendCommitment(group.Commitment, record.Digest)
 	group.Count++
-	if record.hasResult {
+	if record.HasResult {
 		group.ResultCount++
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -16,7 +17,7 @@ const maxSkippedRanges = 1024
 // messageQueue addresses a queue, whose indices are dense, by the sequences of a stream that skips some.
 type messageQueue struct {
 	records statemachine.Queue
-	skipped *[]*unknownRange
+	skipped *[]*seqset.UnknownRange
 }
 
 // getIndex returns the index of the first record whose sequence is at least sequence.
@@ -48,7 +49,7 @@ func (q messageQueue) Read(sequence uint64) []byte { return q.records.Read(q.get
 func (g *Gateway) skipTo(stream *outStream, next uint64) {
 	stream.ConflictSequence = 0
 	if first := stream.messages.Next(); first < next {
-		stream.Settled.addUnknown(first, next)
+		stream.Settled.AddUnknown(first, next)
 		g.emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -11,20 +12,20 @@ const maxDecidedAboveGap = 1 << 16
 
 // markUnknown gives ir.VerdictUnknown to each undecided sequence below next, which then never executes.
 func (s *inStream) markUnknown(next uint64) {
-	s.Decided.addUnknown(1, next)
+	s.Decided.AddUnknown(1, next)
 	s.Waiting.recheckAll()
 }
 
 // loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
 // digest that it binds. Only a decision under rules version 1 has an outcome without a digest.
 func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
-	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.findRecord(sequence)
+	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.FindRecord(sequence)
 	// A forged watermark, or one from before a source's rollback, releases what the source still needs.
-	mayHaveResult := record.hasResult || record.sequence == 0 && g.mayLackUnboundResult(stream, outcome.Verdict)
-	if record.sequence == 0 && !stream.Unbound.Contains(sequence) || mayHaveResult && len(outcome.Result) == 0 {
+	mayHaveResult := record.HasResult || record.Sequence == 0 && g.mayLackUnboundResult(stream, outcome.Verdict)
+	if record.Sequence == 0 && !stream.Unbound.Contains(sequence) || mayHaveResult && len(outcome.Result) == 0 {
 		outcome = ir.Outcome{Verdict: ir.VerdictUnknown}
 	}
-	return outcome, record.digest
+	return outcome, record.Digest
 }
 
 // mayLackUnboundResult reports whether a decision under rules version 1 may have had a result that is released and
@@ -35,9 +36,9 @@ func (g *Gateway) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) boo
 
 // releaseDigests does not count the sequences that a restored source skipped as settled messages. They would
 // release the digests of the lost blocks' messages, which the operator is about to reconcile.
-func (g *Gateway) releaseDigests(digests *digestLog, settled uint64) {
-	if settled%ir.IncarnationSpan >= retainedDigests || g.getSequenceOffset(digests.stream.Source, settled) == 0 {
-		digests.release(settled)
+func (g *Gateway) releaseDigests(digests *seqset.DigestLog, source ir.LedgerID, settled uint64) {
+	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || g.getSequenceOffset(source, settled) == 0 {
+		digests.Release(settled)
 	}
 }
 
@@ -47,10 +48,10 @@ func (g *Gateway) pruneDigests() {
 		return
 	}
 	for _, stream := range g.state.OutStreams {
-		g.releaseDigests(&stream.Digests, stream.Settled.Watermark)
+		g.releaseDigests(&stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
 	}
 	for _, stream := range g.state.InStreams {
-		g.releaseDigests(&stream.Digests, stream.SourceSettled)
+		g.releaseDigests(&stream.Digests, stream.Stream.Source, stream.SourceSettled)
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			persist.CheckStored(err)
@@ -76,17 +77,17 @@ func (g *Gateway) isStatusTrue(claimed ir.Status) bool {
 	sequence := claimed.ID.Sequence
 	if claimed.BySource {
 		stream := g.outStreams[claimed.ID.Stream]
-		return stream != nil && stream.Settled.get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
+		return stream != nil && stream.Settled.Get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
 	}
 	stream := g.inStreams[claimed.ID.Stream]
 	if stream == nil {
 		return false
 	}
-	verdict := stream.Decided.get(sequence)
+	verdict := stream.Decided.Get(sequence)
 	if claimed.Digest == (ir.Hash{}) {
 		return stream.Unbound.Contains(sequence) && verdict == claimed.Verdict
 	}
-	digest, isRetained := stream.Digests.get(sequence)
+	digest, isRetained := stream.Digests.Get(sequence)
 	if digest != claimed.Digest {
 		verdict = ir.VerdictIDConflict
 	}

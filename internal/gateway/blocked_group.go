@@ -27,7 +27,7 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 	// A move keeps origin from counting a failure, so without a recent outcome, a message stays if a failure of its
 	// path would explain the delay of its predecessor too.
 	now, mayHaveFailed := g.state.Time, g.hasRulesV4() && !g.hasTimelyOutcome(stream, origin)
-	for _, sequence := range origin.Unsettled.list(0, maxSweepLength) {
+	for _, sequence := range origin.Unsettled.List(0, maxSweepLength) {
 		message := g.loadMessage(stream, sequence)
 		if g.getDueTime(stream, origin, origin.getLastAttempt(message)) > now ||
 			!g.hasUnsettledPredecessor(stream, origin, message) {

@@ -220,7 +220,7 @@ func (g *Gateway) drainChannelsV1() {
 func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) {
 	packet, header := g.loadEarly(stream.Stream, sequence)
 	g.removeEarly(stream, c, header.ChannelSequence)
-	if stream.Decided.get(sequence) != 0 || stream.Waiting.getReason(sequence) != 0 {
+	if stream.Decided.Get(sequence) != 0 || stream.Waiting.getReason(sequence) != 0 {
 		return
 	}
 	var reason waitReason

@@ -123,7 +123,7 @@ func (g *Gateway) selectDeferred(application *application) (*inStream, uint64) {
 		if stream.Stream.Application != application.name {
 			continue
 		}
-		if next := stream.Waiting.Deferred.list(d.NextSequence, 1); len(next) > 0 {
+		if next := stream.Waiting.Deferred.List(d.NextSequence, 1); len(next) > 0 {
 			d.NextSequence = next[0] + 1
 			return stream, next[0]
 		}

@@ -32,7 +32,7 @@ func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
 	if sequences.IsEmpty() {
 		sequences, notice = &p.Dropped, dropNotice
 	}
-	for _, sequence := range sequences.list(0, ir.MaxCommitted) {
+	for _, sequence := range sequences.List(0, ir.MaxCommitted) {
 		sequences.Remove(sequence)
 		group.Ranges = appendOutcome(group.Ranges, sequence, notice)
 	}

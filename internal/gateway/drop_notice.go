@@ -53,7 +53,7 @@ func (g *Gateway) resendDropped(stream *outStream, group *routeGroup, probe *ret
 		if group.NextDropped > group.Dropped.Maximum() {
 			group.NextDropped = 0
 		}
-		sequence := group.Dropped.list(group.NextDropped, 1)[0]
+		sequence := group.Dropped.List(group.NextDropped, 1)[0]
 		group.Dropped.Remove(sequence)
 		group.NextDropped = sequence + 1
 		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)

@@ -25,7 +25,7 @@ func newExpiryState() expiryState {
 // destination answers with the outcome that it has, or decides that they expired.
 func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 	now, expiry := g.state.Time, &group.Expiry
-	sequences := group.Unsettled.list(expiry.Next, maxSweepLength)
+	sequences := group.Unsettled.List(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
 		if g.work.isSpent() {

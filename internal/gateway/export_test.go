@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"testing"
+
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 )
 
 // SetMaxOwnedChannels sets the limit until the end of t, which must not be parallel.
@@ -12,8 +14,8 @@ func SetMaxOwnedChannels(t *testing.T, limit uint64) {
 	t.Cleanup(func() { maxOwnedChannels = previous })
 }
 
-// RetainedDigests is retainedDigests.
-const RetainedDigests = retainedDigests
+// RetainedDigests is seqset.RetainedDigests.
+const RetainedDigests = seqset.RetainedDigests
 
 // CountKeys returns the number of the store's keys that contain text.
 func (g *Gateway) CountKeys(text string) (count int) {

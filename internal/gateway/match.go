@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -97,7 +98,7 @@ func (group *routeGroup) hasUnsettled(outcomes ir.OutcomeRange) bool {
 	if hasFirst := group.Unsettled.Contains(outcomes.First); hasFirst || outcomes.Count == 1 {
 		return hasFirst
 	}
-	next := group.Unsettled.list(outcomes.First, 1)
+	next := group.Unsettled.List(outcomes.First, 1)
 	return len(next) > 0 && next[0] < outcomes.First+outcomes.Count
 }
 
@@ -122,7 +123,7 @@ func (g *Gateway) matchCommitment(
 		}
 	}
 	g.work.addWork(keyWork / 4 * int(count))
-	stream.Digests.prefetch(end, count*3/2+persist.PrefetchSlack)
+	stream.Digests.Prefetch(end, count*3/2+persist.PrefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:
 		return group.Ranges, nil
@@ -153,7 +154,7 @@ func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, pack
 
 // findSentDigest returns the digest of an unsettled message, or of a settled one while it is retained.
 func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
-	if digest, isStored := stream.Digests.get(sequence); isStored || sequence > stream.UnboundThrough {
+	if digest, isStored := stream.Digests.Get(sequence); isStored || sequence > stream.UnboundThrough {
 		return digest, isStored
 	}
 	if stream.findGroup(sequence) == nil {
@@ -165,14 +166,14 @@ func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, b
 // recordSent retains the digest of a message that was just saved.
 func (g *Gateway) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
 	if !g.hasRulesV1() {
-		stream.Digests.add(digestRecord{sequence: sequence, digest: digest})
+		stream.Digests.Add(seqset.DigestRecord{Sequence: sequence, Digest: digest})
 	}
 }
 
 // listSentDigests returns the digests of messages that the current block saved.
 func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 	for _, id := range ids {
-		if digest, ok := g.outStreams[id.Stream].Digests.get(id.Sequence); ok { // rules version 1 retain none
+		if digest, ok := g.outStreams[id.Stream].Digests.Get(id.Sequence); ok { // rules version 1 retain none
 			digests = append(digests, digest)
 		}
 	}

@@ -25,7 +25,7 @@ func (s *inStream) getPredecessorState(header *ir.Header, attempt *ir.Attempt) p
 	if header.ChannelSequence == 0 || predecessor == 0 {
 		return predecessorExecuted
 	}
-	switch verdict := s.Decided.get(predecessor); {
+	switch verdict := s.Decided.Get(predecessor); {
 	case verdict == 0:
 		return predecessorUndecided
 	case !verdict.IsExecuted():
@@ -33,7 +33,7 @@ func (s *inStream) getPredecessorState(header *ir.Header, attempt *ir.Attempt) p
 	}
 	// The verdict may belong to a forged or rolled-back message with the same ID. Without a digest to
 	// compare, the attempt vouches for a settled predecessor: see cancelAfterFailure.
-	switch digest, isRetained := s.Digests.get(predecessor); {
+	switch digest, isRetained := s.Digests.Get(predecessor); {
 	case isRetained && digest != header.Extension.PredecessorDigest:
 		return predecessorFailed
 	case !isRetained && attempt.Settled < predecessor && !s.Unbound.Contains(predecessor):

@@ -193,7 +193,7 @@ func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 // A deliver attempt whose watermark covers its predecessor therefore proves that the predecessor executed.
 func (s *outStream) cancelAfterFailure(message *savedMessage) {
 	predecessor := message.decodeHeader().Extension.Predecessor
-	if verdict := s.Settled.get(predecessor); verdict != 0 && !verdict.IsExecuted() {
+	if verdict := s.Settled.Get(predecessor); verdict != 0 && !verdict.IsExecuted() {
 		s.Cancelled.Add(message.sequence)
 	}
 }

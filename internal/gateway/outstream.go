@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -13,19 +14,19 @@ import (
 // outStream is the source's side of a stream.
 type outStream struct {
 	Stream  ir.Stream
-	Settled verdictSet
+	Settled seqset.VerdictSet
 	// Every unsettled message is in exactly one group.
 	Groups []*routeGroup `json:"Lanes"`
 	// LastAttemptNumber is shared by the stream's messages, so no message needs a counter of its own.
 	LastAttemptNumber uint64
 	// Cancelled and Requested hold the unsettled messages that a client cancelled, or made an attempt of.
-	Cancelled, Requested sequenceSet
+	Cancelled, Requested seqset.Set
 	// Digests has those of the unsettled and the recently settled messages above UnboundThrough.
-	Digests digestLog
+	Digests seqset.DigestLog
 	// UnboundThrough is the last sequence that was saved under rules version 1.
 	UnboundThrough uint64
 	// Resolved holds the sequences whose verdict in Settled is an administrator's.
-	Resolved sequenceSet
+	Resolved seqset.Set
 	// ConflictSequence is as in inspect.Stream.
 	ConflictSequence uint64
 	// HighestReported is the highest sequence that the destination acknowledged although it was not saved.
@@ -50,7 +51,7 @@ type outStream struct {
 func (g *Gateway) attachOutStream(stream *outStream) {
 	records := g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 	stream.messages = messageQueue{records: records, skipped: &stream.Settled.Unknown}
-	stream.Digests.attach(g.store, stream.Stream)
+	stream.Digests.Attach(g.store, stream.Stream)
 	g.outStreams[stream.Stream] = stream
 }
 
@@ -68,7 +69,7 @@ func (g *Gateway) openOutStream(id ir.Stream) *outStream {
 func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 	stream := g.outStreams[id.Stream]
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() ||
-		stream.Settled.findUnknown(id.Sequence) != nil {
+		stream.Settled.FindUnknown(id.Sequence) != nil {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.ledger.Name, g.registry.FormatMessageID(id))
 	}
 	return stream, nil
@@ -84,7 +85,7 @@ func (s *outStream) findGroup(sequence uint64) *routeGroup {
 }
 
 func (s *outStream) countUnsettled() uint64 {
-	return s.messages.Next() - 1 - s.Settled.countVerdicts()
+	return s.messages.Next() - 1 - s.Settled.CountVerdicts()
 }
 
 // savedMessage is an unsettled message with its first attempt.

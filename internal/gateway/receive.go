@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -36,17 +37,17 @@ const resultOverhead = 32
 type inStream struct {
 	Stream ir.Stream
 	// Decided is the replay state.
-	Decided verdictSet
+	Decided seqset.VerdictSet
 	// Digests has those of the decided messages, until long after the source has settled them.
-	Digests digestLog
+	Digests seqset.DigestLog
 	// Unbound holds the sequences that were decided under rules version 1, and so have no digest.
-	Unbound sequenceSet
+	Unbound seqset.Set
 	// SourceSettled is the watermark of the latest attempt, so a genuine attempt replaces a forged one.
 	SourceSettled uint64
 	// Results holds the sequences whose result is stored, until the source has settled them.
-	Results sequenceSet
+	Results seqset.Set
 	// SettledResults is the part of Results that a result release has named.
-	SettledResults sequenceSet
+	SettledResults seqset.Set
 	// ResultBytes is the size of those results, and ChannelCount the number of channelV1 records.
 	ResultBytes, ChannelCount uint64
 	// ResultShares has the senders' shares while ResultBytes is near its limit.
@@ -67,7 +68,7 @@ type inStream struct {
 
 func (g *Gateway) attachInStream(stream *inStream) {
 	stream.index = g.store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
-	stream.Digests.attach(g.store, stream.Stream)
+	stream.Digests.Attach(g.store, stream.Stream)
 	g.inStreams[stream.Stream] = stream
 }
 
@@ -90,7 +91,7 @@ func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 	}
 	isNearDecided := g.hasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
 	if sequence > maxSequenceLead && !isNearDecided &&
-		(stream == nil || !stream.Decided.hasAtLeast(sequence-maxSequenceLead)) {
+		(stream == nil || !stream.Decided.HasAtLeast(sequence-maxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
 			id.Sequence, uint64(maxSequenceLead))
 	}
@@ -129,14 +130,14 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
 	g.releaseResults(stream, attempt.Settled)
 	g.closeEarlierIncarnations(stream, stream.SourceSettled)
-	if verdict := stream.Decided.get(header.ID.Sequence); verdict != 0 {
+	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {
 		g.state.Totals.RepeatedAttempts++
 		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
 		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.state.Time {
 			return nil
 		}
 		stream.RepeatLoggedAt = g.state.Time
-		if digest, ok := stream.Digests.get(header.ID.Sequence); ok && digest != packet.Digest {
+		if digest, ok := stream.Digests.Get(header.ID.Sequence); ok && digest != packet.Digest {
 			return ir.Errorf(ir.CodeDuplicateMessage,
 				"attempt %d has an id_conflict: the ID was decided for the digest %s",
 				attempt.Number, digest)
@@ -191,7 +192,7 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 		g.state.Totals.Failed++
 	}
 	stream.span.add(sequence, stream.Decided.Watermark)
-	stream.Decided.add(sequence, outcome.Verdict)
+	stream.Decided.Add(sequence, outcome.Verdict)
 	g.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
@@ -207,8 +208,8 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.hasRulesV1() {
 		pending.Sequences.Add(sequence)
 	} else {
-		record := digestRecord{sequence: sequence, digest: packet.Digest, hasResult: len(outcome.Result) > 0}
-		stream.Digests.add(record)
+		record := seqset.DigestRecord{Sequence: sequence, Digest: packet.Digest, HasResult: len(outcome.Result) > 0}
+		stream.Digests.Add(record)
 		pending.addDecision(record)
 	}
 	g.emit(&event.Event{
@@ -225,7 +226,7 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 
 // loadOutcome returns the outcome of sequence, without its result once the source has settled it.
 func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
-	outcome := ir.Outcome{Verdict: stream.Decided.get(sequence)}
+	outcome := ir.Outcome{Verdict: stream.Decided.Get(sequence)}
 	if stream.Results.Contains(sequence) {
 		outcome.Result = g.store.Get(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence))
 		g.work.addWork(keyWork + len(outcome.Result))

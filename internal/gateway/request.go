@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -21,7 +22,7 @@ const maxRequestedPaths = 8
 type attemptRequest struct {
 	// Path is zero for the group's route.
 	Path      ir.Path
-	Sequences sequenceSet
+	Sequences seqset.Set
 }
 
 // findUnsettledMessage returns the stream and the route group of an unsettled message.
@@ -30,7 +31,7 @@ func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup
 	if err != nil {
 		return nil, nil, err
 	}
-	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
+	if verdict := stream.Settled.Get(id.Sequence); verdict != 0 {
 		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
 			g.registry.FormatMessageID(id), verdict)
 	}

@@ -34,7 +34,7 @@ func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
 	}
 	roundTrip := g.getRoundTrip(stream, resend.Attempt.Path)
 	extension.RampUpEnd = cmp.Or(extension.RampUpEnd, now.Add(rampUpRoundTrips*roundTrip))
-	next := group.Unsettled.list(resend.Next, 1)
+	next := group.Unsettled.List(resend.Next, 1)
 	if now < extension.RampUpEnd || len(next) == 0 {
 		return
 	}

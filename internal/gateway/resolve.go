@@ -66,7 +66,7 @@ func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *
 
 // trackConflict updates ConflictSequence for a message that settles with verdict.
 func (g *Gateway) trackConflict(stream *outStream, sequence uint64, verdict ir.Verdict) {
-	isLatest := sequence > stream.ConflictSequence && sequence >= stream.Settled.getUnknownEnd()
+	isLatest := sequence > stream.ConflictSequence && sequence >= stream.Settled.GetUnknownEnd()
 	if verdict == ir.VerdictIDConflict {
 		g.state.Totals.IDConflicts++
 	} else {

@@ -225,7 +225,7 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path,
 	if group.Retry.FailureCount != 1 {
 		size = int(min(max(g.getRoundTrip(stream, path)/probeMessageTime, 1), maxProbeSize))
 	}
-	for index, sequence := range group.Unsettled.list(0, size) {
+	for index, sequence := range group.Unsettled.List(0, size) {
 		if index > 0 && !g.canRetry(stream, group.Owner) {
 			break
 		}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -42,10 +43,10 @@ type routeGroup struct {
 	IsSettlement bool
 	// NeedsResolution marks the group of the messages whose outcome is unknown. It has no route and no timer.
 	NeedsResolution bool
-	Unsettled       sequenceSet
+	Unsettled       seqset.Set
 	// Dropped holds the sequences that drop notices have named to a deferred group. NextDropped is the next to resend.
-	Dropped     sequenceSet `json:",omitzero"`
-	NextDropped uint64      `json:",omitempty"`
+	Dropped     seqset.Set `json:",omitzero"`
+	NextDropped uint64     `json:",omitempty"`
 
 	// Preferred is the result of routing.FindPreferred, and Route the path that attempts take now.
 	// Both are zero while NoPath is set.

@@ -82,7 +82,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 				refusal, groups, index = err, slices.Delete(groups, index, index+1), -1
 			}
 			if len(outcomes.Result) > 0 && sequence > stream.Settled.Watermark+releaseDistance &&
-				stream.Settled.get(sequence) != 0 {
+				stream.Settled.Get(sequence) != 0 {
 				released = append(released, sequence)
 			}
 			if path == group.Route.Path {
@@ -101,7 +101,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 // findUnsettled returns the lowest sequence of groups in [first, end), or end.
 func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
 	for _, group := range groups {
-		if next := group.Unsettled.list(first, 1); len(next) > 0 {
+		if next := group.Unsettled.List(first, 1); len(next) > 0 {
 			end = min(end, next[0])
 		}
 	}
@@ -142,7 +142,7 @@ func (g *Gateway) finishMessage(
 ) {
 	sequence := message.sequence
 	g.trackConflict(stream, sequence, outcome.Verdict)
-	stream.Settled.add(sequence, outcome.Verdict)
+	stream.Settled.Add(sequence, outcome.Verdict)
 	stream.Cancelled.Remove(sequence)
 	delete(stream.heightCache, sequence)
 	group.remove(sequence)

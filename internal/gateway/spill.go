@@ -20,7 +20,7 @@ func (g *Gateway) releaseSettled(stream *outStream) {
 	isExcessive := func() bool { return records.Next()-first > maxLength || size > maxSize }
 	for ; isExcessive() && g.work.getUsed() < workLimits[workSpill]; first++ {
 		sequence := stream.messages.getSequence(first)
-		isUnsettled := stream.Settled.get(sequence) == 0
+		isUnsettled := stream.Settled.Get(sequence) == 0
 		g.work.addWork(keyWork / 8)
 		if isUnsettled || size > maxSize {
 			record := records.Read(first)

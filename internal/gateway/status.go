@@ -16,7 +16,7 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 	if err != nil {
 		return inspect.SourceStatus{}, err
 	}
-	if verdict := stream.Settled.get(id.Sequence); verdict != 0 {
+	if verdict := stream.Settled.Get(id.Sequence); verdict != 0 {
 		digest, _ := g.findSentDigest(stream, id.Sequence)
 		return inspect.SourceStatus{
 			Header: ir.Header{ID: id}, Verdict: verdict, Digest: digest,
@@ -64,7 +64,7 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
 	candidate := inspect.Candidate{ID: id, Registry: g.registry}
 	stream, status := g.inStreams[id.Stream], &candidate.Status
-	if stream == nil || stream.Decided.get(id.Sequence) == 0 {
+	if stream == nil || stream.Decided.Get(id.Sequence) == 0 {
 		status.RestoreErr = g.checkSourceRestored(id.Source)
 	}
 	if stream == nil {

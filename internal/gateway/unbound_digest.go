@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -33,7 +34,7 @@ func (g *Gateway) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool
 				return false
 			}
 			start := g.work.getUsed()
-			stream.Digests.add(digestRecord{sequence: sequence, digest: g.computeSentDigest(stream, sequence)})
+			stream.Digests.Add(seqset.DigestRecord{Sequence: sequence, Digest: g.computeSentDigest(stream, sequence)})
 			remaining -= g.work.getUsed() - start
 		}
 	}
@@ -46,7 +47,7 @@ func (g *Gateway) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange
 		end := min(outcomes.First+outcomes.Count, stream.UnboundThrough+1)
 		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; sequence++ {
 			g.work.addWork(keyWork / 4)
-			if stream.Settled.get(sequence) == 0 && stream.Digests.findRecord(sequence).sequence == 0 {
+			if stream.Settled.Get(sequence) == 0 && stream.Digests.FindRecord(sequence).Sequence == 0 {
 				sequences = append(sequences, sequence)
 			}
 		}

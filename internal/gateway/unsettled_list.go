@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -27,7 +28,7 @@ func compareCursors(a, b inspect.UnsettledCursor) int {
 type unsettledScan struct {
 	stream *outStream
 	// sequences has the messages of the groups that can match the filter.
-	sequences sequenceSet
+	sequences seqset.Set
 	// cursor is that of the next message.
 	cursor inspect.UnsettledCursor
 	// status is that of the next message, or nil if it is not loaded.
@@ -129,7 +130,7 @@ func (g *Gateway) ReadUnsettledPage(
 		default:
 			skippedCount++
 		}
-		for _, sequence := range oldest.sequences.list(page.Next.ID.Sequence+1, 1) {
+		for _, sequence := range oldest.sequences.List(page.Next.ID.Sequence+1, 1) {
 			loadStatus(oldest, sequence)
 			insertScan(oldest)
 		}

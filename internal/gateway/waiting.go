@@ -5,6 +5,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -35,11 +36,11 @@ const (
 // repeats one that is dropped.
 type waitingSets struct {
 	// Early and Deferred hold the messages of waitPredecessor and waitApplication.
-	Early, Deferred sequenceSet
+	Early, Deferred seqset.Set
 	// Awaited holds the predecessors of Early.
-	Awaited sequenceSet
+	Awaited seqset.Set
 	// Ready holds the messages to examine next, which include all of waitBudget.
-	Ready sequenceSet
+	Ready seqset.Set
 }
 
 func (w *waitingSets) getReason(sequence uint64) waitReason {
@@ -179,7 +180,7 @@ func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
 	stream.Waiting.Ready.Remove(sequence)
 	var reason waitReason
 	err := g.checkStoredPacket(message.packet, &message.header)
-	if err == nil && stream.Decided.get(sequence) == 0 {
+	if err == nil && stream.Decided.Get(sequence) == 0 {
 		reason, err = g.tryDecision(stream, message.packet, &message.header)
 	}
 	if reason == message.reason {

@@ -30,8 +30,8 @@ func listPromiseBugs() []Mutation {
 		newMutation("no_replay_check", getCheck(audit.RuleDecidedTwice),
 			Edit{
 				Path: receive,
-				Old:  "stream.Decided.get(header.ID.Sequence); verdict != 0 {",
-				New:  "stream.Decided.get(header.ID.Sequence); false {",
+				Old:  "stream.Decided.Get(header.ID.Sequence); verdict != 0 {",
+				New:  "stream.Decided.Get(header.ID.Sequence); false {",
 			}),
 		newMutation("unchecked_previous_receipt", getCheck(audit.RuleMessageAltered),
 			Edit{

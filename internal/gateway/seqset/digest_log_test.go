@@ -1,4 +1,4 @@
-package gateway
+package seqset
 
 import (
 	"math/rand/v2"
@@ -9,9 +9,9 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-func newTestDigestRecord(sequence uint64) digestRecord {
+func newTestDigestRecord(sequence uint64) DigestRecord {
 	digest := ir.HashMessage(ir.Hash{}, persist.EncodeFields(sequence), ir.Hash{})
-	return digestRecord{sequence: sequence, digest: digest, hasResult: sequence%3 == 0}
+	return DigestRecord{Sequence: sequence, Digest: digest, HasResult: sequence%3 == 0}
 }
 
 func TestDigestLogRetainsEveryOrderAndReleasesAll(t *testing.T) {
@@ -26,26 +26,26 @@ func TestDigestLogRetainsEveryOrderAndReleasesAll(t *testing.T) {
 		"decreasing":  {getPosition: func(index int) int { return count - 1 - index }, hasKeys: true},
 		"random":      {getPosition: func(index int) int { return random[index] }, hasKeys: true},
 	} {
-		var log digestLog
-		log.attach(storage.NewMemoryStore(), ir.Stream{})
+		var log DigestLog
+		log.Attach(storage.NewMemoryStore(), ir.Stream{})
 		for index := range count {
-			log.add(newTestDigestRecord(2 * uint64(test.getPosition(index)+1)))
+			log.Add(newTestDigestRecord(2 * uint64(test.getPosition(index)+1)))
 		}
 		if log.Keyed.IsEmpty() == test.hasKeys {
 			t.Errorf("%s: %d records have a key", name, log.Keyed.GetCardinality())
 		}
 		for _, released := range []uint64{0, count} {
-			log.release(retainedDigests + released)
+			log.Release(RetainedDigests + released)
 			for sequence := released + 2; sequence <= 2*count; sequence += 2 {
-				if _, hasOdd := log.get(sequence + 1); hasOdd ||
-					log.findRecord(sequence) != newTestDigestRecord(sequence) {
+				if _, hasOdd := log.Get(sequence + 1); hasOdd ||
+					log.FindRecord(sequence) != newTestDigestRecord(sequence) {
 					t.Fatalf("%s: sequence %d or the next has the wrong record after a release to %d", name, sequence,
 						released)
 				}
 			}
 		}
 		for range count / digestReleaseSize {
-			log.release(retainedDigests + 2*count)
+			log.Release(RetainedDigests + 2*count)
 		}
 		for _, run := range log.runs {
 			if length := run.Next() - run.First(); length >= digestReleaseSize || !log.Keyed.IsEmpty() {

@@ -1,4 +1,4 @@
-package gateway
+package seqset
 
 import (
 	"slices"
@@ -7,34 +7,34 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// verdictSet maps a stream's sequences to their verdicts, forever. It is the destination's replay
+// VerdictSet maps a stream's sequences to their verdicts, forever. It is the destination's replay
 // state and the source's record of settled messages.
-type verdictSet struct {
+type VerdictSet struct {
 	// Watermark is the sequence up to which every message has a verdict.
 	Watermark uint64
 	// Above holds the sequences above Watermark that have one, except those in Unknown.
-	Above sequenceSet
+	Above Set
 	// Others holds the sequences of each verdict but ir.VerdictExecuted and ir.VerdictUnknown.
 	Others []*verdictSequences
 	// Unknown is sorted and disjoint. At a source it holds the skipped sequences.
-	Unknown []*unknownRange `json:",omitempty"`
+	Unknown []*UnknownRange `json:",omitempty"`
 }
 
 type verdictSequences struct {
 	Verdict   ir.Verdict
-	Sequences sequenceSet
+	Sequences Set
 }
 
-// unknownRange gives ir.VerdictUnknown to the sequences in [First, End), in constant space.
-type unknownRange struct {
+// UnknownRange gives ir.VerdictUnknown to the sequences in [First, End), in constant space.
+type UnknownRange struct {
 	First, End uint64
 	// Except holds those that had a verdict before.
-	Except sequenceSet
+	Except Set
 }
 
-// get returns the verdict of sequence, or 0.
-func (v *verdictSet) get(sequence uint64) ir.Verdict {
-	if unknown := v.findUnknown(sequence); unknown == nil {
+// Get returns the verdict of sequence, or 0.
+func (v *VerdictSet) Get(sequence uint64) ir.Verdict {
+	if unknown := v.FindUnknown(sequence); unknown == nil {
 		if sequence == 0 || sequence > v.Watermark && !v.Above.Contains(sequence) {
 			return 0
 		}
@@ -49,9 +49,9 @@ func (v *verdictSet) get(sequence uint64) ir.Verdict {
 	return ir.VerdictExecuted
 }
 
-// findUnknown returns the range that covers sequence, or nil.
-func (v *verdictSet) findUnknown(sequence uint64) *unknownRange {
-	if sequence >= v.getUnknownEnd() {
+// FindUnknown returns the range that covers sequence, or nil.
+func (v *VerdictSet) FindUnknown(sequence uint64) *UnknownRange {
+	if sequence >= v.GetUnknownEnd() {
 		return nil
 	}
 	found := v.Unknown[sort.Search(len(v.Unknown), func(index int) bool { return v.Unknown[index].End > sequence })]
@@ -61,16 +61,16 @@ func (v *verdictSet) findUnknown(sequence uint64) *unknownRange {
 	return found
 }
 
-// getUnknownEnd returns the end of the last unknown range, or 0.
-func (v *verdictSet) getUnknownEnd() uint64 {
+// GetUnknownEnd returns the end of the last unknown range, or 0.
+func (v *VerdictSet) GetUnknownEnd() uint64 {
 	if len(v.Unknown) == 0 {
 		return 0
 	}
 	return v.Unknown[len(v.Unknown)-1].End
 }
 
-// countVerdicts returns the number of sequences with a verdict.
-func (v *verdictSet) countVerdicts() uint64 {
+// CountVerdicts returns the number of sequences with a verdict.
+func (v *VerdictSet) CountVerdicts() uint64 {
 	count := v.Watermark + v.Above.GetCardinality()
 	for index := len(v.Unknown) - 1; index >= 0 && v.Unknown[index].First > v.Watermark; index-- {
 		count += v.Unknown[index].End - v.Unknown[index].First
@@ -78,13 +78,13 @@ func (v *verdictSet) countVerdicts() uint64 {
 	return count
 }
 
-// hasAtLeast reports whether count or more sequences have a verdict.
-func (v *verdictSet) hasAtLeast(count uint64) bool {
-	return count <= v.Watermark || count <= v.countVerdicts()
+// HasAtLeast reports whether count or more sequences have a verdict.
+func (v *VerdictSet) HasAtLeast(count uint64) bool {
+	return count <= v.Watermark || count <= v.CountVerdicts()
 }
 
-// add records the verdict of a sequence that has none.
-func (v *verdictSet) add(sequence uint64, verdict ir.Verdict) {
+// Add records the verdict of a sequence that has none.
+func (v *VerdictSet) Add(sequence uint64, verdict ir.Verdict) {
 	if sequence == v.Watermark+1 {
 		v.Watermark++
 		v.advanceWatermark()
@@ -102,10 +102,10 @@ func (v *verdictSet) add(sequence uint64, verdict ir.Verdict) {
 	v.Others[index].Sequences.Add(sequence)
 }
 
-// addUnknown gives ir.VerdictUnknown to each sequence in [first, end) that has no verdict and is
+// AddUnknown gives ir.VerdictUnknown to each sequence in [first, end) that has no verdict and is
 // above the earlier ranges.
-func (v *verdictSet) addUnknown(first, end uint64) {
-	added := &unknownRange{First: max(first, v.Watermark+1, v.getUnknownEnd()), End: end}
+func (v *VerdictSet) AddUnknown(first, end uint64) {
+	added := &UnknownRange{First: max(first, v.Watermark+1, v.GetUnknownEnd()), End: end}
 	if added.First >= end {
 		return
 	}
@@ -118,11 +118,11 @@ func (v *verdictSet) addUnknown(first, end uint64) {
 	v.advanceWatermark()
 }
 
-func (v *verdictSet) advanceWatermark() {
+func (v *VerdictSet) advanceWatermark() {
 	for {
 		if v.Above.Contains(v.Watermark + 1) {
 			v.Watermark = v.Above.removeRun(v.Watermark+1) - 1
-		} else if unknown := v.findUnknown(v.Watermark + 1); unknown != nil {
+		} else if unknown := v.FindUnknown(v.Watermark + 1); unknown != nil {
 			v.Watermark = unknown.End - 1
 		} else {
 			return

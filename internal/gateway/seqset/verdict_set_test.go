@@ -1,4 +1,4 @@
-package gateway
+package seqset
 
 import (
 	"encoding/json"
@@ -13,16 +13,16 @@ import (
 func TestUnknownRangesKeepEarlierVerdicts(t *testing.T) {
 	const end = 200
 	for seed := range uint64(50) {
-		random, set, model := rand.New(rand.NewPCG(seed, 1)), &verdictSet{}, map[uint64]ir.Verdict{}
+		random, set, model := rand.New(rand.NewPCG(seed, 1)), &VerdictSet{}, map[uint64]ir.Verdict{}
 		for first := uint64(1); first < end; first += 20 {
 			for range 30 {
 				if sequence := 1 + random.Uint64N(end); model[sequence] == 0 {
 					model[sequence] = ir.Verdict(1 + random.IntN(3))
-					set.add(sequence, model[sequence])
+					set.Add(sequence, model[sequence])
 				}
 			}
 			start := first + random.Uint64N(2)*10
-			set.addUnknown(start, first+20)
+			set.AddUnknown(start, first+20)
 			for sequence := start; sequence < first+20; sequence++ {
 				if model[sequence] == 0 {
 					model[sequence] = ir.VerdictUnknown
@@ -30,49 +30,31 @@ func TestUnknownRangesKeepEarlierVerdicts(t *testing.T) {
 			}
 			encoded, err := json.Marshal(set)
 			persist.CheckStored(err)
-			set = &verdictSet{}
+			set = &VerdictSet{}
 			persist.CheckStored(json.Unmarshal(encoded, set))
 			for sequence := range uint64(end + 2) {
-				if verdict := set.get(sequence); verdict != model[sequence] {
+				if verdict := set.Get(sequence); verdict != model[sequence] {
 					t.Fatalf("seed %d: sequence %d has verdict %d, expected %d", seed, sequence, verdict,
 						model[sequence])
 				}
 			}
-			if set.countVerdicts() != uint64(len(model)) || model[set.Watermark+1] != 0 {
-				t.Fatalf("seed %d: %d verdicts, expected %d; watermark %d", seed, set.countVerdicts(), len(model),
+			if set.CountVerdicts() != uint64(len(model)) || model[set.Watermark+1] != 0 {
+				t.Fatalf("seed %d: %d verdicts, expected %d; watermark %d", seed, set.CountVerdicts(), len(model),
 					set.Watermark)
 			}
 		}
 	}
 }
 
-func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
-	const first, last = 1 << 40, 1<<40 + maxDecidedAboveGap + 5
-	stream := &inStream{SourceSettled: first + 5}
-	g := &Gateway{state: state{Version: stateVersion, InStreams: []*inStream{stream}}}
-	for sequence := uint64(first); sequence <= last; sequence++ {
-		stream.Decided.add(sequence, ir.VerdictExecuted)
-	}
-	if g.pruneDigests(); stream.Decided.get(1) != 0 {
-		t.Fatal("the gap is closed below unsettled decisions")
-	}
-	stream.SourceSettled = last
-	g.pruneDigests()
-	if d := &stream.Decided; d.Watermark != last || d.get(1) != ir.VerdictUnknown ||
-		d.get(first) != ir.VerdictExecuted {
-		t.Fatalf("the watermark is %d, the gap %s and the first decision %s", d.Watermark, d.get(1), d.get(first))
-	}
-}
-
 func TestKnownIssueFailedSequencesAreNeverReleased(t *testing.T) {
 	const messageCount, failureInterval = 1 << 22, 100
-	var set verdictSet
+	var set VerdictSet
 	for sequence := uint64(1); sequence <= messageCount; sequence++ {
 		verdict := ir.VerdictExecuted
 		if sequence%failureInterval == 0 {
 			verdict = ir.VerdictExpired
 		}
-		set.add(sequence, verdict)
+		set.Add(sequence, verdict)
 	}
 	encoded, err := json.Marshal(&set)
 	const failureCount = messageCount / failureInterval

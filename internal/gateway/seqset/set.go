@@ -1,4 +1,6 @@
-package gateway
+// Package seqset has the compact records that both ends of a stream keep by sequence: sets, verdicts and digests.
+// The names of their exported fields are a disk format.
+package seqset
 
 import (
 	"encoding/base64"
@@ -8,14 +10,14 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 )
 
-// sequenceSet is a compressed set of sequences. The zero value is empty.
-type sequenceSet struct{ roaring64.Bitmap }
+// Set is a compressed set of sequences. The zero value is empty.
+type Set struct{ roaring64.Bitmap }
 
 // IsZero lets the JSON option omitzero omit every empty set.
-func (s *sequenceSet) IsZero() bool { return s.IsEmpty() }
+func (s *Set) IsZero() bool { return s.IsEmpty() }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s *sequenceSet) MarshalText() ([]byte, error) {
+func (s *Set) MarshalText() ([]byte, error) {
 	if s.IsEmpty() {
 		return nil, nil
 	}
@@ -25,7 +27,7 @@ func (s *sequenceSet) MarshalText() ([]byte, error) {
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *sequenceSet) UnmarshalText(text []byte) error {
+func (s *Set) UnmarshalText(text []byte) error {
 	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err != nil || len(encoded) == 0 {
 		return err
@@ -33,8 +35,8 @@ func (s *sequenceSet) UnmarshalText(text []byte) error {
 	return s.UnmarshalBinary(encoded)
 }
 
-// list returns up to limit sequences from first on, in order.
-func (s *sequenceSet) list(first uint64, limit int) (sequences []uint64) {
+// List returns up to limit sequences from first on, in order.
+func (s *Set) List(first uint64, limit int) (sequences []uint64) {
 	iterator := s.Iterator()
 	for iterator.AdvanceIfNeeded(first); iterator.HasNext() && len(sequences) < limit; {
 		sequences = append(sequences, iterator.Next())
@@ -44,7 +46,7 @@ func (s *sequenceSet) list(first uint64, limit int) (sequences []uint64) {
 
 // removeRun removes first, which is in the set, with its consecutive successors, and returns the
 // sequence after them. It bisects, because one late message can precede billions of others.
-func (s *sequenceSet) removeRun(first uint64) (end uint64) {
+func (s *Set) removeRun(first uint64) (end uint64) {
 	end = first + 1
 	if s.Contains(end) {
 		firstRank := s.Rank(first)

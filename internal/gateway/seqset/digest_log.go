@@ -1,4 +1,4 @@
-package gateway
+package seqset
 
 import (
 	"fmt"
@@ -10,24 +10,24 @@ import (
 )
 
 const (
-	// retainedDigests is how many sequences below the settled watermark keep their digests.
-	retainedDigests = 1 << 14
-	// maxDigestRuns bounds the queues of one digestLog.
+	// RetainedDigests is how many sequences below the settled watermark keep their digests.
+	RetainedDigests = 1 << 14
+	// maxDigestRuns bounds the queues of one DigestLog.
 	maxDigestRuns = 8
 	// digestReleaseSize is the least number of records for which a release is worth its index lookup,
 	// and the most keys that one release deletes.
 	digestReleaseSize = 256
 )
 
-// digestLog maps a stream's recent sequences to message digests, without a key per message.
+// DigestLog maps a stream's recent sequences to message digests, without a key per message.
 //
 // A path is FIFO, so the sequences arrive as a few interleaved increasing runs. Each run is a sorted
 // queue. A sequence that extends none of them gets a key.
-type digestLog struct {
+type DigestLog struct {
 	// RunEnds holds the last sequence of each run, in decreasing order.
 	RunEnds []uint64
 	// Keyed holds the sequences whose record is under a key.
-	Keyed sequenceSet
+	Keyed Set
 	// ReleasedThrough is the sequence up to which the last release allowed records to be dropped.
 	ReleasedThrough uint64
 
@@ -37,84 +37,84 @@ type digestLog struct {
 	buffer []byte
 }
 
-// digestRecord is an entry of a digestLog. The zero value is no entry.
-type digestRecord struct {
-	sequence uint64
-	digest   ir.Hash
-	// hasResult is set by a destination if the message's outcome has a result.
-	hasResult bool
+// DigestRecord is an entry of a DigestLog. The zero value is no entry.
+type DigestRecord struct {
+	Sequence uint64
+	Digest   ir.Hash
+	// HasResult is set by a destination if the message's outcome has a result.
+	HasResult bool
 }
 
-func decodeDigestRecord(encoded []byte) digestRecord {
+func decodeDigestRecord(encoded []byte) DigestRecord {
 	reader := wire.NewReader(encoded)
-	record := digestRecord{sequence: reader.Uint(), hasResult: reader.Bool(), digest: reader.Hash()}
+	record := DigestRecord{Sequence: reader.Uint(), HasResult: reader.Bool(), Digest: reader.Hash()}
 	persist.CheckStored(reader.Finish())
 	return record
 }
 
-func (d *digestLog) attach(store statemachine.Store, stream ir.Stream) {
+func (d *DigestLog) Attach(store statemachine.Store, stream ir.Stream) {
 	d.store, d.stream = store, stream
 	for range d.RunEnds {
 		d.openRun()
 	}
 }
 
-func (d *digestLog) openRun() {
+func (d *DigestLog) openRun() {
 	name := fmt.Sprintf("digests/%d/%d/%d/%s", len(d.runs), d.stream.Source, d.stream.Destination, d.stream.Application)
 	d.runs = append(d.runs, d.store.Queue(name))
 }
 
-// add stores the record of a sequence that has none.
-func (d *digestLog) add(record digestRecord) {
-	d.buffer = wire.AppendBool(wire.AppendUint(d.buffer[:0], record.sequence), record.hasResult)
-	d.buffer = append(d.buffer, record.digest[:]...)
+// Add stores the record of a sequence that has none.
+func (d *DigestLog) Add(record DigestRecord) {
+	d.buffer = wire.AppendBool(wire.AppendUint(d.buffer[:0], record.Sequence), record.HasResult)
+	d.buffer = append(d.buffer, record.Digest[:]...)
 	for index := range maxDigestRuns {
 		if index == len(d.runs) {
 			d.RunEnds = append(d.RunEnds, 0)
 			d.openRun()
 		}
-		if d.RunEnds[index] < record.sequence {
-			d.RunEnds[index] = record.sequence
+		if d.RunEnds[index] < record.Sequence {
+			d.RunEnds[index] = record.Sequence
 			d.runs[index].Append(d.buffer)
 			return
 		}
 	}
 	d.releaseKeys(2) // more than this call adds, so that the release keeps up at any rate
-	d.Keyed.Add(record.sequence)
-	d.store.Set(persist.GetMessageKey(persist.PrefixDigest, d.stream, record.sequence), d.buffer)
+	d.Keyed.Add(record.Sequence)
+	d.store.Set(persist.GetMessageKey(persist.PrefixDigest, d.stream, record.Sequence), d.buffer)
 }
 
-// get returns the digest of sequence if it is retained.
-func (d *digestLog) get(sequence uint64) (ir.Hash, bool) {
-	record := d.findRecord(sequence)
-	return record.digest, record.sequence != 0
+// Get returns the digest of sequence if it is retained.
+func (d *DigestLog) Get(sequence uint64) (ir.Hash, bool) {
+	record := d.FindRecord(sequence)
+	return record.Digest, record.Sequence != 0
 }
 
-func (d *digestLog) findRecord(sequence uint64) digestRecord {
+func (d *DigestLog) FindRecord(sequence uint64) DigestRecord {
 	for runIndex, run := range d.runs {
 		start := d.getLowestIndex(runIndex, sequence)
 		if start == run.Next() {
 			continue
 		}
 		record := decodeDigestRecord(run.Read(start))
-		if record.sequence < sequence {
+		if record.Sequence < sequence {
 			record = decodeDigestRecord(run.Read(persist.SearchQueueFromStart(start+1, run.Next(), func(index uint64) bool {
-				return decodeDigestRecord(run.Read(index)).sequence >= sequence
+				return decodeDigestRecord(run.Read(index)).Sequence >= sequence
 			})))
 		}
-		if record.sequence == sequence {
+		if record.Sequence == sequence {
 			return record
 		}
 	}
 	if d.Keyed.Contains(sequence) {
 		return decodeDigestRecord(d.store.Get(persist.GetMessageKey(persist.PrefixDigest, d.stream, sequence)))
 	}
-	return digestRecord{}
+	return DigestRecord{}
 }
 
 // getLowestIndex returns an index below which a run has only lower sequences than sequence. It reads
 // no record, and is exact for a run without gaps.
-func (d *digestLog) getLowestIndex(runIndex int, sequence uint64) uint64 {
+func (d *DigestLog) getLowestIndex(runIndex int, sequence uint64) uint64 {
 	run, end := d.runs[runIndex], d.RunEnds[runIndex]
 	if sequence > end {
 		return run.Next()
@@ -122,16 +122,16 @@ func (d *digestLog) getLowestIndex(runIndex int, sequence uint64) uint64 {
 	return run.Next() - min(end-sequence+1, run.Next()-run.First())
 }
 
-// prefetch starts to load count records of the first run, from sequence on.
-func (d *digestLog) prefetch(sequence, count uint64) {
+// Prefetch starts to load count records of the first run, from sequence on.
+func (d *DigestLog) Prefetch(sequence, count uint64) {
 	if len(d.runs) > 0 {
 		d.runs[0].Prefetch(d.getLowestIndex(0, sequence), count)
 	}
 }
 
-// release drops records that are more than retainedDigests below the watermark settled.
-func (d *digestLog) release(settled uint64) {
-	d.ReleasedThrough = settled - min(settled, retainedDigests)
+// Release drops records that are more than RetainedDigests below the watermark settled.
+func (d *DigestLog) Release(settled uint64) {
+	d.ReleasedThrough = settled - min(settled, RetainedDigests)
 	for runIndex, run := range d.runs {
 		if before := d.getLowestIndex(runIndex, d.ReleasedThrough+1); before-run.First() >= digestReleaseSize {
 			run.Release(before)
@@ -140,7 +140,7 @@ func (d *digestLog) release(settled uint64) {
 	d.releaseKeys(digestReleaseSize)
 }
 
-func (d *digestLog) releaseKeys(limit int) {
+func (d *DigestLog) releaseKeys(limit int) {
 	for ; limit > 0 && !d.Keyed.IsEmpty() && d.Keyed.Minimum() <= d.ReleasedThrough; limit-- {
 		sequence := d.Keyed.Minimum()
 		d.Keyed.Remove(sequence)
