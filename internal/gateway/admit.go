@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -41,15 +42,15 @@ type admission struct {
 	registry     *registry.Registry
 	fenceTerm    registry.Term
 	reports      map[reportKey]*reportLimit
-	reportBudget tokenBucket
+	reportBudget quota.TokenBucket
 }
 
 type linkAdmission struct {
 	// cursor is the link's cursor once the pending batches are applied.
 	cursor         uint64
 	pendingBatches []uint64
-	packetBudget   tokenBucket
-	forgeryBudget  tokenBucket
+	packetBudget   quota.TokenBucket
+	forgeryBudget  quota.TokenBucket
 	sampler        hopSampler
 	// delayErr is why the batch with delayedSequence had to wait at its last submission, or nil.
 	delayErr        *ir.Error
@@ -63,7 +64,7 @@ type reportKey struct {
 }
 
 type reportLimit struct {
-	budget tokenBucket
+	budget quota.TokenBucket
 	count  uint64
 	// first describes the first of the count refusals that are not reported yet.
 	first ir.Refusal
@@ -191,10 +192,10 @@ func (g *Gateway) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir
 		return err
 	}
 	limit := int64(g.registry.GetProfile(id).Link.RateLimit)
-	if limit > 0 && link.packetBudget.refill(now, limit, limit) <= 0 {
+	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
 		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.registry.FormatLink(id), limit)
 	}
-	if link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
+	if link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
 		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
 			g.registry.FormatLink(id), forgedSignaturesPerSecond)
 	}
@@ -236,7 +237,7 @@ func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Ti
 	link := g.getLinkAdmission(delivery.Link)
 	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
 	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
-		link.packetBudget.add(-int64(max(len(bundle.Packets), 1)))
+		link.packetBudget.Add(-int64(max(len(bundle.Packets), 1)))
 	}
 	g.chargeSampledForgeries(delivery, &bundle, now)
 	link.addBatch(delivery.Sequence)
@@ -252,8 +253,8 @@ func (a *admission) chargeForgeries(delivery *ir.Delivery, signatureCount int, n
 	signatureCount -= link.sampler.estimates[delivery.Sequence]
 	delete(link.sampler.estimates, delivery.Sequence)
 	if signatureCount != 0 {
-		link.forgeryBudget.refill(now, forgedSignaturesPerSecond, forgedSignatureBurst)
-		link.forgeryBudget.add(-int64(signatureCount))
+		link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst)
+		link.forgeryBudget.Add(-int64(signatureCount))
 	}
 }
 
@@ -295,7 +296,7 @@ func (g *Gateway) admitClientTransaction(
 		}
 	}
 	g.admission.clients.pending.Add(transaction.Sender, uint64(work))
-	g.admission.clients.rate.takeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
+	g.admission.clients.rate.TakeTokens(transaction.Sender, int64(work), now, estimatedWorkRate)
 	if transaction.Sequence > last { // a repeat is included too, so that Apply returns its stored response
 		g.admission.producers[string(key)] = transaction.Sequence
 	}
@@ -354,12 +355,12 @@ func (g *Gateway) FlushReports(now ir.Time) (reports [][]byte, hasMore bool) {
 
 // takeReport returns the report of the refusals that limit has counted, or nil if that exceeds a rate.
 func (g *Gateway) takeReport(limit *reportLimit, now ir.Time) []byte {
-	if limit.budget.refill(now, reportsPerSecond, reportBurst) <= 0 ||
-		g.admission.reportBudget.refill(now, totalReportsPerSecond, totalReportBurst) <= 0 {
+	if limit.budget.Refill(now, reportsPerSecond, reportBurst) <= 0 ||
+		g.admission.reportBudget.Refill(now, totalReportsPerSecond, totalReportBurst) <= 0 {
 		return nil
 	}
-	limit.budget.add(-1)
-	g.admission.reportBudget.add(-1)
+	limit.budget.Add(-1)
+	g.admission.reportBudget.Add(-1)
 	report := ir.RefusalReport{Refusal: limit.first}
 	report.Refusal.Count, limit.count = limit.count, 0
 	return report.Encode()

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -52,7 +53,7 @@ func newApplication(newest app.Application, store statemachine.Store) (*applicat
 	versions, err := app.ListVersions(newest)
 	name := newest.Name()
 	return &application{
-		owner: formatApplicationOwner(name),
+		owner: quota.FormatApplicationOwner(name),
 		name:  name, versions: versions,
 		queue: store.Queue("application/" + name), callbacks: store.Queue("callbacks/" + name),
 	}, err
@@ -194,6 +195,3 @@ func (g *Gateway) listApplications() (applications []inspect.Application) {
 	}
 	return applications
 }
-
-// formatApplicationOwner returns the name under which an application owns shares and channels.
-func formatApplicationOwner(name string) string { return "application/" + name }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -24,8 +25,8 @@ const (
 )
 
 var (
-	estimatedWorkRate = rateLimit{perSecond: 160 << 20, burst: 64 << 20}
-	extraWorkRate     = rateLimit{perSecond: 32 << 20, burst: 8 << 20}
+	estimatedWorkRate = quota.RateLimit{PerSecond: 160 << 20, Burst: 64 << 20}
+	extraWorkRate     = quota.RateLimit{PerSecond: 32 << 20, Burst: 8 << 20}
 )
 
 // estimateWork bounds the work of itemCount plain sends or packets in a transaction of size bytes.
@@ -52,7 +53,7 @@ func newClientOverloadError(client string) *ir.Error {
 
 // clientAdmission is the leader's count of each client's estimated work.
 type clientAdmission struct {
-	rate sharedRate
+	rate quota.SharedRate
 	// pending is the work that is admitted but not applied. Its limit stops a client whose transactions
 	// delay Apply, before the delay makes the leader refuse all clients.
 	pending share.Quota
@@ -62,9 +63,9 @@ type clientAdmission struct {
 func (g *Gateway) checkClientLoad(client string, now ir.Time) *ir.Error {
 	admitted := &g.admission.clients
 	delay := g.ledger.FinalityDelay + g.ledger.BlockInterval
-	maxPending := pendingWorkSlack + uint64(estimatedWorkRate.perSecond*int64(delay)/int64(ir.Second))
-	if admitted.pending.Used[client] >= maxPending || !admitted.rate.hasTokens(client, now, estimatedWorkRate) ||
-		!g.state.Shares.ExtraWork.hasTokens(client, now, extraWorkRate) {
+	maxPending := pendingWorkSlack + uint64(estimatedWorkRate.PerSecond*int64(delay)/int64(ir.Second))
+	if admitted.pending.Used[client] >= maxPending || !admitted.rate.HasTokens(client, now, estimatedWorkRate) ||
+		!g.state.Shares.ExtraWork.HasTokens(client, now, extraWorkRate) {
 		return newClientOverloadError(client)
 	}
 	return nil
@@ -78,7 +79,7 @@ func (g *Gateway) applyWithinShare(
 	defer g.work.setClass(g.work.setClass(workClients))
 	rate, client, now := &g.state.Shares.ExtraWork, transaction.Sender, g.state.Time
 	switch {
-	case !rate.hasTokens(client, now, extraWorkRate):
+	case !rate.HasTokens(client, now, extraWorkRate):
 		return nil, newClientOverloadError(client)
 	case g.work.isSpent():
 		return nil, ir.Errorf(ir.CodeOverloaded, "block %d has no budget left for clients; retry later", g.state.Height)
@@ -88,7 +89,7 @@ func (g *Gateway) applyWithinShare(
 	g.work.addWork(transactionWork + len(response))
 	estimated := prepared.estimatedWork - estimateComputation(transaction.Operations)
 	if extra := g.work.getUsed() - start - estimated; extra > 0 && !g.hasRulesV1() {
-		rate.takeTokens(client, int64(extra), now, extraWorkRate)
+		rate.TakeTokens(client, int64(extra), now, extraWorkRate)
 	}
 	return response, err
 }

@@ -149,7 +149,7 @@ func (group *routeGroup) getEarliestDeadline(oldest *savedMessage) ir.Time {
 
 // estimateResendTime returns how long a resend of the whole group takes if no acknowledgement earns tokens meanwhile.
 func (group *routeGroup) estimateResendTime(oldest *savedMessage) ir.Duration {
-	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*oldest.getRetryCost()/retryRate.perSecond)
+	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*oldest.getRetryCost()/retryRate.PerSecond)
 }
 
 // avoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it

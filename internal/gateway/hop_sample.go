@@ -40,7 +40,7 @@ func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBu
 		sampler.remainingCount -= signatureCount
 	} else if estimate := g.estimateForgeries(sampler, delivery, now); estimate > 0 {
 		sampler.estimates[delivery.Sequence] += estimate
-		link.forgeryBudget.add(-int64(estimate))
+		link.forgeryBudget.Add(-int64(estimate))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -15,9 +16,9 @@ const maxLinkBacklog = 5 * ir.Second
 
 // getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
 // to acknowledgements and resends.
-func (g *Gateway) getLinkRate(link ir.LinkID) rateLimit {
+func (g *Gateway) getLinkRate(link ir.LinkID) quota.RateLimit {
 	limit := int64(g.registry.GetProfile(link).Link.RateLimit)
-	return rateLimit{perSecond: limit - limit/16, burst: limit * int64(maxLinkBacklog/ir.Second)}
+	return quota.RateLimit{PerSecond: limit - limit/16, Burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
 // checkLinkShares says whether owner may send a message of stream over route.
@@ -26,7 +27,7 @@ func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner 
 		rate := g.state.Shares.Links[link]
 		// The route of a group without a path can have a removed link.
 		if rate != nil && g.registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
-			!rate.hasTokens(owner, g.state.Time, g.getLinkRate(link)) {
+			!rate.HasTokens(owner, g.state.Time, g.getLinkRate(link)) {
 			return ir.Errorf(ir.CodeRateLimited,
 				ir.LinkSharePrefix+"%s accepts %d packets per second, and %q has used its share of the next %d ms",
 				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
@@ -47,7 +48,7 @@ func (g *Gateway) chargeLinkShares(plan *sendPlan) {
 		}
 	}
 	for link, count := range counts {
-		collections.OpenEntry(&g.state.Shares.Links, link).takeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
+		collections.OpenEntry(&g.state.Shares.Links, link).TakeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
 	}
 }
 
@@ -66,7 +67,7 @@ type bottleneckCache struct {
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
 // It does not if there is no other client, or if overdue messages fail over to a path that is about as fast.
 func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.LinkID) bool {
-	if !g.hasRulesV3() || g.getLinkRate(link).burst == 0 {
+	if !g.hasRulesV3() || g.getLinkRate(link).Burst == 0 {
 		return false
 	}
 	if g.bottlenecks.registry != g.registry {

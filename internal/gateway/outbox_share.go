@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -82,7 +83,7 @@ func (g *Gateway) checkMemberShare(id ir.LinkID, owner, member string, size uint
 		return nil
 	}
 	used := link.getSize()
-	if strings.HasPrefix(owner, ledgerOwnerPrefix) {
+	if strings.HasPrefix(owner, quota.LedgerOwnerPrefix) {
 		// One client can send through every neighbour, so transit packets together leave room for local sends.
 		used += limit / 64
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -34,7 +35,7 @@ func (c *outChannel) isClosed() bool { return c.next == 0 }
 func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outChannel {
 	c := outChannel{name: persist.EncodeChannel(stream, sender, channel), owner: sender, next: 1}
 	if sender == "" {
-		c.owner = formatApplicationOwner(stream.Application)
+		c.owner = quota.FormatApplicationOwner(stream.Application)
 	}
 	if record := g.store.Get(persist.AddPrefix(persist.PrefixOutChannel, c.name)); record != nil {
 		reader := wire.NewReader(record)

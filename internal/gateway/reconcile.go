@@ -1,11 +1,12 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// ownerSet holds names of clients and results of formatApplicationOwner.
+// ownerSet holds names of clients and results of quota.FormatApplicationOwner.
 type ownerSet map[string]bool
 
 // removeOwner removes every owner if owner is empty.
@@ -32,7 +33,7 @@ func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
 		owners.Channels[client.Name], owners.Keys[client.Name] = true, true
 	}
 	for _, record := range restored.Records().Applications {
-		owners.Channels[formatApplicationOwner(record.Name)] = true
+		owners.Channels[quota.FormatApplicationOwner(record.Name)] = true
 	}
 	return owners
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -15,7 +16,7 @@ const maxRefusals = 8192
 // each: a burst of an eighth of the ring, and then one per 10 s. The counters and the events have them all.
 const refusalLogCost = 10
 
-var refusalLogRate = rateLimit{perSecond: 1, burst: refusalLogCost * maxRefusals / 8}
+var refusalLogRate = quota.RateLimit{PerSecond: 1, Burst: refusalLogCost * maxRefusals / 8}
 
 // isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
@@ -80,12 +81,12 @@ func (g *Gateway) refusePacket(packet *ir.Packet, header *ir.Header, err *ir.Err
 // logClientRefusal is logRefusal within the share of owner, so that it cannot push others out of the ring.
 func (g *Gateway) logClientRefusal(refusal ir.Refusal, owner string) {
 	rate, key := &g.state.Shares.Refusals, owner+" "+string(refusal.Err.Code)
-	if !rate.hasTokens(key, g.state.Time, refusalLogRate) {
+	if !rate.HasTokens(key, g.state.Time, refusalLogRate) {
 		g.countRefusal(&refusal)
 		return
 	}
 	if !g.hasRulesV1() {
-		rate.takeTokens(key, refusalLogCost, g.state.Time, refusalLogRate)
+		rate.TakeTokens(key, refusalLogCost, g.state.Time, refusalLogRate)
 	}
 	g.logRefusal(refusal)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -144,7 +145,7 @@ func (g *Gateway) activateRegistry() {
 		}
 	}
 	for _, link := range g.admission.links {
-		link.forgeryBudget = tokenBucket{} // the revision may have revoked the forger's keys
+		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys
 	}
 	for _, link := range g.state.Outbound {
 		if g.registry.GetProfile(link.Link).Link.Removed {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -69,7 +70,7 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 
 // getCaller returns the client that owns the group's messages if their application sent them, and otherwise "".
 func (group *routeGroup) getCaller(stream *outStream) string {
-	if group.Sender != "" || group.Owner == formatApplicationOwner(stream.Stream.Application) {
+	if group.Sender != "" || group.Owner == quota.FormatApplicationOwner(stream.Stream.Application) {
 		return ""
 	}
 	return group.Owner

@@ -1,5 +1,7 @@
 package gateway
 
+import "github.com/fallowmere/hopgate/internal/gateway/quota"
+
 const (
 	// A resent message costs one token, plus one per retryBytesPerToken. One that a later attempt settles
 	// earns its owner retryGain times its cost, so the rate rises above retryRate only while resends are
@@ -10,7 +12,7 @@ const (
 
 // retryRate is the tokens that a ledger may spend on resends without having earned them.
 // It is low because resending messages that are only delayed adds to the overload that delays them.
-var retryRate = rateLimit{perSecond: 250, burst: 1000}
+var retryRate = quota.RateLimit{PerSecond: 250, Burst: 1000}
 
 func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
 
@@ -23,18 +25,18 @@ func (g *Gateway) canRetry(stream *outStream, owner string) bool {
 // none back, so its stream leaves the credits and half of the burst to the owner's other streams.
 func (g *Gateway) hasStreamRetryTokens(stream *outStream, owner string) bool {
 	if stream.IsUnreachable {
-		return g.state.Shares.Retries.hasTokensAbove(retryRate.burst/2, owner, g.state.Time, retryRate)
+		return g.state.Shares.Retries.HasTokensAbove(retryRate.Burst/2, owner, g.state.Time, retryRate)
 	}
 	return g.hasRetryTokens(owner)
 }
 
 func (g *Gateway) hasRetryTokens(owner string) bool {
 	if budget := &g.state.RetryBudget; g.hasRulesV1() {
-		burst := min(max(budget.getTokens(), retryRate.burst), maxRetryTokens)
-		return budget.refill(g.state.Time, retryRate.perSecond, burst) > 0
+		burst := min(max(budget.GetTokens(), retryRate.Burst), maxRetryTokens)
+		return budget.Refill(g.state.Time, retryRate.PerSecond, burst) > 0
 	}
 	shares := &g.state.Shares
-	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.hasTokens(owner, g.state.Time, retryRate)
+	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.HasTokens(owner, g.state.Time, retryRate)
 }
 
 // takeRetryTokens charges owner for an attempt of message. Probes and tests do not wait for tokens.
@@ -43,9 +45,9 @@ func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
 	switch shares := &g.state.Shares; {
 	case !g.hasRetryTokens(owner):
 	case g.hasRulesV1():
-		g.state.RetryBudget.add(-message.getRetryCost())
-	case shares.Retries.hasTokens(owner, g.state.Time, retryRate):
-		shares.Retries.takeTokens(owner, message.getRetryCost(), g.state.Time, retryRate)
+		g.state.RetryBudget.Add(-message.getRetryCost())
+	case shares.Retries.HasTokens(owner, g.state.Time, retryRate):
+		shares.Retries.TakeTokens(owner, message.getRetryCost(), g.state.Time, retryRate)
 	default:
 		shares.RetryCredits.Release(owner, uint64(message.getRetryCost()))
 	}
@@ -55,7 +57,7 @@ func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
 func (g *Gateway) addRetryCredit(owner string, message *savedMessage) {
 	gain, credits := retryGain*message.getRetryCost(), &g.state.Shares.RetryCredits
 	if g.hasRulesV1() {
-		g.state.RetryBudget.add(gain)
+		g.state.RetryBudget.Add(gain)
 		return
 	}
 	// An owner spends credits only in its next failure, so the largest holder yields to one that needs them now.

@@ -156,7 +156,7 @@ func (g *Gateway) finishMessage(
 		g.settleOrdered(header, outcome.Verdict)
 	}
 	g.state.BacklogBytes -= message.getSize()
-	g.state.Shares.Backlog.releaseBytes(group.Owner, header.ID.Destination, message.getSize())
+	g.state.Shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.getSize())
 	g.state.Totals.Settled++
 	g.emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
 	g.runCallback(&callback{owner: group.Owner, header: *header, outcome: outcome, payload: message.payload})

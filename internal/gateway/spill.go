@@ -15,7 +15,7 @@ func (g *Gateway) releaseSettled(stream *outStream) {
 	records := stream.messages.records
 	persist.ReleaseAndPrefetch(records, stream.messages.getIndex(stream.Settled.Watermark+1))
 	maxLength := 2*stream.countUnsettled() + spillSlackCount
-	maxSize := 2*g.state.Shares.Backlog.getBound(stream.Stream.Destination, g.state.BacklogBytes) + spillSlackBytes
+	maxSize := 2*g.state.Shares.Backlog.GetBound(stream.Stream.Destination, g.state.BacklogBytes) + spillSlackBytes
 	first, size := records.First(), records.Size()
 	isExcessive := func() bool { return records.Next()-first > maxLength || size > maxSize }
 	for ; isExcessive() && g.work.getUsed() < workLimits[workSpill]; first++ {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
@@ -39,7 +40,7 @@ type state struct {
 
 	BacklogBytes, ProducerCount, ChannelCount uint64
 	// SendBudget and RetryBudget apply under rules version 1.
-	SendBudget, RetryBudget tokenBucket
+	SendBudget, RetryBudget quota.TokenBucket
 	Shares                  shares `json:",omitzero"`
 	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
 	ArchiveCursor uint64

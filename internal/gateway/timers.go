@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -12,7 +13,7 @@ import (
 const timerInterval ir.Duration = 250
 
 // timerRate bounds the work of probes, requested attempts, expiry and rerouting. Resends have retryRate.
-var timerRate = rateLimit{perSecond: 32 << 20, burst: 32 << 20}
+var timerRate = quota.RateLimit{PerSecond: 32 << 20, Burst: 32 << 20}
 
 // scheduleAt returns the time for a group's timer that must not fire before t.
 func (g *Gateway) scheduleAt(t ir.Time) ir.Time { return roundUp(t, timerInterval, g.getPhase()) }
@@ -91,8 +92,8 @@ func (g *Gateway) runAtTimerRate(owner string, run func()) {
 	rate, start := &g.state.Shares.Timers, g.work.getUsed()
 	if g.hasRulesV1() {
 		run()
-	} else if rate.hasTokens(owner, g.state.Time, timerRate) {
+	} else if rate.HasTokens(owner, g.state.Time, timerRate) {
 		run()
-		rate.takeTokens(owner, int64(g.work.getUsed()-start), g.state.Time, timerRate)
+		rate.TakeTokens(owner, int64(g.work.getUsed()-start), g.state.Time, timerRate)
 	}
 }
