@@ -66,7 +66,7 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 		return
 	}
 	added.Statement, added.AcceptedAt = statement.Encode(), now
-	added.Incarnation = g.registry.GetLedger(added.Ledger).Incarnation
+	added.Incarnation = g.block.Registry.GetLedger(added.Ledger).Incarnation
 	if checkpoint, ok := statement.(ir.Checkpoint); ok {
 		added.Height, added.Time = checkpoint.Height, checkpoint.Time
 	}
@@ -94,7 +94,7 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedStatement, statement ir.Statement) {
 	switch transaction := prepared.decoded.(type) {
 	case *ir.Delivery:
-		profile := g.registry.GetProfile(transaction.Link)
+		profile := g.block.Registry.GetProfile(transaction.Link)
 		return acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}, prepared.checkpoint
 	case *ir.ProtocolTransaction:
 		claim, ok := prepared.linkChange.(protocol.Claim)
@@ -104,7 +104,7 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 		highest := slices.MaxFunc(claim.ListClaimedCheckpoints(), func(a, b ir.Checkpoint) int {
 			return cmp.Compare(a.Height, b.Height)
 		})
-		sender := g.registry.GetProfile(transaction.Link).From.ID
+		sender := g.block.Registry.GetProfile(transaction.Link).From.ID
 		key = acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}
 		if attestations := prepared.linkChange.Attestations(); len(attestations) == 1 {
 			key.Claim = claimDetails{KeySet: attestations[0].KeySet.Name, Epoch: attestations[0].Quorum.Epoch}
@@ -115,11 +115,11 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 		return key, highest
 	case *ir.CursorTransaction:
 		link := transaction.Cursor.Link
-		key = acceptedStatement{Ledger: g.registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
+		key = acceptedStatement{Ledger: g.block.Registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
 		return key, transaction.Cursor
 	case *ir.SkipTransaction:
 		link := transaction.Start.Link
-		key = acceptedStatement{Ledger: g.registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
+		key = acceptedStatement{Ledger: g.block.Registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
 		return key, transaction.Start
 	case *ir.StreamEndsTransaction:
 		return acceptedStatement{Ledger: transaction.StreamEnds.Source, Origin: originStreamEnds}, transaction.StreamEnds
@@ -130,7 +130,7 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 // isStatementObsolete reports whether accepted is of an earlier incarnation, a checkpoint that a retained certified one
 // covers, or a refuted claim. A revocation of its signers alone does not show that it is false.
 func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
-	return accepted.Incarnation < g.registry.GetLedger(accepted.Ledger).Incarnation ||
+	return accepted.Incarnation < g.block.Registry.GetLedger(accepted.Ledger).Incarnation ||
 		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height || g.isClaimRefuted(accepted)
 }
 
@@ -138,7 +138,7 @@ func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
 // checkpoint of its incarnation. Block time never decreases, so the claimed block does not follow that checkpoint, and a
 // rollback that loses the former loses the latter too. A ledger certifies nothing while it waits for its witnesses.
 func (g *Gateway) isClaimRefuted(accepted acceptedStatement) bool {
-	certified, keySet := g.state.Witness[accepted.Ledger], g.registry.GetKeySet(accepted.Claim.KeySet)
+	certified, keySet := g.state.Witness[accepted.Ledger], g.block.Registry.GetKeySet(accepted.Claim.KeySet)
 	if keySet == nil || accepted.Claim.MaxTime >= certified.Time ||
 		accepted.Height/ir.IncarnationSpan != certified.Height/ir.IncarnationSpan {
 		return false
@@ -149,7 +149,7 @@ func (g *Gateway) isClaimRefuted(accepted acceptedStatement) bool {
 
 // CanAnswerWitnessQuery implements statemachine.Witnessed.
 func (g *Gateway) CanAnswerWitnessQuery() bool {
-	return g.state.Height%ir.IncarnationSpan >= g.admission.undecodedHeight
+	return g.block.Height%ir.IncarnationSpan >= g.admission.undecodedHeight
 }
 
 // ListWitnessedStatements implements statemachine.Witnessed.
@@ -171,7 +171,7 @@ func (g *Gateway) CheckWitnessedStatements(statements [][]byte) *ir.Error {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
 		if missing := g.describeMissingBlock(statement); missing != "" && !g.isDismissed(encoded) {
-			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", g.ledger.Name, missing)
+			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", g.block.Ledger.Name, missing)
 		}
 	}
 	return nil
@@ -183,7 +183,7 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 	case ir.Checkpoint:
 		// The height and the time identify a block, so another root for them is a forgery and no loss.
 		own, _ := g.GetCheckpoint(stated.Height)
-		if stated.GetIncarnation() >= g.ledger.Incarnation && own.Time != stated.Time && g.contradictsChain(stated) {
+		if stated.GetIncarnation() >= g.block.Ledger.Incarnation && own.Time != stated.Time && g.contradictsChain(stated) {
 			return fmt.Sprintf("at height %d, which the signers of a link have stated", stated.Height)
 		}
 	case ir.Cursor:
@@ -193,15 +193,15 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 			acceptedAt = link.AcceptedAt
 		}
 		if stated.Sequence > g.getCursor(stated.Link) && acceptedAt >= g.state.Restore.Time {
-			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.registry.FormatLink(stated.Link))
+			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.OutboxStart:
-		firstSequence := g.ledger.Incarnation.GetOffset() + 1
+		firstSequence := g.block.Ledger.Incarnation.GetOffset() + 1
 		if link := g.outbound[stated.Link]; link != nil {
 			firstSequence = link.batches.First()
 		}
 		if stated.Sequence > firstSequence {
-			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, g.registry.FormatLink(stated.Link))
+			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, g.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.StreamEnds:
 		for _, end := range stated.Ends {

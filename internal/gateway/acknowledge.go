@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -77,12 +78,12 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt)
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
 			Path:  attempt.Path,
-			DueAt: roundUp(g.state.Time, g.getAcknowledgementInterval(attempt.Path), g.getPhase()),
+			DueAt: block.RoundUp(g.block.Time, g.getAcknowledgementInterval(attempt.Path), g.block.GetPhase()),
 		})
 	}
 	pending := stream.Pending[index]
 	if attempt.Number > 1 {
-		pending.DueAt = min(pending.DueAt, g.scheduleAt(g.state.Time))
+		pending.DueAt = min(pending.DueAt, g.block.ScheduleAt(g.block.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
 	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
@@ -92,25 +93,25 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt)
 // getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
 // On a slow path, that saves acknowledgements at a small relative delay.
 func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
-	return acknowledgementInterval * (1 + routing.GetFloor(g.registry, path)/(40*acknowledgementInterval))
+	return acknowledgementInterval * (1 + routing.GetFloor(g.block.Registry, path)/(40*acknowledgementInterval))
 }
 
 // flushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have
 // no retention: if one is lost, or its link is gone or full, the source's next attempt causes another.
 func (g *Gateway) flushAcknowledgements() {
-	if g.acknowledgementsDueAt > g.state.Time {
+	if g.acknowledgementsDueAt > g.block.Time {
 		return
 	}
-	defer g.work.setClass(g.work.setClass(workAcknowledgements))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkAcknowledgements))
 	g.acknowledgementsDueAt = ir.Never
-	distance := g.state.Height
-	if g.hasRulesV1() {
+	distance := g.block.Height
+	if g.block.HasRulesV1() {
 		distance = 0
 	}
 	for index := range g.state.InStreams {
 		stream := collections.GetRotated(g.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
-			if pending.DueAt <= g.state.Time {
+			if pending.DueAt <= g.block.Time {
 				if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
 					return true
 				}
@@ -127,22 +128,22 @@ func (g *Gateway) flushAcknowledgements() {
 // sendAcknowledgements moves outcomes from pending into packets until it is empty or the budget is spent.
 func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
 	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{
-		Source:      g.config.Ledger,
+		Source:      g.block.LedgerID,
 		Destination: stream.Stream.Source,
 		Application: stream.Stream.Application,
 	}}}
 	takePayload := g.takeAcknowledgement
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		takePayload = g.takeAcknowledgementV1
 	}
-	for !pending.isEmpty() && !g.work.isSpent() {
+	for !pending.isEmpty() && !g.block.Work.IsSpent() {
 		payload := takePayload(stream, pending)
-		g.work.addWork(messageWork + len(payload))
+		g.block.Work.AddWork(block.MessageWork + len(payload))
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: pending.Path.Reverse()}
 		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), payload, attempt))
+		g.enqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), payload, attempt))
 	}
 }
 
@@ -181,7 +182,7 @@ func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledge
 	}
 	sequence := pending.Sequences.Minimum()
 	pending.Sequences.Remove(sequence)
-	g.work.addWork(keyWork)
+	g.block.Work.AddWork(block.KeyWork)
 	outcome, digest := g.loadBoundOutcome(stream, sequence)
 	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
 }

@@ -96,7 +96,7 @@ func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 // ExtendAdmission implements statemachine.Machine.
 func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 	for _, block := range pending {
-		batch := g.newBatch(g.registry, block.Time) // never verified: a leader admitted these transactions
+		batch := g.newBatch(g.block.Registry, block.Time) // never verified: a leader admitted these transactions
 		for _, encoded := range block.Transactions {
 			prepared := g.decodeTransaction(batch, encoded)
 			switch transaction := prepared.decoded.(type) {
@@ -127,7 +127,7 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 // Admit implements statemachine.Machine.
 func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	g.admission.now = now
-	batch := g.newBatch(g.registry, now)
+	batch := g.newBatch(g.block.Registry, now)
 	prepared := g.decodeTransaction(batch, encoded)
 	batch.Verify()
 	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
@@ -151,7 +151,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
 		case *ir.CheckpointTransaction:
 			if err = g.admitCheckpoint(transaction); err == nil {
-				isOwn := transaction.Checkpoint.Ledger == g.config.Ledger
+				isOwn := transaction.Checkpoint.Ledger == g.block.LedgerID
 				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
 			}
 		case *ir.StreamEndsTransaction:
@@ -180,8 +180,8 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 }
 
 func (g *Gateway) checkPause(link ir.LinkID) *ir.Error {
-	if g.registry.GetProfile(link).Link.Paused || g.ledger.Paused && !link.IsSettlement() {
-		return ir.Errorf(ir.CodePaused, "%s or its receiver is paused", g.registry.FormatLink(link))
+	if g.block.Registry.GetProfile(link).Link.Paused || g.block.Ledger.Paused && !link.IsSettlement() {
+		return ir.Errorf(ir.CodePaused, "%s or its receiver is paused", g.block.Registry.FormatLink(link))
 	}
 	return nil
 }
@@ -191,13 +191,13 @@ func (g *Gateway) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir
 	if err := g.checkPause(id); err != nil {
 		return err
 	}
-	limit := int64(g.registry.GetProfile(id).Link.RateLimit)
+	limit := int64(g.block.Registry.GetProfile(id).Link.RateLimit)
 	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
-		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.registry.FormatLink(id), limit)
+		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", g.block.Registry.FormatLink(id), limit)
 	}
 	if link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
 		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
-			g.registry.FormatLink(id), forgedSignaturesPerSecond)
+			g.block.Registry.FormatLink(id), forgedSignaturesPerSecond)
 	}
 	return nil
 }
@@ -208,7 +208,7 @@ func (g *Gateway) checkDelivery(
 	batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time,
 ) *ir.Error {
 	link := g.getLinkAdmission(delivery.Link)
-	record := g.registry.GetProfile(delivery.Link).Link
+	record := g.block.Registry.GetProfile(delivery.Link).Link
 	if link.delayErr != nil && link.delayedSequence == link.cursor+1 && delivery.Sequence > link.delayedSequence {
 		return link.delayErr // The relayer has pipelined this batch behind the delayed one, so it is no gap to log.
 	}
@@ -229,14 +229,14 @@ func (g *Gateway) checkDelivery(
 	if result.Err != nil {
 		return result.Err
 	}
-	return g.config.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint)
+	return g.block.Protocols[record.Protocol].CheckDelivery(g.speculate(delivery.Link, now), checkpoint)
 }
 
 // admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
 func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
 	link := g.getLinkAdmission(delivery.Link)
 	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
-	if g.registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
+	if g.block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
 		link.packetBudget.Add(-int64(max(len(bundle.Packets), 1)))
 	}
 	g.chargeSampledForgeries(delivery, &bundle, now)
@@ -290,7 +290,7 @@ func (g *Gateway) admitClientTransaction(
 	if err := checkClientTransaction(transaction, last, now); err != nil {
 		return err
 	}
-	if transaction.Sequence > last && !isInLog && !g.hasRulesV4() {
+	if transaction.Sequence > last && !isInLog && !g.block.HasRulesV4() {
 		if err := checkKeyTime(transaction, now); err != nil {
 			return err
 		}
@@ -323,7 +323,7 @@ func (g *Gateway) reportRefusal(transaction ir.Transaction, err *ir.Error, now i
 		return nil
 	}
 	key := reportKey{link: getLink(transaction), code: err.Code}
-	if g.registry.GetProfile(key.link) == nil || key.link.IsSettlement() {
+	if g.block.Registry.GetProfile(key.link) == nil || key.link.IsSettlement() {
 		key.link = 0 // keeps the number of keys bounded
 	}
 	limit := g.admission.reports[key]

@@ -50,14 +50,14 @@ func (g *Gateway) skipTo(stream *outStream, next uint64) {
 	stream.ConflictSequence = 0
 	if first := stream.messages.Next(); first < next {
 		stream.Settled.AddUnknown(first, next)
-		g.emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
+		g.block.Emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
 	}
 }
 
 // getAdvanceLimit returns the highest next sequence for which checkStreamLimits passes at the destination, at the
 // latest when that has decided the stream's earlier messages. It is far below the next incarnation's sequences.
 func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
-	offset, next := g.ledger.Incarnation.GetOffset(), stream.messages.Next()
+	offset, next := g.block.Ledger.Incarnation.GetOffset(), stream.messages.Next()
 	savedCount := stream.messages.getIndex(next) - stream.messages.getIndex(offset+1)
 	limit := max(offset+maxSequenceLead+savedCount, stream.HighestReported+1)
 	return max(min(limit, offset+ir.IncarnationSpan/2), next)
@@ -67,10 +67,10 @@ func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
 // messages took, so that the stream can be advanced past them.
 func (g *Gateway) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGroup) {
 	id := readClaimedID(packet.Header)
-	if !g.hasRulesV3() || g.registry.GetApplication(id.Application) == nil {
+	if !g.block.HasRulesV3() || g.block.Registry.GetApplication(id.Application) == nil {
 		return
 	}
-	stream := g.openOutStream(ir.Stream{Source: g.config.Ledger, Destination: id.Source, Application: id.Application})
+	stream := g.openOutStream(ir.Stream{Source: g.block.LedgerID, Destination: id.Source, Application: id.Application})
 	for _, group := range groups {
 		for _, outcomes := range group.Ranges {
 			stream.HighestReported = max(stream.HighestReported, outcomes.First+outcomes.Count-1)
@@ -82,9 +82,9 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may advance a stream")
-	case advance.Destination == g.config.Ledger || g.registry.GetLedger(advance.Destination) == nil:
+	case advance.Destination == g.block.LedgerID || g.block.Registry.GetLedger(advance.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination,
-			g.ledger.Name)
+			g.block.Ledger.Name)
 	case advance.Next > maxAdvancedSequence:
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
 			advance.Next, uint64(maxAdvancedSequence))
@@ -92,15 +92,15 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 	if _, err := g.getApplication(advance.Application); err != nil {
 		return err
 	}
-	id := ir.Stream{Source: g.config.Ledger, Destination: advance.Destination, Application: advance.Application}
+	id := ir.Stream{Source: g.block.LedgerID, Destination: advance.Destination, Application: advance.Application}
 	stream := g.openOutStream(id)
 	if advance.Next > stream.messages.Next() && len(stream.Settled.Unknown) >= maxSkippedRanges {
 		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
 	}
-	g.work.addWork(len(stream.Settled.Unknown))
-	if limit := g.getAdvanceLimit(stream); advance.Next > limit && g.hasRulesV3() {
+	g.block.Work.AddWork(len(stream.Settled.Unknown))
+	if limit := g.getAdvanceLimit(stream); advance.Next > limit && g.block.HasRulesV3() {
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, and %s is known to accept only up to %d",
-			advance.Next, g.registry.GetLedgerName(advance.Destination), limit)
+			advance.Next, g.block.Registry.GetLedgerName(advance.Destination), limit)
 	}
 	g.skipTo(stream, advance.Next)
 	return nil

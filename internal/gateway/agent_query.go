@@ -7,6 +7,6 @@ func (g *Gateway) NeedsHistorySearch(height uint64) bool {
 	if _, isCopied := g.findCheckpointCopy(height); isCopied {
 		return false
 	}
-	isEarlier := height < g.ledger.Incarnation.GetOffset()
-	return height <= g.state.Height && (isEarlier || height%ir.IncarnationSpan < g.checkpoints.First())
+	isEarlier := height < g.block.Ledger.Incarnation.GetOffset()
+	return height <= g.block.Height && (isEarlier || height%ir.IncarnationSpan < g.checkpoints.First())
 }

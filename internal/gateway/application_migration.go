@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -39,7 +40,7 @@ type obsoleteKeyspace struct {
 
 type keyValue struct{ key, value []byte }
 
-func (p keyValue) getWork() int { return keyWork + len(p.key) + len(p.value) }
+func (p keyValue) getWork() int { return block.KeyWork + len(p.key) + len(p.value) }
 
 // getNextKey returns the lowest key after the pair's.
 func (p keyValue) getNextKey() []byte { return append(bytes.Clone(p.key), 0) }
@@ -74,7 +75,7 @@ func (g *Gateway) continueMigration(a *application) bool {
 	if state.Migration == nil {
 		state.LastKeyspace++
 		state.Migration = &stateMigration{
-			Keyspace: state.LastKeyspace, RegistryVersion: g.registry.GetApplication(a.name).GetVersion(),
+			Keyspace: state.LastKeyspace, RegistryVersion: g.block.Registry.GetApplication(a.name).GetVersion(),
 		}
 	}
 	migration := state.Migration
@@ -96,7 +97,7 @@ func (g *Gateway) continueMigration(a *application) bool {
 		}
 	}
 	if len(readPairs(a.store, migration.Cursor, 1)) > 0 {
-		a.store.Prefetch(migration.Cursor, nil, migrationStepWork/keyWork)
+		a.store.Prefetch(migration.Cursor, nil, migrationStepWork/block.KeyWork)
 		return false
 	}
 	state.Obsolete = append(state.Obsolete, obsoleteKeyspace{Keyspace: state.Keyspace})
@@ -132,18 +133,18 @@ func (g *Gateway) addConverted(a *application, pair keyValue) (work int, err err
 	if err != nil {
 		return 0, err
 	}
-	target := a.openKeyspace(g.store, a.state.Migration.Keyspace)
+	target := a.openKeyspace(g.block.Store, a.state.Migration.Keyspace)
 	for _, added := range converted {
 		if target.Get(added.key) != nil {
 			return 0, fmt.Errorf("the new key %.200q is set twice", added.key)
 		}
 		target.Set(added.key, added.value)
-		g.block.effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
+		g.block.Effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
 		work += added.getWork()
 	}
 	requests, err := g.listBlockRequests(a, converted)
 	g.storeBlockRequests(requests)
-	return work + len(requests)*keyWork, err
+	return work + len(requests)*block.KeyWork, err
 }
 
 // listBlockRequests returns the times of the blocks that the next version needs for its pairs.
@@ -174,7 +175,7 @@ func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
 		return true
 	})
 	// All deletions come first, because a new key may pass from one old key to another.
-	target := a.openKeyspace(g.store, migration.Keyspace)
+	target := a.openKeyspace(g.block.Store, migration.Keyspace)
 	for _, pair := range changed {
 		outdated, err := g.convertPair(a, keyValue{key: pair.key, value: a.store.Get(pair.key)})
 		if err != nil {
@@ -183,7 +184,7 @@ func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
 		}
 		for _, removed := range outdated {
 			target.Delete(removed.key)
-			g.work.addWork(removed.getWork())
+			g.block.Work.AddWork(removed.getWork())
 		}
 	}
 	for _, pair := range changed {
@@ -192,7 +193,7 @@ func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
 			a.abortMigration(pair.key, err)
 			return
 		}
-		g.work.addWork(written)
+		g.block.Work.AddWork(written)
 	}
 }
 

@@ -52,7 +52,7 @@ func (q *applicationQuery) RunStep() (result inspect.QueryResult, isDone bool) {
 		q.Close()
 		q.startHandler()
 	}
-	defer q.gateway.suspendWorkMeter()()
+	defer q.gateway.block.SuspendWorkMeter()()
 	if q.view.err == nil {
 		if _, isSuspended := q.resume(); isSuspended {
 			return result, false
@@ -81,15 +81,9 @@ func (q *applicationQuery) Close() {
 	if q.view == nil {
 		return
 	}
-	defer q.gateway.suspendWorkMeter()()
+	defer q.gateway.block.SuspendWorkMeter()()
 	views := &q.application.queryViews
 	*views = slices.DeleteFunc(*views, func(view *queryView) bool { return view == q.view })
 	q.stop()
 	q.view, q.resume, q.stop = nil, nil, nil
-}
-
-// suspendWorkMeter discards the work that is counted until restore is called, because a query is no part of a block.
-func (g *Gateway) suspendWorkMeter() (restore func()) {
-	blockWork := g.work
-	return func() { g.work = blockWork }
 }

@@ -95,20 +95,20 @@ func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Erro
 
 // attachApplications connects the registry's applications to their state. A new one has nothing to migrate.
 func (g *Gateway) attachApplications() {
-	for _, record := range g.registry.Records().Applications {
+	for _, record := range g.block.Registry.Records().Applications {
 		application := g.applications[record.Name]
 		application.state = collections.OpenEntry(&g.state.Applications, record.Name)
 		application.state.Version = cmp.Or(application.state.Version, record.GetVersion())
-		application.selectVersion(g.store)
+		application.selectVersion(g.block.Store)
 	}
 }
 
 // rotateApplications yields the registry's applications. The first depends on the height, so all share a budget.
 func (g *Gateway) rotateApplications() iter.Seq[*application] {
 	return func(yield func(*application) bool) {
-		records := g.registry.Records().Applications
+		records := g.block.Registry.Records().Applications
 		for index := range records {
-			if !yield(g.applications[collections.GetRotated(records, index, g.state.Height).Name]) {
+			if !yield(g.applications[collections.GetRotated(records, index, g.block.Height).Name]) {
 				return
 			}
 		}
@@ -116,16 +116,16 @@ func (g *Gateway) rotateApplications() iter.Seq[*application] {
 }
 
 func (g *Gateway) isUpgrading(a *application) bool {
-	return a.state.Version < g.registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
+	return a.state.Version < g.block.Registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
 }
 
 // upgradeApplications ends a block with one step of each application towards the registry's version.
 // All handlers of a block therefore have one version.
 func (g *Gateway) upgradeApplications() {
 	for application := range g.rotateApplications() {
-		application.deleteObsoleteKeys(g.store)
+		application.deleteObsoleteKeys(g.block.Store)
 		if g.isUpgrading(application) && g.continueMigration(application) {
-			application.advanceVersion(g.store)
+			application.advanceVersion(g.block.Store)
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (g *Gateway) upgradeApplications() {
 func (g *Gateway) skipVersionsWithoutMigration() {
 	for application := range g.rotateApplications() {
 		for g.isUpgrading(application) && !application.needsMigration() {
-			application.advanceVersion(g.store)
+			application.advanceVersion(g.block.Store)
 		}
 	}
 }
@@ -157,7 +157,7 @@ func (g *Gateway) getApplicationWake() ir.Time {
 	for application := range g.rotateApplications() {
 		state := application.state
 		if g.isUpgrading(application) || len(state.Obsolete) > 0 {
-			return g.state.Time
+			return g.block.Time
 		}
 		wake = min(wake, state.Deferrals.Messages.getNextPass(), state.Deferrals.Callbacks.getNextPass())
 		for _, owned := range state.Deferrals.OwnedCallbacks {
@@ -168,13 +168,13 @@ func (g *Gateway) getApplicationWake() ir.Time {
 }
 
 func (g *Gateway) listApplications() (applications []inspect.Application) {
-	for _, record := range g.registry.Records().Applications {
+	for _, record := range g.block.Registry.Records().Applications {
 		state := g.state.Applications[record.Name]
 		deferred := &state.Deferrals
 		described := inspect.Application{
 			Name: record.Name, Version: state.Version, TargetVersion: record.GetVersion(),
 			MigrationError: state.MigrationError, DeferredCount: deferred.Messages.Count,
-			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: g.limits.DeferredBytes,
+			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: g.block.Limits.DeferredBytes,
 			DeferredCallbackCount: deferred.Callbacks.Count,
 		}
 		if state.Migration != nil {

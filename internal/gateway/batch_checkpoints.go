@@ -16,7 +16,7 @@ import (
 const maxCopiedCheckpoints = 1024
 
 func (g *Gateway) getCheckpointCopies(link *outboundLink) statemachine.Queue {
-	return g.store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
+	return g.block.Store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
 }
 
 // searchCheckpoints returns the index of the first checkpoint in copies that is not below height, or copies.Next().
@@ -30,7 +30,7 @@ func searchCheckpoints(copies statemachine.Queue, height uint64) uint64 {
 // at most before, below which the link needs none of g.checkpoints.
 func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64 {
 	oldestHeight := min(cmp.Or(link.OldestHeight, before), before)
-	if oldestHeight == before || !g.hasRulesV3() {
+	if oldestHeight == before || !g.block.HasRulesV3() {
 		return oldestHeight
 	}
 	first := persist.SearchQueueFromEnd(link.batches.First(), link.batches.Next(), func(sequence uint64) bool {

@@ -31,20 +31,20 @@ func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcom
 // mayLackUnboundResult reports whether a decision under rules version 1 may have had a result that is released and
 // that its source still needs. Nothing records which of them had one, and a restored source may have settled any.
 func (g *Gateway) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) bool {
-	return g.hasRulesV3() && verdict.IsExecuted() && g.registry.GetLedger(stream.Stream.Source).Incarnation > 0
+	return g.block.HasRulesV3() && verdict.IsExecuted() && g.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
 }
 
 // releaseDigests does not count the sequences that a restored source skipped as settled messages. They would
 // release the digests of the lost blocks' messages, which the operator is about to reconcile.
 func (g *Gateway) releaseDigests(digests *seqset.DigestLog, source ir.LedgerID, settled uint64) {
-	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || g.getSequenceOffset(source, settled) == 0 {
+	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || g.block.GetSequenceOffset(source, settled) == 0 {
 		digests.Release(settled)
 	}
 }
 
 // pruneDigests releases the digests of messages that settled long ago.
 func (g *Gateway) pruneDigests() {
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		return
 	}
 	for _, stream := range g.state.OutStreams {

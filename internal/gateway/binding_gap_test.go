@@ -3,13 +3,14 @@ package gateway
 import (
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 	const first, last = 1 << 40, 1<<40 + maxDecidedAboveGap + 5
 	stream := &inStream{SourceSettled: first + 5}
-	g := &Gateway{state: state{Version: stateVersion, InStreams: []*inStream{stream}}}
+	g := &Gateway{state: state{InStreams: []*inStream{stream}}, block: block.Context{State: &block.State{Version: block.StateVersion}}}
 	for sequence := uint64(first); sequence <= last; sequence++ {
 		stream.Decided.Add(sequence, ir.VerdictExecuted)
 	}

@@ -21,12 +21,12 @@ func (group *routeGroup) isBlockedGroup() bool {
 // follow a message of another group. It reports whether it moved any. Messages that the destination drops stay, because
 // resends of more groups would overflow its quota more often.
 func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (hasMoved bool) {
-	if !g.hasRulesV3() || origin.Channel != overflowChannel || origin.NoPath != nil || len(origin.Requests) > 0 {
+	if !g.block.HasRulesV3() || origin.Channel != overflowChannel || origin.NoPath != nil || len(origin.Requests) > 0 {
 		return false
 	}
 	// A move keeps origin from counting a failure, so without a recent outcome, a message stays if a failure of its
 	// path would explain the delay of its predecessor too.
-	now, mayHaveFailed := g.state.Time, g.hasRulesV4() && !g.hasTimelyOutcome(stream, origin)
+	now, mayHaveFailed := g.block.Time, g.block.HasRulesV4() && !g.hasTimelyOutcome(stream, origin)
 	for _, sequence := range origin.Unsettled.List(0, maxSweepLength) {
 		message := g.loadMessage(stream, sequence)
 		if g.getDueTime(stream, origin, origin.getLastAttempt(message)) > now ||
@@ -49,7 +49,7 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 			probe.Through = max(probe.Through, sequence)
 		}
 		g.moveMessage(stream, origin, group, message, header.Deadline)
-		if hasMoved = true; g.work.isSpent() {
+		if hasMoved = true; g.block.Work.IsSpent() {
 			break
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -50,16 +51,16 @@ func (g *Gateway) runCallback(call *callback) bool {
 	case err == nil:
 	case g.acceptDeferral(application, err):
 		record := call.encodeRecord()
-		g.work.addWork(keyWork + len(record))
+		g.block.Work.AddWork(block.KeyWork + len(record))
 		queue, schedule := g.openCallbackQueue(application, call.owner)
 		queue.Append(record)
 		application.state.Deferrals.CallbackBytes.Add(call.owner, uint64(len(record)))
-		schedule.addItem(g.state.Time)
+		schedule.addItem(g.block.Time)
 		return false
 	default:
-		g.state.Totals.CallbackErrors++
+		g.block.Totals.CallbackErrors++
 		refusal := ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err)
-		g.logClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
+		g.block.LogClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
 	}
 	return true
 }
@@ -71,16 +72,16 @@ type ownedCallbacks struct {
 }
 
 func (g *Gateway) getCallbackQueue(application *application, owner string) statemachine.Queue {
-	return g.store.Queue("callbacks/" + application.name + "/" + owner)
+	return g.block.Store.Queue("callbacks/" + application.name + "/" + owner)
 }
 
 // openCallbackQueue returns the queue for a deferred callback of owner, and its schedule.
 func (g *Gateway) openCallbackQueue(application *application, owner string) (statemachine.Queue, *passSchedule) {
 	d := &application.state.Deferrals
-	if !g.hasRulesV3() {
+	if !g.block.HasRulesV3() {
 		return application.callbacks, &d.Callbacks
 	}
-	g.work.addWork(stepWork * len(d.OwnedCallbacks))
+	g.block.Work.AddWork(block.StepWork * len(d.OwnedCallbacks))
 	index := slices.IndexFunc(d.OwnedCallbacks, func(owned *ownedCallbacks) bool { return owned.Owner == owner })
 	if index < 0 {
 		index, d.OwnedCallbacks = len(d.OwnedCallbacks), append(d.OwnedCallbacks, &ownedCallbacks{Owner: owner})
@@ -89,7 +90,7 @@ func (g *Gateway) openCallbackQueue(application *application, owner string) (sta
 }
 
 func (g *Gateway) retryDeferredCallbacks() {
-	defer g.work.setClass(g.work.setClass(workCallbacks))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCallbacks))
 	for application := range g.rotateApplications() {
 		d := &application.state.Deferrals
 		g.runCallbackPass(application, application.callbacks, &d.Callbacks)
@@ -105,9 +106,9 @@ func (g *Gateway) retryDeferredCallbacks() {
 }
 
 func (g *Gateway) runCallbackPass(application *application, queue statemachine.Queue, schedule *passSchedule) {
-	schedule.runPass(g.state.Time, &g.work, func() bool {
+	schedule.runPass(g.block.Time, &g.block.Work, func() bool {
 		record := bytes.Clone(queue.Read(queue.First()))
-		g.work.addWork(messageWork + len(record))
+		g.block.Work.AddWork(block.MessageWork + len(record))
 		queue.Release(queue.First() + 1)
 		schedule.Count--
 		call := decodeCallback(record)
@@ -119,9 +120,9 @@ func (g *Gateway) runCallbackPass(application *application, queue statemachine.Q
 // checkCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
 // limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
 func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir.Error {
-	quota, limit := &application.state.Deferrals.CallbackBytes, g.limits.DeferredBytes
+	quota, limit := &application.state.Deferrals.CallbackBytes, g.block.Limits.DeferredBytes
 	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
-	if quota.Used[owner] <= limit/16 || g.work.class == workCallbacks || quota.Allows(owner, 1, limit) {
+	if quota.Used[owner] <= limit/16 || g.block.Work.GetClass() == block.WorkCallbacks || quota.Allows(owner, 1, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,

@@ -50,7 +50,7 @@ func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
 		if bytes.HasPrefix(first, start) {
 			start = first
 		}
-		if keys = persist.AppendKeys(keys, g.store, start, limit); len(keys) == limit {
+		if keys = persist.AppendKeys(keys, g.block.Store, start, limit); len(keys) == limit {
 			break
 		}
 	}
@@ -59,10 +59,10 @@ func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
 
 func (g *Gateway) describeStalledChannel(name []byte) (stalled inspect.StalledChannel) {
 	var since uint64
-	persist.DecodeFields(g.store.Get(persist.AddPrefix(persist.PrefixStall, name)), &stalled.Waiting, &since)
+	persist.DecodeFields(g.block.Store.Get(persist.AddPrefix(persist.PrefixStall, name)), &stalled.Waiting, &since)
 	stalled.Since = ir.Time(since)
 	stalled.Stream, stalled.Sender, stalled.Channel = persist.DecodeChannel(name)
-	stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.store, name: name}.findGap()
+	stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.block.Store, name: name}.findGap()
 	return stalled
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -15,10 +16,10 @@ func (group *routeGroup) isChannelGroup() bool { return group.Channel != "" && !
 
 // hasUnsettledPredecessor reports whether oldest, a channel group's oldest message, follows one of another group.
 func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
-	if !g.hasRulesV3() || !group.isChannelGroup() {
+	if !g.block.HasRulesV3() || !group.isChannelGroup() {
 		return false
 	}
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	return stream.findGroup(oldest.decodeHeader().Extension.Predecessor) != nil
 }
 
@@ -28,7 +29,7 @@ func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, 
 // messages. An outcome does not count, because an overloaded hub always passes some.
 func (g *Gateway) isBlockedOnWorkingPath(stream *outStream, group *routeGroup, path ir.Path) bool {
 	probe := group.Retry.Probe
-	if !g.hasRulesV3() || !group.isChannelGroup() || path != group.Route.Path || probe != nil && !probe.IsBlocked {
+	if !g.block.HasRulesV3() || !group.isChannelGroup() || path != group.Route.Path || probe != nil && !probe.IsBlocked {
 		return false
 	}
 	return g.hasTimelyAnswer(stream, group, func(retry *retryState) ir.Time { return retry.DroppedAt })
@@ -36,9 +37,9 @@ func (g *Gateway) isBlockedOnWorkingPath(stream *outStream, group *routeGroup, p
 
 // hasTimelyAnswer reports whether getTime is within the overdue slack for any group with the owner and path of group.
 func (g *Gateway) hasTimelyAnswer(stream *outStream, group *routeGroup, getTime func(*retryState) ir.Time) bool {
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	path := group.Route.Path
-	expectedAt := g.state.Time.Add(-getOverdueSlack(path, group.Route.Floor))
+	expectedAt := g.block.Time.Add(-getOverdueSlack(path, group.Route.Floor))
 	return slices.ContainsFunc(stream.Groups, func(other *routeGroup) bool {
 		return other.Route.Path == path && other.hasSameOwner(&group.groupKey) && getTime(&other.Retry) > expectedAt
 	})
@@ -79,10 +80,10 @@ func (g *Gateway) hasTimelyOutcome(stream *outStream, group *routeGroup) bool {
 // startChannelResends lets the acknowledged probe of confirmed count for its owner's channel groups that probe path
 // too. Their probes get no answer while they wait for a predecessor.
 func (g *Gateway) startChannelResends(stream *outStream, confirmed *routeGroup, path ir.Path) {
-	if !g.hasRulesV3() || !confirmed.acceptsDeferral() {
+	if !g.block.HasRulesV3() || !confirmed.acceptsDeferral() {
 		return
 	}
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	for _, group := range stream.Groups {
 		probe := group.Retry.Probe
 		if probe != nil && probe.Attempt.Path == path && group.isChannelGroup() &&
@@ -95,10 +96,10 @@ func (g *Gateway) startChannelResends(stream *outStream, confirmed *routeGroup, 
 // resendPredecessor advances the resend of the group that has the predecessor of message, if that takes the same
 // path. It returns false while that resend has not reached the predecessor.
 func (g *Gateway) resendPredecessor(stream *outStream, group *routeGroup, message *savedMessage) bool {
-	if !g.hasRulesV3() || !group.isChannelGroup() {
+	if !g.block.HasRulesV3() || !group.isChannelGroup() {
 		return true
 	}
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	predecessor := message.decodeHeader().Extension.Predecessor
 	other := stream.findGroup(predecessor)
 	if other == nil || other == group || other.IsRouteStale {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
@@ -31,7 +32,7 @@ func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
 	case c.last == 0 && g.state.ChannelCount >= maxChannelsV1:
 		return ir.Errorf(ir.CodeBacklogFull,
 			"%s has opened %d ordered channels, which is the limit; use an existing channel",
-			g.ledger.Name, maxChannelsV1)
+			g.block.Ledger.Name, maxChannelsV1)
 	}
 	return nil
 }
@@ -49,12 +50,12 @@ type channelV1 struct {
 
 func (g *Gateway) loadChannel(name []byte) *channelV1 {
 	c := &channelV1{name: name, next: 1}
-	c.isStored = persist.DecodeFields(g.store.Get(persist.AddPrefix(persist.PrefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
+	c.isStored = persist.DecodeFields(g.block.Store.Get(persist.AddPrefix(persist.PrefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
 	return c
 }
 
 func (g *Gateway) saveChannel(c *channelV1) {
-	g.store.Set(persist.AddPrefix(persist.PrefixInChannel, c.name), persist.EncodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
+	g.block.Store.Set(persist.AddPrefix(persist.PrefixInChannel, c.name), persist.EncodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
 }
 
 func (c *channelV1) isClosedFor(channelSequence uint64) bool {
@@ -105,7 +106,7 @@ func (g *Gateway) orderMessage(
 	position := header.ChannelSequence
 	failure := g.findFailure(packet, header)
 	switch isTaken := position < c.next || position == c.closedAt; {
-	case isTaken && g.hasRulesV1():
+	case isTaken && g.block.HasRulesV1():
 		return 0, ir.Errorf(ir.CodeDuplicateMessage, "another message has taken sequence %d of channel %q",
 			position, header.Channel)
 	case isTaken || c.isClosedFor(position):
@@ -128,7 +129,7 @@ func (g *Gateway) orderMessage(
 
 func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, header *ir.Header) *ir.Error {
 	key := persist.GetMessageKey(persist.PrefixEarly, stream.Stream, header.ID.Sequence)
-	if g.store.Get(key) != nil {
+	if g.block.Store.Get(key) != nil {
 		return ir.Errorf(ir.CodeDuplicateMessage, "a different message with this identity waits for its predecessor")
 	}
 	bundle := ir.EncodeBundle([]*ir.Packet{packet})
@@ -138,17 +139,17 @@ func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, 
 			used += other.EarlyBytes
 		}
 	}
-	if used+uint64(len(bundle)) > g.limits.EarlyBytes {
+	if used+uint64(len(bundle)) > g.block.Limits.EarlyBytes {
 		return ir.Errorf(ir.CodeBacklogFull, "%d bytes from this source wait for a predecessor, the limit is %d; the source will resend the message",
-			used, g.limits.EarlyBytes)
+			used, g.block.Limits.EarlyBytes)
 	}
-	g.store.Set(key, bundle)
-	g.store.Set(c.getEarlyKey(header.ChannelSequence), persist.EncodeFields(header.ID.Sequence, uint64(len(bundle))))
+	g.block.Store.Set(key, bundle)
+	g.block.Store.Set(c.getEarlyKey(header.ChannelSequence), persist.EncodeFields(header.ID.Sequence, uint64(len(bundle))))
 	stream.EarlyBytes += uint64(len(bundle))
 	c.waiting++
 	if c.waiting == 1 {
-		c.stalledSince = uint64(g.state.Time)
-		g.store.Set(persist.AddPrefix(persist.PrefixStalled, c.name), []byte{1})
+		c.stalledSince = uint64(g.block.Time)
+		g.block.Store.Set(persist.AddPrefix(persist.PrefixStalled, c.name), []byte{1})
 	}
 	return nil
 }
@@ -156,25 +157,25 @@ func (g *Gateway) storeEarly(stream *inStream, c *channelV1, packet *ir.Packet, 
 // removeEarly drops the message that waits at channelSequence, if there is one.
 func (g *Gateway) removeEarly(stream *inStream, c *channelV1, channelSequence uint64) {
 	var sequence, size uint64
-	if !persist.DecodeFields(g.store.Get(c.getEarlyKey(channelSequence)), &sequence, &size) {
+	if !persist.DecodeFields(g.block.Store.Get(c.getEarlyKey(channelSequence)), &sequence, &size) {
 		return
 	}
-	g.store.Delete(c.getEarlyKey(channelSequence))
-	g.store.Delete(persist.GetMessageKey(persist.PrefixEarly, stream.Stream, sequence))
+	g.block.Store.Delete(c.getEarlyKey(channelSequence))
+	g.block.Store.Delete(persist.GetMessageKey(persist.PrefixEarly, stream.Stream, sequence))
 	stream.EarlyBytes -= size
 	c.waiting--
 	if c.waiting == 0 {
-		g.store.Delete(persist.AddPrefix(persist.PrefixStalled, c.name))
+		g.block.Store.Delete(persist.AddPrefix(persist.PrefixStalled, c.name))
 	}
 }
 
 // loadEarly returns the waiting packet of a message with its header, or nil.
 func (g *Gateway) loadEarly(stream ir.Stream, sequence uint64) (*ir.Packet, ir.Header) {
-	bundle := g.store.Get(persist.GetMessageKey(persist.PrefixEarly, stream, sequence))
+	bundle := g.block.Store.Get(persist.GetMessageKey(persist.PrefixEarly, stream, sequence))
 	if bundle == nil {
 		return nil, ir.Header{}
 	}
-	packets, err := ir.DecodeBundle(g.network, bundle)
+	packets, err := ir.DecodeBundle(g.block.Network, bundle)
 	persist.CheckStored(err)
 	header, err := ir.DecodeHeader(packets[0].Header)
 	persist.CheckStored(err)
@@ -187,9 +188,9 @@ func (g *Gateway) findDrainable(c *channelV1) (sequence uint64, ok bool) {
 		return 0, false
 	}
 	var size uint64
-	ok = persist.DecodeFields(g.store.Get(c.getEarlyKey(c.next)), &sequence, &size)
+	ok = persist.DecodeFields(g.block.Store.Get(c.getEarlyKey(c.next)), &sequence, &size)
 	if !ok && c.closedAt != 0 {
-		g.store.Scan(c.getEarlyKey(c.closedAt), persist.GetPrefixEnd(persist.AddPrefix(persist.PrefixEarlyIndex, c.name)), func(_, value []byte) bool {
+		g.block.Store.Scan(c.getEarlyKey(c.closedAt), persist.GetPrefixEnd(persist.AddPrefix(persist.PrefixEarlyIndex, c.name)), func(_, value []byte) bool {
 			ok = persist.DecodeFields(value, &sequence, &size)
 			return false
 		})
@@ -200,13 +201,13 @@ func (g *Gateway) findDrainable(c *channelV1) (sequence uint64, ok bool) {
 // drainChannelsV1 decides waiting messages whose turn has come. A channel with more of them goes to
 // the end of the list.
 func (g *Gateway) drainChannelsV1() {
-	for budget := maxDrainedPerBlock; budget > 0 && len(g.state.Draining) > 0 && !g.work.isSpent(); {
+	for budget := block.MaxDrainedPerBlock; budget > 0 && len(g.state.Draining) > 0 && !g.block.Work.IsSpent(); {
 		c := g.loadChannel(g.state.Draining[0])
 		g.state.Draining = g.state.Draining[1:]
 		id, _, _ := persist.DecodeChannel(c.name)
 		stream := g.inStreams[id]
 		sequence, ok := g.findDrainable(c)
-		for ; ok && budget > 0 && !g.work.isSpent(); budget-- {
+		for ; ok && budget > 0 && !g.block.Work.IsSpent(); budget-- {
 			g.drainMessage(stream, c, sequence)
 			sequence, ok = g.findDrainable(c)
 		}
@@ -229,17 +230,17 @@ func (g *Gateway) drainMessage(stream *inStream, c *channelV1, sequence uint64) 
 		reason, err = g.orderMessage(stream, c, packet, &header)
 	}
 	if reason != 0 {
-		err = g.storeWaiting(stream, packet, &header, reason, g.state.Time)
+		err = g.storeWaiting(stream, packet, &header, reason, g.block.Time)
 	}
 	if err != nil {
-		g.refusePacket(packet, &header, err)
+		g.block.RefusePacket(packet, &header, err)
 	}
 }
 
 // closeStalledChannelsV1 lets the next drains release the early messages of source, which have an unknown outcome
 // after a restore, like their predecessors. Limits.EarlyBytes bounds the channels of each source.
 func (g *Gateway) closeStalledChannelsV1(source ir.LedgerID) {
-	for _, key := range persist.AppendKeys(nil, g.store, []byte{persist.PrefixStalled}, math.MaxInt) {
+	for _, key := range persist.AppendKeys(nil, g.block.Store, []byte{persist.PrefixStalled}, math.MaxInt) {
 		c := g.loadChannel(key[1:])
 		if stream, _, _ := persist.DecodeChannel(c.name); stream.Source == source {
 			c.closedAt = min(cmp.Or(c.closedAt, c.next), c.next)

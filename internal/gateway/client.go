@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -38,7 +39,7 @@ func encodeProducer(transaction *ir.ClientTransaction) []byte {
 func (g *Gateway) loadProducer(key []byte, transaction *ir.ClientTransaction) producer {
 	p := producer{key: key, sender: transaction.Sender, last: transaction.Acknowledged}
 	p.acknowledged = p.last
-	if stored := g.store.Get(persist.AddPrefix(persist.PrefixProducer, key)); stored != nil {
+	if stored := g.block.Store.Get(persist.AddPrefix(persist.PrefixProducer, key)); stored != nil {
 		reader := wire.NewReader(stored)
 		p.isKnown, p.last, p.acknowledged, p.expiresAt = true, reader.Uint(), reader.Uint(), reader.Uint()
 		if p.isShared = reader.Remaining() > 0; p.isShared {
@@ -55,7 +56,7 @@ func (g *Gateway) saveProducer(p *producer) {
 	if p.isShared {
 		value = appendChannelFences(wire.AppendUint(value, p.responseBytes), p.fences)
 	}
-	g.store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), value)
+	g.block.Store.Set(persist.AddPrefix(persist.PrefixProducer, p.key), value)
 }
 
 // checkClientTransaction checks a transaction of a producer whose last sequence is last.
@@ -82,7 +83,7 @@ func checkClientTransaction(transaction *ir.ClientTransaction, last uint64, now 
 func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, operationsHash ir.Hash, payloadHashes []ir.Hash) ([]byte, *ir.Error) {
 	key := encodeProducer(transaction)
 	p := g.loadProducer(key, transaction)
-	if err := checkClientTransaction(transaction, p.last, g.state.Time); err != nil {
+	if err := checkClientTransaction(transaction, p.last, g.block.Time); err != nil {
 		return nil, err
 	}
 	if transaction.Sequence <= p.last {
@@ -98,7 +99,7 @@ func (g *Gateway) applyClientTransaction(transaction *ir.ClientTransaction, oper
 	p.fences.removeAcknowledged(transaction.Acknowledged)
 	response := ir.Response{Results: g.applyOperations(transaction, payloadHashes, &p.fences)}
 	encoded := response.Encode()
-	if !p.isShared && !g.hasRulesV1() {
+	if !p.isShared && !g.block.HasRulesV1() {
 		p.isShared = true
 		g.state.Shares.Producers.Add(p.sender, 1)
 	}
@@ -136,15 +137,15 @@ func (g *Gateway) checkProducerShares(p *producer) *ir.Error {
 
 // expireProducers forgets the producers whose transactions can no longer be replayed.
 func (g *Gateway) expireProducers() {
-	defer g.work.setClass(g.work.setClass(workCleanup))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCleanup))
 	for range min(maxProducerExpiries, g.producerExpiries.Next()-g.producerExpiries.First()) {
 		reader := wire.NewReader(g.producerExpiries.Read(g.producerExpiries.First()))
-		if ir.ReadTime(reader) > g.state.Time || g.work.isSpent() {
+		if ir.ReadTime(reader) > g.block.Time || g.block.Work.IsSpent() {
 			return
 		}
 		key := reader.Rest()
 		p := g.loadProducer(key, &ir.ClientTransaction{Sender: ir.ReadName(wire.NewReader(key))})
-		isExpired := ir.Time(p.expiresAt) <= g.state.Time
+		isExpired := ir.Time(p.expiresAt) <= g.block.Time
 		if isExpired {
 			if g.releaseResponses(&p, p.last); p.acknowledged < p.last {
 				g.saveProducer(&p)
@@ -156,7 +157,7 @@ func (g *Gateway) expireProducers() {
 			g.producerExpiries.Append(append(persist.EncodeFields(p.expiresAt), key...))
 			continue
 		}
-		g.store.Delete(persist.AddPrefix(persist.PrefixProducer, key))
+		g.block.Store.Delete(persist.AddPrefix(persist.PrefixProducer, key))
 		g.deleteProducerIncarnation(key)
 		g.state.ProducerCount--
 		if p.isShared {

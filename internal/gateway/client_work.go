@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
@@ -9,7 +10,7 @@ import (
 // A transaction's work has two parts. The leader can estimate the part that follows from its size. It
 // limits that per client, and closes a block at statemachine.MaxBlockWork. The extra work of handlers,
 // route searches and stored responses shows only in Apply, which limits it per client too. Thus one
-// client's transactions cannot use up the budget of workClients.
+// client's transactions cannot use up the budget of block.WorkClients.
 const (
 	// operationWork is the constant for an operation with its result.
 	operationWork = 512
@@ -19,7 +20,7 @@ const (
 	// call's input. It covers the decoding of JSON.
 	inputByteWork = 48
 	// maxTransactionWork bounds the operations of one transaction.
-	maxTransactionWork = maxHandlerWork
+	maxTransactionWork = block.MaxHandlerWork
 	// pendingWorkSlack is the estimated work that a client may have in blocks that are final but not applied.
 	pendingWorkSlack = 32 << 20
 )
@@ -31,7 +32,7 @@ var (
 
 // estimateWork bounds the work of itemCount plain sends or packets in a transaction of size bytes.
 func estimateWork(size, itemCount int) int {
-	return transactionWork + size + itemCount*(operationWork+messageWork+keyWork)
+	return transactionWork + size + itemCount*(operationWork+block.MessageWork+block.KeyWork)
 }
 
 // estimateComputation returns what the leader adds to estimateWork for the calls among operations.
@@ -62,7 +63,7 @@ type clientAdmission struct {
 // checkClientLoad says whether the leader may admit another transaction of client.
 func (g *Gateway) checkClientLoad(client string, now ir.Time) *ir.Error {
 	admitted := &g.admission.clients
-	delay := g.ledger.FinalityDelay + g.ledger.BlockInterval
+	delay := g.block.Ledger.FinalityDelay + g.block.Ledger.BlockInterval
 	maxPending := pendingWorkSlack + uint64(estimatedWorkRate.PerSecond*int64(delay)/int64(ir.Second))
 	if admitted.pending.Used[client] >= maxPending || !admitted.rate.HasTokens(client, now, estimatedWorkRate) ||
 		!g.state.Shares.ExtraWork.HasTokens(client, now, extraWorkRate) {
@@ -76,19 +77,19 @@ func (g *Gateway) checkClientLoad(client string, now ir.Time) *ir.Error {
 func (g *Gateway) applyWithinShare(
 	transaction *ir.ClientTransaction, prepared *preparedTransaction,
 ) ([]byte, *ir.Error) {
-	defer g.work.setClass(g.work.setClass(workClients))
-	rate, client, now := &g.state.Shares.ExtraWork, transaction.Sender, g.state.Time
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkClients))
+	rate, client, now := &g.state.Shares.ExtraWork, transaction.Sender, g.block.Time
 	switch {
 	case !rate.HasTokens(client, now, extraWorkRate):
 		return nil, newClientOverloadError(client)
-	case g.work.isSpent():
-		return nil, ir.Errorf(ir.CodeOverloaded, "block %d has no budget left for clients; retry later", g.state.Height)
+	case g.block.Work.IsSpent():
+		return nil, ir.Errorf(ir.CodeOverloaded, "block %d has no budget left for clients; retry later", g.block.Height)
 	}
-	start := g.work.getUsed()
+	start := g.block.Work.GetUsed()
 	response, err := g.applyClientTransaction(transaction, prepared.operationsHash, prepared.payloadHashes)
-	g.work.addWork(transactionWork + len(response))
+	g.block.Work.AddWork(transactionWork + len(response))
 	estimated := prepared.estimatedWork - estimateComputation(transaction.Operations)
-	if extra := g.work.getUsed() - start - estimated; extra > 0 && !g.hasRulesV1() {
+	if extra := g.block.Work.GetUsed() - start - estimated; extra > 0 && !g.block.HasRulesV1() {
 		rate.TakeTokens(client, int64(extra), now, extraWorkRate)
 	}
 	return response, err

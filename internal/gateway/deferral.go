@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
@@ -74,11 +75,11 @@ func (s *passSchedule) getNextPass() ir.Time {
 }
 
 // runPass calls retryNext if a pass is due. retryNext reports whether its item left, and then lowers Count.
-func (s *passSchedule) runPass(now ir.Time, work *workMeter, retryNext func() bool) {
-	if s.getNextPass() <= now && !work.isSpent() {
+func (s *passSchedule) runPass(now ir.Time, work *block.WorkMeter, retryNext func() bool) {
+	if s.getNextPass() <= now && !work.IsSpent() {
 		successCount, failureCount := 0, uint64(0)
 		hasMore := func() bool { return failureCount < min(s.Count, maxFailedRetries) }
-		for hasMore() && successCount < maxDrainedPerBlock && !work.isSpent() {
+		for hasMore() && successCount < block.MaxDrainedPerBlock && !work.IsSpent() {
 			s.UntriedCount -= min(s.UntriedCount, 1)
 			failureCount++
 			if retryNext() {
@@ -94,7 +95,7 @@ func (s *passSchedule) runPass(now ir.Time, work *workMeter, retryNext func() bo
 
 // acceptDeferral reports whether a handler's error defers it, and then records the reason.
 func (g *Gateway) acceptDeferral(application *application, err error) bool {
-	if g.hasRulesV1() || !app.IsDeferral(err) {
+	if g.block.HasRulesV1() || !app.IsDeferral(err) {
 		return false
 	}
 	application.state.Deferrals.Reason = cmp.Or(ir.TruncateText(err.Error(), maxDeferralReasonSize), "no reason given")
@@ -104,12 +105,12 @@ func (g *Gateway) acceptDeferral(application *application, err error) bool {
 // storeDeferralReason keeps the reason of the message that was just deferred, for its status.
 func (g *Gateway) storeDeferralReason(id ir.MessageID) {
 	reason := g.applications[id.Application].state.Deferrals.Reason
-	g.store.Set(persist.GetMessageKey(persist.PrefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
+	g.block.Store.Set(persist.GetMessageKey(persist.PrefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
 }
 
 func (g *Gateway) retryDeferredMessages() {
 	for application := range g.rotateApplications() {
-		application.state.Deferrals.Messages.runPass(g.state.Time, &g.work, func() bool {
+		application.state.Deferrals.Messages.runPass(g.block.Time, &g.block.Work, func() bool {
 			return g.resumeWaiting(g.selectDeferred(application))
 		})
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -13,27 +14,27 @@ import (
 var dropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
 
 func (g *Gateway) isDropNotice(outcome ir.Outcome) bool {
-	return outcome.Verdict == dropNotice.Verdict && bytes.Equal(outcome.Result, dropNotice.Result) && g.hasRulesV3()
+	return outcome.Verdict == dropNotice.Verdict && bytes.Equal(outcome.Result, dropNotice.Result) && g.block.HasRulesV3()
 }
 
 // reportDrop answers an attempt over path whose message was not stored. It confirms no probe, because the resend
 // would be dropped too. A source with earlier rules would take the notice for a deferral.
 func (g *Gateway) reportDrop(stream *inStream, path ir.Path, sequence uint64) {
-	if g.hasRulesV3() && g.registry.GetLedger(stream.Stream.Source).HasRulesV3() {
+	if g.block.HasRulesV3() && g.block.Registry.GetLedger(stream.Stream.Source).HasRulesV3() {
 		g.scheduleAcknowledgement(stream, &ir.Attempt{Number: 1, Path: path}).Dropped.Add(sequence)
 	}
 }
 
 // applyDropNotice marks the groups with a message in dropped. Its work does not grow with dropped.Count.
 func (g *Gateway) applyDropNotice(stream *outStream, dropped ir.OutcomeRange, path ir.Path) {
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	for _, group := range stream.Groups {
 		switch {
 		case !group.hasUnsettled(dropped):
 		case group.isDeferred():
 			group.Dropped.AddRange(dropped.First, dropped.First+dropped.Count)
 		case path == group.Route.Path:
-			group.Retry.DroppedAt = g.state.Time
+			group.Retry.DroppedAt = g.block.Time
 		}
 	}
 }
@@ -41,7 +42,7 @@ func (g *Gateway) applyDropNotice(stream *outStream, dropped ir.OutcomeRange, pa
 // hasRecentDrops reports whether a notice has arrived over the group's path within a round trip.
 func (g *Gateway) hasRecentDrops(stream *outStream, group *routeGroup) bool {
 	droppedAt := group.Retry.DroppedAt
-	return droppedAt != 0 && g.state.Time < droppedAt.Add(g.getRoundTrip(stream, group.Route.Path))
+	return droppedAt != 0 && g.block.Time < droppedAt.Add(g.getRoundTrip(stream, group.Route.Path))
 }
 
 // resendDropped adds one block's worth of a deferred group's dropped messages to a probe, in round-robin order.

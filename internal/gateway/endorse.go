@@ -9,7 +9,7 @@ import (
 
 // GetValidators implements statemachine.Machine.
 func (g *Gateway) GetValidators() statemachine.Validators {
-	keySet := g.registry.GetValidators(g.config.Ledger)
+	keySet := g.block.Registry.GetValidators(g.block.LedgerID)
 	epoch := keySet.GetEpoch(keySet.Active)
 	return statemachine.Validators{Epoch: keySet.Active, Keys: epoch.Keys, Threshold: epoch.Threshold}
 }
@@ -36,5 +36,5 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			isTrue = g.isStatusTrue(claimed)
 		}
 	}
-	return ir.HashStatement(g.network, encoded), isTrue
+	return ir.HashStatement(g.block.Network, encoded), isTrue
 }

@@ -24,11 +24,11 @@ func newExpiryState() expiryState {
 // sweepExpired moves expired messages to the settlement group, with an expire attempt each. The
 // destination answers with the outcome that it has, or decides that they expired.
 func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
-	now, expiry := g.state.Time, &group.Expiry
+	now, expiry := g.block.Time, &group.Expiry
 	sequences := group.Unsettled.List(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
-		if g.work.isSpent() {
+		if g.block.Work.IsSpent() {
 			return
 		}
 		message := g.loadMessage(stream, sequence)
@@ -47,7 +47,7 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 			settlement := g.openSettlementGroup(stream, group)
 			g.retryFromBudget(stream, group, message, g.startAttempt(stream, settlement.Route.Path))
 			g.addToGroup(stream, settlement, message, deadline)
-			if g.hasRulesV3() {
+			if g.block.HasRulesV3() {
 				group.Failover.ExpiryDueAt = now.Add(g.getRoundTrip(stream, settlement.Route.Path) + maxCongestionDelay)
 			}
 			group.remove(sequence)
@@ -58,7 +58,7 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		expiry.Next = sequence + 1
 	}
 	if isComplete {
-		expiry.At = g.scheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
+		expiry.At = g.block.ScheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
 		expiry.Next = 0
 		expiry.Earliest = ir.Never
 	}

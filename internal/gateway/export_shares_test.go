@@ -31,7 +31,7 @@ func (g *Gateway) CountHeldShares() int {
 		count += len(link.Reserve.Charges.Used)
 	}
 	// A closed channel counts until it is deleted.
-	if g.state.OwnedChannels.Total != uint64(len(persist.AppendKeys(nil, g.store, []byte{persist.PrefixClosedChannel}, math.MaxInt))) {
+	if g.state.OwnedChannels.Total != uint64(len(persist.AppendKeys(nil, g.block.Store, []byte{persist.PrefixClosedChannel}, math.MaxInt))) {
 		count++
 	}
 	return count

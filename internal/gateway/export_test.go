@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 )
 
@@ -19,7 +20,7 @@ const RetainedDigests = seqset.RetainedDigests
 
 // CountKeys returns the number of the store's keys that contain text.
 func (g *Gateway) CountKeys(text string) (count int) {
-	g.store.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+	g.block.Store.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
 		if bytes.Contains(key, []byte(text)) {
 			count++
 		}
@@ -37,9 +38,9 @@ func SetMaxChannelsV1(t *testing.T, limit uint64) {
 
 // MeasureWork returns the work that read adds, which includes the bytes of each message that it loads.
 func (g *Gateway) MeasureWork(read func()) int {
-	before := g.work.getUsed()
+	before := g.block.Work.GetUsed()
 	read()
-	return g.work.getUsed() - before
+	return g.block.Work.GetUsed() - before
 }
 
 // MeasureCheckpointCopies returns the size of all links' copies of checkpoints.
@@ -50,9 +51,9 @@ func (g *Gateway) MeasureCheckpointCopies() (size uint64) {
 	return size
 }
 
-// SetWorkLimits sets the budgets of workClients and workTimers until the end of t, which must not be parallel.
+// SetWorkLimits sets the budgets of block.WorkClients and block.WorkTimers until the end of t, which must not be parallel.
 func SetWorkLimits(t *testing.T, clientLimit, timerLimit int) {
-	previous := workLimits
-	workLimits[workClients], workLimits[workTimers] = clientLimit, timerLimit
-	t.Cleanup(func() { workLimits = previous })
+	previous := block.WorkLimits
+	block.WorkLimits[block.WorkClients], block.WorkLimits[block.WorkTimers] = clientLimit, timerLimit
+	t.Cleanup(func() { block.WorkLimits = previous })
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -89,14 +90,14 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 		for index, link := range failure.Path.Links() {
 			links[link] += failure.Count
 			if index > 0 {
-				ledgers[g.registry.GetProfile(link).From.ID] += failure.Count
+				ledgers[g.block.Registry.GetProfile(link).From.ID] += failure.Count
 			}
 		}
 	}
 	return func(route routing.Route) int {
 		penalty := paths[route.Path]
 		for _, link := range route.Path.Links() {
-			penalty += links[link] + ledgers[g.registry.GetProfile(link).From.ID]
+			penalty += links[link] + ledgers[g.block.Registry.GetProfile(link).From.ID]
 		}
 		return penalty
 	}
@@ -106,20 +107,20 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 // path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
 func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) routing.Route {
-	failover, now := &group.Failover, g.state.Time
+	failover, now := &group.Failover, g.block.Time
 	failover.recordFailure(failed, now)
 	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
 	remaining := oldest.decodeHeader().Deadline.Sub(now)
 	request := g.newRouteRequest(stream, group)
 	getPenalty := g.newPenalty(failover.Failures)
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
-	route, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
-	slow, found := routing.FindAlternate(g.registry, request, remaining, getPenalty)
+	route, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)
+	slow, found := routing.FindAlternate(g.block.Registry, request, remaining, getPenalty)
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
 		route, ok = slow, true
-	} else if g.hasRulesV3() && found && slow.Floor > maxFloor {
+	} else if g.block.HasRulesV3() && found && slow.Floor > maxFloor {
 		if remaining = group.getEarliestDeadline(oldest).Sub(now); remaining < slow.Floor {
-			slow, found = routing.FindAlternate(g.registry, request, remaining, getPenalty)
+			slow, found = routing.FindAlternate(g.block.Registry, request, remaining, getPenalty)
 		}
 		lead := 2 * untilNextTry
 		if !ok || failover.getFailureCount(route.Path) > 0 {
@@ -156,19 +157,19 @@ func (group *routeGroup) estimateResendTime(oldest *savedMessage) ir.Duration {
 // ever to be overdue. The message has left its group by now, so this concerns each group that it may have been in.
 func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *savedMessage, deadline ir.Time) {
 	failed, timeout := message.first.Path, deadline.Sub(message.first.Time)
-	if !g.hasRulesV3() || timeout > g.getRoundTrip(stream, failed)+maxCongestionDelay {
+	if !g.block.HasRulesV3() || timeout > g.getRoundTrip(stream, failed)+maxCongestionDelay {
 		return
 	}
 	for _, group := range stream.Groups {
-		g.work.addWork(stepWork)
+		g.block.Work.AddWork(block.StepWork)
 		failover := &group.Failover
 		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
-			!group.acceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(g.state.Time) ||
+			!group.acceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(g.block.Time) ||
 			message.first.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.sequence {
 			continue
 		}
-		failover.ExpiredAt = g.state.Time
-		failover.recordFailure(failed, g.state.Time)
+		failover.ExpiredAt = g.block.Time
+		failover.recordFailure(failed, g.block.Time)
 		if failover.Candidate != nil {
 			failover.addFailure(failover.Candidate.Path)
 		}
@@ -204,7 +205,7 @@ func (d *failoverState) isTestingCandidate(now ir.Time) bool {
 // testCandidate repeats the newest message, which alone may still arrive in time, for one round trip from the first
 // test. It reports whether it did.
 func (g *Gateway) testCandidate(stream *outStream, group *routeGroup) bool {
-	failover, now := &group.Failover, g.state.Time
+	failover, now := &group.Failover, g.block.Time
 	if failover.Candidate != nil && failover.CandidateFailsAt == 0 {
 		failover.CandidateFailsAt = now.Add(g.getRoundTrip(stream, failover.Candidate.Path))
 	}
@@ -222,7 +223,7 @@ func (g *Gateway) findTestRoute(
 	stream *outStream, group *routeGroup, maxFloor ir.Duration, isEligible func(routing.Route) bool,
 ) (routing.Route, bool) {
 	request, getPenalty := g.newRouteRequest(stream, group), g.newPenalty(group.Failover.Failures)
-	route, ok := routing.FindAlternate(g.registry, request, maxFloor, func(route routing.Route) int {
+	route, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, func(route routing.Route) int {
 		if !isEligible(route) {
 			return math.MaxInt
 		}
@@ -233,7 +234,7 @@ func (g *Gateway) findTestRoute(
 
 // selectRoute makes route the group's path after a failure.
 func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routing.Route) {
-	failover, now := &group.Failover, g.state.Time
+	failover, now := &group.Failover, g.block.Time
 	failover.limitFailures(route.Path)
 	if group.Route == group.Preferred && route != group.Preferred {
 		failover.TestAt = now.Add(failover.getTestInterval())
@@ -247,8 +248,8 @@ func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routin
 }
 
 func (g *Gateway) changeRoute(group *routeGroup, route routing.Route) {
-	if group.Route = route; g.hasRulesV3() {
-		group.Failover.SelectedAt = g.state.Time
+	if group.Route = route; g.block.HasRulesV3() {
+		group.Failover.SelectedAt = g.block.Time
 	}
 }
 
@@ -256,11 +257,11 @@ func (g *Gateway) changeRoute(group *routeGroup, route routing.Route) {
 // path. A newer ordered message would wait for its predecessors, and not be acknowledged.
 func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 	failover := &group.Failover
-	if group.Route == group.Preferred && failover.Candidate == nil || failover.TestAt > g.state.Time {
+	if group.Route == group.Preferred && failover.Candidate == nil || failover.TestAt > g.block.Time {
 		return
 	}
-	defer g.work.setClass(g.work.setClass(workTimers))
-	if g.work.isSpent() {
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkTimers))
+	if g.block.Work.IsSpent() {
 		return
 	}
 	g.runAtTimerRate(group.Owner, func() {
@@ -273,13 +274,13 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 			failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
 			g.sharePathTest(stream, group, attempt.Number)
 		}
-		failover.TestAt = g.state.Time.Add(failover.getTestInterval())
+		failover.TestAt = g.block.Time.Add(failover.getTestInterval())
 	})
 }
 
 // getIdleTestTime returns when a group on a much slower path tests its preferred path without a send, or ir.Never.
 func (g *Gateway) getIdleTestTime(stream *outStream, group *routeGroup) ir.Time {
-	if !g.hasRulesV3() || group.Route == group.Preferred || group.NoPath != nil || group.IsRouteStale ||
+	if !g.block.HasRulesV3() || group.Route == group.Preferred || group.NoPath != nil || group.IsRouteStale ||
 		group.Unsettled.IsEmpty() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
 		return ir.Never
 	}
@@ -288,14 +289,14 @@ func (g *Gateway) getIdleTestTime(stream *outStream, group *routeGroup) ir.Time 
 
 // scheduleCheck returns the CheckAt of a group whose attempt is overdue at due.
 func (g *Gateway) scheduleCheck(stream *outStream, group *routeGroup, due ir.Time) ir.Time {
-	return g.scheduleAt(min(due, g.getIdleTestTime(stream, group)))
+	return g.block.ScheduleAt(min(due, g.getIdleTestTime(stream, group)))
 }
 
 // listTestPaths returns the preferred path and, if there are others that are much faster than the group's, one of
 // those. That one counts as failed until it answers, so that they take turns.
 func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path {
 	paths := []ir.Path{group.Preferred.Path}
-	if !g.hasRulesV3() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
+	if !g.block.HasRulesV3() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
 		return paths
 	}
 	if route, ok := g.findTestRoute(stream, group, group.Route.Floor/2, func(route routing.Route) bool {
@@ -309,11 +310,11 @@ func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path 
 
 // confirmFasterPath moves a group from a slow detour to another alternate path whose test is acknowledged.
 func (g *Gateway) confirmFasterPath(stream *outStream, group *routeGroup, path ir.Path) {
-	if !g.hasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
-		!routing.IsAllowed(g.registry, g.newRouteRequest(stream, group), path) {
+	if !g.block.HasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
+		!routing.IsAllowed(g.block.Registry, g.newRouteRequest(stream, group), path) {
 		return
 	}
-	route := routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
+	route := routing.Route{Path: path, Floor: routing.GetFloor(g.block.Registry, path)}
 	if g.isMuchSlower(stream, group.Route, route) {
 		g.moveGroup(stream, group, route)
 		group.Failover.Count++

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -38,17 +39,14 @@ type Config struct {
 // Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
 type Gateway struct {
 	config       Config
-	network      ir.Hash
-	store        statemachine.Store
 	applications map[string]*application
 
-	// registry is in force for the next block. Prepare reads sharedRegistry, which has the same value.
-	registry       *registry.Registry
+	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
-	ledger         *registry.Ledger
-	limits         registry.Limits
 
-	state state
+	state   state
+	block   block.Context
+	current blockState
 	// Indexes of state.
 	outbound   map[ir.LinkID]*outboundLink
 	inbound    map[ir.LinkID]*inboundLink
@@ -59,7 +57,7 @@ type Gateway struct {
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 
-	checkpoints, events, history, refusals, revisions, producerExpiries statemachine.Queue
+	checkpoints, events, history, revisions, producerExpiries statemachine.Queue
 	// historyCheckpoints ends with the checkpoint of the last history record, and retains one more than history.
 	historyCheckpoints statemachine.Queue
 
@@ -69,8 +67,6 @@ type Gateway struct {
 	handler handlerContext
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
-	block       block
-	work        workMeter
 	admission   admission
 	bottlenecks bottleneckCache
 	// isProducerResending is ir.ProducerID.IsResending for the running client transaction.
@@ -82,8 +78,6 @@ type Gateway struct {
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
 		config:           config,
-		network:          config.Genesis.Network(),
-		store:            store,
 		applications:     map[string]*application{},
 		outbound:         map[ir.LinkID]*outboundLink{},
 		inbound:          map[ir.LinkID]*inboundLink{},
@@ -96,7 +90,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		producerExpiries: store.Queue("producers"),
 	}
 	g.historyCheckpoints = store.Queue(statemachine.ColdPrefix + "history-checkpoints")
-	g.refusals = g.addLogOffset(store.Queue("refusals"))
+	g.block = block.NewContext(block.Config{
+		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
+	}, &g.state.contextState, &g.state.Shares.Refusals, g.addLogOffset(store.Queue("refusals")))
 	for _, handlers := range config.Applications {
 		linked, err := newApplication(handlers, store)
 		if err != nil {
@@ -120,18 +116,19 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 func (g *Gateway) loadState() error {
 	// An empty store may belong to a log that starts with blocks of rules version 1.
 	g.state = state{
-		Version: stateVersionV1, Network: g.network, Ledger: g.config.Ledger, Refusals: map[ir.Code]uint64{},
+		Network: g.block.Network, Ledger: g.block.LedgerID,
+		contextState: contextState{Version: block.StateVersionV1, Refusals: map[ir.Code]uint64{}},
 	}
-	if saved := g.store.Get([]byte{persist.PrefixState}); saved != nil {
+	if saved := g.block.Store.Get([]byte{persist.PrefixState}); saved != nil {
 		if err := json.Unmarshal(saved, &g.state); err != nil {
 			return fmt.Errorf("decode the gateway's state: %w", err)
 		}
 	}
-	if s := &g.state; s.Version < stateVersionV1 || s.Version > stateVersion ||
-		s.Network != g.network || s.Ledger != g.config.Ledger {
+	if s := &g.state; s.Version < block.StateVersionV1 || s.Version > block.StateVersion ||
+		s.Network != g.block.Network || s.Ledger != g.block.LedgerID {
 		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; "+
 			"expected format 1 to %d, ledger %d, network %s",
-			s.Version, s.Ledger, s.Network, stateVersion, g.config.Ledger, g.network)
+			s.Version, s.Ledger, s.Network, block.StateVersion, g.block.LedgerID, g.block.Network)
 	}
 	for _, link := range g.state.Outbound {
 		g.attachOutbound(link)
@@ -149,12 +146,12 @@ func (g *Gateway) loadState() error {
 }
 
 func (g *Gateway) newBatch(current *registry.Registry, now ir.Time) *verifier.Batch {
-	return verifier.Verifier{Registry: current, Protocols: g.config.Protocols, Signatures: g.config.Signatures}.NewBatch(now)
+	return verifier.Verifier{Registry: current, Protocols: g.block.Protocols, Signatures: g.config.Signatures}.NewBatch(now)
 }
 
 // Save implements statemachine.Machine.
 func (g *Gateway) Save() {
 	encoded, err := json.Marshal(&g.state)
 	persist.CheckStored(err)
-	g.store.Set([]byte{persist.PrefixState}, encoded)
+	g.block.Store.Set([]byte{persist.PrefixState}, encoded)
 }

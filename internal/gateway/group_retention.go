@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -13,9 +14,9 @@ const maxRetainedGroups = maxGroups * 3 / 4
 
 // needsFailoverState reports whether a replacement of the empty group would start on a path that may have failed.
 func (g *Gateway) needsFailoverState(group *routeGroup) bool {
-	failover, now := &group.Failover, g.state.Time
+	failover, now := &group.Failover, g.block.Time
 	isFailedOver := group.Route != group.Preferred || failover.Candidate != nil
-	return g.hasRulesV3() && !group.isBlockedGroup() && (now <= max(failover.ExpiryDueAt, group.RetainedUntil) ||
+	return g.block.HasRulesV3() && !group.isBlockedGroup() && (now <= max(failover.ExpiryDueAt, group.RetainedUntil) ||
 		isFailedOver && now <= max(failover.ForgetAt, failover.TestAt.Add(failureMemory)))
 }
 
@@ -29,7 +30,7 @@ func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
 // shareFailover copies a channel group's new route, at its first outcome, to the empty group from which new channel
 // groups take theirs. That outcome shows that their timeouts leave the time to fail over from that route too.
 func (g *Gateway) shareFailover(stream *outStream, group *routeGroup, path ir.Path) {
-	if group.Retry.FailureCount == 0 || group.Retry.HighestAcknowledged > 0 || !g.hasRulesV3() ||
+	if group.Retry.FailureCount == 0 || group.Retry.HighestAcknowledged > 0 || !g.block.HasRulesV3() ||
 		!group.isChannelGroup() || group.IsRouteStale || path != group.Route.Path ||
 		g.isMuchSlower(stream, group.Route, group.Preferred) {
 		return
@@ -47,7 +48,7 @@ func (g *Gateway) shareFailover(stream *outStream, group *routeGroup, path ir.Pa
 // An idle group keeps its route for minutes, and does not notice when that fails.
 func (g *Gateway) hasRecentOutcome(stream *outStream, group *routeGroup) bool {
 	return group.Retry.HighestAcknowledged > 0 &&
-		g.state.Time.Sub(group.Retry.AcknowledgedAt) <= g.getRoundTrip(stream, group.Preferred.Path)
+		g.block.Time.Sub(group.Retry.AcknowledgedAt) <= g.getRoundTrip(stream, group.Preferred.Path)
 }
 
 // newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.
@@ -71,15 +72,15 @@ func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
 // sharePathTest lets the test with attemptNumber that tester has made count for its owner's empty groups with the
 // same routes. Each would otherwise repeat its next message, and stay on its alternate path until then.
 func (g *Gateway) sharePathTest(stream *outStream, tester *routeGroup, attemptNumber uint64) {
-	if !g.hasRulesV3() || g.isMuchSlower(stream, tester.Route, tester.Preferred) {
+	if !g.block.HasRulesV3() || g.isMuchSlower(stream, tester.Route, tester.Preferred) {
 		return
 	}
-	g.work.addWork(stepWork * len(stream.Groups))
+	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	for _, group := range stream.Groups {
 		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.hasSameOwner(&tester.groupKey) &&
 			group.Route == tester.Route && group.Preferred == tester.Preferred && failover.Candidate == nil {
 			failover.TestNumber = cmp.Or(failover.TestNumber, attemptNumber)
-			failover.TestAt = max(failover.TestAt, g.state.Time.Add(minTestInterval))
+			failover.TestAt = max(failover.TestAt, g.block.Time.Add(minTestInterval))
 		}
 	}
 }

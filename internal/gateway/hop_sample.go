@@ -46,7 +46,7 @@ func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBu
 
 // estimateForgeries returns an unbiased estimate of the delivery's preparedTransaction.forgedSignatureCount.
 func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
-	unverified := g.newBatch(g.registry, now)
+	unverified := g.newBatch(g.block.Registry, now)
 	prepared := preparedTransaction{check: &verifier.Result{}}
 	g.openDelivery(unverified, &prepared, delivery, now)
 	isNeeded := unverified.FindNeededHops(prepared.listTerminalPackets())
@@ -69,7 +69,7 @@ func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, 
 }
 
 func (g *Gateway) isHopForged(hop *ir.Hop, now ir.Time) bool {
-	batch := g.newBatch(g.registry, now)
+	batch := g.newBatch(g.block.Registry, now)
 	result := batch.AddHop(hop)
 	batch.Verify()
 	return result.Err != nil && result.Err.Code == ir.CodeInvalidSignature

@@ -38,14 +38,14 @@ type restoreState struct {
 // endIncarnation stops the rest of the block if next restores this ledger. The lost blocks cannot have
 // had messages from ledgers that are added after next.
 func (g *Gateway) endIncarnation(next *registry.Registry) {
-	id := g.config.Ledger
-	if next.GetLedger(id).Incarnation == g.block.nextRegistry.GetLedger(id).Incarnation {
+	id := g.block.LedgerID
+	if next.GetLedger(id).Incarnation == g.current.nextRegistry.GetLedger(id).Incarnation {
 		return
 	}
-	g.block.isIncarnationEnded = true
-	g.state.Restore.Time, g.state.Restore.PendingSources = g.state.Time, nil
+	g.block.IsIncarnationEnded = true
+	g.state.Restore.Time, g.state.Restore.PendingSources = g.block.Time, nil
 	g.state.Restore.IsScoped = next.GetLedger(id).HasRulesV4()
-	g.state.Restore.resetMaxLostTime(next.GetLedger(id), g.block.clockLag)
+	g.state.Restore.resetMaxLostTime(next.GetLedger(id), g.current.clockLag)
 	for _, source := range next.Records().Ledgers {
 		if source.ID != id {
 			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)
@@ -58,19 +58,19 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 // startIncarnations handles each ledger whose incarnation has increased since the registry before.
 func (g *Gateway) startIncarnations(before *registry.Registry) {
 	g.dropRollbackEvidence()
-	isRestored := g.block.isIncarnationEnded
+	isRestored := g.block.IsIncarnationEnded
 	if isRestored {
-		g.state.Restore.CursorOffset = g.ledger.Incarnation.GetOffset()
-		g.skipLostBatches(g.ledger.Incarnation.GetOffset())
+		g.state.Restore.CursorOffset = g.block.Ledger.Incarnation.GetOffset()
+		g.skipLostBatches(g.block.Ledger.Incarnation.GetOffset())
 		g.skipLostRecords()
 	}
 	for _, link := range g.state.Inbound {
 		offset := g.getLinkOffset(link.Link)
 		link.SkippedCount += offset - min(offset, link.getCursor())
 	}
-	for _, other := range g.registry.Records().Ledgers {
+	for _, other := range g.block.Registry.Records().Ledgers {
 		recorded := g.state.StreamEnds[other.ID].Incarnation
-		if !g.hasRulesV3() {
+		if !g.block.HasRulesV3() {
 			previous := before.GetLedger(other.ID)
 			if previous == nil {
 				continue
@@ -78,7 +78,7 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 			recorded = previous.Incarnation
 		}
 		// Ends that this ledger recorded before its own restore may lack the messages of lost blocks.
-		if other.ID != g.config.Ledger && (other.Incarnation > recorded || isRestored && other.Incarnation > 0) {
+		if other.ID != g.block.LedgerID && (other.Incarnation > recorded || isRestored && other.Incarnation > 0) {
 			g.recordStreamEnds(other.ID, other.Incarnation)
 		}
 	}
@@ -87,8 +87,8 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 // skipLostRecords renumbers the logs, so that a reader's cursor into the lost blocks is reported as
 // pruned. The archive may have moved since the backup, so the next archiver becomes the cursor's owner.
 func (g *Gateway) skipLostRecords() {
-	if restore := &g.state.Restore; g.hasRulesV3() {
-		restore.LogOffset, g.state.ArchiveOwner = g.ledger.Incarnation.GetOffset(), ""
+	if restore := &g.state.Restore; g.block.HasRulesV3() {
+		restore.LogOffset, g.state.ArchiveOwner = g.block.Ledger.Incarnation.GetOffset(), ""
 		restore.AwaitsArchive = g.state.ArchiveCursor == 0
 	}
 }
@@ -117,15 +117,10 @@ func (g *Gateway) skipLostMessages(offset uint64) {
 
 // getLinkOffset returns the sequence above which the batches of the sender's incarnation start.
 func (g *Gateway) getLinkOffset(link ir.LinkID) uint64 {
-	if profile := g.registry.GetProfile(link); profile != nil {
+	if profile := g.block.Registry.GetProfile(link); profile != nil {
 		return profile.From.Incarnation.GetOffset()
 	}
 	return 0
-}
-
-// getSequenceOffset returns the offset of the newest known incarnation of source that starts at or below sequence.
-func (g *Gateway) getSequenceOffset(source ir.LedgerID, sequence uint64) uint64 {
-	return min(sequence-sequence%ir.IncarnationSpan, g.registry.GetLedger(source).Incarnation.GetOffset())
 }
 
 // closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has
@@ -134,23 +129,23 @@ func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
 	if settled <= stream.Decided.Watermark {
 		return
 	}
-	if offset := g.getSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
+	if offset := g.block.GetSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
 		stream.markUnknown(offset + 1)
 	}
 }
 
 // getStreamEnd returns the sequence of the next message of application to destination.
 func (g *Gateway) getStreamEnd(destination ir.LedgerID, application string) uint64 {
-	id := ir.Stream{Source: g.config.Ledger, Destination: destination, Application: application}
+	id := ir.Stream{Source: g.block.LedgerID, Destination: destination, Application: application}
 	if stream := g.outStreams[id]; stream != nil {
 		return stream.messages.Next()
 	}
-	return g.ledger.Incarnation.GetOffset() + 1
+	return g.block.Ledger.Incarnation.GetOffset() + 1
 }
 
 func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incarnation) {
-	recorded := ir.StreamEnds{Source: g.config.Ledger, Destination: destination, Incarnation: incarnation}
-	for _, record := range g.registry.Records().Applications {
+	recorded := ir.StreamEnds{Source: g.block.LedgerID, Destination: destination, Incarnation: incarnation}
+	for _, record := range g.block.Registry.Records().Applications {
 		if next := g.getStreamEnd(destination, record.Name); next > 1 {
 			recorded.Ends = append(recorded.Ends, ir.StreamEnd{Application: record.Name, Next: next})
 		}
@@ -174,17 +169,17 @@ func (g *Gateway) ListPendingSources() []ir.LedgerID {
 // checkStreamEnds refuses ends that this incarnation does not wait for.
 func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
 	switch {
-	case ends.Destination != g.config.Ledger || ends.Incarnation != g.ledger.Incarnation:
+	case ends.Destination != g.block.LedgerID || ends.Incarnation != g.block.Ledger.Incarnation:
 		return ir.Errorf(ir.CodeWrongEndpoint, "the stream ends are for incarnation %d of %s",
-			ends.Incarnation, g.registry.GetLedgerName(ends.Destination))
+			ends.Incarnation, g.block.Registry.GetLedgerName(ends.Destination))
 	case !slices.Contains(g.state.Restore.PendingSources, ends.Source):
 		return ir.Errorf(ir.CodeDuplicateBatch, "the stream ends of %s are known",
-			g.registry.GetLedgerName(ends.Source))
+			g.block.Registry.GetLedgerName(ends.Source))
 	}
 	for _, end := range ends.Ends {
-		if g.registry.GetApplication(end.Application) == nil {
+		if g.block.Registry.GetApplication(end.Application) == nil {
 			return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d",
-				end.Application, g.registry.Revision())
+				end.Application, g.block.Registry.Revision())
 		}
 		if end.Next > maxAdvancedSequence { // no source could advance its stream past it
 			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(maxAdvancedSequence))
@@ -203,7 +198,7 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		return id == ends.Source
 	})
 	for _, end := range ends.Ends {
-		id := ir.Stream{Source: ends.Source, Destination: g.config.Ledger, Application: end.Application}
+		id := ir.Stream{Source: ends.Source, Destination: g.block.LedgerID, Application: end.Application}
 		stream := g.openInStream(id)
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
@@ -211,7 +206,7 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 			stream.markUnknown(end.Next)
 		}
 	}
-	if g.hasRulesV3() {
+	if g.block.HasRulesV3() {
 		g.closeStalledChannelsV1(ends.Source)
 	}
 	return nil
@@ -224,12 +219,12 @@ func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
 	}
 	return ir.Errorf(ir.CodeRolledBack,
 		"%s was restored and waits for the stream ends of %s, which will resend the message",
-		g.ledger.Name, g.registry.GetLedgerName(source))
+		g.block.Ledger.Name, g.block.Registry.GetLedgerName(source))
 }
 
 func (g *Gateway) describeRestore() inspect.Restore {
 	described := inspect.Restore{
-		Incarnation: g.ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
+		Incarnation: g.block.Ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
 		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
 		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),
 	}

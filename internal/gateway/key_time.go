@@ -51,7 +51,7 @@ func (g *Gateway) updateMaxLostTime(input statemachine.Block) {
 	if restore.IsScoped {
 		return
 	}
-	if input.ClockStep > 0 && restore.Time > 0 && g.hasRulesV3() {
+	if input.ClockStep > 0 && restore.Time > 0 && g.block.HasRulesV3() {
 		restore.SteppedTime = min(max(restore.SteppedTime, restore.Time).Add(input.ClockStep), input.Time)
 	}
 	restore.WallTime = min(restore.WallTime, input.Time.Add(input.ClockLag))
@@ -62,7 +62,7 @@ func (g *Gateway) updateMaxLostTime(input statemachine.Block) {
 }
 
 // isBeforeRestoreWallTime reports whether the restore's WallTime can still decrease. No new producer starts until then.
-func (g *Gateway) isBeforeRestoreWallTime() bool { return g.state.Time < g.state.Restore.WallTime }
+func (g *Gateway) isBeforeRestoreWallTime() bool { return g.block.Time < g.state.Restore.WallTime }
 
 // checkTransactionDate is checkFirstTransaction with a refusal that is transient while WallTime can still decrease,
 // because the SDKs treat ir.CodeRolledBack as permanent.
@@ -70,7 +70,7 @@ func (g *Gateway) checkTransactionDate(transaction *ir.ClientTransaction, now ir
 	err := g.checkFirstTransaction(transaction, now)
 	if err != nil && g.isBeforeRestoreWallTime() {
 		return ir.Errorf(ir.CodeRateLimited, "%s was restored with a block time that is behind its clocks; correct them "+
-			"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", g.ledger.Name)
+			"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", g.block.Ledger.Name)
 	}
 	return err
 }
@@ -79,19 +79,19 @@ func (g *Gateway) checkTransactionDate(transaction *ir.ClientTransaction, now ir
 // block accepted any validity up to MaxValidity, so only a signed creation time shows that a shorter one is new.
 func (g *Gateway) checkFirstTransaction(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
 	restore, validity := &g.state.Restore, ir.DefaultValidity
-	if g.hasRulesV3() && transaction.KeyCreatedAt == 0 && restore.Unreconciled.Keys[transaction.Sender] {
+	if g.block.HasRulesV3() && transaction.KeyCreatedAt == 0 && restore.Unreconciled.Keys[transaction.Sender] {
 		validity = ir.MaxValidity
 	}
 	keyErr, limit := g.checkUnknownKey(transaction, now), restore.getMaxLostTime().Add(validity)
 	// An SDK dates a transaction without a key by its signing, and the error must not speak of a key then.
-	hasKey := !g.hasRulesV3() || transaction.KeyCreatedAt.Add(ir.DefaultValidity) != transaction.ValidUntil
+	hasKey := !g.block.HasRulesV3() || transaction.KeyCreatedAt.Add(ir.DefaultValidity) != transaction.ValidUntil
 	if keyErr != nil && hasKey || transaction.ValidUntil > limit {
 		return keyErr
 	}
 	if validity == ir.MaxValidity {
 		return ir.Errorf(ir.CodeRolledBack, "the transaction has no creation time, so it may precede the restore of %s; "+
 			"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
-			g.ledger.Name, g.ledger.Name, transaction.Sender)
+			g.block.Ledger.Name, g.block.Ledger.Name, transaction.Sender)
 	}
 	return g.checkValidUntil(transaction, limit)
 }
@@ -105,5 +105,5 @@ func (g *Gateway) checkUnknownKey(transaction *ir.ClientTransaction, now ir.Time
 	}
 	return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored at %[2]s, and a lost block may have applied this "+
 		"idempotency key; give a newer key's creation time, or reconcile and run "+
-		"`hopgate ledger reconcile %[1]s --keys`", g.ledger.Name, restoredAt.Std().UTC())
+		"`hopgate ledger reconcile %[1]s --keys`", g.block.Ledger.Name, restoredAt.Std().UTC())
 }

@@ -17,7 +17,7 @@ const maxLinkBacklog = 5 * ir.Second
 // getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
 // to acknowledgements and resends.
 func (g *Gateway) getLinkRate(link ir.LinkID) quota.RateLimit {
-	limit := int64(g.registry.GetProfile(link).Link.RateLimit)
+	limit := int64(g.block.Registry.GetProfile(link).Link.RateLimit)
 	return quota.RateLimit{PerSecond: limit - limit/16, Burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
@@ -26,11 +26,11 @@ func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner 
 	for _, link := range route.Path.Links() {
 		rate := g.state.Shares.Links[link]
 		// The route of a group without a path can have a removed link.
-		if rate != nil && g.registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
-			!rate.HasTokens(owner, g.state.Time, g.getLinkRate(link)) {
+		if rate != nil && g.block.Registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
+			!rate.HasTokens(owner, g.block.Time, g.getLinkRate(link)) {
 			return ir.Errorf(ir.CodeRateLimited,
 				ir.LinkSharePrefix+"%s accepts %d packets per second, and %q has used its share of the next %d ms",
-				g.registry.FormatLink(link), g.registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+				g.block.Registry.FormatLink(link), g.block.Registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
 		}
 	}
 	return nil
@@ -48,7 +48,7 @@ func (g *Gateway) chargeLinkShares(plan *sendPlan) {
 		}
 	}
 	for link, count := range counts {
-		collections.OpenEntry(&g.state.Shares.Links, link).TakeTokens(plan.owner, *count, g.state.Time, g.getLinkRate(link))
+		collections.OpenEntry(&g.state.Shares.Links, link).TakeTokens(plan.owner, *count, g.block.Time, g.getLinkRate(link))
 	}
 }
 
@@ -67,16 +67,16 @@ type bottleneckCache struct {
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
 // It does not if there is no other client, or if overdue messages fail over to a path that is about as fast.
 func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.LinkID) bool {
-	if !g.hasRulesV3() || g.getLinkRate(link).Burst == 0 {
+	if !g.block.HasRulesV3() || g.getLinkRate(link).Burst == 0 {
 		return false
 	}
-	if g.bottlenecks.registry != g.registry {
-		g.bottlenecks = bottleneckCache{registry: g.registry, results: map[bottleneckKey]bool{}}
+	if g.bottlenecks.registry != g.block.Registry {
+		g.bottlenecks = bottleneckCache{registry: g.block.Registry, results: map[bottleneckKey]bool{}}
 	}
 	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
 	result, isKnown := g.bottlenecks.results[key]
 	if !isKnown {
-		result = countWriters(g.registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
+		result = countWriters(g.block.Registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
 		g.bottlenecks.results[key] = result
 	}
 	return result
@@ -87,7 +87,7 @@ func (g *Gateway) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Du
 	request := g.newRouteRequest(stream, &routeGroup{})
 	request.CountSteps = func(int) {}
 	getPenalty := func(route routing.Route) int { return slices.Index(route.Path.Links(), link) + 1 }
-	alternate, ok := routing.FindAlternate(g.registry, request, maxFloor, getPenalty)
+	alternate, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)
 	return ok && getPenalty(alternate) == 0
 }
 

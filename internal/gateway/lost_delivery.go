@@ -149,7 +149,7 @@ func hashWitness(witness ir.LedgerID) ir.Hash {
 
 // DismissEvidence implements statemachine.Witnessed.
 func (g *Gateway) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) []byte {
-	if !g.hasRulesV3() {
+	if !g.block.HasRulesV3() {
 		return nil
 	}
 	if g.GetStoppingWitness() != 0 {
@@ -178,13 +178,13 @@ func (g *Gateway) applyDismissal(dismissal *ir.EvidenceDismissal) {
 		dismissed.WitnessTimes = map[ir.LedgerID]ir.Time{}
 	}
 	var witnesses []ir.LedgerID
-	for _, record := range g.registry.Records().Ledgers {
+	for _, record := range g.block.Registry.Records().Ledgers {
 		if slices.Contains(dismissal.StatementHashes, hashWitness(record.ID)) {
-			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), g.state.Time
+			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), g.block.Time
 		}
 	}
 	if len(witnesses) == 0 {
-		dismissed.Time = g.state.Time
+		dismissed.Time = g.block.Time
 	}
 	if g.GetStoppingWitness() != 0 {
 		g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {

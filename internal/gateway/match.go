@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
@@ -18,7 +19,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
 	}
-	next := g.ledger.Incarnation.GetOffset() + 1
+	next := g.block.Ledger.Incarnation.GetOffset() + 1
 	if stream != nil {
 		next = stream.messages.Next()
 	}
@@ -27,12 +28,12 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	if stream == nil && next == 1 || slices.ContainsFunc(groups, hasUnsaved) {
 		g.recordUnsavedOutcomes(packet, groups)
 		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
-			g.ledger.Name)
+			g.block.Ledger.Name)
 	}
 	if stream == nil {
 		return nil, nil // only lost blocks had the stream
 	}
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		return groups[0].Ranges, nil
 	}
 	var refusal *ir.Error
@@ -60,7 +61,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 }
 
 func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		ranges, err := ir.DecodeAcknowledgementV1(payload)
 		return []ir.OutcomeGroup{{Ranges: ranges}}, err
 	}
@@ -122,7 +123,7 @@ func (g *Gateway) matchCommitment(
 			commitment = ir.ExtendCommitment(commitment, digest)
 		}
 	}
-	g.work.addWork(keyWork / 4 * int(count))
+	g.block.Work.AddWork(block.KeyWork / 4 * int(count))
 	stream.Digests.Prefetch(end, count*3/2+persist.PrefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:
@@ -133,7 +134,7 @@ func (g *Gateway) matchCommitment(
 		return nil, ir.Errorf(ir.CodeInvalidOutcome,
 			"the destination decided another message than %s saved under one of the sequences %d to %d; "+
 				"retries find it",
-			g.ledger.Name, first, end-1)
+			g.block.Ledger.Name, first, end-1)
 	}
 }
 
@@ -142,9 +143,9 @@ func (g *Gateway) matchCommitment(
 func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
 	var refusal *ir.Error
 	for _, group := range stream.Groups {
-		g.work.addWork(stepWork * len(ranges))
+		g.block.Work.AddWork(block.StepWork * len(ranges))
 		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.hasUnsettled) {
-			if refusal = g.block.batch.CheckPolicy(packet, &group.Policy); refusal == nil {
+			if refusal = g.block.Batch.CheckPolicy(packet, &group.Policy); refusal == nil {
 				return true, nil
 			}
 		}
@@ -165,7 +166,7 @@ func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, b
 
 // recordSent retains the digest of a message that was just saved.
 func (g *Gateway) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
-	if !g.hasRulesV1() {
+	if !g.block.HasRulesV1() {
 		stream.Digests.Add(seqset.DigestRecord{Sequence: sequence, Digest: digest})
 	}
 }

@@ -23,28 +23,28 @@ var errTransactionWork = ir.Errorf(ir.CodeTooLarge,
 func (g *Gateway) applyOperations(
 	transaction *ir.ClientTransaction, payloadHashes []ir.Hash, fences *channelFences,
 ) []ir.OperationResult {
-	client, operations := g.registry.GetClient(transaction.Sender), transaction.Operations
+	client, operations := g.block.Registry.GetClient(transaction.Sender), transaction.Operations
 	results := make([]ir.OperationResult, len(operations))
 	size := 0
 	g.isProducerResending = transaction.Producer.IsResending()
 	defer func() { g.isProducerResending = false }()
-	g.work.transactionLimit = g.work.getUsed() + maxTransactionWork
+	g.block.Work.TransactionLimit = g.block.Work.GetUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
 		switch result.Err = fences.checkOperation(operation); {
 		case result.Err != nil:
-			g.work.addWork(operationWork)
+			g.block.Work.AddWork(operationWork)
 			continue
 		case size > ir.ResponseBudget:
 			result.Err = errResponseBudget
-		case g.work.hasReached(g.work.transactionLimit):
+		case g.block.Work.HasReached(g.block.Work.TransactionLimit):
 			result.Err = errTransactionWork
 		default:
-			g.work.addWork(operationWork)
+			g.block.Work.AddWork(operationWork)
 			*result = g.applyOperation(client, operation, payloadHashes[index])
 			size += getResultSize(result)
 		}
-		if result.Err != nil && g.hasRulesV3() {
+		if result.Err != nil && g.block.HasRulesV3() {
 			fences.recordRefusal(operation, transaction.Sequence, result.Err)
 		}
 	}

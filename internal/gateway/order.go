@@ -50,7 +50,7 @@ type stalledChannel struct {
 }
 
 func (g *Gateway) getStalledChannel(header *ir.Header) stalledChannel {
-	return stalledChannel{store: g.store, name: persist.EncodeChannel(header.ID.Stream, header.Sender, header.Channel)}
+	return stalledChannel{store: g.block.Store, name: persist.EncodeChannel(header.ID.Stream, header.Sender, header.Channel)}
 }
 
 func (c stalledChannel) getSuccessorKey(predecessor uint64) []byte {
@@ -97,7 +97,7 @@ func (g *Gateway) releaseSuccessor(stream *inStream, header *ir.Header) {
 	}
 	var successor uint64
 	key := g.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
-	if persist.DecodeFields(g.store.Get(key), &successor, new(uint64)) {
+	if persist.DecodeFields(g.block.Store.Get(key), &successor, new(uint64)) {
 		stream.Waiting.Ready.Add(successor)
 	}
 }

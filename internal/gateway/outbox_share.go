@@ -22,7 +22,9 @@ func (l *outboundLink) getSize() uint64 {
 }
 
 // getAcknowledgementRoom returns the bytes that acknowledgements may take above an outbox's quota.
-func (g *Gateway) getAcknowledgementRoom() uint64 { return g.limits.OutboxBytes/4 + ir.MaxBatchSize }
+func (g *Gateway) getAcknowledgementRoom() uint64 {
+	return g.block.Limits.OutboxBytes/4 + ir.MaxBatchSize
+}
 
 // forwardAcknowledgement puts a transit acknowledgement on its next link. Its kind is not verified, so it counts
 // against owner, which handed it over: first in the room for acknowledgements, and then like an attempt.
@@ -32,17 +34,17 @@ func (g *Gateway) forwardAcknowledgement(packet *ir.Packet, owner string) *ir.Er
 		return err
 	}
 	switch link := g.openOutbound(id); {
-	case !g.hasRulesV3():
+	case !g.block.HasRulesV3():
 		g.enqueuePacket(packet)
 	case link.Acknowledgements.Allows(owner, size, g.getAcknowledgementRoom()):
 		link.Acknowledgements.Add(owner, size)
 		link.packetBytes += size
 		g.enqueuePacket(packet)
-	case !g.ledger.NoTransit && g.checkOutboundShare(id, owner, size) == nil:
+	case !g.block.Ledger.NoTransit && g.checkOutboundShare(id, owner, size) == nil:
 		g.enqueueOwnedPacket(packet, owner)
 	default:
 		return ir.Errorf(ir.CodeBacklogFull, "%d more bytes of acknowledgements exceed the share of %q in the outbox of %s",
-			size, owner, g.registry.FormatLink(id))
+			size, owner, g.block.Registry.FormatLink(id))
 	}
 	return nil
 }
@@ -60,14 +62,14 @@ func (g *Gateway) forwardAttempt(packet *ir.Packet, owner string) *ir.Error {
 	reader := wire.NewReader(packet.Header)
 	ir.ReadMessageID(reader)
 	sender := ir.ReadName(reader)
-	if g.registry.GetClient(sender) == nil {
+	if g.block.Registry.GetClient(sender) == nil {
 		sender = ""
 	}
 	if err := g.checkMemberShare(id, owner, sender, size); err != nil {
 		return err
 	}
-	if link := g.openOutbound(id); g.hasRulesV3() {
-		link.Reserve.AddMember(owner, sender, size, link.getSize(), g.limits.OutboxBytes)
+	if link := g.openOutbound(id); g.block.HasRulesV3() {
+		link.Reserve.AddMember(owner, sender, size, link.getSize(), g.block.Limits.OutboxBytes)
 	}
 	g.enqueueOwnedPacket(packet, owner)
 	return nil
@@ -75,10 +77,10 @@ func (g *Gateway) forwardAttempt(packet *ir.Packet, owner string) *ir.Error {
 
 // checkMemberShare is checkOutboundShare for a member of owner, as in share.Reserve.
 func (g *Gateway) checkMemberShare(id ir.LinkID, owner, member string, size uint64) *ir.Error {
-	if err := g.checkOutbound(id, ir.KindDeliver); err != nil || g.hasRulesV1() {
+	if err := g.checkOutbound(id, ir.KindDeliver); err != nil || g.block.HasRulesV1() {
 		return err
 	}
-	link, limit := g.outbound[id], g.limits.OutboxBytes
+	link, limit := g.outbound[id], g.block.Limits.OutboxBytes
 	if link == nil || link.getSize() == 0 { // an empty outbox takes a packet of any size
 		return nil
 	}
@@ -92,14 +94,14 @@ func (g *Gateway) checkMemberShare(id ir.LinkID, owner, member string, size uint
 	}
 	return ir.Errorf(ir.CodeBacklogFull,
 		"the outbox of %s holds %d of %d bytes, and %d more exceed the share of %q; retry when the link has drained",
-		g.registry.FormatLink(id), link.getSize(), limit, size, owner)
+		g.block.Registry.FormatLink(id), link.getSize(), limit, size, owner)
 }
 
 // enqueueOwnedPacket is enqueuePacket for an attempt that passed checkOutboundShare.
 func (g *Gateway) enqueueOwnedPacket(packet *ir.Packet, owner string) {
 	link, size := g.openOutbound(packet.GetNextLink()), getPacketSize(packet.Header, packet.Payload)
-	if !g.hasRulesV1() {
-		link.Reserve.Add(owner, size, link.getSize(), g.limits.OutboxBytes)
+	if !g.block.HasRulesV1() {
+		link.Reserve.Add(owner, size, link.getSize(), g.block.Limits.OutboxBytes)
 	}
 	link.packetBytes += size
 	link.packets = append(link.packets, packet)
@@ -109,6 +111,6 @@ func (g *Gateway) enqueueOwnedPacket(packet *ir.Packet, owner string) {
 func (g *Gateway) resizeOutboxShares() {
 	for _, link := range g.state.Outbound {
 		link.packetBytes = 0
-		link.Reserve.Resize(link.getSize(), g.limits.OutboxBytes)
+		link.Reserve.Resize(link.getSize(), g.block.Limits.OutboxBytes)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -37,7 +38,7 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 	if sender == "" {
 		c.owner = quota.FormatApplicationOwner(stream.Application)
 	}
-	if record := g.store.Get(persist.AddPrefix(persist.PrefixOutChannel, c.name)); record != nil {
+	if record := g.block.Store.Get(persist.AddPrefix(persist.PrefixOutChannel, c.name)); record != nil {
 		reader := wire.NewReader(record)
 		c.next, c.last = reader.Uint(), reader.Uint()
 		if c.isCounted = reader.Remaining() > 0; c.isCounted {
@@ -47,8 +48,8 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 	}
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
-	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.ledger.Incarnation.GetOffset() {
-		if isIdleV1 := !c.isCounted && g.outStreams[stream].findGroup(c.last) == nil; !isIdleV1 || !g.hasRulesV3() {
+	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.block.Ledger.Incarnation.GetOffset() {
+		if isIdleV1 := !c.isCounted && g.outStreams[stream].findGroup(c.last) == nil; !isIdleV1 || !g.block.HasRulesV3() {
 			c.next, c.last = 0, 0
 		}
 	}
@@ -57,17 +58,17 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 
 func (g *Gateway) saveOutChannel(c *outChannel) {
 	record := wire.AppendUint(wire.AppendUint(make([]byte, 0, 24), c.next), c.last)
-	if !g.hasRulesV1() {
+	if !g.block.HasRulesV1() {
 		record = wire.AppendUint(record, c.unsettledCount)
 		if !c.isCounted {
 			g.state.OwnedChannels.Add(c.owner, 1)
 		}
 	}
-	g.store.Set(persist.AddPrefix(persist.PrefixOutChannel, c.name), record)
+	g.block.Store.Set(persist.AddPrefix(persist.PrefixOutChannel, c.name), record)
 }
 
 func (g *Gateway) removeOutChannel(c *outChannel) {
-	g.store.Delete(persist.AddPrefix(persist.PrefixOutChannel, c.name))
+	g.block.Store.Delete(persist.AddPrefix(persist.PrefixOutChannel, c.name))
 	if c.isCounted {
 		g.state.OwnedChannels.Release(c.owner, 1)
 	}
@@ -82,7 +83,7 @@ func (g *Gateway) planOrderedSend(
 	var digest ir.Hash
 	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
 		*c, group = earlier.channel, earlier.group
-		digest = ir.HashMessage(g.network, earlier.header.Append(nil), earlier.payloadHash)
+		digest = ir.HashMessage(g.block.Network, earlier.header.Append(nil), earlier.payloadHash)
 		c.addMessage(&earlier.header)
 		c.isCounted = true
 	} else {
@@ -91,19 +92,19 @@ func (g *Gateway) planOrderedSend(
 			return nil, err
 		}
 		group = stream.findGroup(c.last)
-		if !c.isCounted && !g.hasRulesV1() {
+		if !c.isCounted && !g.block.HasRulesV1() {
 			plan.newChannelCount++
 			if group == nil { // rules version 1 kept the record of an idle channel
 				c.next, c.last = 1, 0
 			}
 		}
-		if c.last > 0 && !g.hasRulesV1() {
+		if c.last > 0 && !g.block.HasRulesV1() {
 			// It is retained, because the channel's unsettled messages keep the watermark below it.
 			digest, _ = g.findSentDigest(stream, c.last)
 		}
 	}
 	header.ChannelSequence = c.next
-	if !g.hasRulesV1() {
+	if !g.block.HasRulesV1() {
 		header.Extension = ir.HeaderExtension{
 			ApplicationVersion: header.GetApplicationVersion(), Predecessor: c.last, PredecessorDigest: digest,
 		}
@@ -124,13 +125,13 @@ func (p *sendPlan) findChannelEnd(stream *outStream, channel string) *plannedSen
 
 func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Header) *ir.Error {
 	switch {
-	case g.hasRulesV1():
+	case g.block.HasRulesV1():
 		return g.checkOutChannelV1(c, header.Channel)
 	case c.isClosed():
 		cause := "a message has failed"
 		if c.last > 0 {
-			cause = g.registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last}) + " has failed"
-		} else if g.ledger.Incarnation > 0 {
+			cause = g.block.Registry.FormatMessageID(ir.MessageID{Stream: header.ID.Stream, Sequence: c.last}) + " has failed"
+		} else if g.block.Ledger.Incarnation > 0 {
 			cause += " or the ledger was restored"
 		}
 		return ir.Errorf(ir.CodeChannelClosed,
@@ -139,7 +140,7 @@ func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Head
 	case g.state.Restore.Unreconciled.Channels[c.owner]:
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and lost blocks may have sent on any ordered channel "+
 			"of %[2]s; find what is missing, then run `hopgate ledger reconcile %[1]s --channels`",
-			g.ledger.Name, c.owner)
+			g.block.Ledger.Name, c.owner)
 	case !c.isCounted && g.state.OwnedChannels.Used[c.owner]+plan.newChannelCount >= maxOwnedChannels:
 		return ir.Errorf(ir.CodeBacklogFull, "%s has %d ordered channels that are closed or have unsettled messages, "+
 			"which is the limit; retry later, or remove closed ones with `hopgate channel delete`",
@@ -154,7 +155,7 @@ func (c *outChannel) addMessage(header *ir.Header) {
 }
 
 func (g *Gateway) commitOrderedSend(send *plannedSend) {
-	if g.hasRulesV1() && send.header.ChannelSequence == 1 {
+	if g.block.HasRulesV1() && send.header.ChannelSequence == 1 {
 		g.state.ChannelCount++
 	}
 	send.channel.addMessage(&send.header)
@@ -172,15 +173,15 @@ func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 	}
 	switch {
 	case verdict.IsExecuted():
-	case g.hasRulesV1():
+	case g.block.HasRulesV1():
 		c.next, c.last = 0, 0
 	case c.isClosed():
 		c.last = min(c.last, header.ID.Sequence)
 	default:
 		c.next, c.last = 0, header.ID.Sequence
 	}
-	if c.isClosed() && !g.hasRulesV1() { // a restore closes a channel without a failure
-		g.store.Set(persist.AddPrefix(persist.PrefixClosedChannel, c.name), []byte{1})
+	if c.isClosed() && !g.block.HasRulesV1() { // a restore closes a channel without a failure
+		g.block.Store.Set(persist.AddPrefix(persist.PrefixClosedChannel, c.name), []byte{1})
 	}
 	if c.isClosed() || c.unsettledCount > 0 {
 		g.saveOutChannel(&c)
@@ -205,14 +206,14 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 	if operation.Sender != client.Name && !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only its sender or an administrator may delete a channel")
 	}
-	stream := ir.Stream{Source: g.config.Ledger, Destination: operation.Destination, Application: operation.Application}
+	stream := ir.Stream{Source: g.block.LedgerID, Destination: operation.Destination, Application: operation.Application}
 	c := g.loadOutChannel(stream, operation.Sender, operation.Channel)
-	g.work.addWork(messageWork)
+	g.block.Work.AddWork(block.MessageWork)
 	switch {
 	case !c.isClosed():
 		return ir.Errorf(ir.CodeInvalidArgument, "%s has no closed channel %q of application %q to %s",
-			cmp.Or(operation.Sender, g.ledger.Name), operation.Channel, stream.Application,
-			g.registry.GetLedgerName(stream.Destination))
+			cmp.Or(operation.Sender, g.block.Ledger.Name), operation.Channel, stream.Application,
+			g.block.Registry.GetLedgerName(stream.Destination))
 	case c.unsettledCount > 0:
 		return ir.Errorf(ir.CodeInvalidArgument,
 			"channel %q has %d unsettled messages; delete it once they have settled",
@@ -222,8 +223,8 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 			"the stream has unsettled messages from before the upgrade; delete the channel once they have settled")
 	}
 	g.removeOutChannel(&c)
-	g.store.Delete(persist.AddPrefix(persist.PrefixClosedChannel, c.name))
-	g.emit(&event.Event{
+	g.block.Store.Delete(persist.AddPrefix(persist.PrefixClosedChannel, c.name))
+	g.block.Emit(&event.Event{
 		Kind: event.ChannelDeleted, ID: ir.MessageID{Stream: stream, Sequence: c.last},
 		Message: event.Message{Sender: operation.Sender, Channel: operation.Channel},
 	})

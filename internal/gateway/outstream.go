@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
@@ -49,9 +50,9 @@ type outStream struct {
 }
 
 func (g *Gateway) attachOutStream(stream *outStream) {
-	records := g.store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	records := g.block.Store.Queue(fmt.Sprintf("unsettled/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 	stream.messages = messageQueue{records: records, skipped: &stream.Settled.Unknown}
-	stream.Digests.Attach(g.store, stream.Stream)
+	stream.Digests.Attach(g.block.Store, stream.Stream)
 	g.outStreams[stream.Stream] = stream
 }
 
@@ -60,7 +61,7 @@ func (g *Gateway) openOutStream(id ir.Stream) *outStream {
 		stream := &outStream{Stream: id, LastAttemptNumber: 1}
 		g.state.OutStreams = append(g.state.OutStreams, stream)
 		g.attachOutStream(stream)
-		g.skipTo(stream, g.ledger.Incarnation.GetOffset()+1)
+		g.skipTo(stream, g.block.Ledger.Incarnation.GetOffset()+1)
 	}
 	return g.outStreams[id]
 }
@@ -70,7 +71,7 @@ func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 	stream := g.outStreams[id.Stream]
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.messages.Next() ||
 		stream.Settled.FindUnknown(id.Sequence) != nil {
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.ledger.Name, g.registry.FormatMessageID(id))
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.block.Ledger.Name, g.block.Registry.FormatMessageID(id))
 	}
 	return stream, nil
 }
@@ -113,9 +114,9 @@ func (m *savedMessage) decodeHeader() ir.Header {
 func (g *Gateway) loadMessage(stream *outStream, sequence uint64) *savedMessage {
 	record := stream.messages.Read(sequence)
 	if record == nil {
-		record = g.store.Get(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
+		record = g.block.Store.Get(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
 	}
-	g.work.addWork(messageWork + len(record))
+	g.block.Work.AddWork(block.MessageWork + len(record))
 	reader := wire.NewReader(record)
 	first := inspect.AttemptStatus{
 		Number: 1,

@@ -14,13 +14,13 @@ const releaseSlack = 15 * ir.Second
 // GetOverview implements inspect.Gateway.
 func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 	overview := inspect.Overview{
-		Height:          g.state.Height,
-		Time:            g.state.Time,
-		Revision:        g.registry.Revision(),
+		Height:          g.block.Height,
+		Time:            g.block.Time,
+		Revision:        g.block.Registry.Revision(),
 		Rollback:        g.CheckRollback(),
 		Restore:         g.describeRestore(),
-		Totals:          g.state.Totals,
-		Refusals:        maps.Clone(g.state.Refusals),
+		Totals:          g.block.Totals,
+		Refusals:        maps.Clone(g.block.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,
 		ChannelPage:     g.readChannelPage(nil),
 		Applications:    g.listApplications(),
@@ -28,13 +28,13 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		History:         g.describeHistory(),
 	}
 	for _, link := range g.state.Outbound {
-		releaseDelay := routing.GetFloor(g.registry, ir.NewPath(link.Link)) + g.ledger.FinalityDelay + releaseSlack
+		releaseDelay := routing.GetFloor(g.block.Registry, ir.NewPath(link.Link)) + g.block.Ledger.FinalityDelay + releaseSlack
 		overview.Outbound = append(overview.Outbound, inspect.OutboundLink{
 			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(), Packets: link.Packets,
 			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
 		})
 	}
-	for _, reverse := range g.registry.GetOutbound(g.config.Ledger) {
+	for _, reverse := range g.block.Registry.GetOutbound(g.block.LedgerID) {
 		overview.Inbound = append(overview.Inbound, g.describeInbound(reverse.ID.Reverse()))
 	}
 	for _, link := range g.state.Inbound {
@@ -52,7 +52,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 
 func (g *Gateway) describeInbound(id ir.LinkID) inspect.InboundLink {
 	linkState := g.newLinkState(id)
-	described := inspect.InboundLink{Link: id, Status: g.config.Protocols[linkState.Profile.Link.Protocol].GetStatus(linkState)}
+	described := inspect.InboundLink{Link: id, Status: g.block.Protocols[linkState.Profile.Link.Protocol].GetStatus(linkState)}
 	if link := g.inbound[id]; link != nil {
 		described.Cursor = link.getCursor()
 		described.AcceptedAt = link.AcceptedAt

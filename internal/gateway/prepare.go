@@ -94,7 +94,7 @@ func (g *Gateway) checkChains(prepared *preparedBlock) {
 		transaction := &prepared.transactions[index]
 		for packetIndex := range transaction.packets {
 			if packet := &transaction.packets[packetIndex]; packet.isTerminal {
-				packet.header, packet.err = prepared.batch.CheckChain(transaction.arrival.Packets[packetIndex], g.config.Ledger)
+				packet.header, packet.err = prepared.batch.CheckChain(transaction.arrival.Packets[packetIndex], g.block.LedgerID)
 			}
 		}
 		transaction.countForgedSignatures(prepared.batch)
@@ -136,9 +136,9 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 			estimateComputation(transaction.Operations)
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
-		case transaction.Ledger != g.config.Ledger:
+		case transaction.Ledger != g.block.LedgerID:
 			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s", batch.Registry.GetLedgerName(transaction.Ledger))
-		case transaction.IsScoped && !batch.Registry.GetLedger(g.config.Ledger).HasRulesV4():
+		case transaction.IsScoped && !batch.Registry.GetLedger(g.block.LedgerID).HasRulesV4():
 			err = ir.Errorf(ir.CodeMalformed, "a scoped transaction needs rules version 4, which is not active")
 		case client == nil || client.Revoked:
 			err = ir.Errorf(ir.CodeUnauthorized, "client %q is unknown or revoked", transaction.Sender)
@@ -146,20 +146,20 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 			err = client.CheckRole(registry.ClientWriter)
 		default:
 			var digest ir.Hash
-			digest, prepared.operationsHash = transaction.Hash(g.network)
+			digest, prepared.operationsHash = transaction.Hash(g.block.Network)
 			prepared.check = batch.AddSignature(signature.Check{Key: client.Key, Digest: digest, Signature: transaction.Signature})
 		}
 	case *ir.Delivery:
-		_, err = getInboundProfile(batch.Registry, g.config.Ledger, transaction.Link)
+		_, err = getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
 	case *ir.CursorTransaction:
 		// The reverse of an outbound link is inbound, and its sender holds the cursor.
-		if reverse, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Cursor.Link.Reverse()); linkErr != nil {
+		if reverse, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Cursor.Link.Reverse()); linkErr != nil {
 			err = linkErr
 		} else {
 			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, reverse.From.ID, transaction.Cursor, transaction.Certificate))
 		}
 	case *ir.SkipTransaction:
-		profile, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Start.Link)
+		profile, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Start.Link)
 		if err = linkErr; err == nil {
 			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID, transaction.Start, transaction.Certificate))
 		}
@@ -170,9 +170,9 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		prepared.check = batch.AddAttestations(verifier.NewCertificate(
 			batch.Registry, transaction.StreamEnds.Source, transaction.StreamEnds, transaction.Certificate))
 	case *ir.ProtocolTransaction:
-		profile, linkErr := getInboundProfile(batch.Registry, g.config.Ledger, transaction.Link)
+		profile, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
 		if err = linkErr; err == nil {
-			prepared.linkChange, err = g.config.Protocols[profile.Link.Protocol].DecodeTransaction(g.network, profile, transaction.Body)
+			prepared.linkChange, err = g.block.Protocols[profile.Link.Protocol].DecodeTransaction(g.block.Network, profile, transaction.Body)
 		}
 		if err == nil {
 			prepared.check = batch.AddAttestations(prepared.linkChange.Attestations()...)
@@ -186,7 +186,7 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 
 // openDelivery adds the delivery's own evidence, and every hop of the packets that end here.
 func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time) {
-	arrival, err := delivery.Open(g.network, now)
+	arrival, err := delivery.Open(g.block.Network, now)
 	if err != nil {
 		prepared.check.Err = ir.AsError(err, ir.CodeMalformed)
 		return
@@ -198,7 +198,7 @@ func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransact
 		checked.isTerminal = packet.GetNextLink() == 0
 		if !checked.isTerminal {
 			checked.header.ID = readClaimedID(packet.Header)
-			checked.isTerminal = checked.header.ID.Destination == g.config.Ledger
+			checked.isTerminal = checked.header.ID.Destination == g.block.LedgerID
 		}
 		if checked.isTerminal {
 			batch.AddPacket(packet)

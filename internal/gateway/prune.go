@@ -24,15 +24,15 @@ const (
 
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
 func (g *Gateway) prune() {
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		g.expireProducers()
 	}
-	if g.state.PrunedAt.Add(pruneInterval) > g.state.Time && g.block.historyErr == nil {
+	if g.state.PrunedAt.Add(pruneInterval) > g.block.Time && g.current.historyErr == nil {
 		return
 	}
-	g.state.PrunedAt = g.state.Time
+	g.state.PrunedAt = g.block.Time
 	g.pruneDigests()
-	trimQueue(g.events, g.limits.EventBytes, g.events.Next())
+	trimQueue(g.events, g.block.Limits.EventBytes, g.events.Next())
 	trimQueue(g.history, g.getHistoryQuota(), cmp.Or(g.state.ArchiveCursor, g.history.Next()))
 	if index := g.getPrunedCheckpointIndex(); index > g.historyCheckpoints.First() {
 		g.historyCheckpoints.Release(index)
@@ -48,7 +48,7 @@ func (g *Gateway) prune() {
 	for _, link := range g.state.Inbound {
 		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
 	}
-	oldestHeight := g.state.Height - min(g.state.Height%ir.IncarnationSpan, retainedCheckpoints)
+	oldestHeight := g.block.Height - min(g.block.Height%ir.IncarnationSpan, retainedCheckpoints)
 	for _, link := range g.state.Outbound {
 		g.releaseCheckpointCopies(link)
 		oldestHeight = g.copyBatchCheckpoints(link, oldestHeight)
@@ -68,14 +68,14 @@ func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {
 // getHistoryQuota returns the size down to which the history is pruned. A backup may be from before the archiver's
 // first run, so a restored ledger keeps for a while what it would keep behind a cursor.
 func (g *Gateway) getHistoryQuota() uint64 {
-	if restore := &g.state.Restore; restore.AwaitsArchive && g.state.Time.Sub(restore.Time) < archiveReturnTimeout {
+	if restore := &g.state.Restore; restore.AwaitsArchive && g.block.Time.Sub(restore.Time) < archiveReturnTimeout {
 		return g.getHistoryLimit()
 	}
-	return g.limits.HistoryBytes
+	return g.block.Limits.HistoryBytes
 }
 
 func (g *Gateway) getHistoryLimit() uint64 {
-	return archiveQuotaFactor * min(g.limits.HistoryBytes, math.MaxUint64/archiveQuotaFactor)
+	return archiveQuotaFactor * min(g.block.Limits.HistoryBytes, math.MaxUint64/archiveQuotaFactor)
 }
 
 func (g *Gateway) describeHistory() inspect.History {

@@ -51,9 +51,9 @@ func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
 
 // QueryProtocol implements linkquery.Server.
 func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
-	profile, err := getInboundProfile(g.registry, g.config.Ledger, link)
+	profile, err := getInboundProfile(g.block.Registry, g.block.LedgerID, link)
 	if err != nil {
 		return nil, err
 	}
-	return g.config.Protocols[profile.Link.Protocol].Query(g.speculate(link, max(g.state.Time, g.admission.now)), request)
+	return g.block.Protocols[profile.Link.Protocol].Query(g.speculate(link, max(g.block.Time, g.admission.now)), request)
 }

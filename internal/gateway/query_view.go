@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -15,7 +16,7 @@ const (
 	// released records.
 	maxRetainedPairWork, maxRetainedRecordWork = 64 << 20, 16 << 20
 	// firstScanPageWork is what a scan reads ahead at first. Each further page doubles it, up to queryStepWork.
-	firstScanPageWork = 4 * keyWork
+	firstScanPageWork = 4 * block.KeyWork
 )
 
 var errQueryOutdated = ir.Errorf(ir.CodeOverloaded,
@@ -47,7 +48,7 @@ type queryView struct {
 
 func (g *Gateway) newQueryView(a *application) *queryView {
 	return &queryView{
-		gateway: g, application: a, registry: g.registry, ledger: g.ledger, time: g.state.Time,
+		gateway: g, application: a, registry: g.block.Registry, ledger: g.block.Ledger, time: g.block.Time,
 		keyspace: a.state.Keyspace, store: persist.OverlayStore{Base: a.store},
 		queueFirst: a.queue.First(), queueNext: a.queue.Next(), queueSize: a.queue.Size(),
 	}
@@ -55,7 +56,7 @@ func (g *Gateway) newQueryView(a *application) *queryView {
 
 // isObsolete reports whether a migration has replaced the view's keys, or a restore its queue indices.
 func (v *queryView) isObsolete() bool {
-	return v.keyspace != v.application.state.Keyspace || v.ledger.Incarnation != v.gateway.ledger.Incarnation
+	return v.keyspace != v.application.state.Keyspace || v.ledger.Incarnation != v.gateway.block.Ledger.Incarnation
 }
 
 // retainState must precede the commit of a handler's effects.
@@ -67,7 +68,7 @@ func (v *queryView) retainState(handler *handlerContext) {
 		if _, isRetained := v.store.Writes.Get(key); !isRetained {
 			previous := v.store.Base.Get([]byte(key))
 			v.store.Writes.Set(key, previous)
-			v.retainedPairWork += keyWork + len(key) + len(previous)
+			v.retainedPairWork += block.KeyWork + len(key) + len(previous)
 		}
 		return v.retainedPairWork <= maxRetainedPairWork
 	})
@@ -78,14 +79,14 @@ func (v *queryView) retainState(handler *handlerContext) {
 	for index := v.getRetainedEnd(); index < end && v.retainedRecordWork <= maxRetainedRecordWork; index++ {
 		record := v.application.queue.Read(index)
 		v.releasedRecords = append(v.releasedRecords, record)
-		v.retainedRecordWork += keyWork + len(record)
+		v.retainedRecordWork += block.KeyWork + len(record)
 	}
 }
 
 // getRetainedEnd returns the index after the last of releasedRecords.
 func (v *queryView) getRetainedEnd() uint64 { return v.queueFirst + uint64(len(v.releasedRecords)) }
 
-// addWork suspends the handler at the end of a step, and ends it once err is set.
+// AddWork suspends the handler at the end of a step, and ends it once err is set.
 func (v *queryView) addWork(work int) {
 	if v.stepWork += work; v.stepWork >= queryStepWork && v.err == nil {
 		if v.stepWork = 0; !v.yield(struct{}{}) {
@@ -104,7 +105,7 @@ func (v *queryView) GetIncarnation() ir.Incarnation { return v.ledger.Incarnatio
 func (v *queryView) Queue() app.QueueReader         { return (*queryQueue)(v) }
 
 func (v *queryView) Get(key string) []byte {
-	v.addWork(keyWork + len(key))
+	v.addWork(block.KeyWork + len(key))
 	value := v.store.Get([]byte(key))
 	v.stepWork += len(value)
 	return bytes.Clone(value)
@@ -113,7 +114,7 @@ func (v *queryView) Get(key string) []byte {
 func (v *queryView) Scan(prefix, after string, visit func(key string, value []byte) bool) {
 	start := getScanStart(prefix, after)
 	for pageWork := firstScanPageWork; ; pageWork = min(2*pageWork, queryStepWork) {
-		v.addWork(messageWork)
+		v.addWork(block.MessageWork)
 		page := readPairs(&v.store, start, pageWork)
 		if len(page) == 0 {
 			return
@@ -139,7 +140,7 @@ func (q *queryQueue) Size() uint64  { return q.queueSize }
 
 func (q *queryQueue) Read(index uint64) (record []byte) {
 	view := (*queryView)(q)
-	view.addWork(keyWork)
+	view.addWork(block.KeyWork)
 	switch {
 	case index < q.queueFirst || index >= q.queueNext:
 	case index < view.getRetainedEnd():

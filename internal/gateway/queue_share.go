@@ -7,7 +7,7 @@ import (
 
 // getQueueQuota returns the bytes of the application's queue that the senders divide, or 0.
 func (g *Gateway) getQueueQuota(a *application) uint64 {
-	if limiter, ok := a.handlers.(app.QueueLimiter); ok && g.hasRulesV3() {
+	if limiter, ok := a.handlers.(app.QueueLimiter); ok && g.block.HasRulesV3() {
 		return limiter.GetQueueQuota()
 	}
 	return 0
@@ -20,7 +20,7 @@ func (g *Gateway) checkQueueShare(a *application, packet *ir.Packet, header *ir.
 		return nil
 	}
 	reserve.Resize(size, quota)
-	owner := g.getInboundOwner(header)
+	owner := g.block.GetInboundOwner(header)
 	if size == 0 || reserve.Allows(owner, getPacketSize(packet.Header, packet.Payload), size, quota) {
 		return nil
 	}
@@ -31,6 +31,6 @@ func (g *Gateway) checkQueueShare(a *application, packet *ir.Packet, header *ir.
 // chargeQueueShare charges the sender in header for the growth of the application's queue from previousSize.
 func (g *Gateway) chargeQueueShare(a *application, header *ir.Header, previousSize uint64) {
 	if quota, size := g.getQueueQuota(a), a.queue.Size(); quota > 0 && size > previousSize {
-		a.state.QueueReserve.Add(g.getInboundOwner(header), size-previousSize, previousSize, quota)
+		a.state.QueueReserve.Add(g.block.GetInboundOwner(header), size-previousSize, previousSize, quota)
 	}
 }

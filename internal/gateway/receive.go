@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/share"
@@ -67,8 +68,8 @@ type inStream struct {
 }
 
 func (g *Gateway) attachInStream(stream *inStream) {
-	stream.index = g.store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
-	stream.Digests.Attach(g.store, stream.Stream)
+	stream.index = g.block.Store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
+	stream.Digests.Attach(g.block.Store, stream.Stream)
 	g.inStreams[stream.Stream] = stream
 }
 
@@ -87,29 +88,29 @@ func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 	sequence := id.Sequence
 	if sequence > ir.IncarnationSpan &&
 		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
-		sequence -= g.getSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
+		sequence -= g.block.GetSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
 	}
-	isNearDecided := g.hasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
+	isNearDecided := g.block.HasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
 	if sequence > maxSequenceLead && !isNearDecided &&
 		(stream == nil || !stream.Decided.HasAtLeast(sequence-maxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
 			id.Sequence, uint64(maxSequenceLead))
 	}
-	if stream != nil || g.registry.GetApplication(id.Application) != nil {
+	if stream != nil || g.block.Registry.GetApplication(id.Application) != nil {
 		return nil
 	}
-	if err := registry.CheckName(id.Application); err != nil && g.hasRulesV3() {
+	if err := registry.CheckName(id.Application); err != nil && g.block.HasRulesV3() {
 		return ir.Errorf(ir.CodeUnknownApplication, "no revision can add the application: %v", err)
 	}
 	unregisteredCount := 0
 	for _, other := range g.state.InStreams {
-		if other.Stream.Source == id.Source && g.registry.GetApplication(other.Stream.Application) == nil {
+		if other.Stream.Source == id.Source && g.block.Registry.GetApplication(other.Stream.Application) == nil {
 			unregisteredCount++
 		}
 	}
 	if unregisteredCount >= maxUnregisteredStreams {
 		return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d, like %d others from this source; install the revision that adds it",
-			id.Application, g.registry.Revision(), unregisteredCount)
+			id.Application, g.block.Registry.Revision(), unregisteredCount)
 	}
 	return nil
 }
@@ -131,12 +132,12 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	g.releaseResults(stream, attempt.Settled)
 	g.closeEarlierIncarnations(stream, stream.SourceSettled)
 	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {
-		g.state.Totals.RepeatedAttempts++
+		g.block.Totals.RepeatedAttempts++
 		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
-		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.state.Time {
+		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.block.Time {
 			return nil
 		}
-		stream.RepeatLoggedAt = g.state.Time
+		stream.RepeatLoggedAt = g.block.Time
 		if digest, ok := stream.Digests.Get(header.ID.Sequence); ok && digest != packet.Digest {
 			return ir.Errorf(ir.CodeDuplicateMessage,
 				"attempt %d has an id_conflict: the ID was decided for the digest %s",
@@ -145,11 +146,11 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
-	if attempt.Kind == ir.KindExpire && g.state.Time <= header.Deadline {
-		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.state.Time)
+	if attempt.Kind == ir.KindExpire && g.block.Time <= header.Deadline {
+		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.block.Time)
 	}
-	if g.block.historyErr != nil {
-		return g.block.historyErr
+	if g.current.historyErr != nil {
+		return g.current.historyErr
 	}
 	return g.receiveUndecided(stream, packet, header)
 }
@@ -157,25 +158,25 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 // checkResultQuota says whether a message may execute and store a result. Results may be released
 // only up to the source's oldest unsettled message, so that one passes once every earlier result is released.
 func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
-	sequence, limit := header.ID.Sequence, g.limits.BacklogBytes
+	sequence, limit := header.ID.Sequence, g.block.Limits.BacklogBytes
 	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
-		stream.ResultShares.Allows(g.getInboundOwner(header), resultOverhead, stream.ResultBytes, limit))
+		stream.ResultShares.Allows(g.block.GetInboundOwner(header), resultOverhead, stream.ResultBytes, limit))
 	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of the stream's results are not settled, the limit is %d; the source will resend the message",
-		stream.ResultBytes, g.limits.BacklogBytes)
+		stream.ResultBytes, g.block.Limits.BacklogBytes)
 }
 
 // findFailure returns the verdict that keeps a message from executing now, or 0.
 func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 	switch {
-	case g.state.Time > header.Deadline:
+	case g.block.Time > header.Deadline:
 		return ir.VerdictExpired
 	case packet.Attempt.Kind == ir.KindCancel:
 		return ir.VerdictCancelled
 	}
-	record := g.registry.GetApplication(header.ID.Application)
+	record := g.block.Registry.GetApplication(header.ID.Application)
 	if len(record.AllowedSources) > 0 && !slices.Contains(record.AllowedSources, header.ID.Source) ||
 		len(record.AllowedSenders) > 0 && header.Sender != "" && !slices.Contains(record.AllowedSenders, header.Sender) {
 		return ir.VerdictPolicyRefused
@@ -187,9 +188,9 @@ func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
 	sequence := header.ID.Sequence
 	if outcome.Verdict.IsExecuted() {
-		g.state.Totals.Executed++
+		g.block.Totals.Executed++
 	} else {
-		g.state.Totals.Failed++
+		g.block.Totals.Failed++
 	}
 	stream.span.add(sequence, stream.Decided.Watermark)
 	stream.Decided.Add(sequence, outcome.Verdict)
@@ -197,26 +198,26 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
 		size := resultOverhead + uint64(len(outcome.Result))
-		if !g.hasRulesV1() {
-			stream.ResultShares.Add(g.getInboundOwner(header), size, stream.ResultBytes, g.limits.BacklogBytes)
+		if !g.block.HasRulesV1() {
+			stream.ResultShares.Add(g.block.GetInboundOwner(header), size, stream.ResultBytes, g.block.Limits.BacklogBytes)
 		}
 		stream.ResultBytes += size
-		g.work.addWork(keyWork + len(outcome.Result))
-		g.store.Set(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence), outcome.Result)
+		g.block.Work.AddWork(block.KeyWork + len(outcome.Result))
+		g.block.Store.Set(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence), outcome.Result)
 	}
-	g.block.decisions = append(g.block.decisions, ir.Decision{Packet: packet, Outcome: outcome})
-	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.hasRulesV1() {
+	g.current.decisions = append(g.current.decisions, ir.Decision{Packet: packet, Outcome: outcome})
+	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.block.HasRulesV1() {
 		pending.Sequences.Add(sequence)
 	} else {
 		record := seqset.DigestRecord{Sequence: sequence, Digest: packet.Digest, HasResult: len(outcome.Result) > 0}
 		stream.Digests.Add(record)
 		pending.addDecision(record)
 	}
-	g.emit(&event.Event{
+	g.block.Emit(&event.Event{
 		Kind:          event.Decided,
 		ID:            header.ID,
-		Attempt:       describeAttempt(packet),
-		Message:       describeMessage(header, packet),
+		Attempt:       block.DescribeAttempt(packet),
+		Message:       block.DescribeMessage(header, packet),
 		HopCount:      uint8(len(packet.Hops())),
 		Previous:      event.NewFingerprint(packet.PreviousReceipt),
 		Verdict:       outcome.Verdict,
@@ -228,17 +229,17 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
 	outcome := ir.Outcome{Verdict: stream.Decided.Get(sequence)}
 	if stream.Results.Contains(sequence) {
-		outcome.Result = g.store.Get(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence))
-		g.work.addWork(keyWork + len(outcome.Result))
+		outcome.Result = g.block.Store.Get(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence))
+		g.block.Work.AddWork(block.KeyWork + len(outcome.Result))
 	}
 	return outcome
 }
 
 // releaseResults drops stored results up to settled: a bounded number, and more than one packet adds.
 func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
-	defer g.work.setClass(g.work.setClass(workCleanup))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCleanup))
 	maxCount := 16
-	if g.work.isSpent() {
+	if g.block.Work.IsSpent() {
 		maxCount = 2
 	}
 	for range maxCount {
@@ -246,10 +247,10 @@ func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
 		if sequence == 0 {
 			return
 		}
-		g.work.addWork(2 * keyWork)
+		g.block.Work.AddWork(2 * block.KeyWork)
 		key := persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence)
-		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.store.Get(key))))
-		stream.ResultShares.Resize(stream.ResultBytes, g.limits.BacklogBytes)
-		g.store.Delete(key)
+		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.block.Store.Get(key))))
+		stream.ResultShares.Resize(stream.ResultBytes, g.block.Limits.BacklogBytes)
+		g.block.Store.Delete(key)
 	}
 }

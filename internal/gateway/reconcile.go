@@ -47,7 +47,7 @@ func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcil
 		return ir.Errorf(ir.CodeInvalidArgument, "a reconciliation needs channels, keys or both")
 	case operation.Application != "" && (owner != "" || operation.Keys):
 		return ir.Errorf(ir.CodeInvalidArgument, "the reconciliation of an application takes no sender and no keys")
-	case owner != "" && g.registry.GetClient(owner) == nil:
+	case owner != "" && g.block.Registry.GetClient(owner) == nil:
 		return ir.Errorf(ir.CodeInvalidArgument, "client %q is not in the registry", owner)
 	case operation.Application != "":
 		reconciled, err := g.getApplication(operation.Application)
@@ -56,8 +56,8 @@ func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcil
 		}
 		owner = reconciled.owner
 	}
-	if g.ledger.Incarnation == 0 {
-		return ir.Errorf(ir.CodeInvalidArgument, "%s has not been restored", g.ledger.Name)
+	if g.block.Ledger.Incarnation == 0 {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has not been restored", g.block.Ledger.Name)
 	}
 	if operation.Channels {
 		g.state.Restore.Unreconciled.Channels.removeOwner(owner)

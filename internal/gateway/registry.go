@@ -11,15 +11,15 @@ import (
 )
 
 // GetRegistry returns the registry in force.
-func (g *Gateway) GetRegistry() *registry.Registry { return g.registry }
+func (g *Gateway) GetRegistry() *registry.Registry { return g.block.Registry }
 
 func (g *Gateway) loadRegistry() error {
 	current := g.config.Genesis.Genesis()
 	known := g.config.Genesis.Revisions()
-	for current.Revision() < g.revisions.Next()-1 || current.GetLedger(g.config.Ledger) == nil {
+	for current.Revision() < g.revisions.Next()-1 || current.GetLedger(g.block.LedgerID) == nil {
 		if current.Revision() == g.revisions.Next()-1 {
 			if current.Revision() >= uint64(len(known)) {
-				return fmt.Errorf("ledger %d is not in the registry at revision %d", g.config.Ledger, current.Revision())
+				return fmt.Errorf("ledger %d is not in the registry at revision %d", g.block.LedgerID, current.Revision())
 			}
 			g.revisions.Append(known[current.Revision()])
 		}
@@ -38,7 +38,7 @@ func (g *Gateway) loadRegistry() error {
 
 // checkSupport fails if this binary cannot follow the rules of current.
 func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
-	if version := current.GetLedger(g.config.Ledger).RulesVersion; version > registry.RulesVersion {
+	if version := current.GetLedger(g.block.LedgerID).RulesVersion; version > registry.RulesVersion {
 		return ir.Errorf(ir.CodeInvalidRevision, "the registry activates rules version %d, and this binary implements %d; upgrade it",
 			version, registry.RulesVersion)
 	}
@@ -47,23 +47,22 @@ func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
 			return err
 		}
 	}
-	return g.config.Protocols.CheckRegistry(current)
+	return g.block.Protocols.CheckRegistry(current)
 }
 
 func (g *Gateway) setRegistry(current *registry.Registry) {
-	g.registry, g.ledger = current, current.GetLedger(g.config.Ledger)
-	g.limits = g.ledger.Limits.WithDefaults()
+	g.block.SetRegistry(current)
 	g.sharedRegistry.Store(current)
 	g.attachApplications()
 }
 
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
 func (g *Gateway) applyRevision(signed []byte) *ir.Error {
-	if g.block.nextRegistry.IsSupersededBy(signed) {
+	if g.current.nextRegistry.IsSupersededBy(signed) {
 		g.state.IsSuperseded = true
 		return nil
 	}
-	next, err := extendRegistry(g.block.nextRegistry, signed)
+	next, err := extendRegistry(g.current.nextRegistry, signed)
 	if err == nil {
 		g.installRegistry(next)
 	}
@@ -75,19 +74,19 @@ func (g *Gateway) installRegistry(next *registry.Registry) {
 	if err := g.checkSupport(next); err != nil {
 		panic(statemachine.Fault{Err: err}) // the leader's binary supports it, so going on would diverge
 	}
-	for _, signed := range next.Revisions()[g.block.nextRegistry.Revision():] {
+	for _, signed := range next.Revisions()[g.current.nextRegistry.Revision():] {
 		g.revisions.Append(signed)
 	}
 	g.endIncarnation(next)
-	g.block.nextRegistry = next
+	g.current.nextRegistry = next
 }
 
 // getAdmittedRegistry returns the registry after the admitted revisions.
 func (g *Gateway) getAdmittedRegistry() *registry.Registry {
-	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > g.registry.Revision() {
+	if admitted := g.admission.registry; admitted != nil && admitted.Revision() > g.block.Registry.Revision() {
 		return admitted
 	}
-	return g.registry
+	return g.block.Registry
 }
 
 // admitRevision adds signed to the view. It skips the check of the fence if it isInLog.
@@ -126,19 +125,19 @@ func extendRegistry(current *registry.Registry, signed []byte) (*registry.Regist
 
 // activateRegistry puts the revisions of the current block in force.
 func (g *Gateway) activateRegistry() {
-	if g.block.nextRegistry == g.registry {
+	if g.current.nextRegistry == g.block.Registry {
 		return
 	}
-	before := g.registry
-	g.setRegistry(g.block.nextRegistry)
+	before := g.block.Registry
+	g.setRegistry(g.current.nextRegistry)
 	for _, application := range g.state.Applications {
 		application.MigrationError = ""
 	}
-	if g.hasRulesV4() {
+	if g.block.HasRulesV4() {
 		g.skipVersionsWithoutMigration()
 	}
 	g.startIncarnations(before)
-	if countInvalidations(g.registry) > countInvalidations(before) {
+	if countInvalidations(g.block.Registry) > countInvalidations(before) {
 		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.
 		for _, stream := range g.state.InStreams {
 			stream.Waiting.recheckAll()
@@ -148,7 +147,7 @@ func (g *Gateway) activateRegistry() {
 		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys
 	}
 	for _, link := range g.state.Outbound {
-		if g.registry.GetProfile(link.Link).Link.Removed {
+		if g.block.Registry.GetProfile(link.Link).Link.Removed {
 			link.release(link.batches.Next())
 		}
 	}

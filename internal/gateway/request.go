@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
@@ -34,7 +35,7 @@ func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup
 	}
 	if verdict := stream.Settled.Get(id.Sequence); verdict != 0 {
 		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
-			g.registry.FormatMessageID(id), verdict)
+			g.block.Registry.FormatMessageID(id), verdict)
 	}
 	return stream, stream.findGroup(id.Sequence), nil
 }
@@ -54,13 +55,13 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 	}
 	switch {
 	case client.Administrator || client.Name == sender:
-	case !g.hasRulesV4() || client.Name != group.getCaller(stream):
+	case !g.block.HasRulesV4() || client.Name != group.getCaller(stream):
 		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
-			"only the sender of %s or an administrator may cancel or retry it", g.registry.FormatMessageID(id))
+			"only the sender of %s or an administrator may cancel or retry it", g.block.Registry.FormatMessageID(id))
 	case !g.allowsCallerCancel(stream, id.Sequence):
 		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
 			"application %q sent %s, and does not let its caller cancel or retry it; an administrator may",
-			id.Application, g.registry.FormatMessageID(id))
+			id.Application, g.block.Registry.FormatMessageID(id))
 	}
 	if group.IsRouteStale {
 		g.refreshRoute(stream, group)
@@ -101,12 +102,12 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 	if err = group.NoPath; len(retry.Via) > 0 && !group.IsSettlement {
 		request := g.newRouteRequest(stream, group)
 		request.Via = retry.Via
-		pinned, err = routing.Find(g.registry, request)
+		pinned, err = routing.Find(g.block.Registry, request)
 	}
 	if err != nil {
 		return err
 	}
-	if !g.hasRulesV1() {
+	if !g.block.HasRulesV1() {
 		if err := g.checkSendRate(client.Name); err != nil {
 			return err
 		}
@@ -117,7 +118,7 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 
 // requestAttempt queues an attempt over path, or over the group's route if path is zero.
 func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		return g.makeRequestedAttempt(stream, group, sequence, path)
 	}
 	if err := g.checkOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, packetOverhead); err != nil {
@@ -136,13 +137,13 @@ func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence 
 
 // makeRequestedAttempts serves the group's requests until the block's budget is spent.
 func (g *Gateway) makeRequestedAttempts(stream *outStream, group *routeGroup) {
-	for len(group.Requests) > 0 && !g.work.isSpent() {
+	for len(group.Requests) > 0 && !g.block.Work.IsSpent() {
 		request := group.Requests[0]
 		sequence := request.Sequences.Minimum()
 		if request.Sequences.Remove(sequence); request.Sequences.IsEmpty() {
 			group.Requests = slices.Delete(group.Requests, 0, 1)
 		}
-		g.work.addWork(keyWork)
+		g.block.Work.AddWork(block.KeyWork)
 		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
 			_ = g.makeRequestedAttempt(stream, group, sequence, request.Path) // a refused attempt counts as lost
 		}
@@ -157,7 +158,7 @@ func (g *Gateway) makeRequestedAttempt(stream *outStream, group *routeGroup, seq
 	}
 	stream.Requested.Add(sequence)
 	record := attempt.Path.Append(persist.EncodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
-	g.store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence), record)
+	g.block.Store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence), record)
 	return nil
 }
 
@@ -166,7 +167,7 @@ func (g *Gateway) loadRequestedAttempt(stream *outStream, sequence uint64) inspe
 	if !stream.Requested.Contains(sequence) {
 		return inspect.AttemptStatus{}
 	}
-	reader := wire.NewReader(g.store.Get(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence)))
+	reader := wire.NewReader(g.block.Store.Get(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence)))
 	attempt := inspect.AttemptStatus{
 		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -28,7 +29,7 @@ type resendExtension struct {
 // checkResendLag stops new messages from following a resend that is slower than they arrive. Its lag is the age of the
 // next message to resend, and may grow by one round trip after the ramp-up.
 func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
-	resend, extension, now := group.Retry.Resend, &group.Retry.Extension, g.state.Time
+	resend, extension, now := group.Retry.Resend, &group.Retry.Extension, g.block.Time
 	if extension.Through == 0 || extension.FailedPath == (ir.Path{}) {
 		return
 	}
@@ -56,12 +57,12 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 	case g.hasRecentDrops(send.stream, send.group):
 		extension.AddedCount++
 		pass.Through = sequence
-		g.block.addedResendWork += send.estimateResendWork()
+		g.current.addedResendWork += send.estimateResendWork()
 	case extension.FailedPath != ir.Path{} && extension.FailedPath != path && pass.Attempt.Path == path:
 		extension.AddedCount++
 		if g.canFollowPredecessor(send, extension.FailedPath) {
 			extension.Through = sequence
-			g.block.addedResendWork += send.estimateResendWork()
+			g.current.addedResendWork += send.estimateResendWork()
 			return extension.FailedPath
 		}
 	}
@@ -70,7 +71,7 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 
 // estimateResendWork returns the work of loading and repeating the message, plus half of that to reduce the backlog.
 func (s *plannedSend) estimateResendWork() int {
-	return 3 * (messageWork + packetOverhead + len(s.payload))
+	return 3 * (block.MessageWork + packetOverhead + len(s.payload))
 }
 
 // canFollowPredecessor reports whether the predecessor of send still waits on failed for its resend, and send has
@@ -83,7 +84,7 @@ func (g *Gateway) canFollowPredecessor(send *plannedSend, failed ir.Path) bool {
 	predecessor := g.loadMessage(stream, sequence)
 	roundTrip := g.getRoundTrip(stream, group.Route.Path)
 	needed := 2*roundTrip + min(group.estimateResendTime(predecessor), rampUpRoundTrips*roundTrip)
-	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.state.Time) > needed &&
+	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.block.Time) > needed &&
 		g.checkOutboundShare(failed[0], group.Owner, getPacketSize(predecessor.header, send.payload)) == nil
 }
 

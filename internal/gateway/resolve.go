@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -24,7 +25,7 @@ func (g *Gateway) suspendMessage(stream *outStream, group *routeGroup, sequence 
 	}
 	group.remove(sequence)
 	stream.Groups[index].Unsettled.Add(sequence)
-	g.emit(&event.Event{Kind: event.OutcomeUnknown, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}})
+	g.block.Emit(&event.Event{Kind: event.OutcomeUnknown, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}})
 }
 
 // checkNotSuspended refuses a client's attempt of a message whose outcome is unknown.
@@ -34,7 +35,7 @@ func (g *Gateway) checkNotSuspended(group *routeGroup, id ir.MessageID) *ir.Erro
 	}
 	return ir.Errorf(ir.CodeInvalidArgument,
 		"the outcome of %s is unknown, and no attempt can change it; an administrator runs `hopgate resolve`",
-		g.registry.FormatMessageID(id))
+		g.block.Registry.FormatMessageID(id))
 }
 
 func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *ir.Error {
@@ -47,19 +48,19 @@ func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *
 		return err
 	case !group.NeedsResolution:
 		return ir.Errorf(ir.CodeInvalidArgument, "the outcome of %s is not unknown; its destination decides it",
-			g.registry.FormatMessageID(resolve.ID))
+			g.block.Registry.FormatMessageID(resolve.ID))
 	case len(resolve.Outcome.Result) > 0 && !resolve.Outcome.Verdict.IsExecuted():
 		return ir.Errorf(ir.CodeInvalidArgument, "the verdict %s has no result", resolve.Outcome.Verdict)
 	}
 	message := g.loadMessage(stream, resolve.ID.Sequence)
 	header := message.decodeHeader()
 	stream.Resolved.Add(message.sequence)
-	g.emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
+	g.block.Emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
 	// The callback cannot be repeated, so earlier operations of the transaction must not reduce its budget.
-	transactionLimit := g.work.transactionLimit
-	g.work.transactionLimit = g.work.getUsed() + maxHandlerWork
+	transactionLimit := g.block.Work.TransactionLimit
+	g.block.Work.TransactionLimit = g.block.Work.GetUsed() + block.MaxHandlerWork
 	g.finishMessage(stream, group, message, &header, resolve.Outcome)
-	g.work.transactionLimit = transactionLimit
+	g.block.Work.TransactionLimit = transactionLimit
 	g.releaseSettled(stream)
 	return nil
 }
@@ -68,7 +69,7 @@ func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *
 func (g *Gateway) trackConflict(stream *outStream, sequence uint64, verdict ir.Verdict) {
 	isLatest := sequence > stream.ConflictSequence && sequence >= stream.Settled.GetUnknownEnd()
 	if verdict == ir.VerdictIDConflict {
-		g.state.Totals.IDConflicts++
+		g.block.Totals.IDConflicts++
 	} else {
 		sequence = 0
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -36,16 +37,16 @@ func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []
 	if hasRefusal && len(response) >= minCompressedSize {
 		value, response = append(value, compressedMarker), s2.Encode(nil, response)
 	}
-	g.store.Set(getResponseKey(p.key, p.last), append(value, response...))
+	g.block.Store.Set(getResponseKey(p.key, p.last), append(value, response...))
 }
 
 func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
-	stored := g.store.Get(getResponseKey(producerKey, sequence))
+	stored := g.block.Store.Get(getResponseKey(producerKey, sequence))
 	if stored == nil {
 		return nil, ir.Errorf(ir.CodePruned,
 			"producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
 	}
-	g.work.addWork(getResponseSize(stored))
+	g.block.Work.AddWork(getResponseSize(stored))
 	response, isSame := bytes.CutPrefix(stored, operationsHash[:])
 	if !isSame {
 		return nil, ir.Errorf(ir.CodeIdempotencyConflict,
@@ -73,21 +74,21 @@ func getResponseSize(stored []byte) int {
 // releaseResponses deletes the producer's responses up to sequence through: more than one transaction
 // adds, and then as many as the budget allows. p.acknowledged says how far it came.
 func (g *Gateway) releaseResponses(p *producer, through uint64) {
-	defer g.work.setClass(g.work.setClass(workCleanup))
-	for count := 0; p.acknowledged < through && (count < 2 || !g.work.isSpent()); count++ {
-		if g.work.hasReached(2 * workLimits[workCleanup]) {
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCleanup))
+	for count := 0; p.acknowledged < through && (count < 2 || !g.block.Work.IsSpent()); count++ {
+		if g.block.Work.HasReached(2 * block.WorkLimits[block.WorkCleanup]) {
 			return
 		}
 		p.acknowledged++
 		key := getResponseKey(p.key, p.acknowledged)
-		g.work.addWork(keyWork)
+		g.block.Work.AddWork(block.KeyWork)
 		if p.responseBytes > 0 {
-			size := getResponseSize(g.store.Get(key))
-			g.work.addWork(keyWork + size)
+			size := getResponseSize(g.block.Store.Get(key))
+			g.block.Work.AddWork(block.KeyWork + size)
 			released := min(p.responseBytes, uint64(responseOverhead+size))
 			p.responseBytes -= released
 			g.state.Shares.Responses.Release(p.sender, released)
 		}
-		g.store.Delete(key)
+		g.block.Store.Delete(key)
 	}
 }

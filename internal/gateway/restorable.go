@@ -7,7 +7,7 @@ import (
 
 // GetIncarnations implements statemachine.Restorable.
 func (g *Gateway) GetIncarnations() (applied, known ir.Incarnation) {
-	return g.ledger.Incarnation, g.getNewestRegistry().GetLedger(g.config.Ledger).Incarnation
+	return g.block.Ledger.Incarnation, g.getNewestRegistry().GetLedger(g.block.LedgerID).Incarnation
 }
 
 var _ statemachine.Restorable = (*Gateway)(nil)

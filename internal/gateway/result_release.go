@@ -14,19 +14,19 @@ import (
 // getResultReleaseDistance returns how many sequences above the watermark need no release, because their
 // results fill at most a sixteenth of the destination's quota.
 func (g *Gateway) getResultReleaseDistance(stream *outStream) uint64 {
-	quota := g.registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
+	quota := g.block.Registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
 	return quota / 16 / (resultOverhead + ir.MaxResultSize)
 }
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.
 func (g *Gateway) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
-	if len(sequences) == 0 || g.hasRulesV1() || g.checkOutbound(path[0], ir.KindAcknowledge) != nil {
+	if len(sequences) == 0 || g.block.HasRulesV1() || g.checkOutbound(path[0], ir.KindAcknowledge) != nil {
 		return
 	}
 	slices.Sort(sequences)
 	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
-	g.enqueuePacket(ir.NewPacket(g.network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
+	g.enqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
 }
 
 // receiveResultRelease marks results for releaseResults. It needs the evidence that an attempt's watermark needs.
@@ -40,7 +40,7 @@ func (g *Gateway) receiveResultRelease(packet *ir.Packet, header *ir.Header) *ir
 		return nil
 	}
 	refusal := cmp.Or(g.checkAttemptIncarnation(packet, header.ID.Source),
-		g.block.batch.CheckPolicy(packet, &g.registry.GetApplication(header.ID.Application).Policy))
+		g.block.Batch.CheckPolicy(packet, &g.block.Registry.GetApplication(header.ID.Application).Policy))
 	if refusal != nil {
 		return refusal
 	}

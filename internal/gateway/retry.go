@@ -67,8 +67,8 @@ func (r *retryState) isResending(now ir.Time) bool {
 
 // getRoundTrip returns the block time from an attempt over path until it is overdue.
 func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
-	floor := routing.GetFloor(g.registry, path)
-	ends := g.ledger.FinalityDelay + g.registry.GetLedger(stream.Stream.Destination).FinalityDelay
+	floor := routing.GetFloor(g.block.Registry, path)
+	ends := g.block.Ledger.FinalityDelay + g.block.Registry.GetLedger(stream.Stream.Destination).FinalityDelay
 	return 2*(floor+g.sumBlockIntervals(path)) - ends + acknowledgementInterval + getOverdueSlack(path, floor)
 }
 
@@ -79,12 +79,12 @@ func getOverdueSlack(path ir.Path, floor ir.Duration) ir.Duration {
 
 // sumBlockIntervals adds up the configured block intervals of the ledgers on path. The slack covers the default ones.
 func (g *Gateway) sumBlockIntervals(path ir.Path) ir.Duration {
-	if !g.hasRulesV3() {
+	if !g.block.HasRulesV3() {
 		return 0
 	}
-	sum := g.ledger.BlockInterval
+	sum := g.block.Ledger.BlockInterval
 	for _, link := range path.Links() {
-		sum += g.registry.GetProfile(link).To.BlockInterval
+		sum += g.block.Registry.GetProfile(link).To.BlockInterval
 	}
 	return sum
 }
@@ -133,7 +133,7 @@ func (g *Gateway) getAttemptTimeout(stream *outStream, group *routeGroup, path i
 
 // checkGroup continues a resend, or probes if the group's oldest message is overdue.
 func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
-	retry, now := &group.Retry, g.state.Time
+	retry, now := &group.Retry, g.block.Time
 	if retry.isResending(now) {
 		g.continueResend(stream, group)
 		return
@@ -170,7 +170,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	if retry.OverdueSince == 0 {
 		retry.OverdueSince = now
 	}
-	if group.IsSettlement && g.hasRulesV3() {
+	if group.IsSettlement && g.block.HasRulesV3() {
 		stream.IsUnreachable = true
 	}
 	if group.NoPath != nil {
@@ -188,7 +188,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		retry.BlockedProbeCount = 0
 	}
 	if !isLoss && !isAnswered && !isBlocked && !group.IsSettlement {
-		if g.hasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
+		if g.block.HasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
 			retry.Extension.FailedPath = group.Route.Path
 		}
 		route := g.avoidPath(stream, group, attempt.Path, oldest)
@@ -199,7 +199,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 			return
 		}
 		g.selectRoute(stream, group, route)
-		if g.hasRulesV3() && route.Path != attempt.Path && !g.canWaitForProbe(stream, group, route, oldest) {
+		if g.block.HasRulesV3() && route.Path != attempt.Path && !g.canWaitForProbe(stream, group, route, oldest) {
 			g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
 			return
 		}
@@ -215,7 +215,7 @@ func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route ro
 	if g.isMuchSlower(stream, route, group.Preferred) {
 		needed += group.estimateResendTime(oldest)
 	}
-	return group.getEarliestDeadline(oldest).Sub(g.state.Time) > needed
+	return group.getEarliestDeadline(oldest).Sub(g.block.Time) > needed
 }
 
 func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path, oldest *savedMessage) {
@@ -254,23 +254,23 @@ func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path
 
 // resetBackoff ends the backoff if probe is acknowledged in time. A congested path needs it to answer any probe.
 func (g *Gateway) resetBackoff(stream *outStream, group *routeGroup, probe *retryPass) {
-	if g.hasRulesV3() && group.acceptsDeferral() &&
-		g.state.Time.Sub(probe.Attempt.Time) <= g.getRoundTrip(stream, probe.Attempt.Path) {
+	if g.block.HasRulesV3() && group.acceptsDeferral() &&
+		g.block.Time.Sub(probe.Attempt.Time) <= g.getRoundTrip(stream, probe.Attempt.Path) {
 		group.Retry.AnsweredCount = group.Retry.FailureCount
 	}
 }
 
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
-	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, g.state.Time
+	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, g.block.Time
 	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
 	group.Retry.Extension.RampUpEnd, group.Retry.Extension.MinLag = 0, 0
 	g.extendResend(stream, group)
 }
 
 func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
-	if resend := group.Retry.Resend; g.hasRulesV3() && group.acceptsDeferral() {
-		resend.FailsAt = g.state.Time.Add(g.getRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
+	if resend := group.Retry.Resend; g.block.HasRulesV3() && group.acceptsDeferral() {
+		resend.FailsAt = g.block.Time.Add(g.getRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
 		resend.Oldest = group.Unsettled.Minimum()
 	}
 }
@@ -279,7 +279,7 @@ func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
 	retry := &group.Retry
 	g.checkResendLag(stream, group)
 	isComplete := g.resendThrough(stream, group, retry.getResendEnd())
-	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = g.state.Height, g.state.Time, g.state.Time
+	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = g.block.Height, g.block.Time, g.block.Time
 	if isComplete {
 		retry.Resend, retry.Resent, retry.Extension = nil, retry.Resend, resendExtension{}
 		g.checkGroup(stream, group)

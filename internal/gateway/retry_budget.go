@@ -18,25 +18,25 @@ func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/re
 
 // canRetry reports whether the block's budget and the tokens of owner allow another attempt in stream.
 func (g *Gateway) canRetry(stream *outStream, owner string) bool {
-	return !g.work.isSpent() && g.hasStreamRetryTokens(stream, owner)
+	return !g.block.Work.IsSpent() && g.hasStreamRetryTokens(stream, owner)
 }
 
 // hasStreamRetryTokens reports whether owner has tokens that stream may spend. An unreachable destination earns
 // none back, so its stream leaves the credits and half of the burst to the owner's other streams.
 func (g *Gateway) hasStreamRetryTokens(stream *outStream, owner string) bool {
 	if stream.IsUnreachable {
-		return g.state.Shares.Retries.HasTokensAbove(retryRate.Burst/2, owner, g.state.Time, retryRate)
+		return g.state.Shares.Retries.HasTokensAbove(retryRate.Burst/2, owner, g.block.Time, retryRate)
 	}
 	return g.hasRetryTokens(owner)
 }
 
 func (g *Gateway) hasRetryTokens(owner string) bool {
-	if budget := &g.state.RetryBudget; g.hasRulesV1() {
+	if budget := &g.state.RetryBudget; g.block.HasRulesV1() {
 		burst := min(max(budget.GetTokens(), retryRate.Burst), maxRetryTokens)
-		return budget.Refill(g.state.Time, retryRate.PerSecond, burst) > 0
+		return budget.Refill(g.block.Time, retryRate.PerSecond, burst) > 0
 	}
 	shares := &g.state.Shares
-	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.HasTokens(owner, g.state.Time, retryRate)
+	return shares.RetryCredits.Used[owner] > 0 || shares.Retries.HasTokens(owner, g.block.Time, retryRate)
 }
 
 // takeRetryTokens charges owner for an attempt of message. Probes and tests do not wait for tokens.
@@ -44,10 +44,10 @@ func (g *Gateway) hasRetryTokens(owner string) bool {
 func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
 	switch shares := &g.state.Shares; {
 	case !g.hasRetryTokens(owner):
-	case g.hasRulesV1():
+	case g.block.HasRulesV1():
 		g.state.RetryBudget.Add(-message.getRetryCost())
-	case shares.Retries.HasTokens(owner, g.state.Time, retryRate):
-		shares.Retries.TakeTokens(owner, message.getRetryCost(), g.state.Time, retryRate)
+	case shares.Retries.HasTokens(owner, g.block.Time, retryRate):
+		shares.Retries.TakeTokens(owner, message.getRetryCost(), g.block.Time, retryRate)
 	default:
 		shares.RetryCredits.Release(owner, uint64(message.getRetryCost()))
 	}
@@ -56,7 +56,7 @@ func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
 // addRetryCredit rewards owner for a message that a later attempt has settled.
 func (g *Gateway) addRetryCredit(owner string, message *savedMessage) {
 	gain, credits := retryGain*message.getRetryCost(), &g.state.Shares.RetryCredits
-	if g.hasRulesV1() {
+	if g.block.HasRulesV1() {
 		g.state.RetryBudget.Add(gain)
 		return
 	}

@@ -29,8 +29,8 @@ type restartPoint struct {
 }
 
 func (g *Gateway) recordRestart(input statemachine.Block, previousTime ir.Time) {
-	if input.PrecedesService && g.hasRulesV3() && len(g.state.Rollbacks) == 0 {
-		added := restartPoint{Height: g.state.Height, Time: g.state.Time, PreviousTime: previousTime}
+	if input.PrecedesService && g.block.HasRulesV3() && len(g.state.Rollbacks) == 0 {
+		added := restartPoint{Height: g.block.Height, Time: g.block.Time, PreviousTime: previousTime}
 		g.state.Restarts = collections.AppendBounded(g.state.Restarts, added, maxRestartCount)
 	}
 }
@@ -83,15 +83,15 @@ func (g *Gateway) contradictsChain(checkpoint ir.Checkpoint) bool {
 // therefore the read barrier, and a ledger that lost nothing has the checkpoint.
 func (g *Gateway) checkRollbackEvidence(certified *ir.CheckpointTransaction) *ir.Error {
 	checkpoint := certified.Checkpoint
-	if checkpoint.GetIncarnation() < g.ledger.Incarnation {
+	if checkpoint.GetIncarnation() < g.block.Ledger.Incarnation {
 		return ir.Errorf(ir.CodeDuplicateBatch, "height %d precedes incarnation %d",
-			checkpoint.Height, g.ledger.Incarnation)
+			checkpoint.Height, g.block.Ledger.Incarnation)
 	}
 	if slices.ContainsFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
 		return known.Epoch == certified.Certificate.Epoch &&
 			known.Checkpoint.GetIncarnation() >= checkpoint.GetIncarnation()
 	}) {
-		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.ledger.Name)
+		return ir.Errorf(ir.CodeDuplicateBatch, "%s is stopped already", g.block.Ledger.Name)
 	}
 	if !g.contradictsChain(checkpoint) {
 		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d contradicts no retained one",
@@ -116,16 +116,16 @@ func (g *Gateway) applyRollbackEvidence(certified *ir.CheckpointTransaction) *ir
 // dropRollbackEvidence drops the evidence of revoked keys and of earlier incarnations. The end of an
 // epoch's grace period does not make its certificates false, so it ends no stop.
 func (g *Gateway) dropRollbackEvidence() {
-	validators := g.registry.GetValidators(g.config.Ledger)
+	validators := g.block.Registry.GetValidators(g.block.LedgerID)
 	g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
 		return known.Witness == 0 && validators.GetEpoch(known.Epoch).Revoked ||
-			known.Checkpoint.GetIncarnation() < g.ledger.Incarnation
+			known.Checkpoint.GetIncarnation() < g.block.Ledger.Incarnation
 	})
 }
 
 // getAdmittedRestore returns the incarnation that the admitted revisions start, or 0.
 func (g *Gateway) getAdmittedRestore() ir.Incarnation {
-	if next := g.admission.registry.GetLedger(g.config.Ledger).Incarnation; next > g.ledger.Incarnation {
+	if next := g.admission.registry.GetLedger(g.block.LedgerID).Incarnation; next > g.block.Ledger.Incarnation {
 		return next
 	}
 	return 0
@@ -134,7 +134,7 @@ func (g *Gateway) getAdmittedRestore() ir.Incarnation {
 // isStopped is also true for the rest of the block that installs a new incarnation, whose height may
 // be that of a lost block.
 func (g *Gateway) isStopped() bool {
-	return len(g.state.Rollbacks) > 0 || g.state.IsSuperseded || g.block.isIncarnationEnded
+	return len(g.state.Rollbacks) > 0 || g.state.IsSuperseded || g.block.IsIncarnationEnded
 }
 
 // IsStopped implements statemachine.Witnessed.
@@ -149,15 +149,15 @@ func (g *Gateway) CheckRollback() *ir.Error {
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d, of which %[3]s "+
 			"accepted a batch; run `hopgate ledger restore %[1]s` or, only if %[1]s has its current disks, "+
 			"`hopgate ledger skip-witness %[3]s --ledger %[1]s`",
-			g.ledger.Name, g.state.Rollbacks[0].Checkpoint.Height, g.registry.GetLedgerName(g.GetStoppingWitness()))
+			g.block.Ledger.Name, g.state.Rollbacks[0].Checkpoint.Height, g.block.Registry.GetLedgerName(g.GetStoppingWitness()))
 	case len(g.state.Rollbacks) > 0:
 		evidence := g.state.Rollbacks[0]
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d that its validators "+
 			"certified in key epoch %[3]d; run `hopgate ledger restore %[1]s`, "+
 			"or revoke that epoch if its keys were stolen",
-			g.ledger.Name, evidence.Checkpoint.Height, evidence.Epoch)
-	case g.block.isIncarnationEnded:
-		return ir.Errorf(ir.CodeRolledBack, "%s starts a new incarnation after this block", g.ledger.Name)
+			g.block.Ledger.Name, evidence.Checkpoint.Height, evidence.Epoch)
+	case g.block.IsIncarnationEnded:
+		return ir.Errorf(ir.CodeRolledBack, "%s starts a new incarnation after this block", g.block.Ledger.Name)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -105,7 +106,7 @@ func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, o
 		}
 		ownedCount++
 		a, b := &group.Policy, &key.Policy
-		g.work.addWork(2 * len(b.Protocols))
+		g.block.Work.AddWork(2 * len(b.Protocols))
 		if group.TimeoutClass == key.TimeoutClass && group.Channel == key.Channel && group.Sender == key.Sender &&
 			slices.Equal(group.Via, key.Via) && a.MinThreshold == b.MinThreshold && a.MaxHops == b.MaxHops &&
 			slices.Equal(a.Protocols, b.Protocols) && slices.Equal(a.ExcludedLedgers, b.ExcludedLedgers) {
@@ -121,7 +122,7 @@ func (g *Gateway) matchGroup(stream *outStream, key *groupKey) (_ *routeGroup, o
 // getPoolCost returns the PoolCost of a group with key whose owner has ownedCount others in the stream.
 func (g *Gateway) getPoolCost(key *groupKey, ownedCount int) uint64 {
 	policyCost := uint64(getPolicySize(&key.Policy) / policyBytesPerGroup)
-	if g.hasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
+	if g.block.HasRulesV1() || ownedCount < freeGroups && policyCost == 0 {
 		return 0
 	}
 	return 1 + policyCost
@@ -143,7 +144,7 @@ func (g *Gateway) addGroup(stream *outStream, group *routeGroup, poolCost uint64
 func (g *Gateway) dropIdleGroups(stream *outStream) {
 	hasMany, isRetained := len(stream.Groups) > freeGroups, g.newRetentionFilter(stream)
 	stream.Groups = slices.DeleteFunc(stream.Groups, func(group *routeGroup) bool {
-		hasFailures := group.Failover.ForgetAt >= g.state.Time && !g.hasRulesV1()
+		hasFailures := group.Failover.ForgetAt >= g.block.Time && !g.block.HasRulesV1()
 		if group.PoolCost == 0 && (!hasMany || hasFailures) || !group.Unsettled.IsEmpty() || isRetained(group) {
 			return false
 		}
@@ -157,8 +158,8 @@ func (g *Gateway) dropIdleGroups(stream *outStream) {
 // another group would keep all others in shared from being retried. Such groups take at most half of
 // each limit, to leave room for those without which a send is refused. Further channels share one.
 func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channel string) *routeGroup {
-	if g.hasRulesV3() {
-		shared.RetainedUntil = g.state.Time.Add(2 * (g.getRoundTrip(stream, shared.Preferred.Path) + maxCongestionDelay))
+	if g.block.HasRulesV3() {
+		shared.RetainedUntil = g.block.Time.Add(2 * (g.getRoundTrip(stream, shared.Preferred.Path) + maxCongestionDelay))
 	}
 	key := shared.groupKey
 	key.Channel = channel
@@ -172,7 +173,7 @@ func (g *Gateway) openChannelGroup(stream *outStream, shared *routeGroup, channe
 	poolCost := g.getPoolCost(&key, ownedCount)
 	hasRoom := g.canAddGroup(key.Owner, ownedCount, poolCost, maxGroups/2)
 	switch {
-	case !hasRoom && g.hasRulesV1():
+	case !hasRoom && g.block.HasRulesV1():
 		return shared
 	case !hasRoom && channel != overflowChannel:
 		return g.openChannelGroup(stream, shared, overflowChannel)
@@ -220,7 +221,7 @@ func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *ro
 	}
 	group := newRouteGroup(origin.getOwnerKey())
 	path := ir.NewPath(ir.GetSettlementLink(stream.Stream.Source, stream.Stream.Destination))
-	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(g.registry, path)}
+	group.IsSettlement, group.Route = true, routing.Route{Path: path, Floor: routing.GetFloor(g.block.Registry, path)}
 	group.Preferred = group.Route
 	g.addGroup(stream, group, 0)
 	return group
@@ -229,8 +230,8 @@ func (g *Gateway) openSettlementGroup(stream *outStream, origin *routeGroup) *ro
 func (g *Gateway) newRouteRequest(stream *outStream, group *routeGroup) routing.Request {
 	return routing.Request{
 		Source: stream.Stream.Source, Destination: stream.Stream.Destination, Via: group.Via,
-		Policies:   []*ir.Policy{&g.registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
-		CountSteps: func(stepCount int) { g.work.addWork(keyWork + stepWork*stepCount) },
+		Policies:   []*ir.Policy{&g.block.Registry.GetApplication(stream.Stream.Application).Policy, &group.Policy},
+		CountSteps: func(stepCount int) { g.block.Work.AddWork(block.KeyWork + block.StepWork*stepCount) },
 	}
 }
 
@@ -242,49 +243,49 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 	}
 	request, before := g.newRouteRequest(stream, group), group.Route
 	isFailedOver := group.Route != group.Preferred
-	group.Preferred, group.NoPath = routing.FindPreferred(g.registry, request)
-	if !isFailedOver || !routing.IsAllowed(g.registry, request, group.Route.Path) {
+	group.Preferred, group.NoPath = routing.FindPreferred(g.block.Registry, request)
+	if !isFailedOver || !routing.IsAllowed(g.block.Registry, request, group.Route.Path) {
 		group.Route = group.Preferred
 	}
 	extension := &group.Retry.Extension
-	if group.Route != before || !routing.IsAllowed(g.registry, request, extension.FailedPath) {
+	if group.Route != before || !routing.IsAllowed(g.block.Registry, request, extension.FailedPath) {
 		extension.FailedPath = ir.Path{}
 	}
 	group.FormerPaths = slices.DeleteFunc(group.FormerPaths, func(former formerPath) bool {
 		return group.Unsettled.IsEmpty() || former.Through < group.Unsettled.Minimum()
 	})
 	isCut := group.NoPath == nil && slices.ContainsFunc(group.FormerPaths, func(former formerPath) bool {
-		return !routing.IsAllowed(g.registry, request, former.Path)
+		return !routing.IsAllowed(g.block.Registry, request, former.Path)
 	})
 	if group.Route == before && !isCut || group.Unsettled.IsEmpty() {
 		return
 	}
 	// The timer follows the oldest message's last attempt. On a slow path that would leave lost messages, and all
 	// later ones, without a retry for a whole round trip.
-	if g.hasRulesV3() && group.NoPath == nil && (isCut || group.Retry.Resend != nil ||
-		!routing.IsAllowed(g.registry, request, before.Path) || g.isMuchSlower(stream, before, group.Route)) {
+	if g.block.HasRulesV3() && group.NoPath == nil && (isCut || group.Retry.Resend != nil ||
+		!routing.IsAllowed(g.block.Registry, request, before.Path) || g.isMuchSlower(stream, before, group.Route)) {
 		g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
 		group.FormerPaths = nil
 		return
 	}
-	if g.hasRulesV3() && group.NoPath == nil {
+	if g.block.HasRulesV3() && group.NoPath == nil {
 		group.FormerPaths = append(group.FormerPaths, formerPath{Path: before.Path, Through: group.Unsettled.Maximum()})
 	}
 	group.Retry.Probe = nil
 	group.Retry.Resend = nil
-	group.CheckAt = g.state.Time
+	group.CheckAt = g.block.Time
 }
 
 // addToGroup starts the timers for a message that has just made an attempt on the group's path.
 func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
 	group.Unsettled.Add(message.sequence)
 	if !group.IsSettlement {
-		group.Expiry.At = min(group.Expiry.At, g.scheduleAt(deadline+1))
-		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.state.Time))
+		group.Expiry.At = min(group.Expiry.At, g.block.ScheduleAt(deadline+1))
+		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.block.Time))
 	}
 	if group.CheckAt == ir.Never && group.NoPath == nil {
 		timeout := g.getAttemptTimeout(stream, group, group.Route.Path)
-		group.CheckAt = g.scheduleCheck(stream, group, g.state.Time.Add(timeout))
+		group.CheckAt = g.scheduleCheck(stream, group, g.block.Time.Add(timeout))
 	}
 }
 
@@ -299,14 +300,14 @@ func (group *routeGroup) remove(sequence uint64) {
 
 // refreshRoutes adapts the groups to a revision, and leaves those beyond the budget to their timers.
 func (g *Gateway) refreshRoutes() {
-	defer g.work.setClass(g.work.setClass(workTimers))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkTimers))
 	for _, stream := range g.state.OutStreams {
 		for _, group := range stream.Groups {
 			group.Failover.Candidate = nil
 			if probe := group.Retry.Probe; probe != nil && probe.PendingRoute != nil { // it may be forbidden now
-				group.Retry.Probe, group.CheckAt = nil, g.state.Time
+				group.Retry.Probe, group.CheckAt = nil, g.block.Time
 			}
-			if group.IsRouteStale = true; !g.work.isSpent() {
+			if group.IsRouteStale = true; !g.block.Work.IsSpent() {
 				g.refreshRoute(stream, group)
 			}
 		}

@@ -28,7 +28,7 @@ func (g *Gateway) checkUnfenced(next *registry.Registry, signed []byte) *ir.Erro
 	}
 	if next.GetTerm() < minTerm {
 		return ir.Errorf(ir.CodeInvalidRevision, "revision %d has the sequencer's term %d, and %s is fenced at term %d",
-			next.Revision(), next.GetTerm(), g.ledger.Name, minTerm)
+			next.Revision(), next.GetTerm(), g.block.Ledger.Name, minTerm)
 	}
 	return nil
 }
@@ -39,7 +39,7 @@ func (g *Gateway) extendByFence(
 ) (*registry.Registry, *ir.Error) {
 	if minTerm = max(minTerm, current.GetTerm()); registry.Term(fence.Term) < minTerm {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "the fence has term %d, and %s is at term %d",
-			fence.Term, g.ledger.Name, minTerm)
+			fence.Term, g.block.Ledger.Name, minTerm)
 	}
 	for _, signed := range fence.Revisions {
 		if err := current.AuthenticateRevision(signed); err != nil {
@@ -51,7 +51,7 @@ func (g *Gateway) extendByFence(
 			return nil, err
 		}
 	}
-	return current, current.CheckFence(g.config.Ledger, fence)
+	return current, current.CheckFence(g.block.LedgerID, fence)
 }
 
 func (g *Gateway) admitFence(fence *ir.FenceTransaction) *ir.Error {
@@ -66,7 +66,7 @@ func (g *Gateway) admitFence(fence *ir.FenceTransaction) *ir.Error {
 }
 
 func (g *Gateway) applyFence(fence *ir.FenceTransaction) *ir.Error {
-	next, err := g.extendByFence(g.block.nextRegistry, fence, g.state.FenceTerm)
+	next, err := g.extendByFence(g.current.nextRegistry, fence, g.state.FenceTerm)
 	if err == nil {
 		g.state.FenceTerm = registry.Term(fence.Term)
 		g.installRegistry(next)
@@ -81,7 +81,7 @@ func (g *Gateway) checkSuperseded() *ir.Error {
 	}
 	return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it has a registry revision that the other ledgers lacked "+
 		"when the sequencer moved; run `hopgate ledger restore %[1]s` with a backup from before that revision",
-		g.ledger.Name)
+		g.block.Ledger.Name)
 }
 
 // listMissingRevisions returns the revisions of current that a ledger at installedNumber needs. They include the last

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -12,7 +13,7 @@ import (
 // applyAcknowledgement settles the messages of a verified acknowledgement until the budget is spent. Unless
 // it is complete then, the stream's next call must have the same packet. stream is nil if it is unknown.
 func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (isComplete bool, refusal *ir.Error) {
-	g.work.addWork(messageWork + len(packet.Payload))
+	g.block.Work.AddWork(block.MessageWork + len(packet.Payload))
 	if stream == nil || len(stream.Matched) == 0 {
 		if !g.storeUnboundDigests(stream, packet) {
 			return false, nil
@@ -54,7 +55,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 	for ; len(stream.Matched) > 0; stream.Matched = stream.Matched[1:] {
 		outcomes := &stream.Matched[0]
 		if g.isDropNotice(outcomes.Outcome) {
-			if g.work.isSpent() {
+			if g.block.Work.IsSpent() {
 				return refusal
 			}
 			g.applyDropNotice(stream, *outcomes, path)
@@ -62,13 +63,13 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 		}
 		end := outcomes.First + outcomes.Count
 		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; {
-			if g.work.isSpent() {
+			if g.block.Work.IsSpent() {
 				outcomes.First, outcomes.Count = sequence, end-sequence
 				return refusal
 			}
 			hasSequence := func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }
 			if index < 0 || !hasSequence(groups[index]) { // consecutive sequences mostly share a group
-				g.work.addWork(stepWork * len(groups))
+				g.block.Work.AddWork(block.StepWork * len(groups))
 				index = slices.IndexFunc(groups, hasSequence)
 			}
 			if index < 0 {
@@ -87,7 +88,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 			}
 			if path == group.Route.Path {
 				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)
-				group.Retry.AcknowledgedAt = g.state.Time
+				group.Retry.AcknowledgedAt = g.block.Time
 			}
 			if extension := &group.Retry.Extension; path == extension.FailedPath {
 				extension.FailedPath = ir.Path{}
@@ -115,7 +116,7 @@ func (g *Gateway) settleMessage(
 ) *ir.Error {
 	message := g.loadMessage(stream, sequence)
 	header := message.decodeHeader()
-	if err := g.block.batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
+	if err := g.block.Batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
 		return err
 	}
 	if outcome.Verdict == ir.VerdictDeferred {
@@ -147,17 +148,17 @@ func (g *Gateway) finishMessage(
 	delete(stream.heightCache, sequence)
 	group.remove(sequence)
 	if stream.Requested.CheckedRemove(sequence) {
-		g.store.Delete(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence))
+		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence))
 	}
 	if sequence < stream.messages.First() {
-		g.store.Delete(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
+		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
 	}
 	if header.ChannelSequence > 0 {
 		g.settleOrdered(header, outcome.Verdict)
 	}
 	g.state.BacklogBytes -= message.getSize()
 	g.state.Shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.getSize())
-	g.state.Totals.Settled++
-	g.emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
+	g.block.Totals.Settled++
+	g.block.Emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
 	g.runCallback(&callback{owner: group.Owner, header: *header, outcome: outcome, payload: message.payload})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -15,20 +16,20 @@ const maxDeferredAcknowledgementBytes = 64 << 20
 // getDeferredQueue returns the verified acknowledgements that wait for a block's budget. They keep their
 // order, because the acknowledgement of a probe implies that all before it have been applied.
 func (g *Gateway) getDeferredQueue(stream *outStream) statemachine.Queue {
-	return g.store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	return g.block.Store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 }
 
 func (s *outStream) isSettling() bool { return s.DeferredCount > 0 }
 
 // receiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
-	if ir.IsResultRelease(packet.Payload) && !g.hasRulesV1() {
+	if ir.IsResultRelease(packet.Payload) && !g.block.HasRulesV1() {
 		return g.receiveResultRelease(packet, header)
 	}
-	defer g.work.setClass(g.work.setClass(workSettlement))
-	id := ir.Stream{Source: g.config.Ledger, Destination: header.ID.Source, Application: header.ID.Application}
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSettlement))
+	id := ir.Stream{Source: g.block.LedgerID, Destination: header.ID.Source, Application: header.ID.Application}
 	stream := g.outStreams[id]
-	if stream == nil || !stream.isSettling() && !g.work.isSpent() {
+	if stream == nil || !stream.isSettling() && !g.block.Work.IsSpent() {
 		var isComplete bool
 		if isComplete, refusal = g.applyAcknowledgement(stream, packet); isComplete {
 			return refusal
@@ -46,10 +47,10 @@ func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (
 
 // continueSettlement spends the rest of the block's budgets on deferred acknowledgements and on spilling.
 func (g *Gateway) continueSettlement() {
-	defer g.work.setClass(g.work.setClass(workSettlement))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSettlement))
 	for index := range g.state.OutStreams {
-		stream := collections.GetRotated(g.state.OutStreams, index, g.state.Height)
-		for stream.isSettling() && !g.work.isSpent() {
+		stream := collections.GetRotated(g.state.OutStreams, index, g.block.Height)
+		for stream.isSettling() && !g.block.Work.IsSpent() {
 			g.applyDeferredAcknowledgement(stream)
 		}
 		if stream.IsSpilling {
@@ -62,13 +63,13 @@ func (g *Gateway) continueSettlement() {
 // have been revoked since.
 func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
 	queue := g.getDeferredQueue(stream)
-	packets, err := ir.DecodeBundle(g.network, queue.Read(queue.First()))
+	packets, err := ir.DecodeBundle(g.block.Network, queue.Read(queue.First()))
 	persist.CheckStored(err)
 	packet, isComplete := packets[0], true
-	g.work.addWork(hopWork * len(packet.Hops()))
-	g.block.batch.AddPacket(packet)
-	g.block.batch.Verify()
-	_, refusal := g.block.batch.CheckChain(packet, g.config.Ledger)
+	g.block.Work.AddWork(block.HopWork * len(packet.Hops()))
+	g.block.Batch.AddPacket(packet)
+	g.block.Batch.Verify()
+	_, refusal := g.block.Batch.CheckChain(packet, g.block.LedgerID)
 	if refusal == nil {
 		isComplete, refusal = g.applyAcknowledgement(stream, packet)
 	}
@@ -78,6 +79,6 @@ func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
 		stream.Matched = nil
 	}
 	if refusal != nil {
-		g.refusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
+		g.block.RefusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
 	}
 }

@@ -27,47 +27,38 @@ type shares struct {
 	Refusals quota.SharedRate `json:",omitzero"`
 }
 
-// getInboundOwner returns who is charged for a verified message at its destination: its sender if that
-// is a known client, and otherwise its source. A source thus cannot invent owners to get more shares.
-func (g *Gateway) getInboundOwner(header *ir.Header) string {
-	if g.registry.GetClient(header.Sender) != nil {
-		return header.Sender
-	}
-	return quota.LedgerOwnerPrefix + g.registry.GetLedgerName(header.ID.Source)
-}
-
 func (g *Gateway) getSendRate() quota.RateLimit {
-	return quota.RateLimit{PerSecond: int64(g.ledger.RateLimit), Burst: int64(g.ledger.RateLimit)}
+	return quota.RateLimit{PerSecond: int64(g.block.Ledger.RateLimit), Burst: int64(g.block.Ledger.RateLimit)}
 }
 
 // checkSendRate says whether the ledger's RateLimit allows owner a send or a retry. A fan-out passes
 // as a whole, and later sends pay for it.
 func (g *Gateway) checkSendRate(owner string) *ir.Error {
-	switch limit, now := g.getSendRate(), g.state.Time; {
+	switch limit, now := g.getSendRate(), g.block.Time; {
 	case limit.PerSecond == 0,
-		g.hasRulesV1() && g.state.SendBudget.Refill(now, limit.PerSecond, limit.Burst) > 0,
-		!g.hasRulesV1() && g.state.Shares.Sends.HasTokens(owner, now, limit):
+		g.block.HasRulesV1() && g.state.SendBudget.Refill(now, limit.PerSecond, limit.Burst) > 0,
+		!g.block.HasRulesV1() && g.state.Shares.Sends.HasTokens(owner, now, limit):
 		return nil
 	default:
 		return ir.Errorf(ir.CodeRateLimited, "%s saves %d messages per second; retry later",
-			g.ledger.Name, limit.PerSecond)
+			g.block.Ledger.Name, limit.PerSecond)
 	}
 }
 
 // chargeSendRate counts one send or retry of owner.
 func (g *Gateway) chargeSendRate(owner string) {
 	switch {
-	case g.ledger.RateLimit == 0:
-	case g.hasRulesV1():
+	case g.block.Ledger.RateLimit == 0:
+	case g.block.HasRulesV1():
 		g.state.SendBudget.Add(-1)
 	default:
-		g.state.Shares.Sends.TakeTokens(owner, 1, g.state.Time, g.getSendRate())
+		g.state.Shares.Sends.TakeTokens(owner, 1, g.block.Time, g.getSendRate())
 	}
 }
 
 // chargePlan counts the sends of plan in one step. One by one, only the first would count against the owner's guarantee.
 func (g *Gateway) chargePlan(plan *sendPlan) {
-	if g.hasRulesV3() && g.ledger.RateLimit > 0 && len(plan.sends) > 0 {
-		g.state.Shares.Sends.TakeTokens(plan.owner, int64(len(plan.sends)), g.state.Time, g.getSendRate())
+	if g.block.HasRulesV3() && g.block.Ledger.RateLimit > 0 && len(plan.sends) > 0 {
+		g.state.Shares.Sends.TakeTokens(plan.owner, int64(len(plan.sends)), g.block.Time, g.getSendRate())
 	}
 }

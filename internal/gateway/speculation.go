@@ -56,7 +56,7 @@ func (g *Gateway) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
 
 func (g *Gateway) admitLinkChange(id ir.LinkID, change protocol.Transaction, now ir.Time) *ir.Error {
 	view := g.speculate(id, now)
-	view.Now = now.Add(speculationMargin + g.ledger.BlockInterval)
+	view.Now = now.Add(speculationMargin + g.block.Ledger.BlockInterval)
 	if err := change.Execute(view); err != nil {
 		return err
 	}

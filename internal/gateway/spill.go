@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/internal/gateway/persist"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
+)
 
 // A stream's queue may hold twice the unsettled messages and bytes, plus this slack.
 const spillSlackCount, spillSlackBytes = 1024, 64 << 20
@@ -11,23 +14,23 @@ const spillSlackCount, spillSlackBytes = 1024, 64 << 20
 // Where a message is stored must affect no result, which is why this work has a class of its own. The
 // budget can then also apply to a replayed block of rules version 1, whose commit could be too large.
 func (g *Gateway) releaseSettled(stream *outStream) {
-	defer g.work.setClass(g.work.setClass(workSpill))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSpill))
 	records := stream.messages.records
 	persist.ReleaseAndPrefetch(records, stream.messages.getIndex(stream.Settled.Watermark+1))
 	maxLength := 2*stream.countUnsettled() + spillSlackCount
 	maxSize := 2*g.state.Shares.Backlog.GetBound(stream.Stream.Destination, g.state.BacklogBytes) + spillSlackBytes
 	first, size := records.First(), records.Size()
 	isExcessive := func() bool { return records.Next()-first > maxLength || size > maxSize }
-	for ; isExcessive() && g.work.getUsed() < workLimits[workSpill]; first++ {
+	for ; isExcessive() && g.block.Work.GetUsed() < block.WorkLimits[block.WorkSpill]; first++ {
 		sequence := stream.messages.getSequence(first)
 		isUnsettled := stream.Settled.Get(sequence) == 0
-		g.work.addWork(keyWork / 8)
+		g.block.Work.AddWork(block.KeyWork / 8)
 		if isUnsettled || size > maxSize {
 			record := records.Read(first)
-			g.work.addWork(keyWork + len(record))
+			g.block.Work.AddWork(block.KeyWork + len(record))
 			size -= uint64(len(record))
 			if isUnsettled {
-				g.store.Set(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence), record)
+				g.block.Store.Set(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence), record)
 			}
 		}
 	}

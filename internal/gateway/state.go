@@ -1,30 +1,23 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
-	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
 )
-
-// stateVersion is the format version of state and of every key, value and queue record.
-const stateVersion = 2
 
 // state is the part of the replicated state that lives in memory. Its size depends on the number
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
-	Version int
+	contextState
+
 	Network ir.Hash
 	Ledger  ir.LedgerID
-	// Height, Time and Digest are of the last applied block.
-	Height uint64
-	Time   ir.Time
+	// Digest is that of the last applied block.
 	Digest ir.Hash
-
-	ClockSteps protocol.ClockSteps `json:",omitzero"`
 
 	Outbound   []*outboundLink
 	Inbound    []*inboundLink
@@ -65,7 +58,9 @@ type state struct {
 	IsSuperseded bool `json:",omitzero"`
 	// StreamEnds maps each restored destination to what this ledger certifies for it.
 	StreamEnds map[ir.LedgerID]ir.StreamEnds
-
-	Totals   inspect.Totals
-	Refusals map[ir.Code]uint64
 }
+
+// Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
+type (
+	contextState = block.State
+)

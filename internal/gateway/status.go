@@ -51,9 +51,9 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		last.Kind = stream.getAttemptKind(sequence, last.Path)
 		status.Attempts = append(status.Attempts, last)
 	}
-	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.registry, last.Path))
-	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.ledger.FinalityDelay)
-	status.OverdueAt = message.first.Time.Add(g.getRoundTrip(stream, message.first.Path) + g.ledger.FinalityDelay)
+	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.block.Registry, last.Path))
+	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.block.Ledger.FinalityDelay)
+	status.OverdueAt = message.first.Time.Add(g.getRoundTrip(stream, message.first.Path) + g.block.Ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}
@@ -62,7 +62,7 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 
 // LocateDecision implements inspect.Gateway.
 func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
-	candidate := inspect.Candidate{ID: id, Registry: g.registry}
+	candidate := inspect.Candidate{ID: id, Registry: g.block.Registry}
 	stream, status := g.inStreams[id.Stream], &candidate.Status
 	if stream == nil || stream.Decided.Get(id.Sequence) == 0 {
 		status.RestoreErr = g.checkSourceRestored(id.Source)
@@ -153,14 +153,14 @@ func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
 
 // getInboundStatus returns the protocol's status of the inbound link id, unless the registry blocks the link.
 func (g *Gateway) getInboundStatus(id ir.LinkID) protocol.LinkStatus {
-	profile, err := getInboundProfile(g.registry, g.config.Ledger, id)
+	profile, err := getInboundProfile(g.block.Registry, g.block.LedgerID, id)
 	switch {
 	case err != nil:
 		return protocol.LinkStatus{Blocked: err.Detail}
 	case profile.Link.Paused:
 		return protocol.LinkStatus{Blocked: "the link is paused"}
-	case g.ledger.Paused && !id.IsSettlement():
-		return protocol.LinkStatus{Blocked: g.ledger.Name + " is paused"}
+	case g.block.Ledger.Paused && !id.IsSettlement():
+		return protocol.LinkStatus{Blocked: g.block.Ledger.Name + " is paused"}
 	}
-	return g.config.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id))
+	return g.block.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id))
 }

@@ -4,19 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// timerInterval is the granularity of the groups' timers.
-const timerInterval ir.Duration = 250
-
 // timerRate bounds the work of probes, requested attempts, expiry and rerouting. Resends have retryRate.
 var timerRate = quota.RateLimit{PerSecond: 32 << 20, Burst: 32 << 20}
-
-// scheduleAt returns the time for a group's timer that must not fire before t.
-func (g *Gateway) scheduleAt(t ir.Time) ir.Time { return roundUp(t, timerInterval, g.getPhase()) }
 
 // getWakeTime returns when serviceGroups next has work for the group, or ir.Never.
 func (group *routeGroup) getWakeTime(now ir.Time) ir.Time {
@@ -35,9 +30,9 @@ type dueGroup struct {
 // serviceGroups runs the timers that are due, as far as the budgets allow; the others stay due. The
 // first owner rotates from block to block, and so does each owner's first group, so none is starved.
 func (g *Gateway) serviceGroups() {
-	defer g.work.setClass(g.work.setClass(workTimers))
-	g.work.borrowBudget(workClients, g.block.addedResendWork)
-	now, height := g.state.Time, g.state.Height
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkTimers))
+	g.block.Work.BorrowBudget(block.WorkClients, g.current.addedResendWork)
+	now, height := g.block.Time, g.block.Height
 	dueByOwner := map[string][]dueGroup{}
 	for index := range g.state.OutStreams {
 		stream := collections.GetRotated(g.state.OutStreams, index, height)
@@ -50,11 +45,11 @@ func (g *Gateway) serviceGroups() {
 	owners := slices.Sorted(maps.Keys(dueByOwner))
 	for index := range owners {
 		due, distance := dueByOwner[collections.GetRotated(owners, index, height)], uint64(0)
-		if !g.hasRulesV1() {
+		if !g.block.HasRulesV1() {
 			slices.SortStableFunc(due, func(a, b dueGroup) int { return a.stream.Stream.Compare(b.stream.Stream) })
 			distance = height / uint64(len(owners))
 		}
-		for position := 0; position < len(due) && !g.work.isSpent(); position++ {
+		for position := 0; position < len(due) && !g.block.Work.IsSpent(); position++ {
 			next := collections.GetRotated(due, position, distance)
 			g.serviceGroup(next.stream, next.group)
 		}
@@ -66,7 +61,7 @@ func (g *Gateway) serviceGroups() {
 
 func (g *Gateway) serviceGroup(stream *outStream, group *routeGroup) {
 	// A message whose acknowledgement only waits for the settlement budget is not overdue.
-	now, isSettling, wasResending := g.state.Time, stream.isSettling(), group.Retry.isResending(g.state.Time)
+	now, isSettling, wasResending := g.block.Time, stream.isSettling(), group.Retry.isResending(g.block.Time)
 	if g.getIdleTestTime(stream, group) <= now {
 		g.testPreferredPath(stream, group)
 	}
@@ -89,11 +84,11 @@ func (g *Gateway) serviceGroup(stream *outStream, group *routeGroup) {
 
 // runAtTimerRate calls run and charges its work to owner, unless owner has used its share of timerRate.
 func (g *Gateway) runAtTimerRate(owner string, run func()) {
-	rate, start := &g.state.Shares.Timers, g.work.getUsed()
-	if g.hasRulesV1() {
+	rate, start := &g.state.Shares.Timers, g.block.Work.GetUsed()
+	if g.block.HasRulesV1() {
 		run()
-	} else if rate.HasTokens(owner, g.state.Time, timerRate) {
+	} else if rate.HasTokens(owner, g.block.Time, timerRate) {
 		run()
-		rate.TakeTokens(owner, int64(g.work.getUsed()-start), g.state.Time, timerRate)
+		rate.TakeTokens(owner, int64(g.block.Work.GetUsed()-start), g.block.Time, timerRate)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -10,7 +11,7 @@ import (
 // computeSentDigest hashes an unsettled message, which takes a read of its payload.
 func (g *Gateway) computeSentDigest(stream *outStream, sequence uint64) ir.Hash {
 	message := g.loadMessage(stream, sequence)
-	return ir.HashMessage(g.network, message.header, sha256.Sum256(message.payload))
+	return ir.HashMessage(g.block.Network, message.header, sha256.Sum256(message.payload))
 }
 
 // storeUnboundDigests stores the digests that matching an acknowledgement needs of messages that were
@@ -24,7 +25,7 @@ func (g *Gateway) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool
 		return true // matchAcknowledgement refuses it
 	}
 	// The limit excludes the search for missing digests, so that each block makes progress.
-	remaining := workLimits[workSettlement] - g.work.getUsed()
+	remaining := block.WorkLimits[block.WorkSettlement] - g.block.Work.GetUsed()
 	for _, group := range groups {
 		if group.Commitment == (ir.Hash{}) {
 			continue
@@ -33,9 +34,9 @@ func (g *Gateway) storeUnboundDigests(stream *outStream, packet *ir.Packet) bool
 			if remaining <= 0 {
 				return false
 			}
-			start := g.work.getUsed()
+			start := g.block.Work.GetUsed()
 			stream.Digests.Add(seqset.DigestRecord{Sequence: sequence, Digest: g.computeSentDigest(stream, sequence)})
-			remaining -= g.work.getUsed() - start
+			remaining -= g.block.Work.GetUsed() - start
 		}
 	}
 	return true
@@ -46,7 +47,7 @@ func (g *Gateway) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange
 	for _, outcomes := range ranges {
 		end := min(outcomes.First+outcomes.Count, stream.UnboundThrough+1)
 		for sequence := max(outcomes.First, stream.Settled.Watermark+1); sequence < end; sequence++ {
-			g.work.addWork(keyWork / 4)
+			g.block.Work.AddWork(block.KeyWork / 4)
 			if stream.Settled.Get(sequence) == 0 && stream.Digests.FindRecord(sequence).Sequence == 0 {
 				sequences = append(sequences, sequence)
 			}

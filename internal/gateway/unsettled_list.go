@@ -58,7 +58,7 @@ func (g *Gateway) startScan(
 	stream *outStream, after inspect.UnsettledCursor, filter inspect.UnsettledFilter, payloadBytes *int,
 ) (*unsettledScan, uint64) {
 	if filter.Application != "" && stream.Stream.Application != filter.Application ||
-		filter.Destination != "" && g.registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
+		filter.Destination != "" && g.block.Registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
 		return nil, 0
 	}
 	scan := &unsettledScan{stream: stream}

@@ -32,7 +32,7 @@ func (g *Gateway) getBatchDueTime(delivery *ir.Delivery, bundle *ir.RawBundle, n
 
 // getEarliestArrival returns the time at which a batch of checkpoint would pass link without overhead.
 func (g *Gateway) getEarliestArrival(link ir.LinkID, checkpoint ir.Checkpoint) ir.Time {
-	profile := g.registry.GetProfile(link)
+	profile := g.block.Registry.GetProfile(link)
 	if profile == nil {
 		return checkpoint.Time
 	}

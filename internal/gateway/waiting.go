@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
@@ -10,13 +11,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
-)
-
-const (
-	// maxDrainedPerBlock bounds the waiting messages that one loop of a block decides.
-	maxDrainedPerBlock = 1024
-	// hopWork is the work of checking a stored hop again. Packets of one batch share its signature checks.
-	hopWork = messageWork
 )
 
 // waitReason says why a verified message is still undecided. Zero means that it does not wait.
@@ -76,10 +70,10 @@ func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage
 	if reason == 0 {
 		return nil
 	}
-	record := g.store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
+	record := g.block.Store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
-	packets, err := ir.DecodeBundle(g.network, reader.Rest())
+	packets, err := ir.DecodeBundle(g.block.Network, reader.Rest())
 	persist.CheckStored(err)
 	header, err := ir.DecodeHeader(packets[0].Header)
 	persist.CheckStored(err)
@@ -89,9 +83,9 @@ func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage
 // getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
 func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
 	if reason != waitPredecessor {
-		return &g.applications[stream.Application].state.Deferrals.Bytes, g.limits.DeferredBytes
+		return &g.applications[stream.Application].state.Deferrals.Bytes, g.block.Limits.DeferredBytes
 	}
-	return collections.OpenEntry(&g.state.EarlyBytes, stream.Source), g.limits.EarlyBytes
+	return collections.OpenEntry(&g.state.EarlyBytes, stream.Source), g.block.Limits.EarlyBytes
 }
 
 // storeWaiting keeps a verified message that has waited since the given time.
@@ -99,7 +93,7 @@ func (g *Gateway) storeWaiting(
 	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
 ) *ir.Error {
 	g.reportDeferral(stream, &packet.Attempt, header, reason)
-	owner := g.getInboundOwner(header)
+	owner := g.block.GetInboundOwner(header)
 	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
 	quota, limit := g.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
@@ -114,16 +108,16 @@ func (g *Gateway) storeWaiting(
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence
-	g.store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
+	g.block.Store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:
-		g.block.earlyCount++
+		g.current.earlyCount++
 		stream.Waiting.Early.Add(sequence)
 		stream.Waiting.Awaited.Add(header.Extension.Predecessor)
 		g.getStalledChannel(header).addMessage(header, since)
 	case waitApplication:
 		stream.Waiting.Deferred.Add(sequence)
-		g.applications[header.ID.Application].state.Deferrals.Messages.addItem(g.state.Time)
+		g.applications[header.ID.Application].state.Deferrals.Messages.addItem(g.block.Time)
 		g.storeDeferralReason(header.ID)
 	case waitBudget:
 		stream.Waiting.Ready.Add(sequence)
@@ -136,11 +130,11 @@ func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stal
 	sequence := message.header.ID.Sequence
 	quota, _ := g.getWaitingQuota(stream.Stream, message.reason)
 	quota.Release(message.owner, message.size)
-	g.store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
+	g.block.Store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	stream.Waiting.Ready.Remove(sequence)
 	if stream.Waiting.Deferred.CheckedRemove(sequence) {
 		g.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
-		g.store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
+		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
 	}
 	if !stream.Waiting.Early.CheckedRemove(sequence) {
 		return 0
@@ -151,7 +145,7 @@ func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stal
 
 // receiveUndecided decides or stores a new attempt. It replaces a stored one, because its evidence is fresher.
 func (g *Gateway) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
-	since := g.state.Time
+	since := g.block.Time
 	if stored := g.loadWaiting(stream, header.ID.Sequence); stored != nil {
 		since = cmp.Or(g.removeWaiting(stream, stored), since)
 	}
@@ -164,10 +158,10 @@ func (g *Gateway) receiveUndecided(stream *inStream, packet *ir.Packet, header *
 
 // checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.
 func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
-	g.work.addWork(messageWork + len(packet.Payload) + hopWork*len(packet.Hops()))
-	g.block.batch.AddPacket(packet)
-	g.block.batch.Verify()
-	_, err := g.block.batch.CheckChain(packet, g.config.Ledger)
+	g.block.Work.AddWork(block.MessageWork + len(packet.Payload) + block.HopWork*len(packet.Hops()))
+	g.block.Batch.AddPacket(packet)
+	g.block.Batch.Verify()
+	_, err := g.block.Batch.CheckChain(packet, g.block.LedgerID)
 	if err != nil {
 		return err
 	}
@@ -191,29 +185,29 @@ func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
 	}
 	g.removeWaiting(stream, message)
 	if reason != 0 {
-		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.state.Time)
+		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.block.Time)
 	}
 	if err != nil {
-		g.refusePacket(message.packet, &message.header, err)
+		g.block.RefusePacket(message.packet, &message.header, err)
 	}
 	return true
 }
 
 // drainWaiting examines the waiting messages whose turn has come. The first stream rotates, so all share the budget.
 func (g *Gateway) drainWaiting() {
-	defer g.work.setClass(g.work.setClass(workWaiting))
+	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkWaiting))
 	g.retryDeferredMessages()
 	g.drainChannelsV1()
-	remaining, limit := maxDrainedPerBlock, workLimits[workWaiting]
-	if g.hasRulesV3() {
+	remaining, limit := block.MaxDrainedPerBlock, block.WorkLimits[block.WorkWaiting]
+	if g.block.HasRulesV3() {
 		// While a channel has early messages, each arrival is early too, so more must leave than arrive. Those
 		// arrivals have left their budget of execution unused.
-		remaining += 2 * g.block.earlyCount
-		limit += max(workLimits[workExecution]-g.work.used[workExecution], 0)
+		remaining += 2 * g.current.earlyCount
+		limit += g.block.Work.GetUnused(block.WorkExecution)
 	}
 	for index := range g.state.InStreams {
-		stream := collections.GetRotated(g.state.InStreams, index, g.state.Height)
-		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.work.hasReached(limit); remaining-- {
+		stream := collections.GetRotated(g.state.InStreams, index, g.block.Height)
+		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.block.Work.HasReached(limit); remaining-- {
 			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}
 	}
@@ -231,7 +225,7 @@ func (g *Gateway) describeWaiting(stream *inStream, sequence uint64, status *ins
 	case waitPredecessor:
 		status.BlockerSequence, status.WaitsFor = g.getStalledChannel(&message.header).findGap()
 	case waitApplication:
-		status.DeferralReason = string(g.store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
+		status.DeferralReason = string(g.block.Store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
 	case waitBudget:
 		status.DeferralReason = "earlier messages have used the block's work budget"
 	}

@@ -72,7 +72,7 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 }
 
 func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
-	if certified.Checkpoint.Ledger == g.config.Ledger {
+	if certified.Checkpoint.Ledger == g.block.LedgerID {
 		return g.checkRollbackEvidence(certified)
 	}
 	if err := g.state.Witness.checkNewer(certified); err != nil {
@@ -82,7 +82,7 @@ func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error
 }
 
 func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
-	if certified.Checkpoint.Ledger == g.config.Ledger {
+	if certified.Checkpoint.Ledger == g.block.LedgerID {
 		return g.applyRollbackEvidence(certified)
 	}
 	return g.state.Witness.retainCheckpoint(certified)
@@ -90,46 +90,46 @@ func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error
 
 // isBlockObserved counts only what clients observe, so that a witness's own block does not keep an idle network busy.
 func (g *Gateway) isBlockObserved() bool {
-	return g.block.hasClientTransaction || len(g.block.decisions) > 0
+	return g.current.hasClientTransaction || len(g.current.decisions) > 0
 }
 
 // isWitnessDue reports whether the current block's checkpoint is published even without a batch.
 func (g *Gateway) isWitnessDue() bool {
-	return g.isBlockObserved() && g.state.Time.Sub(g.state.PublishedAt) >= witnessInterval
+	return g.isBlockObserved() && g.block.Time.Sub(g.state.PublishedAt) >= witnessInterval
 }
 
 // countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint for isClaimRefuted.
 func (g *Gateway) countUnobservedBlock(hasBatch bool) {
-	next := g.block.nextRegistry
-	hasRevocation := next != g.registry && countRevokedEpochs(next) > countRevokedEpochs(g.registry)
-	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.isIncarnationEnded || hasRevocation {
+	next := g.current.nextRegistry
+	hasRevocation := next != g.block.Registry && countRevokedEpochs(next) > countRevokedEpochs(g.block.Registry)
+	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.IsIncarnationEnded || hasRevocation {
 		g.unobservedCount = 0
 	}
 }
 
 // GetHead implements linkquery.Server.
 func (g *Gateway) GetHead() linkquery.Head {
-	checkpoint, _ := g.GetCheckpoint(g.state.Height) // It is zero until a new incarnation has a block.
-	return linkquery.Head{ObservedHeight: g.state.Height - g.unobservedCount, Checkpoint: checkpoint}
+	checkpoint, _ := g.GetCheckpoint(g.block.Height) // It is zero until a new incarnation has a block.
+	return linkquery.Head{ObservedHeight: g.block.Height - g.unobservedCount, Checkpoint: checkpoint}
 }
 
 // getNewestRegistry returns the registry in force, or the one that the process started with if that is
 // newer, as after a rollback. Replicas may differ in it, so Apply must not use it.
 func (g *Gateway) getNewestRegistry() *registry.Registry {
-	if g.config.Genesis.IsNewerThan(g.registry) {
+	if g.config.Genesis.IsNewerThan(g.block.Registry) {
 		return g.config.Genesis
 	}
-	return g.registry
+	return g.block.Registry
 }
 
 // ListWitnesses implements statemachine.Witnessed.
 func (g *Gateway) ListWitnesses() (witnesses []statemachine.Witness) {
 	newest := g.getNewestRegistry()
-	ids := newest.ListNeighbours(g.config.Ledger)
+	ids := newest.ListNeighbours(g.block.LedgerID)
 	// A pending link has carried nothing, and its other end may not exist yet. If it was activated in a lost block,
 	// any other witness passes that revision.
 	connected := slices.DeleteFunc(slices.Clone(ids), func(id ir.LedgerID) bool {
-		return !slices.ContainsFunc(newest.GetOutbound(g.config.Ledger), func(profile *registry.Profile) bool {
+		return !slices.ContainsFunc(newest.GetOutbound(g.block.LedgerID), func(profile *registry.Profile) bool {
 			return profile.To.ID == id && !profile.Link.Pending
 		})
 	})
@@ -160,7 +160,7 @@ func decodeWitnessQuery(encoded []byte) (witnessQuery, error) {
 
 // EncodeWitnessQuery implements statemachine.Witnessed.
 func (g *Gateway) EncodeWitnessQuery() []byte {
-	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, g.config.Ledger), g.registry.Revision())
+	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, g.block.LedgerID), g.block.Registry.Revision())
 	return append(query, 0, 0)
 }
 
@@ -190,7 +190,7 @@ func (g *Gateway) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
 
 // ListWitnessedCheckpoints implements linkquery.Server.
 func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
-	if id == g.config.Ledger {
+	if id == g.block.LedgerID {
 		return nil
 	}
 	retained := g.state.Witness[id]
@@ -210,9 +210,9 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 	for _, encoded := range transactions {
 		switch decoded, _ := ir.DecodeTransaction(encoded); transaction := decoded.(type) {
 		case *ir.RevisionTransaction:
-			if _, err := extendRegistry(g.registry, transaction.Revision); err == nil ||
+			if _, err := extendRegistry(g.block.Registry, transaction.Revision); err == nil ||
 				err.Code != ir.CodeDuplicateBatch {
-				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", g.registry.Revision())
+				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", g.block.Registry.Revision())
 			}
 		case *ir.CheckpointTransaction:
 			epoch := transaction.Certificate.Epoch
@@ -221,7 +221,7 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 			}
 			if epoch == newestEpoch && g.checkRollbackEvidence(transaction) == nil {
 				conflict = ir.Errorf(ir.CodeRolledBack, "%s lacks the block at height %d, certified in key epoch %d",
-					g.ledger.Name, transaction.Checkpoint.Height, epoch)
+					g.block.Ledger.Name, transaction.Checkpoint.Height, epoch)
 			}
 		}
 	}
@@ -231,15 +231,15 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 // checkStartRegistry fails if the revisions that the process started with contradict the installed ones. The
 // ledger would otherwise ignore a restore that was signed from an outdated directory.
 func (g *Gateway) checkStartRegistry() *ir.Error {
-	if g.registry.Supersedes(g.config.Genesis) {
+	if g.block.Registry.Supersedes(g.config.Genesis) {
 		return nil
 	}
-	started, installed := g.config.Genesis.Revisions(), g.registry.Revisions()
+	started, installed := g.config.Genesis.Revisions(), g.block.Registry.Revisions()
 	for index := range min(len(started), len(installed)) {
 		if !bytes.Equal(started[index], installed[index]) {
 			return ir.Errorf(ir.CodeInvalidRevision,
 				"revision %d in the leader's network directory differs from the one that %s has installed",
-				index+1, g.ledger.Name)
+				index+1, g.block.Ledger.Name)
 		}
 	}
 	return nil

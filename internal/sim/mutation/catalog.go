@@ -76,7 +76,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("window_from_sender_time", getCheck(audit.RuleWindowShortened),
 			Edit{Path: "protocol/optimistic/state.go", Old: "max(stored.postedAt, checkpoint.Time)", New: "checkpoint.Time"}),
 		newMutation("ignored_deadline", getCheck(audit.RuleExecutedAfterDeadline),
-			Edit{Path: receive, Old: "case g.state.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
+			Edit{Path: receive, Old: "case g.block.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
 			disableCondition("internal/gateway/client.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,
@@ -90,6 +90,6 @@ func listPromiseBugs() []Mutation {
 				New: "low, high = r.self.clock.wall.low, r.self.clock.wall.high\nc.clampToMedian(low, high)"}),
 		newMutation("refund_of_granted_loan", sim.CheckLending,
 			Edit{Path: "internal/gateway/settle.go", Old: "g.runCallback(",
-				New: "if g.state.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}\ng.runCallback("}),
+				New: "if g.block.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}\ng.runCallback("}),
 	}
 }

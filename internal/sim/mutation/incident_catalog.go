@@ -37,7 +37,7 @@ func listIncidentBugs() []Mutation {
 			Old:  "(header != nil || l.isOverdue(claim))", New: "header != nil",
 		}),
 		newMutation("waiting_message_outlives_revocation", sim.CheckRevokedKeys,
-			editGateway("waiting.go", "_, err := g.block.batch.CheckChain(packet, g.config.Ledger)",
+			editGateway("waiting.go", "_, err := g.block.Batch.CheckChain(packet, g.block.LedgerID)",
 				"var err *ir.Error")),
 		newMutation("attestor_cache_outlives_revocation", sim.CheckRevokedKeys,
 			Edit{
@@ -48,7 +48,7 @@ func listIncidentBugs() []Mutation {
 			disableCondition("internal/agent/checker.go", "for", "len(checked) > 1")),
 		newMutation("forged_message_keeps_quota", sim.CheckFinalState,
 			disableCondition("internal/gateway/registry.go", "if",
-				"countInvalidations(g.registry) > countInvalidations(before)")),
+				"countInvalidations(g.block.Registry) > countInvalidations(before)")),
 		newMutation("stream_advance_ignored", sim.CheckRemedy,
 			editGateway("advance.go", "g.skipTo(stream, advance.Next)",
 				"g.skipTo(stream, 0)")),

@@ -1,0 +1,49 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
+// a client's mistakes and the harmless repeats of racing agents only go to the submitter.
+func isLogged(transaction ir.Transaction, err *ir.Error) bool {
+	if err.Code == ir.CodeRolledBack {
+		return false
+	}
+	switch transaction.(type) {
+	case *ir.ClientTransaction:
+		return err.Code == ir.CodeUnauthorized || err.Code == ir.CodeInvalidSignature
+	case *ir.Delivery:
+		return err.Code != ir.CodePaused && err.Code != ir.CodeRateLimited
+	}
+	return err.Code != ir.CodeDuplicateBatch && err.Code != ir.CodePaused
+}
+
+// getLink returns the link that a transaction names, or 0.
+func getLink(transaction ir.Transaction) ir.LinkID {
+	switch transaction := transaction.(type) {
+	case *ir.Delivery:
+		return transaction.Link
+	case *ir.CursorTransaction:
+		return transaction.Cursor.Link
+	case *ir.SkipTransaction:
+		return transaction.Start.Link
+	case *ir.ProtocolTransaction:
+		return transaction.Link
+	}
+	return 0
+}
+
+// describeRefusal returns the log entry for a refused transaction. A delivery is described by the
+// identity that its first packet claims.
+func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
+	refusal := ir.Refusal{Err: *err, Link: getLink(transaction), Count: 1}
+	if delivery, ok := transaction.(*ir.Delivery); ok {
+		if bundle, decodeErr := delivery.DecodeRawBody(); decodeErr == nil && len(bundle.Packets) > 0 {
+			first := &bundle.Packets[0]
+			refusal.ID = readClaimedID(first.Header)
+			if err.Hop == 0 {
+				refusal.Err.Hop = min(len(first.HopIndices)+1, ir.MaxHops)
+			}
+		}
+	}
+	return refusal
+}
