@@ -6,15 +6,11 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
-	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 const (
-	// acknowledgementInterval is the least time between a stream's acknowledgements. Those of later
-	// attempts follow within timerInterval, because the source waits for them. Each acknowledgement costs
-	// signature checks on its whole path, and a longer interval delays outcome callbacks (journal/scheduling.md).
-	acknowledgementInterval = 2 * ir.Second
 	// maxAcknowledgementSize is the size at which an acknowledgement's payload is split.
 	maxAcknowledgementSize = 256 << 10
 	// outcomeRangeOverhead estimates an encoded range without its result.
@@ -78,7 +74,7 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt)
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
 			Path:  attempt.Path,
-			DueAt: block.RoundUp(g.block.Time, g.getAcknowledgementInterval(attempt.Path), g.block.GetPhase()),
+			DueAt: block.RoundUp(g.block.Time, streamrules.GetAcknowledgementInterval(g.block.Registry, attempt.Path), g.block.GetPhase()),
 		})
 	}
 	pending := stream.Pending[index]
@@ -88,12 +84,6 @@ func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt)
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
 	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
 	return pending
-}
-
-// getAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
-// On a slow path, that saves acknowledgements at a small relative delay.
-func (g *Gateway) getAcknowledgementInterval(path ir.Path) ir.Duration {
-	return acknowledgementInterval * (1 + routing.GetFloor(g.block.Registry, path)/(40*acknowledgementInterval))
 }
 
 // flushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have

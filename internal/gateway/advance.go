@@ -3,13 +3,11 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
-
-// maxAdvancedSequence bounds ir.AdvanceStream.Next, so that no later sequence overflows.
-const maxAdvancedSequence = 1 << 62
 
 // maxSkippedRanges bounds a stream's advances. Each stays in memory, and each read of a message passes over all.
 const maxSkippedRanges = 1024
@@ -59,14 +57,14 @@ func (g *Gateway) skipTo(stream *outStream, next uint64) {
 func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
 	offset, next := g.block.Ledger.Incarnation.GetOffset(), stream.messages.Next()
 	savedCount := stream.messages.getIndex(next) - stream.messages.getIndex(offset+1)
-	limit := max(offset+maxSequenceLead+savedCount, stream.HighestReported+1)
+	limit := max(offset+streamrules.MaxSequenceLead+savedCount, stream.HighestReported+1)
 	return max(min(limit, offset+ir.IncarnationSpan/2), next)
 }
 
 // recordUnsavedOutcomes notes how far the destination of an acknowledgement has decided sequences that forged
 // messages took, so that the stream can be advanced past them.
 func (g *Gateway) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGroup) {
-	id := readClaimedID(packet.Header)
+	id := streamrules.ReadClaimedID(packet.Header)
 	if !g.block.HasRulesV3() || g.block.Registry.GetApplication(id.Application) == nil {
 		return
 	}
@@ -85,9 +83,9 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 	case advance.Destination == g.block.LedgerID || g.block.Registry.GetLedger(advance.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination,
 			g.block.Ledger.Name)
-	case advance.Next > maxAdvancedSequence:
+	case advance.Next > streamrules.MaxAdvancedSequence:
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
-			advance.Next, uint64(maxAdvancedSequence))
+			advance.Next, uint64(streamrules.MaxAdvancedSequence))
 	}
 	if _, err := g.getApplication(advance.Application); err != nil {
 		return err

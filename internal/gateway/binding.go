@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
-	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -34,24 +34,16 @@ func (g *Gateway) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) boo
 	return g.block.HasRulesV3() && verdict.IsExecuted() && g.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
 }
 
-// releaseDigests does not count the sequences that a restored source skipped as settled messages. They would
-// release the digests of the lost blocks' messages, which the operator is about to reconcile.
-func (g *Gateway) releaseDigests(digests *seqset.DigestLog, source ir.LedgerID, settled uint64) {
-	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || g.block.GetSequenceOffset(source, settled) == 0 {
-		digests.Release(settled)
-	}
-}
-
 // pruneDigests releases the digests of messages that settled long ago.
 func (g *Gateway) pruneDigests() {
 	if g.block.HasRulesV1() {
 		return
 	}
 	for _, stream := range g.state.OutStreams {
-		g.releaseDigests(&stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
+		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
 	}
 	for _, stream := range g.state.InStreams {
-		g.releaseDigests(&stream.Digests, stream.Stream.Source, stream.SourceSettled)
+		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.SourceSettled)
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			persist.CheckStored(err)

@@ -10,7 +10,7 @@ import (
 func TestDestinationClosesOnlyAGapBelowManySettledDecisions(t *testing.T) {
 	const first, last = 1 << 40, 1<<40 + maxDecidedAboveGap + 5
 	stream := &inStream{SourceSettled: first + 5}
-	g := &Gateway{state: state{InStreams: []*inStream{stream}}, block: block.Context{State: &block.State{Version: block.StateVersion}}}
+	g := &Gateway{state: state{InStreams: []*inStream{stream}}, block: &block.Context{State: &block.State{Version: block.StateVersion}}}
 	for sequence := uint64(first); sequence <= last; sequence++ {
 		stream.Decided.Add(sequence, ir.VerdictExecuted)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -15,24 +16,15 @@ import (
 // Rules version 1 ordered a channel by a counter at its destination, which was kept forever. This file
 // serves the blocks of that version, and the messages that were in flight when it ended.
 
-// maxChannelsV1 bounds the counters per source. A source opened no more, so only its stolen keys reach the limit.
-// It is a variable for tests.
-var maxChannelsV1 uint64 = 1 << 22
-
-// isOrderedV1 reports whether header is that of an ordered message which names no predecessor.
-func isOrderedV1(header *ir.Header) bool {
-	return header.ChannelSequence > 0 && header.Extension.ApplicationVersion == 0
-}
-
 func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
 	switch {
 	case c.isClosed():
 		return ir.Errorf(ir.CodeChannelClosed,
 			"a message on ordered channel %q has failed, which closed the channel; use a new channel name", name)
-	case c.last == 0 && g.state.ChannelCount >= maxChannelsV1:
+	case c.last == 0 && g.state.ChannelCount >= streamrules.MaxChannelsV1:
 		return ir.Errorf(ir.CodeBacklogFull,
 			"%s has opened %d ordered channels, which is the limit; use an existing channel",
-			g.block.Ledger.Name, maxChannelsV1)
+			g.block.Ledger.Name, streamrules.MaxChannelsV1)
 	}
 	return nil
 }
@@ -66,16 +58,16 @@ func (c *channelV1) getEarlyKey(channelSequence uint64) []byte {
 	return persist.AppendOrdered(persist.AddPrefix(persist.PrefixEarlyIndex, c.name), channelSequence)
 }
 
-// receiveOrderedV1 is tryDecision for a message of isOrderedV1. It stores an early message itself.
+// receiveOrderedV1 is tryDecision for a message of streamrules.IsOrderedV1. It stores an early message itself.
 func (g *Gateway) receiveOrderedV1(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
 	c := g.loadChannel(persist.EncodeChannel(stream.Stream, header.Sender, header.Channel))
 	if !c.isStored {
-		if g.countChannels(stream.Stream.Source) >= maxChannelsV1 {
+		if g.countChannels(stream.Stream.Source) >= streamrules.MaxChannelsV1 {
 			// The count never falls, so no message of this channel will execute and the failure needs no record.
 			verdict := cmp.Or(g.findFailure(packet, header), ir.VerdictPolicyRefused)
 			g.decide(stream, packet, header, ir.Outcome{Verdict: verdict})
 			return 0, ir.Errorf(ir.CodeBacklogFull,
-				"the source has opened %d ordered channels, which is the limit; use an existing channel", maxChannelsV1)
+				"the source has opened %d ordered channels, which is the limit; use an existing channel", streamrules.MaxChannelsV1)
 		}
 		stream.ChannelCount++
 	}

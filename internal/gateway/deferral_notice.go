@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // A destination tells the source which messages it has deferred. Without that notice the source would
 // take their path for dead, and would probe with them in vain instead of resending messages that are lost.
@@ -30,7 +33,7 @@ func (g *Gateway) reportDeferral(stream *inStream, attempt *ir.Attempt, header *
 func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
 	sequences, notice := &p.Deferred, ir.Outcome{Verdict: ir.VerdictDeferred}
 	if sequences.IsEmpty() {
-		sequences, notice = &p.Dropped, dropNotice
+		sequences, notice = &p.Dropped, streamrules.DropNotice
 	}
 	for _, sequence := range sequences.List(0, ir.MaxCommitted) {
 		sequences.Remove(sequence)

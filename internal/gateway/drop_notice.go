@@ -1,21 +1,12 @@
 package gateway
 
 import (
-	"bytes"
-
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // A destination tells the source which waiting messages it has dropped for lack of quota. The source otherwise
 // cannot tell them from stored ones, whose resend would be a duplicate. A false notice only causes resends.
-
-// dropNotice is the outcome with which an acknowledgement names dropped messages.
-var dropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
-
-func (g *Gateway) isDropNotice(outcome ir.Outcome) bool {
-	return outcome.Verdict == dropNotice.Verdict && bytes.Equal(outcome.Result, dropNotice.Result) && g.block.HasRulesV3()
-}
 
 // reportDrop answers an attempt over path whose message was not stored. It confirms no probe, because the resend
 // would be dropped too. A source with earlier rules would take the notice for a deferral.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 )
 
 // SetMaxOwnedChannels sets the limit until the end of t, which must not be parallel.
@@ -31,9 +32,9 @@ func (g *Gateway) CountKeys(text string) (count int) {
 
 // SetMaxChannelsV1 sets the limit until the end of t, which must not be parallel.
 func SetMaxChannelsV1(t *testing.T, limit uint64) {
-	previous := maxChannelsV1
-	maxChannelsV1 = limit
-	t.Cleanup(func() { maxChannelsV1 = previous })
+	previous := streamrules.MaxChannelsV1
+	streamrules.MaxChannelsV1 = limit
+	t.Cleanup(func() { streamrules.MaxChannelsV1 = previous })
 }
 
 // MeasureWork returns the work that read adds, which includes the bytes of each message that it loads.

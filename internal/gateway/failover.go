@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -113,7 +114,7 @@ func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path
 	remaining := oldest.decodeHeader().Deadline.Sub(now)
 	request := g.newRouteRequest(stream, group)
 	getPenalty := g.newPenalty(failover.Failures)
-	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + acknowledgementInterval
+	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + streamrules.AcknowledgementInterval
 	route, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)
 	slow, found := routing.FindAlternate(g.block.Registry, request, remaining, getPenalty)
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {

@@ -45,7 +45,7 @@ type Gateway struct {
 	sharedRegistry atomic.Pointer[registry.Registry]
 
 	state   state
-	block   block.Context
+	block   *block.Context
 	current blockState
 	// Indexes of state.
 	outbound   map[ir.LinkID]*outboundLink

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -181,8 +182,8 @@ func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
 			return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d",
 				end.Application, g.block.Registry.Revision())
 		}
-		if end.Next > maxAdvancedSequence { // no source could advance its stream past it
-			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(maxAdvancedSequence))
+		if end.Next > streamrules.MaxAdvancedSequence { // no source could advance its stream past it
+			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(streamrules.MaxAdvancedSequence))
 		}
 	}
 	return nil

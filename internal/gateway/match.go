@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -41,7 +42,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	var dropped []ir.OutcomeRange
 	for _, group := range groups {
 		if len(group.Ranges) > 0 && !slices.ContainsFunc(group.Ranges, func(outcomes ir.OutcomeRange) bool {
-			return !g.isDropNotice(outcomes.Outcome)
+			return !streamrules.IsDropNotice(g.block, outcomes.Outcome)
 		}) {
 			dropped = append(dropped, group.Ranges...)
 			continue

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -164,11 +165,11 @@ func (g *Gateway) commitOrderedSend(send *plannedSend) {
 
 // settleOrdered closes the channel of a failed message, and forgets one whose messages have all executed.
 func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
-	if isOrderedV1(header) && verdict.IsExecuted() {
+	if streamrules.IsOrderedV1(header) && verdict.IsExecuted() {
 		return
 	}
 	c := g.loadOutChannel(header.ID.Stream, header.Sender, header.Channel)
-	if !isOrderedV1(header) {
+	if !streamrules.IsOrderedV1(header) {
 		c.unsettledCount--
 	}
 	switch {

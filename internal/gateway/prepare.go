@@ -3,8 +3,8 @@ package gateway
 import (
 	"crypto/sha256"
 
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/statemachine"
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
@@ -197,20 +197,11 @@ func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransact
 		checked := &prepared.packets[index]
 		checked.isTerminal = packet.GetNextLink() == 0
 		if !checked.isTerminal {
-			checked.header.ID = readClaimedID(packet.Header)
+			checked.header.ID = streamrules.ReadClaimedID(packet.Header)
 			checked.isTerminal = checked.header.ID.Destination == g.block.LedgerID
 		}
 		if checked.isTerminal {
 			batch.AddPacket(packet)
 		}
 	}
-}
-
-// readClaimedID returns the ID at the start of an encoded header, or zero if it is malformed.
-func readClaimedID(header []byte) ir.MessageID {
-	reader := wire.NewReader(header)
-	if id := ir.ReadMessageID(reader); reader.Err() == nil {
-		return id
-	}
-	return ir.MessageID{}
 }

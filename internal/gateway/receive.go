@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -24,15 +25,10 @@ const (
 	// maxUnregisteredStreams bounds a source's streams of applications that this ledger does not know.
 	// Only a settlement link opens them, so that a message expires even if a revision never arrives.
 	maxUnregisteredStreams = 16
-	// maxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.
-	maxSequenceLead = 1 << 32
 	// maxSequenceStep is how far a sequence may exceed the highest decided one, whatever its lead. A stream that
 	// was advanced to the limit would otherwise wait for each of its messages in turn.
 	maxSequenceStep = 1 << 12
 )
-
-// resultOverhead is the size that a stored result counts for its key.
-const resultOverhead = 32
 
 // inStream is the destination's side of a stream.
 type inStream struct {
@@ -91,10 +87,10 @@ func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
 		sequence -= g.block.GetSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
 	}
 	isNearDecided := g.block.HasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
-	if sequence > maxSequenceLead && !isNearDecided &&
-		(stream == nil || !stream.Decided.HasAtLeast(sequence-maxSequenceLead)) {
+	if sequence > streamrules.MaxSequenceLead && !isNearDecided &&
+		(stream == nil || !stream.Decided.HasAtLeast(sequence-streamrules.MaxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
-			id.Sequence, uint64(maxSequenceLead))
+			id.Sequence, uint64(streamrules.MaxSequenceLead))
 	}
 	if stream != nil || g.block.Registry.GetApplication(id.Application) != nil {
 		return nil
@@ -160,7 +156,7 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
 	sequence, limit := header.ID.Sequence, g.block.Limits.BacklogBytes
 	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
-		stream.ResultShares.Allows(g.block.GetInboundOwner(header), resultOverhead, stream.ResultBytes, limit))
+		stream.ResultShares.Allows(g.block.GetInboundOwner(header), streamrules.ResultOverhead, stream.ResultBytes, limit))
 	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
 		return nil
 	}
@@ -197,7 +193,7 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 	g.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
-		size := resultOverhead + uint64(len(outcome.Result))
+		size := streamrules.ResultOverhead + uint64(len(outcome.Result))
 		if !g.block.HasRulesV1() {
 			stream.ResultShares.Add(g.block.GetInboundOwner(header), size, stream.ResultBytes, g.block.Limits.BacklogBytes)
 		}
@@ -249,7 +245,7 @@ func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
 		}
 		g.block.Work.AddWork(2 * block.KeyWork)
 		key := persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence)
-		stream.ResultBytes -= min(stream.ResultBytes, resultOverhead+uint64(len(g.block.Store.Get(key))))
+		stream.ResultBytes -= min(stream.ResultBytes, streamrules.ResultOverhead+uint64(len(g.block.Store.Get(key))))
 		stream.ResultShares.Resize(stream.ResultBytes, g.block.Limits.BacklogBytes)
 		g.block.Store.Delete(key)
 	}

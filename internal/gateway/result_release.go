@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -15,7 +16,7 @@ import (
 // results fill at most a sixteenth of the destination's quota.
 func (g *Gateway) getResultReleaseDistance(stream *outStream) uint64 {
 	quota := g.block.Registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
-	return quota / 16 / (resultOverhead + ir.MaxResultSize)
+	return quota / 16 / (streamrules.ResultOverhead + ir.MaxResultSize)
 }
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -69,7 +70,7 @@ func (r *retryState) isResending(now ir.Time) bool {
 func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
 	floor := routing.GetFloor(g.block.Registry, path)
 	ends := g.block.Ledger.FinalityDelay + g.block.Registry.GetLedger(stream.Stream.Destination).FinalityDelay
-	return 2*(floor+g.sumBlockIntervals(path)) - ends + acknowledgementInterval + getOverdueSlack(path, floor)
+	return 2*(floor+g.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + getOverdueSlack(path, floor)
 }
 
 // getOverdueSlack returns the part of the round trip that follows the expected time of the acknowledgement.
@@ -157,7 +158,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	}
 	due := g.getDueTime(stream, group, attempt)
 	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.sequence {
-		due = max(due, min(retry.AcknowledgedAt.Add(g.getAcknowledgementInterval(attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
+		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(g.block.Registry, attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
 		group.CheckAt = g.scheduleCheck(stream, group, due)

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -54,7 +55,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 	defer func() { g.sendResultRelease(stream, released, path) }()
 	for ; len(stream.Matched) > 0; stream.Matched = stream.Matched[1:] {
 		outcomes := &stream.Matched[0]
-		if g.isDropNotice(outcomes.Outcome) {
+		if streamrules.IsDropNotice(g.block, outcomes.Outcome) {
 			if g.block.Work.IsSpent() {
 				return refusal
 			}

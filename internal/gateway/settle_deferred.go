@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -79,6 +80,6 @@ func (g *Gateway) applyDeferredAcknowledgement(stream *outStream) {
 		stream.Matched = nil
 	}
 	if refusal != nil {
-		g.block.RefusePacket(packet, &ir.Header{ID: readClaimedID(packet.Header)}, refusal)
+		g.block.RefusePacket(packet, &ir.Header{ID: streamrules.ReadClaimedID(packet.Header)}, refusal)
 	}
 }

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
@@ -39,7 +42,7 @@ func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
 	if delivery, ok := transaction.(*ir.Delivery); ok {
 		if bundle, decodeErr := delivery.DecodeRawBody(); decodeErr == nil && len(bundle.Packets) > 0 {
 			first := &bundle.Packets[0]
-			refusal.ID = readClaimedID(first.Header)
+			refusal.ID = streamrules.ReadClaimedID(first.Header)
 			if err.Hop == 0 {
 				refusal.Err.Hop = min(len(first.HopIndices)+1, ir.MaxHops)
 			}

@@ -64,8 +64,8 @@ type Context struct {
 }
 
 // NewContext returns a Context that logs refusals to refusals. It needs SetRegistry before any other call.
-func NewContext(config Config, state *State, refusalRate *quota.SharedRate, refusals statemachine.Queue) Context {
-	return Context{Config: config, State: state, refusalRate: refusalRate, refusals: refusals}
+func NewContext(config Config, state *State, refusalRate *quota.SharedRate, refusals statemachine.Queue) *Context {
+	return &Context{Config: config, State: state, refusalRate: refusalRate, refusals: refusals}
 }
 
 // SetRegistry puts current in force.

@@ -1,0 +1,66 @@
+// Package streamrules has the limits, intervals and notices on which a stream's source and destination must agree.
+package streamrules
+
+import (
+	"bytes"
+
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// AcknowledgementInterval is the least time between a stream's acknowledgements. Those of later
+// attempts follow within timerInterval, because the source waits for them. Each acknowledgement costs
+// signature checks on its whole path, and a longer interval delays outcome callbacks (journal/scheduling.md).
+const AcknowledgementInterval = 2 * ir.Second
+
+// GetAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
+// On a slow path, that saves acknowledgements at a small relative delay.
+func GetAcknowledgementInterval(current *registry.Registry, path ir.Path) ir.Duration {
+	return AcknowledgementInterval * (1 + routing.GetFloor(current, path)/(40*AcknowledgementInterval))
+}
+
+// DropNotice is the outcome with which an acknowledgement names dropped messages.
+var DropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
+
+func IsDropNotice(context *block.Context, outcome ir.Outcome) bool {
+	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) && context.HasRulesV3()
+}
+
+// MaxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.
+const MaxSequenceLead = 1 << 32
+
+// MaxAdvancedSequence bounds ir.AdvanceStream.Next, so that no later sequence overflows.
+const MaxAdvancedSequence = 1 << 62
+
+// ResultOverhead is the size that a stored result counts for its key.
+const ResultOverhead = 32
+
+// ReleaseDigests does not count the sequences that a restored source skipped as settled messages. They would
+// release the digests of the lost blocks' messages, which the operator is about to reconcile.
+func ReleaseDigests(context *block.Context, digests *seqset.DigestLog, source ir.LedgerID, settled uint64) {
+	if settled%ir.IncarnationSpan >= seqset.RetainedDigests || context.GetSequenceOffset(source, settled) == 0 {
+		digests.Release(settled)
+	}
+}
+
+// IsOrderedV1 reports whether header is that of an ordered message which names no predecessor.
+func IsOrderedV1(header *ir.Header) bool {
+	return header.ChannelSequence > 0 && header.Extension.ApplicationVersion == 0
+}
+
+// MaxChannelsV1 bounds the counters per source. A source opened no more, so only its stolen keys reach the limit.
+// It is a variable for tests.
+var MaxChannelsV1 uint64 = 1 << 22
+
+// ReadClaimedID returns the ID at the start of an encoded header, or zero if it is malformed.
+func ReadClaimedID(header []byte) ir.MessageID {
+	reader := wire.NewReader(header)
+	if id := ir.ReadMessageID(reader); reader.Err() == nil {
+		return id
+	}
+	return ir.MessageID{}
+}
