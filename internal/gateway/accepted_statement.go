@@ -192,7 +192,7 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 		if link := g.inbound[stated.Link]; link != nil {
 			acceptedAt = link.AcceptedAt
 		}
-		if stated.Sequence > g.getCursor(stated.Link) && acceptedAt >= g.state.Restore.Time {
+		if stated.Sequence > g.getCursor(stated.Link) && acceptedAt >= g.restore.GetTime() {
 			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.OutboxStart:

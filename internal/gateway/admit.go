@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -155,7 +156,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
 			}
 		case *ir.StreamEndsTransaction:
-			err = g.checkStreamEnds(&transaction.StreamEnds)
+			err = g.restore.CheckStreamEnds(&transaction.StreamEnds)
 		case *ir.RevisionTransaction:
 			if err = g.admitRevision(transaction.Revision, false); err == nil {
 				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: g.getAdmittedRestore()}
@@ -291,7 +292,7 @@ func (g *Gateway) admitClientTransaction(
 		return err
 	}
 	if transaction.Sequence > last && !isInLog && !g.block.HasRulesV4() {
-		if err := checkKeyTime(transaction, now); err != nil {
+		if err := restore.CheckKeyTime(transaction, now); err != nil {
 			return err
 		}
 	}

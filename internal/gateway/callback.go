@@ -129,3 +129,20 @@ func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir
 		"application %q has deferred %d bytes of outcome callbacks for %q, whose share of the limit is %d",
 		application.name, quota.Used[owner], owner, quota.GetShare(owner, limit))
 }
+
+// restrictCallback returns the context for the outcome callback of the message with sequence.
+func (g *Gateway) restrictCallback(ctx app.Context, sequence uint64) app.Context {
+	if sequence <= g.block.Ledger.Incarnation.GetOffset() {
+		return repeatedCallbackContext{ctx}
+	}
+	return ctx
+}
+
+// repeatedCallbackContext is for a callback that a lost block may have run. Its writes were lost
+// with that block and are needed again, but its messages may have executed.
+type repeatedCallbackContext struct{ app.Context }
+
+func (repeatedCallbackContext) Send(app.Send) (app.MessageID, error) {
+	return app.MessageID{}, ir.Errorf(ir.CodeRolledBack,
+		"the ledger was restored, and a lost block may have made this send")
+}

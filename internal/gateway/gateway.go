@@ -10,6 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -46,6 +47,7 @@ type Gateway struct {
 
 	state   state
 	block   *block.Context
+	restore *restore.Tracker
 	current blockState
 	// Indexes of state.
 	outbound   map[ir.LinkID]*outboundLink
@@ -92,14 +94,15 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.historyCheckpoints = store.Queue(statemachine.ColdPrefix + "history-checkpoints")
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
-	}, &g.state.contextState, &g.state.Shares.Refusals, g.addLogOffset(store.Queue("refusals")))
+	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
+	g.restore = restore.NewTracker(g.block, &g.state.Restore)
 	for _, handlers := range config.Applications {
 		linked, err := newApplication(handlers, store)
 		if err != nil {
 			return nil, err
 		}
 		if _, hasCursors := handlers.(app.CursorProvider); hasCursors {
-			linked.queue = persist.OffsetQueue{Queue: linked.queue, Offset: &g.state.Restore.CursorOffset}
+			linked.queue = g.restore.AddCursorOffset(linked.queue)
 		}
 		g.applications[linked.name] = linked
 	}

@@ -1,58 +1,19 @@
 package gateway
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// restoreState is what the start of the ledger's current incarnation left to do and to report.
-type restoreState struct {
-	// Time is 0 in incarnation 0.
-	Time ir.Time
-	// IsScoped is set by a restore under rules version 4, after which no date admits a write. The next three fields are 0 then.
-	IsScoped bool `json:",omitempty"`
-	// MaxWallTime is the wall clocks' time at the restore if block time was behind them, or else 0. The lost
-	// blocks may have accepted that step.
-	MaxWallTime ir.Time `json:",omitempty"`
-	// WallTime is MaxWallTime, or less while the clocks contradict it.
-	WallTime ir.Time `json:",omitempty"`
-	// SteppedTime is Time plus the forward steps of block time since then, or 0 if there was none.
-	SteppedTime ir.Time `json:",omitempty"`
-	// CursorOffset is added to the queue indices of each app.CursorProvider.
-	CursorOffset uint64
-	// LogOffset is added to the indices of the event log, the history and the refusal log outside this package.
-	LogOffset uint64 `json:",omitempty"`
-	// AwaitsArchive is set from a restore without an archive cursor until one is set or removed.
-	AwaitsArchive bool `json:",omitempty"`
-	// PendingSources are the ledgers whose ir.StreamEnds have not arrived. None of their messages is decided.
-	PendingSources []ir.LedgerID
-	// UnknownRanges includes those of earlier restores.
-	UnknownRanges []inspect.SequenceRange
-	Unreconciled  unreconciledOwners `json:",omitzero"`
-}
-
-// endIncarnation stops the rest of the block if next restores this ledger. The lost blocks cannot have
-// had messages from ledgers that are added after next.
+// endIncarnation stops the rest of the block if next restores this ledger.
 func (g *Gateway) endIncarnation(next *registry.Registry) {
 	id := g.block.LedgerID
 	if next.GetLedger(id).Incarnation == g.current.nextRegistry.GetLedger(id).Incarnation {
 		return
 	}
 	g.block.IsIncarnationEnded = true
-	g.state.Restore.Time, g.state.Restore.PendingSources = g.block.Time, nil
-	g.state.Restore.IsScoped = next.GetLedger(id).HasRulesV4()
-	g.state.Restore.resetMaxLostTime(next.GetLedger(id), g.current.clockLag)
-	for _, source := range next.Records().Ledgers {
-		if source.ID != id {
-			g.state.Restore.PendingSources = append(g.state.Restore.PendingSources, source.ID)
-		}
-	}
-	g.state.Restore.Unreconciled = newUnreconciledOwners(next)
+	g.restore.EndIncarnation(next, g.current.clockLag)
 	g.skipLostMessages(next.GetLedger(id).Incarnation.GetOffset())
 }
 
@@ -61,9 +22,11 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	g.dropRollbackEvidence()
 	isRestored := g.block.IsIncarnationEnded
 	if isRestored {
-		g.state.Restore.CursorOffset = g.block.Ledger.Incarnation.GetOffset()
+		g.restore.StartIncarnation(g.state.ArchiveCursor != 0)
 		g.skipLostBatches(g.block.Ledger.Incarnation.GetOffset())
-		g.skipLostRecords()
+		if g.block.HasRulesV3() {
+			g.state.ArchiveOwner = ""
+		}
 	}
 	for _, link := range g.state.Inbound {
 		offset := g.getLinkOffset(link.Link)
@@ -85,15 +48,6 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	}
 }
 
-// skipLostRecords renumbers the logs, so that a reader's cursor into the lost blocks is reported as
-// pruned. The archive may have moved since the backup, so the next archiver becomes the cursor's owner.
-func (g *Gateway) skipLostRecords() {
-	if restore := &g.state.Restore; g.block.HasRulesV3() {
-		restore.LogOffset, g.state.ArchiveOwner = g.block.Ledger.Incarnation.GetOffset(), ""
-		restore.AwaitsArchive = g.state.ArchiveCursor == 0
-	}
-}
-
 // skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
 func (g *Gateway) skipLostBatches(offset uint64) {
 	for _, link := range g.state.Outbound {
@@ -106,11 +60,10 @@ func (g *Gateway) skipLostBatches(offset uint64) {
 
 // skipLostMessages moves the outbound streams above offset.
 func (g *Gateway) skipLostMessages(offset uint64) {
-	restore := &g.state.Restore
 	for _, stream := range g.state.OutStreams {
 		if next := stream.messages.Next(); next <= offset {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: next, Last: offset}
-			restore.UnknownRanges = append(restore.UnknownRanges, lost)
+			g.restore.AddUnknownRange(lost)
 			g.skipTo(stream, offset+1)
 		}
 	}
@@ -162,48 +115,17 @@ func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 	return g.state.StreamEnds[destination]
 }
 
-// ListPendingSources implements linkquery.Server.
-func (g *Gateway) ListPendingSources() []ir.LedgerID {
-	return slices.Clone(g.state.Restore.PendingSources)
-}
-
-// checkStreamEnds refuses ends that this incarnation does not wait for.
-func (g *Gateway) checkStreamEnds(ends *ir.StreamEnds) *ir.Error {
-	switch {
-	case ends.Destination != g.block.LedgerID || ends.Incarnation != g.block.Ledger.Incarnation:
-		return ir.Errorf(ir.CodeWrongEndpoint, "the stream ends are for incarnation %d of %s",
-			ends.Incarnation, g.block.Registry.GetLedgerName(ends.Destination))
-	case !slices.Contains(g.state.Restore.PendingSources, ends.Source):
-		return ir.Errorf(ir.CodeDuplicateBatch, "the stream ends of %s are known",
-			g.block.Registry.GetLedgerName(ends.Source))
-	}
-	for _, end := range ends.Ends {
-		if g.block.Registry.GetApplication(end.Application) == nil {
-			return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d",
-				end.Application, g.block.Registry.Revision())
-		}
-		if end.Next > streamrules.MaxAdvancedSequence { // no source could advance its stream past it
-			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(streamrules.MaxAdvancedSequence))
-		}
-	}
-	return nil
-}
-
 // applyStreamEnds gives an unknown outcome to every message of the source that a lost block may have executed.
 func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
-	if err := g.checkStreamEnds(ends); err != nil {
+	if err := g.restore.AcceptStreamEnds(ends); err != nil {
 		return err
 	}
-	restore := &g.state.Restore
-	restore.PendingSources = slices.DeleteFunc(restore.PendingSources, func(id ir.LedgerID) bool {
-		return id == ends.Source
-	})
 	for _, end := range ends.Ends {
 		id := ir.Stream{Source: ends.Source, Destination: g.block.LedgerID, Application: end.Application}
 		stream := g.openInStream(id)
 		if first := stream.Decided.Watermark + 1; first < end.Next {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
-			restore.UnknownRanges = append(restore.UnknownRanges, lost)
+			g.restore.AddUnknownRange(lost)
 			stream.markUnknown(end.Next)
 		}
 	}
@@ -211,26 +133,4 @@ func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
 		g.closeStalledChannelsV1(ends.Source)
 	}
 	return nil
-}
-
-// checkSourceRestored refuses the messages of source until its stream ends have arrived.
-func (g *Gateway) checkSourceRestored(source ir.LedgerID) *ir.Error {
-	if !slices.Contains(g.state.Restore.PendingSources, source) {
-		return nil
-	}
-	return ir.Errorf(ir.CodeRolledBack,
-		"%s was restored and waits for the stream ends of %s, which will resend the message",
-		g.block.Ledger.Name, g.block.Registry.GetLedgerName(source))
-}
-
-func (g *Gateway) describeRestore() inspect.Restore {
-	described := inspect.Restore{
-		Incarnation: g.block.Ledger.Incarnation, Time: g.state.Restore.getMaxLostTime(),
-		PendingSources: g.ListPendingSources(), UnknownRanges: slices.Clone(g.state.Restore.UnknownRanges),
-		UnreconciledOwners: slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Channels)),
-	}
-	if g.state.Restore.IsScoped {
-		described.UnreconciledKeyClients = slices.Sorted(maps.Keys(g.state.Restore.Unreconciled.Keys))
-	}
-	return described
 }

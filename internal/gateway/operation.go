@@ -78,7 +78,7 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 	case *ir.DeleteChannel:
 		result.Err = g.deleteChannel(client, operation)
 	case *ir.Reconcile:
-		result.Err = g.reconcileOwner(client, operation)
+		result.Err = g.restore.ReconcileOwner(client, operation)
 	case *ir.DetachArchive:
 		result.Err = g.removeArchiveCursor(client)
 	case *ir.AdvanceStream:

@@ -138,7 +138,7 @@ func (g *Gateway) checkOutChannel(plan *sendPlan, c *outChannel, header *ir.Head
 		return ir.Errorf(ir.CodeChannelClosed,
 			"%s, which closed the ordered channel %q; use a new channel name, or `hopgate channel delete`",
 			cause, header.Channel)
-	case g.state.Restore.Unreconciled.Channels[c.owner]:
+	case g.restore.HasUnreconciledChannels(c.owner):
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s was restored, and lost blocks may have sent on any ordered channel "+
 			"of %[2]s; find what is missing, then run `hopgate ledger reconcile %[1]s --channels`",
 			g.block.Ledger.Name, c.owner)

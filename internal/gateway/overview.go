@@ -18,7 +18,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Time:            g.block.Time,
 		Revision:        g.block.Registry.Revision(),
 		Rollback:        g.CheckRollback(),
-		Restore:         g.describeRestore(),
+		Restore:         g.restore.Describe(),
 		Totals:          g.block.Totals,
 		Refusals:        maps.Clone(g.block.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,

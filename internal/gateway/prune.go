@@ -68,7 +68,7 @@ func trimQueue(queue statemachine.Queue, maxBytes, limit uint64) {
 // getHistoryQuota returns the size down to which the history is pruned. A backup may be from before the archiver's
 // first run, so a restored ledger keeps for a while what it would keep behind a cursor.
 func (g *Gateway) getHistoryQuota() uint64 {
-	if restore := &g.state.Restore; restore.AwaitsArchive && g.block.Time.Sub(restore.Time) < archiveReturnTimeout {
+	if g.restore.AwaitsArchive() && g.block.Time.Sub(g.restore.GetTime()) < archiveReturnTimeout {
 		return g.getHistoryLimit()
 	}
 	return g.block.Limits.HistoryBytes
@@ -82,7 +82,7 @@ func (g *Gateway) describeHistory() inspect.History {
 	log := g.getLogQueue(inspect.LogHistory)
 	history := inspect.History{First: log.First(), Next: log.Next(), Bytes: log.Size(), LimitBytes: g.getHistoryLimit()}
 	if cursor := g.state.ArchiveCursor; cursor > 0 {
-		history.ArchiveCursor = g.state.Restore.LogOffset + cursor
+		history.ArchiveCursor = g.restore.GetLogOffset() + cursor
 	}
 	return history
 }
@@ -97,7 +97,7 @@ func (g *Gateway) checkHistoryLimit() *ir.Error {
 }
 
 func (g *Gateway) moveArchiveCursor(client *registry.Client, archive *ir.Archive) *ir.Error {
-	index, owner, offset := archive.Index, g.state.ArchiveOwner, g.state.Restore.LogOffset
+	index, owner, offset := archive.Index, g.state.ArchiveOwner, g.restore.GetLogOffset()
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may move the archive cursor")
@@ -113,7 +113,7 @@ func (g *Gateway) moveArchiveCursor(client *registry.Client, archive *ir.Archive
 	}
 	// An index below offset is from before a restore, and says nothing about the records that the ledger has now.
 	g.state.ArchiveCursor = max(g.state.ArchiveCursor, index-min(index, offset)+1)
-	g.state.Restore.AwaitsArchive = false
+	g.restore.EndArchiveWait()
 	return nil
 }
 
@@ -121,6 +121,7 @@ func (g *Gateway) removeArchiveCursor(client *registry.Client) *ir.Error {
 	if !client.Administrator {
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may remove the archive cursor")
 	}
-	g.state.ArchiveOwner, g.state.ArchiveCursor, g.state.Restore.AwaitsArchive = "", 0, false
+	g.state.ArchiveOwner, g.state.ArchiveCursor = "", 0
+	g.restore.EndArchiveWait()
 	return nil
 }

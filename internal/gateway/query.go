@@ -57,3 +57,8 @@ func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Err
 	}
 	return g.block.Protocols[profile.Link.Protocol].Query(g.speculate(link, max(g.block.Time, g.admission.now)), request)
 }
+
+// ListPendingSources implements linkquery.Server.
+func (g *Gateway) ListPendingSources() []ir.LedgerID {
+	return g.restore.ListPendingSources()
+}

@@ -119,8 +119,8 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		return g.receiveAcknowledgement(packet, header)
 	}
 	source := header.ID.Source
-	err := cmp.Or(g.checkSourceRestored(source), g.checkAttemptIncarnation(packet, source))
-	if err = cmp.Or(err, g.checkIncarnationKnown(packet, source), g.checkStreamLimits(header.ID)); err != nil {
+	err := cmp.Or(g.restore.CheckSourceRestored(source), g.restore.CheckAttemptIncarnation(packet, source))
+	if err = cmp.Or(err, g.restore.CheckIncarnationKnown(packet, source), g.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
 	stream := g.openInStream(header.ID.Stream)

@@ -40,7 +40,7 @@ func (g *Gateway) receiveResultRelease(packet *ir.Packet, header *ir.Header) *ir
 	if stream == nil || stream.Results.IsEmpty() { // only a registered application has results
 		return nil
 	}
-	refusal := cmp.Or(g.checkAttemptIncarnation(packet, header.ID.Source),
+	refusal := cmp.Or(g.restore.CheckAttemptIncarnation(packet, header.ID.Source),
 		g.block.Batch.CheckPolicy(packet, &g.block.Registry.GetApplication(header.ID.Application).Policy))
 	if refusal != nil {
 		return refusal

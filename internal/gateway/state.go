@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -51,7 +52,7 @@ type state struct {
 	Rollbacks []rollbackEvidence
 	Restarts  []restartPoint    `json:",omitzero"`
 	Dismissed dismissedEvidence `json:",omitzero"`
-	Restore   restoreState
+	Restore   restore.State
 	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
 	FenceTerm registry.Term `json:",omitzero"`
 	// IsSuperseded stops the ledger: it has a revision that a move of the sequencer has omitted.

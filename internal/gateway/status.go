@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -65,7 +63,7 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	candidate := inspect.Candidate{ID: id, Registry: g.block.Registry}
 	stream, status := g.inStreams[id.Stream], &candidate.Status
 	if stream == nil || stream.Decided.Get(id.Sequence) == 0 {
-		status.RestoreErr = g.checkSourceRestored(id.Source)
+		status.RestoreErr = g.restore.CheckSourceRestored(id.Source)
 	}
 	if stream == nil {
 		return candidate
@@ -79,14 +77,10 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	acknowledged, digest := g.loadBoundOutcome(stream, id.Sequence)
 	status.RetainedDigest, status.IsReleased = digest, acknowledged.Verdict == ir.VerdictUnknown
 	status.IsUnbound = stream.Unbound.Contains(id.Sequence)
-	isLost := func(lost inspect.SequenceRange) bool {
-		return lost.Stream == id.Stream && lost.First <= id.Sequence && id.Sequence <= lost.Last
-	}
-	status.IsSkipped = status.Outcome.Verdict == ir.VerdictUnknown &&
-		!slices.ContainsFunc(g.state.Restore.UnknownRanges, isLost)
+	status.IsSkipped = status.Outcome.Verdict == ir.VerdictUnknown && !g.restore.IsInUnknownRange(id)
 	var historyIndex uint64
 	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
-		candidate.History = g.LocateLog(inspect.LogHistory, g.state.Restore.LogOffset+historyIndex-1, 0)
+		candidate.History = g.LocateLog(inspect.LogHistory, g.restore.GetLogOffset()+historyIndex-1, 0)
 	}
 	return candidate
 }

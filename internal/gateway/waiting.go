@@ -165,7 +165,7 @@ func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Er
 	if err != nil {
 		return err
 	}
-	return cmp.Or(g.checkSourceRestored(header.ID.Source), g.checkAttemptIncarnation(packet, header.ID.Source))
+	return cmp.Or(g.restore.CheckSourceRestored(header.ID.Source), g.restore.CheckAttemptIncarnation(packet, header.ID.Source))
 }
 
 // resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.

@@ -71,7 +71,7 @@ func listIncidentBugs() []Mutation {
 		newMutation("restore_executes_again", sim.CheckExecution,
 			editGateway("incarnation.go", "stream.markUnknown(end.Next)", "")),
 		newMutation("restore_ignores_scope", sim.CheckResponse,
-			editGateway("lost_work.go", "transaction.Incarnation < current:", "false:")),
+			editGateway("restore/lost_work.go", "transaction.Incarnation < current:", "false:")),
 		newMutation("foreign_disk_accepted", sim.CheckForeignDisk,
 			disableCondition("internal/storage/identity.go", "if", "stored != expected")),
 		newMutation("no_proxy_for_agents", sim.CheckSettlement,

@@ -1,4 +1,4 @@
-package gateway
+package restore
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
@@ -38,7 +38,7 @@ func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
 	return owners
 }
 
-func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {
+func (t *Tracker) ReconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {
 	owner := operation.Sender
 	switch {
 	case owner != client.Name && !client.Administrator:
@@ -47,23 +47,27 @@ func (g *Gateway) reconcileOwner(client *registry.Client, operation *ir.Reconcil
 		return ir.Errorf(ir.CodeInvalidArgument, "a reconciliation needs channels, keys or both")
 	case operation.Application != "" && (owner != "" || operation.Keys):
 		return ir.Errorf(ir.CodeInvalidArgument, "the reconciliation of an application takes no sender and no keys")
-	case owner != "" && g.block.Registry.GetClient(owner) == nil:
+	case owner != "" && t.block.Registry.GetClient(owner) == nil:
 		return ir.Errorf(ir.CodeInvalidArgument, "client %q is not in the registry", owner)
 	case operation.Application != "":
-		reconciled, err := g.getApplication(operation.Application)
-		if err != nil {
+		if err := t.block.CheckApplication(operation.Application); err != nil {
 			return err
 		}
-		owner = reconciled.owner
+		owner = quota.FormatApplicationOwner(operation.Application)
 	}
-	if g.block.Ledger.Incarnation == 0 {
-		return ir.Errorf(ir.CodeInvalidArgument, "%s has not been restored", g.block.Ledger.Name)
+	if t.block.Ledger.Incarnation == 0 {
+		return ir.Errorf(ir.CodeInvalidArgument, "%s has not been restored", t.block.Ledger.Name)
 	}
 	if operation.Channels {
-		g.state.Restore.Unreconciled.Channels.removeOwner(owner)
+		t.state.Unreconciled.Channels.removeOwner(owner)
 	}
 	if operation.Keys {
-		g.state.Restore.Unreconciled.Keys.removeOwner(owner)
+		t.state.Unreconciled.Keys.removeOwner(owner)
 	}
 	return nil
+}
+
+// HasUnreconciledChannels reports whether the ordered sends of owner are refused.
+func (t *Tracker) HasUnreconciledChannels(owner string) bool {
+	return t.state.Unreconciled.Channels[owner]
 }
