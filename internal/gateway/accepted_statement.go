@@ -188,18 +188,12 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 		}
 	case ir.Cursor:
 		// Until a restored ledger accepts a batch, the cursor may be a late one of its previous incarnation.
-		var acceptedAt ir.Time
-		if link := g.inbound[stated.Link]; link != nil {
-			acceptedAt = link.AcceptedAt
-		}
-		if stated.Sequence > g.getCursor(stated.Link) && acceptedAt >= g.restore.GetTime() {
+		acceptedAt := g.links.GetAcceptedAt(stated.Link)
+		if stated.Sequence > g.links.GetCursor(stated.Link) && acceptedAt >= g.restore.GetTime() {
 			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.OutboxStart:
-		firstSequence := g.block.Ledger.Incarnation.GetOffset() + 1
-		if link := g.outbound[stated.Link]; link != nil {
-			firstSequence = link.batches.First()
-		}
+		firstSequence, _ := g.links.GetOutboxStart(stated.Link)
 		if stated.Sequence > firstSequence {
 			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, g.block.Registry.FormatLink(stated.Link))
 		}

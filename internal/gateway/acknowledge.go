@@ -102,7 +102,7 @@ func (g *Gateway) flushAcknowledgements() {
 		stream := collections.GetRotated(g.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
 			if pending.DueAt <= g.block.Time {
-				if g.checkOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
+				if g.links.CheckOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
 					return true
 				}
 				if g.sendAcknowledgements(stream, pending); pending.isEmpty() {
@@ -133,7 +133,7 @@ func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowl
 		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		g.enqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), payload, attempt))
+		g.links.EnqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), payload, attempt))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -77,7 +78,7 @@ func (g *Gateway) getLinkAdmission(id ir.LinkID) *linkAdmission {
 		link = &linkAdmission{}
 		g.admission.links[id] = link
 	}
-	link.cursor = max(link.cursor, g.getCursor(id))
+	link.cursor = max(link.cursor, g.links.GetCursor(id))
 	return link
 }
 
@@ -145,9 +146,9 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 				dueAt, work = g.admitDelivery(transaction, now)
 			}
 		case *ir.CursorTransaction:
-			err = g.checkCursor(transaction.Cursor, now)
+			err = g.links.CheckCursor(transaction.Cursor, now)
 		case *ir.SkipTransaction:
-			err = cmp.Or(g.checkOutboxStart(transaction.Start, now), g.checkPause(transaction.Start.Link))
+			err = cmp.Or(g.links.CheckOutboxStart(transaction.Start, now), g.checkPause(transaction.Start.Link))
 		case *ir.ProtocolTransaction:
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
 		case *ir.CheckpointTransaction:
@@ -213,7 +214,7 @@ func (g *Gateway) checkDelivery(
 	if link.delayErr != nil && link.delayedSequence == link.cursor+1 && delivery.Sequence > link.delayedSequence {
 		return link.delayErr // The relayer has pipelined this batch behind the delayed one, so it is no gap to log.
 	}
-	if err := checkSequence(delivery, link.cursor); err != nil {
+	if err := links.CheckSequence(delivery, link.cursor); err != nil {
 		return err
 	}
 	if link.delayErr = g.checkDelay(delivery.Link, link, now); link.delayErr != nil {

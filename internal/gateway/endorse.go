@@ -24,11 +24,10 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			checkpoint, err := g.GetCheckpoint(claimed.Height)
 			isTrue = err == nil && checkpoint == claimed
 		case ir.Cursor:
-			link := g.inbound[claimed.Link]
-			isTrue = link != nil && claimed.Sequence <= link.getCursor()
+			isTrue = g.links.IsCursorTrue(claimed)
 		case ir.OutboxStart:
-			link := g.outbound[claimed.Link]
-			isTrue = link != nil && claimed.Sequence <= link.batches.First()
+			first, hasOutbox := g.links.GetOutboxStart(claimed.Link)
+			isTrue = hasOutbox && claimed.Sequence <= first
 		case ir.StreamEnds:
 			recorded, isRecorded := g.state.StreamEnds[claimed.Destination]
 			isTrue = isRecorded && bytes.Equal(recorded.Encode(), encoded)

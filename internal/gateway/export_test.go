@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
@@ -47,7 +48,7 @@ func (g *Gateway) MeasureWork(read func()) int {
 // MeasureCheckpointCopies returns the size of all links' copies of checkpoints.
 func (g *Gateway) MeasureCheckpointCopies() (size uint64) {
 	for _, link := range g.state.Outbound {
-		size += g.getCheckpointCopies(link).Size()
+		size += g.block.Store.Queue(fmt.Sprint("batch_checkpoints/", uint64(link.Link))).Size()
 	}
 	return size
 }

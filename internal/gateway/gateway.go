@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -45,13 +46,11 @@ type Gateway struct {
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
 
-	state   state
-	block   *block.Context
-	restore *restore.Tracker
-	current blockState
-	// Indexes of state.
-	outbound   map[ir.LinkID]*outboundLink
-	inbound    map[ir.LinkID]*inboundLink
+	state      state
+	block      *block.Context
+	restore    *restore.Tracker
+	links      *links.Table
+	current    blockState
 	outStreams map[ir.Stream]*outStream
 	inStreams  map[ir.Stream]*inStream
 	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
@@ -81,8 +80,6 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
 		config:           config,
 		applications:     map[string]*application{},
-		outbound:         map[ir.LinkID]*outboundLink{},
-		inbound:          map[ir.LinkID]*inboundLink{},
 		outStreams:       map[ir.Stream]*outStream{},
 		inStreams:        map[ir.Stream]*inStream{},
 		checkpoints:      store.Queue("checkpoints"),
@@ -109,6 +106,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	if err := g.loadState(); err != nil {
 		return nil, err
 	}
+	g.links = links.Open(g.block, g.restore, &g.state.linksState)
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}
@@ -132,12 +130,6 @@ func (g *Gateway) loadState() error {
 		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; "+
 			"expected format 1 to %d, ledger %d, network %s",
 			s.Version, s.Ledger, s.Network, block.StateVersion, g.block.LedgerID, g.block.Network)
-	}
-	for _, link := range g.state.Outbound {
-		g.attachOutbound(link)
-	}
-	for _, link := range g.state.Inbound {
-		g.attachInbound(link)
 	}
 	for _, stream := range g.state.OutStreams {
 		g.attachOutStream(stream)

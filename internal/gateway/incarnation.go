@@ -23,15 +23,12 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	isRestored := g.block.IsIncarnationEnded
 	if isRestored {
 		g.restore.StartIncarnation(g.state.ArchiveCursor != 0)
-		g.skipLostBatches(g.block.Ledger.Incarnation.GetOffset())
+		g.links.SkipLostBatches(g.block.Ledger.Incarnation.GetOffset())
 		if g.block.HasRulesV3() {
 			g.state.ArchiveOwner = ""
 		}
 	}
-	for _, link := range g.state.Inbound {
-		offset := g.getLinkOffset(link.Link)
-		link.SkippedCount += offset - min(offset, link.getCursor())
-	}
+	g.links.FollowRestoredSenders()
 	for _, other := range g.block.Registry.Records().Ledgers {
 		recorded := g.state.StreamEnds[other.ID].Incarnation
 		if !g.block.HasRulesV3() {
@@ -48,16 +45,6 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	}
 }
 
-// skipLostBatches empties the outboxes and moves them above offset. The sources resend what they held.
-func (g *Gateway) skipLostBatches(offset uint64) {
-	for _, link := range g.state.Outbound {
-		// The cursor of a receiver that learned of the restore first may have moved the outbox already.
-		last := link.batches.Next() - 1
-		link.release(last + 1)
-		link.SkippedCount += offset - min(offset, last)
-	}
-}
-
 // skipLostMessages moves the outbound streams above offset.
 func (g *Gateway) skipLostMessages(offset uint64) {
 	for _, stream := range g.state.OutStreams {
@@ -67,14 +54,6 @@ func (g *Gateway) skipLostMessages(offset uint64) {
 			g.skipTo(stream, offset+1)
 		}
 	}
-}
-
-// getLinkOffset returns the sequence above which the batches of the sender's incarnation start.
-func (g *Gateway) getLinkOffset(link ir.LinkID) uint64 {
-	if profile := g.block.Registry.GetProfile(link); profile != nil {
-		return profile.From.Incarnation.GetOffset()
-	}
-	return 0
 }
 
 // closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has

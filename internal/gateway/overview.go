@@ -4,12 +4,8 @@ import (
 	"maps"
 
 	"github.com/fallowmere/hopgate/internal/inspect"
-	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
-
-// releaseSlack is how long relayers may take to bring a cursor back, beyond the link's delays.
-const releaseSlack = 15 * ir.Second
 
 // GetOverview implements inspect.Gateway.
 func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
@@ -25,22 +21,9 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		ChannelPage:     g.readChannelPage(nil),
 		Applications:    g.listApplications(),
 		DeferredStreams: g.listDeferredStreams(),
+		Outbound:        g.links.ListOutbound(now),
+		Inbound:         g.links.ListInbound(),
 		History:         g.describeHistory(),
-	}
-	for _, link := range g.state.Outbound {
-		releaseDelay := routing.GetFloor(g.block.Registry, ir.NewPath(link.Link)) + g.block.Ledger.FinalityDelay + releaseSlack
-		overview.Outbound = append(overview.Outbound, inspect.OutboundLink{
-			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(), Packets: link.Packets,
-			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
-		})
-	}
-	for _, reverse := range g.block.Registry.GetOutbound(g.block.LedgerID) {
-		overview.Inbound = append(overview.Inbound, g.describeInbound(reverse.ID.Reverse()))
-	}
-	for _, link := range g.state.Inbound {
-		if link.Link.IsSettlement() {
-			overview.Inbound = append(overview.Inbound, g.describeInbound(link.Link))
-		}
 	}
 	for _, stream := range g.state.OutStreams {
 		if stream.countUnsettled() > 0 || stream.ConflictSequence > 0 {
@@ -48,17 +31,6 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		}
 	}
 	return overview
-}
-
-func (g *Gateway) describeInbound(id ir.LinkID) inspect.InboundLink {
-	linkState := g.newLinkState(id)
-	described := inspect.InboundLink{Link: id, Status: g.block.Protocols[linkState.Profile.Link.Protocol].GetStatus(linkState)}
-	if link := g.inbound[id]; link != nil {
-		described.Cursor = link.getCursor()
-		described.AcceptedAt = link.AcceptedAt
-		described.Packets = link.Packets
-	}
-	return described
 }
 
 func (g *Gateway) describeStream(stream *outStream) inspect.Stream {

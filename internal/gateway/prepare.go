@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/sha256"
 
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -150,16 +151,16 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 			prepared.check = batch.AddSignature(signature.Check{Key: client.Key, Digest: digest, Signature: transaction.Signature})
 		}
 	case *ir.Delivery:
-		_, err = getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
+		_, err = links.GetInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
 	case *ir.CursorTransaction:
 		// The reverse of an outbound link is inbound, and its sender holds the cursor.
-		if reverse, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Cursor.Link.Reverse()); linkErr != nil {
+		if reverse, linkErr := links.GetInboundProfile(batch.Registry, g.block.LedgerID, transaction.Cursor.Link.Reverse()); linkErr != nil {
 			err = linkErr
 		} else {
 			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, reverse.From.ID, transaction.Cursor, transaction.Certificate))
 		}
 	case *ir.SkipTransaction:
-		profile, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Start.Link)
+		profile, linkErr := links.GetInboundProfile(batch.Registry, g.block.LedgerID, transaction.Start.Link)
 		if err = linkErr; err == nil {
 			prepared.check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID, transaction.Start, transaction.Certificate))
 		}
@@ -170,7 +171,7 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		prepared.check = batch.AddAttestations(verifier.NewCertificate(
 			batch.Registry, transaction.StreamEnds.Source, transaction.StreamEnds, transaction.Certificate))
 	case *ir.ProtocolTransaction:
-		profile, linkErr := getInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
+		profile, linkErr := links.GetInboundProfile(batch.Registry, g.block.LedgerID, transaction.Link)
 		if err = linkErr; err == nil {
 			prepared.linkChange, err = g.block.Protocols[profile.Link.Protocol].DecodeTransaction(g.block.Network, profile, transaction.Body)
 		}

@@ -13,8 +13,8 @@ import (
 
 const (
 	pruneInterval = 5 * ir.Second
-	// retainedCheckpoints and retainedArrivals are kept even when no batch needs them.
-	retainedCheckpoints, retainedArrivals = 1 << 14, 1 << 15
+	// retainedCheckpoints are kept even when no batch needs them.
+	retainedCheckpoints = 1 << 14
 	// archiveQuotaFactor bounds the history behind a stalled archive, as a multiple of its quota.
 	// At that size the ledger refuses undecided messages, and their sources retry them.
 	archiveQuotaFactor = 64
@@ -45,14 +45,8 @@ func (g *Gateway) prune() {
 			}))
 		}
 	}
-	for _, link := range g.state.Inbound {
-		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
-	}
 	oldestHeight := g.block.Height - min(g.block.Height%ir.IncarnationSpan, retainedCheckpoints)
-	for _, link := range g.state.Outbound {
-		g.releaseCheckpointCopies(link)
-		oldestHeight = g.copyBatchCheckpoints(link, oldestHeight)
-	}
+	oldestHeight = g.links.Prune(g.checkpoints, oldestHeight)
 	g.checkpoints.Release(oldestHeight % ir.IncarnationSpan)
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -10,7 +11,7 @@ func (g *Gateway) Query(request []byte) ([]byte, *ir.Error) { return linkquery.S
 
 // GetInbound implements linkquery.Server.
 func (g *Gateway) GetInbound(link ir.LinkID) linkquery.Inbound {
-	cursor := g.getCursor(link)
+	cursor := g.links.GetCursor(link)
 	inbound := linkquery.Inbound{Final: cursor, Admitted: cursor}
 	if admitted := g.admission.links[link]; admitted != nil {
 		inbound.Admitted = max(cursor, admitted.cursor)
@@ -18,40 +19,9 @@ func (g *Gateway) GetInbound(link ir.LinkID) linkquery.Inbound {
 	return inbound
 }
 
-// ListOutboxes implements linkquery.Server.
-func (g *Gateway) ListOutboxes() (outboxes []linkquery.Outbox) {
-	for _, link := range g.state.Outbound {
-		if first, next := link.batches.First(), link.batches.Next(); first < next {
-			outboxes = append(outboxes, linkquery.Outbox{Link: link.Link, First: first, Next: next})
-		}
-	}
-	return outboxes
-}
-
-// ReadBatch implements linkquery.Server.
-func (g *Gateway) ReadBatch(link ir.LinkID, sequence uint64) []byte {
-	if outbound := g.outbound[link]; outbound != nil {
-		return outbound.batches.Read(sequence)
-	}
-	return nil
-}
-
-// IsBatchCold implements linkquery.Server.
-func (g *Gateway) IsBatchCold(link ir.LinkID, sequence uint64) bool {
-	outbound := g.outbound[link]
-	return outbound != nil && outbound.batches.NeedsLogRead(sequence)
-}
-
-// PrefetchBatches implements linkquery.Server.
-func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
-	if outbound := g.outbound[link]; outbound != nil {
-		outbound.batches.Prefetch(first, count)
-	}
-}
-
 // QueryProtocol implements linkquery.Server.
 func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
-	profile, err := getInboundProfile(g.block.Registry, g.block.LedgerID, link)
+	profile, err := links.GetInboundProfile(g.block.Registry, g.block.LedgerID, link)
 	if err != nil {
 		return nil, err
 	}
@@ -61,4 +31,24 @@ func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Err
 // ListPendingSources implements linkquery.Server.
 func (g *Gateway) ListPendingSources() []ir.LedgerID {
 	return g.restore.ListPendingSources()
+}
+
+// ListOutboxes implements linkquery.Server.
+func (g *Gateway) ListOutboxes() (outboxes []linkquery.Outbox) {
+	return g.links.ListOutboxes()
+}
+
+// ReadBatch implements linkquery.Server.
+func (g *Gateway) ReadBatch(link ir.LinkID, sequence uint64) []byte {
+	return g.links.ReadBatch(link, sequence)
+}
+
+// IsBatchCold implements linkquery.Server.
+func (g *Gateway) IsBatchCold(link ir.LinkID, sequence uint64) bool {
+	return g.links.IsBatchCold(link, sequence)
+}
+
+// PrefetchBatches implements linkquery.Server.
+func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
+	g.links.PrefetchBatches(link, first, count)
 }

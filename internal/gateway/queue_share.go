@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -21,7 +22,7 @@ func (g *Gateway) checkQueueShare(a *application, packet *ir.Packet, header *ir.
 	}
 	reserve.Resize(size, quota)
 	owner := g.block.GetInboundOwner(header)
-	if size == 0 || reserve.Allows(owner, getPacketSize(packet.Header, packet.Payload), size, quota) {
+	if size == 0 || reserve.Allows(owner, links.GetPacketSize(packet.Header, packet.Payload), size, quota) {
 		return nil
 	}
 	return app.Deferf("the %s is full for %q (%d of %d bytes); its consumer must commit a cursor",

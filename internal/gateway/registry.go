@@ -146,11 +146,7 @@ func (g *Gateway) activateRegistry() {
 	for _, link := range g.admission.links {
 		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys
 	}
-	for _, link := range g.state.Outbound {
-		if g.block.Registry.GetProfile(link.Link).Link.Removed {
-			link.release(link.batches.Next())
-		}
-	}
+	g.links.ReleaseRemovedLinks()
 	g.refreshRoutes()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
@@ -121,7 +122,7 @@ func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence 
 	if g.block.HasRulesV1() {
 		return g.makeRequestedAttempt(stream, group, sequence, path)
 	}
-	if err := g.checkOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, packetOverhead); err != nil {
+	if err := g.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, links.PacketOverhead); err != nil {
 		return err
 	}
 	index := slices.IndexFunc(group.Requests, func(request *attemptRequest) bool { return request.Path == path })

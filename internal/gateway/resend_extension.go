@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -71,7 +72,7 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 
 // estimateResendWork returns the work of loading and repeating the message, plus half of that to reduce the backlog.
 func (s *plannedSend) estimateResendWork() int {
-	return 3 * (block.MessageWork + packetOverhead + len(s.payload))
+	return 3 * (block.MessageWork + links.PacketOverhead + len(s.payload))
 }
 
 // canFollowPredecessor reports whether the predecessor of send still waits on failed for its resend, and send has
@@ -85,7 +86,7 @@ func (g *Gateway) canFollowPredecessor(send *plannedSend, failed ir.Path) bool {
 	roundTrip := g.getRoundTrip(stream, group.Route.Path)
 	needed := 2*roundTrip + min(group.estimateResendTime(predecessor), rampUpRoundTrips*roundTrip)
 	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.block.Time) > needed &&
-		g.checkOutboundShare(failed[0], group.Owner, getPacketSize(predecessor.header, send.payload)) == nil
+		g.links.CheckOutboundShare(failed[0], group.Owner, links.GetPacketSize(predecessor.header, send.payload)) == nil
 }
 
 // skipsMessage reports whether message is in the extension and made its first attempt over the path of the pass.

@@ -21,13 +21,13 @@ func (g *Gateway) getResultReleaseDistance(stream *outStream) uint64 {
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.
 func (g *Gateway) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
-	if len(sequences) == 0 || g.block.HasRulesV1() || g.checkOutbound(path[0], ir.KindAcknowledge) != nil {
+	if len(sequences) == 0 || g.block.HasRulesV1() || g.links.CheckOutbound(path[0], ir.KindAcknowledge) != nil {
 		return
 	}
 	slices.Sort(sequences)
 	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
-	g.enqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
+	g.links.EnqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
 }
 
 // receiveResultRelease marks results for releaseResults. It needs the evidence that an attempt's watermark needs.

@@ -36,7 +36,7 @@ func (s *speculation) addChange(transaction protocol.Transaction, time ir.Time) 
 
 // speculate returns the leader's view of a known link's state. Writes to it are not stored.
 func (g *Gateway) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
-	link, view := g.getLinkAdmission(id), g.newLinkState(id)
+	link, view := g.getLinkAdmission(id), g.links.NewLinkState(id)
 	view.Report, view.LogClaim = func(*ir.Error) {}, func(ir.Checkpoint) {}
 	if link.overlay == nil || link.isStale && (len(link.pendingChanges) == 0 || now.Sub(link.builtAt) > speculationLifetime) {
 		link.overlay = &persist.OverlayStore{Base: view.Store}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/share"
@@ -13,6 +14,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	linksState
 	contextState
 
 	Network ir.Hash
@@ -20,8 +22,6 @@ type state struct {
 	// Digest is that of the last applied block.
 	Digest ir.Hash
 
-	Outbound   []*outboundLink
-	Inbound    []*inboundLink
 	OutStreams []*outStream
 	InStreams  []*inStream
 	// Draining lists the keys of the channelV1 records whose waiting messages may be decidable.
@@ -64,4 +64,5 @@ type state struct {
 // Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
 type (
 	contextState = block.State
+	linksState   = links.State
 )

@@ -5,7 +5,6 @@ import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/protocol"
 )
 
 // GetSourceStatus implements inspect.Gateway.
@@ -105,56 +104,4 @@ func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatu
 // BuildProof implements inspect.Gateway.
 func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return g.findDecision(id).BuildProof(ir.Hash{})
-}
-
-func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
-	var time uint64
-	persist.DecodeFields(l.arrivals.Read(index), &batch.SenderHeight, &batch.Height, &time)
-	batch.Time = ir.Time(time)
-	return batch
-}
-
-// FindArrival implements inspect.Gateway.
-func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
-	if link := g.inbound[id]; link != nil {
-		isReached := func(index uint64) bool { return link.loadArrival(index).SenderHeight >= senderHeight }
-		if index := persist.SearchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
-			batch := link.loadArrival(index)
-			if batch.SenderHeight > senderHeight {
-				return inspect.Arrival{Accepted: true}
-			}
-			return inspect.Arrival{Accepted: true, Height: batch.Height, Time: batch.Time}
-		}
-	}
-	status := g.getInboundStatus(id)
-	return inspect.Arrival{Blocked: status.Blocked, WindowEnd: status.WindowEnd}
-}
-
-// ListArrivals implements inspect.Gateway.
-func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
-	status := g.getInboundStatus(id)
-	list := inspect.ArrivalList{Blocked: status.Blocked, WindowEnd: status.WindowEnd}
-	if link := g.inbound[id]; link != nil {
-		first, next := link.arrivals.First(), link.arrivals.Next()
-		count := min(next-first, uint64(limit))
-		list.Batches, list.IsTruncated = make([]inspect.AcceptedBatch, count), count < next-first
-		for offset := range count {
-			list.Batches[offset] = link.loadArrival(next - count + offset)
-		}
-	}
-	return list
-}
-
-// getInboundStatus returns the protocol's status of the inbound link id, unless the registry blocks the link.
-func (g *Gateway) getInboundStatus(id ir.LinkID) protocol.LinkStatus {
-	profile, err := getInboundProfile(g.block.Registry, g.block.LedgerID, id)
-	switch {
-	case err != nil:
-		return protocol.LinkStatus{Blocked: err.Detail}
-	case profile.Link.Paused:
-		return protocol.LinkStatus{Blocked: "the link is paused"}
-	case g.block.Ledger.Paused && !id.IsSettlement():
-		return protocol.LinkStatus{Blocked: g.block.Ledger.Name + " is paused"}
-	}
-	return g.block.Protocols[profile.Link.Protocol].GetStatus(g.newLinkState(id))
 }

@@ -22,7 +22,7 @@ func List() []Mutation { return append(listPromiseBugs(), listIncidentBugs()...)
 // listPromiseBugs returns the bugs that faults of a minority, of relayers and of hubs reveal.
 func listPromiseBugs() []Mutation {
 	const (
-		link    = "internal/gateway/link.go"
+		link    = "internal/gateway/links/inbound.go"
 		receive = "internal/gateway/receive.go"
 		chain   = "verifier/chain.go"
 	)
@@ -42,21 +42,21 @@ func listPromiseBugs() []Mutation {
 		// The verified packets wait in memory for the next block. The destination's check that a hub
 		// forwards in the block that verifies is removed too, so that only a restart shows the bug.
 		newMutation("forward_in_separate_block", sim.CheckDigest,
-			Edit{Path: "internal/gateway/gateway.go", Old: "type Gateway struct {", New: "type Gateway struct {\nverified []*ir.Packet"},
+			Edit{Path: "internal/gateway/links/table.go", Old: "type Table struct {", New: "type Table struct {\nVerified []*ir.Packet"},
 			Edit{
-				Path: "internal/gateway/outbox_share.go",
-				Old:  "link.packetBytes += size\n\t\tg.enqueuePacket(packet)",
-				New:  "link.packetBytes += size\ng.verified = append(g.verified, packet)",
+				Path: "internal/gateway/links/forward.go",
+				Old:  "link.packetBytes += size\n\t\tt.EnqueuePacket(packet)",
+				New:  "link.packetBytes += size\nt.Verified = append(t.Verified, packet)",
 			},
 			Edit{
 				Path: "internal/gateway/apply.go",
 				Old:  "responses := make(",
-				New:  "for _, packet := range g.verified {\ng.enqueuePacket(packet)\n}\ng.verified = nil\nresponses := make(",
+				New:  "for _, packet := range g.links.Verified {\ng.links.EnqueuePacket(packet)\n}\ng.links.Verified = nil\nresponses := make(",
 			},
 			Edit{
 				Path: "internal/gateway/apply.go",
 				Old:  "len(g.state.Draining) > 0",
-				New:  "len(g.state.Draining)+len(g.verified) > 0",
+				New:  "len(g.state.Draining)+len(g.links.Verified) > 0",
 			},
 			disableCondition(chain, "case", "index > 0 && hops[index-1].ReceivedAt != hop.Checkpoint.Time")),
 		newMutation("saved_before_final", getCheck(audit.RuleReportedBeforeFinal),

@@ -59,7 +59,7 @@ func listIncidentBugs() []Mutation {
 		newMutation("no_wait_for_witnesses", sim.CheckRollback,
 			disableCondition("internal/ledger/witness.go", "if", "!r.hasRunningMajority()")),
 		newMutation("true_cursor_contradicts_ledger", sim.CheckFalseStop,
-			editGateway("accepted_statement.go", "stated.Sequence > g.getCursor", "stated.Sequence >= g.getCursor")),
+			editGateway("accepted_statement.go", "stated.Sequence > g.links.GetCursor", "stated.Sequence >= g.links.GetCursor")),
 		newMutation("true_delivery_stops_ledger", sim.CheckFalseStop,
 			editGateway("lost_delivery.go", `g.describeMissingBlock(checkpoint) != ""`, "true")),
 		newMutation("restore_drops_served_blocks", sim.CheckDigest,

@@ -1,4 +1,4 @@
-package gateway
+package links
 
 import (
 	"testing"
@@ -10,16 +10,16 @@ import (
 
 func TestReleaseFindsTheOldestBatchWithAndWithoutItsTimestamp(t *testing.T) {
 	const batchCount, skippedCount = 6, 100
-	g := &Gateway{block: &block.Context{Config: block.Config{Store: storage.NewMemoryStore()}}, outbound: map[ir.LinkID]*outboundLink{}}
+	table := Open(&block.Context{Config: block.Config{Store: storage.NewMemoryStore()}}, nil, &State{})
 	link := &outboundLink{Link: 2, SkippedCount: skippedCount}
-	g.attachOutbound(link)
+	table.attachOutbound(link)
 	for height := uint64(1); height <= batchCount; height++ {
 		delivery := &ir.Delivery{Link: link.Link, Sequence: link.batches.Next(), Body: []byte{1}}
 		ir.SealCheckpoint(&ir.Checkpoint{Ledger: 1, Height: height, Time: ir.Time(10 * height)}, []*ir.Delivery{delivery}, nil)
 		if height <= batchCount/2 {
 			link.batches.Append(delivery.Append(nil))
 		} else {
-			g.appendBatch(delivery, 0)
+			table.appendBatch(delivery, 0)
 		}
 	}
 	for height := uint64(2); height <= batchCount+1; height++ {

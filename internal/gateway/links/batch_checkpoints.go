@@ -1,4 +1,4 @@
-package gateway
+package links
 
 import (
 	"cmp"
@@ -15,8 +15,11 @@ import (
 // maxCopiedCheckpoints bounds the batches of one link that one prune examines.
 const maxCopiedCheckpoints = 1024
 
-func (g *Gateway) getCheckpointCopies(link *outboundLink) statemachine.Queue {
-	return g.block.Store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
+// retainedArrivals is the number of a link's last batches whose arrival can be looked up.
+const retainedArrivals = 1 << 15
+
+func (t *Table) getCheckpointCopies(link *outboundLink) statemachine.Queue {
+	return t.block.Store.Queue("batch_checkpoints/" + strconv.FormatUint(uint64(link.Link), 10))
 }
 
 // searchCheckpoints returns the index of the first checkpoint in copies that is not below height, or copies.Next().
@@ -27,10 +30,10 @@ func searchCheckpoints(copies statemachine.Queue, height uint64) uint64 {
 }
 
 // copyBatchCheckpoints copies the checkpoints of the link's batches below the height before. It returns the height,
-// at most before, below which the link needs none of g.checkpoints.
-func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64 {
+// at most before, below which the link needs none of checkpoints.
+func (t *Table) copyBatchCheckpoints(link *outboundLink, checkpoints statemachine.Queue, before uint64) uint64 {
 	oldestHeight := min(cmp.Or(link.OldestHeight, before), before)
-	if oldestHeight == before || !g.block.HasRulesV3() {
+	if oldestHeight == before || !t.block.HasRulesV3() {
 		return oldestHeight
 	}
 	first := persist.SearchQueueFromEnd(link.batches.First(), link.batches.Next(), func(sequence uint64) bool {
@@ -42,8 +45,8 @@ func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64
 		case height >= before || sequence-first == maxCopiedCheckpoints:
 			return min(height, before)
 		case height > link.CopiedHeight:
-			if encoded := g.checkpoints.Read(height % ir.IncarnationSpan); encoded != nil {
-				g.getCheckpointCopies(link).Append(encoded)
+			if encoded := checkpoints.Read(height % ir.IncarnationSpan); encoded != nil {
+				t.getCheckpointCopies(link).Append(encoded)
 			}
 			link.CopiedHeight = height
 		}
@@ -52,24 +55,24 @@ func (g *Gateway) copyBatchCheckpoints(link *outboundLink, before uint64) uint64
 }
 
 // releaseCheckpointCopies drops the copies of the link's released batches.
-func (g *Gateway) releaseCheckpointCopies(link *outboundLink) {
+func (t *Table) releaseCheckpointCopies(link *outboundLink) {
 	if link.CopiedHeight == 0 {
 		return
 	}
-	copies := g.getCheckpointCopies(link)
+	copies := t.getCheckpointCopies(link)
 	copies.Release(searchCheckpoints(copies, cmp.Or(link.OldestHeight, link.CopiedHeight+1)))
 	if copies.First() == copies.Next() {
 		link.CopiedHeight = 0
 	}
 }
 
-// findCheckpointCopy returns the checkpoint at height if a link has a copy of it.
-func (g *Gateway) findCheckpointCopy(height uint64) (ir.Checkpoint, bool) {
-	for _, link := range g.state.Outbound {
+// FindCheckpointCopy returns the checkpoint at height if a link has a copy of it.
+func (t *Table) FindCheckpointCopy(height uint64) (ir.Checkpoint, bool) {
+	for _, link := range t.state.Outbound {
 		if link.OldestHeight == 0 || height < link.OldestHeight || height > link.CopiedHeight {
 			continue
 		}
-		copies := g.getCheckpointCopies(link)
+		copies := t.getCheckpointCopies(link)
 		if encoded := copies.Read(searchCheckpoints(copies, height)); encoded != nil {
 			if checkpoint := persist.DecodeCheckpoint(encoded); checkpoint.Height == height {
 				return checkpoint, true
@@ -77,4 +80,17 @@ func (g *Gateway) findCheckpointCopy(height uint64) (ir.Checkpoint, bool) {
 		}
 	}
 	return ir.Checkpoint{}, false
+}
+
+// Prune releases old arrivals and copies of checkpoints. It returns the height, at most oldestHeight, below which no
+// batch needs an element of checkpoints.
+func (t *Table) Prune(checkpoints statemachine.Queue, oldestHeight uint64) uint64 {
+	for _, link := range t.state.Inbound {
+		link.arrivals.Release(link.arrivals.Next() - min(link.arrivals.Next(), retainedArrivals))
+	}
+	for _, link := range t.state.Outbound {
+		t.releaseCheckpointCopies(link)
+		oldestHeight = t.copyBatchCheckpoints(link, checkpoints, oldestHeight)
+	}
+	return oldestHeight
 }
