@@ -105,6 +105,7 @@ func (m *WorkMeter) GetHandlerLimit() int {
 	return m.GetUsed() + MaxHandlerWork
 }
 
+// GetTotal returns the work of all classes.
 func (m *WorkMeter) GetTotal() (total int) {
 	for _, used := range m.used {
 		total += used

@@ -50,6 +50,7 @@ func (c *Context) countRefusal(refusal *ir.Refusal) {
 	c.Emit(&event.Event{Kind: event.Refused, Refusal: refusal})
 }
 
+// LogRefusal adds refusal to the ring, the counters and the events.
 func (c *Context) LogRefusal(refusal ir.Refusal) {
 	if index := c.refusals.Append(refusal.Append(persist.EncodeFields(c.Height, uint64(c.Time)))); index > maxRefusals {
 		c.refusals.Release(index - maxRefusals + 1)

@@ -24,6 +24,7 @@ type inboundLink struct {
 
 func (l *inboundLink) getCursor() uint64 { return l.arrivals.Next() - 1 + l.SkippedCount }
 
+// GetCursor returns the sequence of the last batch that this ledger has consumed of link.
 func (t *Table) GetCursor(link ir.LinkID) uint64 {
 	if inbound := t.inbound[link]; inbound != nil {
 		return inbound.getCursor()

@@ -10,6 +10,7 @@ import (
 // PacketOverhead estimates a packet's bytes in a batch besides its header and payload.
 const PacketOverhead = 32
 
+// GetPacketSize returns what a packet with header and payload counts against a share.
 func GetPacketSize(header, payload []byte) uint64 {
 	return uint64(PacketOverhead + len(header) + len(payload))
 }

@@ -42,6 +42,7 @@ const (
 // AppendOrdered appends value so that byte order is numeric order.
 func AppendOrdered(key []byte, value uint64) []byte { return binary.BigEndian.AppendUint64(key, value) }
 
+// GetMessageKey returns the key with prefix for the message with sequence in stream.
 func GetMessageKey(prefix byte, stream ir.Stream, sequence uint64) []byte {
 	return AppendOrdered(stream.Append(append(make([]byte, 0, 32), prefix)), sequence)
 }
@@ -51,6 +52,7 @@ func EncodeChannel(stream ir.Stream, sender, channel string) []byte {
 	return wire.AppendBytes(wire.AppendBytes(stream.Append(make([]byte, 0, 48)), sender), channel)
 }
 
+// AddPrefix returns a copy of key behind prefix.
 func AddPrefix(prefix byte, key []byte) []byte {
 	return append(append(make([]byte, 0, len(key)+9), prefix), key...)
 }

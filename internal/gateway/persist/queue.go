@@ -9,19 +9,34 @@ type OffsetQueue struct {
 }
 
 func (q OffsetQueue) toStored(index uint64) uint64 { return index - min(index, *q.Offset) }
-func (q OffsetQueue) Append(record []byte) uint64  { return q.Queue.Append(record) + *q.Offset }
-func (q OffsetQueue) Read(index uint64) []byte     { return q.Queue.Read(q.toStored(index)) }
-func (q OffsetQueue) First() uint64                { return q.Queue.First() + *q.Offset }
-func (q OffsetQueue) Next() uint64                 { return q.Queue.Next() + *q.Offset }
-func (q OffsetQueue) Release(before uint64)        { q.Queue.Release(q.toStored(before)) }
+
+// Append implements statemachine.Queue.
+func (q OffsetQueue) Append(record []byte) uint64 { return q.Queue.Append(record) + *q.Offset }
+
+// Read implements statemachine.Queue.
+func (q OffsetQueue) Read(index uint64) []byte { return q.Queue.Read(q.toStored(index)) }
+
+// First implements statemachine.Queue.
+func (q OffsetQueue) First() uint64 { return q.Queue.First() + *q.Offset }
+
+// Next implements statemachine.Queue.
+func (q OffsetQueue) Next() uint64 { return q.Queue.Next() + *q.Offset }
+
+// Release implements statemachine.Queue.
+func (q OffsetQueue) Release(before uint64) { q.Queue.Release(q.toStored(before)) }
+
+// Prefetch implements statemachine.Queue.
 func (q OffsetQueue) Prefetch(first, count uint64) { q.Queue.Prefetch(q.toStored(first), count) }
 
+// AppendDerived implements statemachine.Queue.
 func (q OffsetQueue) AppendDerived(record []byte, derivation statemachine.Derivation) uint64 {
 	return q.Queue.AppendDerived(record, derivation) + *q.Offset
 }
 
+// NeedsLogRead implements statemachine.Queue.
 func (q OffsetQueue) NeedsLogRead(index uint64) bool { return q.Queue.NeedsLogRead(q.toStored(index)) }
 
+// Locate implements statemachine.Queue.
 func (q OffsetQueue) Locate(index uint64) statemachine.RecordRange {
 	return q.Queue.Locate(q.toStored(index))
 }

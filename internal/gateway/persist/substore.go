@@ -15,9 +15,14 @@ type PrefixedStore struct {
 	Prefix []byte
 }
 
+// Get implements protocol.Store.
 func (s PrefixedStore) Get(key []byte) []byte { return s.Store.Get(slices.Concat(s.Prefix, key)) }
+
+// Set implements protocol.Store.
 func (s PrefixedStore) Set(key, value []byte) { s.Store.Set(slices.Concat(s.Prefix, key), value) }
-func (s PrefixedStore) Delete(key []byte)     { s.Store.Delete(slices.Concat(s.Prefix, key)) }
+
+// Delete implements protocol.Store.
+func (s PrefixedStore) Delete(key []byte) { s.Store.Delete(slices.Concat(s.Prefix, key)) }
 
 // getLimit treats a nil end as the end of the prefix.
 func (s PrefixedStore) getLimit(end []byte) []byte {
@@ -27,10 +32,12 @@ func (s PrefixedStore) getLimit(end []byte) []byte {
 	return slices.Concat(s.Prefix, end)
 }
 
+// Prefetch is that of statemachine.Store.
 func (s PrefixedStore) Prefetch(start, end []byte, count int) {
 	protocol.PrefetchPairs(s.Store, slices.Concat(s.Prefix, start), s.getLimit(end), count)
 }
 
+// Scan implements protocol.Store.
 func (s PrefixedStore) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	s.Store.Scan(slices.Concat(s.Prefix, start), s.getLimit(end), func(key, value []byte) bool { return visit(key[len(s.Prefix):], value) })
 }
@@ -42,6 +49,7 @@ type OverlayStore struct {
 	Writes btree.Map[string, []byte]
 }
 
+// Get implements protocol.Store.
 func (s *OverlayStore) Get(key []byte) []byte {
 	value, ok := s.Writes.Get(string(key))
 	switch {
@@ -53,8 +61,11 @@ func (s *OverlayStore) Get(key []byte) []byte {
 	return value
 }
 
+// Set implements protocol.Store.
 func (s *OverlayStore) Set(key, value []byte) { s.Writes.Set(string(key), bytes.Clone(value)) }
-func (s *OverlayStore) Delete(key []byte)     { s.Writes.Set(string(key), nil) }
+
+// Delete implements protocol.Store.
+func (s *OverlayStore) Delete(key []byte) { s.Writes.Set(string(key), nil) }
 
 // Scan merges the writes with the base. A nil end is no end.
 func (s *OverlayStore) Scan(start, end []byte, visit func(key, value []byte) bool) {

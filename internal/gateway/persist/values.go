@@ -37,6 +37,7 @@ func DecodeFields(value []byte, fields ...*uint64) bool {
 	return true
 }
 
+// DecodeCheckpoint decodes a checkpoint that the gateway has stored.
 func DecodeCheckpoint(encoded []byte) ir.Checkpoint {
 	statement, err := ir.DecodeStatement(encoded)
 	CheckStored(err)

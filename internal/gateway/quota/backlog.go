@@ -13,6 +13,7 @@ type Backlog struct {
 	Destinations map[ir.LedgerID]*share.Quota
 }
 
+// AddBytes charges owner for size bytes to destination.
 func (b *Backlog) AddBytes(owner string, destination ir.LedgerID, size uint64) {
 	if owner == "" { // only the replicas that replay a block of rules version 1 would count it
 		return
@@ -21,6 +22,7 @@ func (b *Backlog) AddBytes(owner string, destination ir.LedgerID, size uint64) {
 	collections.OpenEntry(&b.Destinations, destination).Add(owner, size)
 }
 
+// ReleaseBytes undoes AddBytes.
 func (b *Backlog) ReleaseBytes(owner string, destination ir.LedgerID, size uint64) {
 	if quota := b.Destinations[destination]; quota != nil {
 		b.Owners.Release(owner, size)

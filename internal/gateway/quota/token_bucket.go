@@ -17,6 +17,7 @@ func (b *TokenBucket) Refill(now ir.Time, perSecond, burst int64) int64 {
 	return b.GetTokens()
 }
 
+// GetTokens returns the balance, without a refill.
 func (b *TokenBucket) GetTokens() int64 { return b.Millitokens / 1000 }
 
 // Add changes the balance by tokens.

@@ -38,6 +38,7 @@ func newUnreconciledOwners(restored *registry.Registry) unreconciledOwners {
 	return owners
 }
 
+// ReconcileOwner lifts the refusals that operation names, if client may.
 func (t *Tracker) ReconcileOwner(client *registry.Client, operation *ir.Reconcile) *ir.Error {
 	owner := operation.Sender
 	switch {

@@ -102,6 +102,7 @@ func (t *Tracker) AwaitsArchive() bool { return t.state.AwaitsArchive }
 // EndArchiveWait clears AwaitsArchive.
 func (t *Tracker) EndArchiveWait() { t.state.AwaitsArchive = false }
 
+// Describe returns the last restore for an overview.
 func (t *Tracker) Describe() inspect.Restore {
 	described := inspect.Restore{
 		Incarnation: t.block.Ledger.Incarnation, Time: t.state.getMaxLostTime(),

@@ -52,6 +52,7 @@ func decodeDigestRecord(encoded []byte) DigestRecord {
 	return record
 }
 
+// Attach connects a new or decoded log to its queues in store.
 func (d *DigestLog) Attach(store statemachine.Store, stream ir.Stream) {
 	d.store, d.stream = store, stream
 	for range d.RunEnds {
@@ -90,6 +91,7 @@ func (d *DigestLog) Get(sequence uint64) (ir.Hash, bool) {
 	return record.Digest, record.Sequence != 0
 }
 
+// FindRecord returns the record of sequence, or the zero value.
 func (d *DigestLog) FindRecord(sequence uint64) DigestRecord {
 	for runIndex, run := range d.runs {
 		start := d.getLowestIndex(runIndex, sequence)

@@ -26,6 +26,7 @@ func GetAcknowledgementInterval(current *registry.Registry, path ir.Path) ir.Dur
 // DropNotice is the outcome with which an acknowledgement names dropped messages.
 var DropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
 
+// IsDropNotice reports whether outcome is DropNotice under the rules of the current block.
 func IsDropNotice(context *block.Context, outcome ir.Outcome) bool {
 	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) && context.HasRulesV3()
 }
