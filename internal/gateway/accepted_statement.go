@@ -182,7 +182,7 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 	switch stated := statement.(type) {
 	case ir.Checkpoint:
 		// The height and the time identify a block, so another root for them is a forgery and no loss.
-		own, _ := g.GetCheckpoint(stated.Height)
+		own, _ := g.history.GetCheckpoint(stated.Height)
 		if stated.GetIncarnation() >= g.block.Ledger.Incarnation && own.Time != stated.Time && g.contradictsChain(stated) {
 			return fmt.Sprintf("at height %d, which the signers of a link have stated", stated.Height)
 		}

@@ -29,3 +29,10 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransac
 	}
 	return nil
 }
+
+func (g *Gateway) recordHistory(history *ir.History) {
+	if g.config.ObserveHistory != nil {
+		g.config.ObserveHistory(g.block.Registry, history)
+	}
+	g.indexDecisions(g.history.AppendRecord(history))
+}

@@ -21,7 +21,7 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 	if err == nil && !g.isStopped() {
 		switch claimed := statement.(type) {
 		case ir.Checkpoint:
-			checkpoint, err := g.GetCheckpoint(claimed.Height)
+			checkpoint, err := g.history.GetCheckpoint(claimed.Height)
 			isTrue = err == nil && checkpoint == claimed
 		case ir.Cursor:
 			isTrue = g.links.IsCursorTrue(claimed)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
@@ -50,6 +51,7 @@ type Gateway struct {
 	block      *block.Context
 	restore    *restore.Tracker
 	links      *links.Table
+	history    *history.Log
 	current    blockState
 	outStreams map[ir.Stream]*outStream
 	inStreams  map[ir.Stream]*inStream
@@ -58,13 +60,10 @@ type Gateway struct {
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 
-	checkpoints, events, history, revisions, producerExpiries statemachine.Queue
-	// historyCheckpoints ends with the checkpoint of the last history record, and retains one more than history.
-	historyCheckpoints statemachine.Queue
+	revisions, producerExpiries statemachine.Queue
 
-	// record and encoder are reused to encode what a queue copies at once.
+	// record is reused to encode what a queue copies at once.
 	record  []byte
-	encoder ir.Encoder
 	handler handlerContext
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
@@ -82,13 +81,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		applications:     map[string]*application{},
 		outStreams:       map[ir.Stream]*outStream{},
 		inStreams:        map[ir.Stream]*inStream{},
-		checkpoints:      store.Queue("checkpoints"),
-		events:           store.Queue(statemachine.ColdPrefix + "events"),
-		history:          store.Queue(statemachine.ColdPrefix + "history"),
 		revisions:        store.Queue("revisions"),
 		producerExpiries: store.Queue("producers"),
 	}
-	g.historyCheckpoints = store.Queue(statemachine.ColdPrefix + "history-checkpoints")
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
@@ -107,6 +102,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		return nil, err
 	}
 	g.links = links.Open(g.block, g.restore, &g.state.linksState)
+	g.history = history.Open(g.block, g.restore, g.links, &g.state.historyState)
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}

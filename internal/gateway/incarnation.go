@@ -22,11 +22,9 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 	g.dropRollbackEvidence()
 	isRestored := g.block.IsIncarnationEnded
 	if isRestored {
-		g.restore.StartIncarnation(g.state.ArchiveCursor != 0)
+		g.restore.StartIncarnation(g.history.HasArchiveCursor())
 		g.links.SkipLostBatches(g.block.Ledger.Incarnation.GetOffset())
-		if g.block.HasRulesV3() {
-			g.state.ArchiveOwner = ""
-		}
+		g.history.StartIncarnation()
 	}
 	g.links.FollowRestoredSenders()
 	for _, other := range g.block.Registry.Records().Ledgers {

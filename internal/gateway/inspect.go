@@ -22,3 +22,18 @@ func (g *Gateway) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival
 func (g *Gateway) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
 	return g.links.ListArrivals(id, limit)
 }
+
+// LocateLog implements inspect.Gateway.
+func (g *Gateway) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+	return g.history.LocateLog(log, after, maxBytes)
+}
+
+// ReadLog implements inspect.Gateway.
+func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
+	return g.history.ReadLog(log, after, maxBytes)
+}
+
+// GetPrunedCheckpoint implements inspect.Gateway.
+func (g *Gateway) GetPrunedCheckpoint() ir.Checkpoint {
+	return g.history.GetPrunedCheckpoint()
+}

@@ -74,13 +74,13 @@ func (g *Gateway) applyOperation(client *registry.Client, operation ir.Operation
 	case *ir.Retry:
 		result.Err = g.retryMessage(client, operation)
 	case *ir.Archive:
-		result.Err = g.moveArchiveCursor(client, operation)
+		result.Err = g.history.MoveArchiveCursor(client, operation)
 	case *ir.DeleteChannel:
 		result.Err = g.deleteChannel(client, operation)
 	case *ir.Reconcile:
 		result.Err = g.restore.ReconcileOwner(client, operation)
 	case *ir.DetachArchive:
-		result.Err = g.removeArchiveCursor(client)
+		result.Err = g.history.RemoveArchiveCursor(client)
 	case *ir.AdvanceStream:
 		result.Err = g.advanceStream(client, operation)
 	case *ir.Resolve:

@@ -23,7 +23,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		DeferredStreams: g.listDeferredStreams(),
 		Outbound:        g.links.ListOutbound(now),
 		Inbound:         g.links.ListInbound(),
-		History:         g.describeHistory(),
+		History:         g.history.Describe(),
 	}
 	for _, stream := range g.state.OutStreams {
 		if stream.countUnsettled() > 0 || stream.ConflictSequence > 0 {

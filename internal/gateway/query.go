@@ -52,3 +52,13 @@ func (g *Gateway) IsBatchCold(link ir.LinkID, sequence uint64) bool {
 func (g *Gateway) PrefetchBatches(link ir.LinkID, first, count uint64) {
 	g.links.PrefetchBatches(link, first, count)
 }
+
+// GetCheckpoint implements linkquery.Server.
+func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
+	return g.history.GetCheckpoint(height)
+}
+
+// NeedsHistorySearch implements linkquery.Server.
+func (g *Gateway) NeedsHistorySearch(height uint64) bool {
+	return g.history.NeedsHistorySearch(height)
+}

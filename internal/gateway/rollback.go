@@ -71,7 +71,7 @@ func (g *Gateway) contradictsRestart(checkpoint ir.Checkpoint) bool {
 
 // contradictsChain reports whether the applied blocks are known to lack checkpoint.
 func (g *Gateway) contradictsChain(checkpoint ir.Checkpoint) bool {
-	own, err := g.GetCheckpoint(checkpoint.Height)
+	own, err := g.history.GetCheckpoint(checkpoint.Height)
 	if err != nil && err.Code == ir.CodePruned {
 		return g.contradictsRestart(checkpoint)
 	}

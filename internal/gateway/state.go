@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
@@ -14,6 +15,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	historyState
 	linksState
 	contextState
 
@@ -36,11 +38,7 @@ type state struct {
 	// SendBudget and RetryBudget apply under rules version 1.
 	SendBudget, RetryBudget quota.TokenBucket
 	Shares                  shares `json:",omitzero"`
-	// ArchiveCursor is the index of the first history record that the archive lacks, or 0 without an archive.
-	ArchiveCursor uint64
-	// ArchiveOwner is the ID of the only archive that may move ArchiveCursor, or empty if any may.
-	ArchiveOwner string `json:",omitzero"`
-	PrunedAt     ir.Time
+	PrunedAt                ir.Time
 
 	// RequestedBlockAt is the earliest time under persist.PrefixBlockRequest, or 0.
 	RequestedBlockAt ir.Time `json:",omitzero"`
@@ -65,4 +63,5 @@ type state struct {
 type (
 	contextState = block.State
 	linksState   = links.State
+	historyState = history.State
 )

@@ -79,7 +79,7 @@ func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candi
 	status.IsSkipped = status.Outcome.Verdict == ir.VerdictUnknown && !g.restore.IsInUnknownRange(id)
 	var historyIndex uint64
 	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
-		candidate.History = g.LocateLog(inspect.LogHistory, g.restore.GetLogOffset()+historyIndex-1, 0)
+		candidate.History = g.history.LocateLog(inspect.LogHistory, g.restore.GetLogOffset()+historyIndex-1, 0)
 	}
 	return candidate
 }

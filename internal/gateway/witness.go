@@ -109,7 +109,7 @@ func (g *Gateway) countUnobservedBlock(hasBatch bool) {
 
 // GetHead implements linkquery.Server.
 func (g *Gateway) GetHead() linkquery.Head {
-	checkpoint, _ := g.GetCheckpoint(g.block.Height) // It is zero until a new incarnation has a block.
+	checkpoint, _ := g.history.GetCheckpoint(g.block.Height) // It is zero until a new incarnation has a block.
 	return linkquery.Head{ObservedHeight: g.block.Height - g.unobservedCount, Checkpoint: checkpoint}
 }
 

@@ -1,0 +1,73 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/internal/gateway/persist"
+
+// maxScannedSpans bounds the spans that one findSpan scans. A delayed message has one for each block
+// that decided later messages of its stream.
+const maxScannedSpans = 256
+
+// decisionSpan says which of a stream's sequences one history record may hold. A stream's spans
+// replace an index with a key per message: highest and watermark never decrease, so the search for
+// a sequence starts by bisection and ends once the watermark has passed it.
+type decisionSpan struct {
+	historyIndex uint64
+	// low and high bound the sequences that the block decided.
+	low, high uint64
+	// highest is the stream's highest decided sequence after the block; watermark is from before it.
+	highest, watermark uint64
+}
+
+func (s *decisionSpan) add(sequence, watermark uint64) {
+	if s.high == 0 {
+		s.low, s.watermark = sequence, watermark
+	}
+	s.low, s.high = min(s.low, sequence), max(s.high, sequence)
+}
+
+func (s *inStream) loadSpan(index uint64) (span decisionSpan) {
+	persist.DecodeFields(s.index.Read(index), &span.historyIndex, &span.low, &span.high, &span.highest, &span.watermark)
+	return span
+}
+
+// indexDecisions records that the history record at historyIndex has the decisions of the current block.
+func (g *Gateway) indexDecisions(historyIndex uint64) {
+	for _, stream := range g.state.InStreams {
+		if span := stream.span; span.high > 0 {
+			stream.HighestDecided = max(stream.HighestDecided, span.high)
+			stream.span = decisionSpan{}
+			stream.index.Append(persist.EncodeFields(historyIndex, span.low, span.high, stream.HighestDecided, span.watermark))
+		}
+	}
+}
+
+// findSpan returns the first retained history record, of a span at or after minIndex, that may hold the
+// decision of sequence, or 0. The search continues at the span nextIndex, unless that is 0.
+func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {
+	start := max(minIndex, persist.SearchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
+		return stream.loadSpan(index).highest >= sequence
+	}))
+	for index := start; index < stream.index.Next(); index++ {
+		if index == start+maxScannedSpans {
+			return 0, index
+		}
+		span := stream.loadSpan(index)
+		if span.watermark >= sequence {
+			break
+		}
+		if span.low <= sequence && sequence <= span.high && span.historyIndex >= g.history.GetFirstRecordIndex() {
+			return span.historyIndex, index + 1
+		}
+	}
+	return 0, 0
+}
+
+// pruneIndex releases the spans of pruned history records.
+func (g *Gateway) pruneIndex() {
+	for _, stream := range g.state.InStreams {
+		if first := stream.index.First(); first < stream.index.Next() && g.history.GetFirstRecordIndex() > 1 {
+			persist.ReleaseAndPrefetch(stream.index, persist.SearchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
+				return stream.loadSpan(index).historyIndex >= g.history.GetFirstRecordIndex()
+			}))
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package gateway
+
+import "github.com/fallowmere/hopgate/ir"
+
+// pruneInterval is the least time between two prunes, unless the history is at its limit.
+const pruneInterval = 5 * ir.Second
+
+// prune brings the logs back within their bounds. What is outside them is not needed for safety.
+func (g *Gateway) prune() {
+	if g.block.HasRulesV1() {
+		g.expireProducers()
+	}
+	if g.state.PrunedAt.Add(pruneInterval) > g.block.Time && g.current.historyErr == nil {
+		return
+	}
+	g.state.PrunedAt = g.block.Time
+	g.pruneDigests()
+	g.history.PruneRecords()
+	g.pruneIndex()
+	g.history.PruneCheckpoints()
+}
