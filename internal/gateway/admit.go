@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
@@ -243,7 +244,7 @@ func (g *Gateway) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Ti
 	}
 	g.chargeSampledForgeries(delivery, &bundle, now)
 	link.addBatch(delivery.Sequence)
-	return g.getBatchDueTime(delivery, &bundle, now), estimateWork(len(delivery.Body), len(bundle.Packets))
+	return g.getBatchDueTime(delivery, &bundle, now), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
 }
 
 // chargeForgeries replaces the estimate of an applied delivery's forged signatures with signatureCount.
@@ -281,15 +282,15 @@ func (a *admission) finishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
 func (g *Gateway) admitClientTransaction(
 	transaction *ir.ClientTransaction, work int, now ir.Time, isInLog bool,
 ) *ir.Error {
-	key := encodeProducer(transaction)
+	key := producers.EncodeKey(transaction)
 	last, ok := g.admission.producers[string(key)]
 	if !ok {
-		if err := g.checkProducerIncarnation(transaction, now); err != nil {
+		if err := g.producers.CheckIncarnation(transaction, now); err != nil {
 			return err
 		}
-		last = g.loadProducer(key, transaction).last
+		last = g.producers.GetLastSequence(key, transaction)
 	}
-	if err := checkClientTransaction(transaction, last, now); err != nil {
+	if err := producers.CheckTransaction(transaction, last, now); err != nil {
 		return err
 	}
 	if transaction.Sequence > last && !isInLog && !g.block.HasRulesV4() {
@@ -313,7 +314,7 @@ func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, w
 	// A gap is the consequence of an earlier refusal, which has reset the producer already. A refused
 	// repeat has no effect on the sequences that are pending behind it.
 	isReset := err != nil && err.Code != ir.CodeSequenceGap && err.Code != ir.CodePruned && err.Code != ir.CodeIdempotencyConflict
-	key := string(encodeProducer(transaction))
+	key := string(producers.EncodeKey(transaction))
 	if last, ok := a.producers[key]; ok && (last <= transaction.Sequence || isReset) {
 		delete(a.producers, key)
 	}

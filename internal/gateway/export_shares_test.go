@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 )
 
 // SetProducerLimits sets the limits until the end of t, which must not be parallel.
 func SetProducerLimits(t *testing.T, producerCount, responseBytes uint64) {
-	previousCount, previousBytes := maxProducers, maxResponseBytes
-	maxProducers, maxResponseBytes = producerCount, responseBytes
-	t.Cleanup(func() { maxProducers, maxResponseBytes = previousCount, previousBytes })
+	previousCount, previousBytes := producers.MaxProducers, producers.MaxResponseBytes
+	producers.MaxProducers, producers.MaxResponseBytes = producerCount, responseBytes
+	t.Cleanup(func() { producers.MaxProducers, producers.MaxResponseBytes = previousCount, previousBytes })
 }
 
 // CountHeldShares returns the number of shares that unsettled or waiting messages and deferred callbacks hold.

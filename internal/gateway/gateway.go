@@ -12,6 +12,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -52,6 +53,7 @@ type Gateway struct {
 	restore    *restore.Tracker
 	links      *links.Table
 	history    *history.Log
+	producers  *producers.Table
 	current    blockState
 	outStreams map[ir.Stream]*outStream
 	inStreams  map[ir.Stream]*inStream
@@ -60,7 +62,7 @@ type Gateway struct {
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 
-	revisions, producerExpiries statemachine.Queue
+	revisions statemachine.Queue
 
 	// record is reused to encode what a queue copies at once.
 	record  []byte
@@ -69,20 +71,17 @@ type Gateway struct {
 	clientSends [1]plannedSend
 	admission   admission
 	bottlenecks bottleneckCache
-	// isProducerResending is ir.ProducerID.IsResending for the running client transaction.
-	isProducerResending bool
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
-		config:           config,
-		applications:     map[string]*application{},
-		outStreams:       map[ir.Stream]*outStream{},
-		inStreams:        map[ir.Stream]*inStream{},
-		revisions:        store.Queue("revisions"),
-		producerExpiries: store.Queue("producers"),
+		config:       config,
+		applications: map[string]*application{},
+		outStreams:   map[ir.Stream]*outStream{},
+		inStreams:    map[ir.Stream]*inStream{},
+		revisions:    store.Queue("revisions"),
 	}
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
@@ -103,6 +102,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	}
 	g.links = links.Open(g.block, g.restore, &g.state.linksState)
 	g.history = history.Open(g.block, g.restore, g.links, &g.state.historyState)
+	g.producers = producers.Open(g.block, g.restore, &g.state.producersState, &g.state.Shares.ClientShares)
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}

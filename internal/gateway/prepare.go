@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
@@ -133,8 +134,8 @@ func (g *Gateway) decodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 	prepared.decoded = decoded
 	switch transaction := decoded.(type) {
 	case *ir.ClientTransaction:
-		prepared.estimatedWork = estimateWork(len(encoded), len(transaction.Operations)) +
-			estimateComputation(transaction.Operations)
+		prepared.estimatedWork = producers.EstimateWork(len(encoded), len(transaction.Operations)) +
+			producers.EstimateComputation(transaction.Operations)
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
 		case transaction.Ledger != g.block.LedgerID:

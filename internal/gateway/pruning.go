@@ -8,7 +8,7 @@ const pruneInterval = 5 * ir.Second
 // prune brings the logs back within their bounds. What is outside them is not needed for safety.
 func (g *Gateway) prune() {
 	if g.block.HasRulesV1() {
-		g.expireProducers()
+		g.producers.ExpireProducers()
 	}
 	if g.state.PrunedAt.Add(pruneInterval) > g.block.Time && g.current.historyErr == nil {
 		return

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
@@ -12,13 +13,12 @@ import (
 // message from an outcome callback has the owner of the settled message, and one from any other handler
 // belongs to its application. What was stored under rules version 1 has the owner "".
 type shares struct {
+	producers.ClientShares
 	Backlog quota.Backlog `json:",omitzero"`
 	// Groups counts the routeGroup.PoolCost of each owner's groups.
 	Groups share.Quota `json:",omitzero"`
-	// Producers counts producers, and Responses the bytes of their stored responses.
-	Producers, Responses share.Quota `json:",omitzero"`
-	// Sends divides the ledger's RateLimit. The others divide retryRate, timerRate and extraWorkRate.
-	Sends, Retries, Timers, ExtraWork quota.SharedRate `json:",omitzero"`
+	// Sends divides the ledger's RateLimit. The others divide retryRate and timerRate.
+	Sends, Retries, Timers quota.SharedRate `json:",omitzero"`
 	// Links divides the getLinkRate of each link that is or was a bottleneck.
 	Links map[ir.LinkID]*quota.SharedRate `json:",omitempty"`
 	// RetryCredits has the retry tokens that each owner has earned by resends that settled.

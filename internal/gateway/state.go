@@ -4,6 +4,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/share"
@@ -15,6 +16,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	producersState
 	historyState
 	linksState
 	contextState
@@ -34,7 +36,7 @@ type state struct {
 	OwnedChannels share.Quota
 	Applications  map[string]*applicationState
 
-	BacklogBytes, ProducerCount, ChannelCount uint64
+	BacklogBytes, ChannelCount uint64
 	// SendBudget and RetryBudget apply under rules version 1.
 	SendBudget, RetryBudget quota.TokenBucket
 	Shares                  shares `json:",omitzero"`
@@ -61,7 +63,8 @@ type state struct {
 
 // Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
 type (
-	contextState = block.State
-	linksState   = links.State
-	historyState = history.State
+	contextState   = block.State
+	linksState     = links.State
+	historyState   = history.State
+	producersState = producers.State
 )

@@ -78,7 +78,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("ignored_deadline", getCheck(audit.RuleExecutedAfterDeadline),
 			Edit{Path: receive, Old: "case g.block.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
-			disableCondition("internal/gateway/client.go", "if", "transaction.Sequence <= p.last")),
+			disableCondition("internal/gateway/producers/producer.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,
 			Edit{Path: "internal/gateway/timers.go", Old: "g.checkGroup(stream, group)",
 				New: "group.CheckAt = ir.Never"}),

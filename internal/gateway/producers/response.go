@@ -1,4 +1,4 @@
-package gateway
+package producers
 
 import (
 	"bytes"
@@ -18,35 +18,35 @@ const (
 	minCompressedSize, compressedMarker = 4096, 0
 )
 
-// maxResponseBytes bounds a ledger's stored responses by their size before compression, which does not
+// MaxResponseBytes bounds a ledger's stored responses by their size before compression, which does not
 // depend on the compressor's version. It is a variable for tests.
-var maxResponseBytes uint64 = 2 << 30
+var MaxResponseBytes uint64 = 2 << 30
 
 func getResponseKey(producerKey []byte, sequence uint64) []byte {
 	return persist.AppendOrdered(persist.AddPrefix(persist.PrefixResponse, producerKey), sequence)
 }
 
 // storeResponse keeps the response to the producer's last transaction for a repeat of it.
-func (g *Gateway) storeResponse(p *producer, operationsHash ir.Hash, response []byte, hasRefusal bool) {
+func (t *Table) storeResponse(p *producer, operationsHash ir.Hash, response []byte, hasRefusal bool) {
 	if p.isShared {
 		size := uint64(responseOverhead + len(response))
 		p.responseBytes += size
-		g.state.Shares.Responses.Add(p.sender, size)
+		t.shares.Responses.Add(p.sender, size)
 	}
 	value := operationsHash[:]
 	if hasRefusal && len(response) >= minCompressedSize {
 		value, response = append(value, compressedMarker), s2.Encode(nil, response)
 	}
-	g.block.Store.Set(getResponseKey(p.key, p.last), append(value, response...))
+	t.block.Store.Set(getResponseKey(p.key, p.last), append(value, response...))
 }
 
-func (g *Gateway) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
-	stored := g.block.Store.Get(getResponseKey(producerKey, sequence))
+func (t *Table) loadResponse(producerKey []byte, sequence uint64, operationsHash ir.Hash) ([]byte, *ir.Error) {
+	stored := t.block.Store.Get(getResponseKey(producerKey, sequence))
 	if stored == nil {
 		return nil, ir.Errorf(ir.CodePruned,
 			"producer sequence %d was applied, and its response was acknowledged and dropped", sequence)
 	}
-	g.block.Work.AddWork(getResponseSize(stored))
+	t.block.Work.AddWork(getResponseSize(stored))
 	response, isSame := bytes.CutPrefix(stored, operationsHash[:])
 	if !isSame {
 		return nil, ir.Errorf(ir.CodeIdempotencyConflict,
@@ -73,22 +73,22 @@ func getResponseSize(stored []byte) int {
 
 // releaseResponses deletes the producer's responses up to sequence through: more than one transaction
 // adds, and then as many as the budget allows. p.acknowledged says how far it came.
-func (g *Gateway) releaseResponses(p *producer, through uint64) {
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCleanup))
-	for count := 0; p.acknowledged < through && (count < 2 || !g.block.Work.IsSpent()); count++ {
-		if g.block.Work.HasReached(2 * block.WorkLimits[block.WorkCleanup]) {
+func (t *Table) releaseResponses(p *producer, through uint64) {
+	defer t.block.Work.SetClass(t.block.Work.SetClass(block.WorkCleanup))
+	for count := 0; p.acknowledged < through && (count < 2 || !t.block.Work.IsSpent()); count++ {
+		if t.block.Work.HasReached(2 * block.WorkLimits[block.WorkCleanup]) {
 			return
 		}
 		p.acknowledged++
 		key := getResponseKey(p.key, p.acknowledged)
-		g.block.Work.AddWork(block.KeyWork)
+		t.block.Work.AddWork(block.KeyWork)
 		if p.responseBytes > 0 {
-			size := getResponseSize(g.block.Store.Get(key))
-			g.block.Work.AddWork(block.KeyWork + size)
+			size := getResponseSize(t.block.Store.Get(key))
+			t.block.Work.AddWork(block.KeyWork + size)
 			released := min(p.responseBytes, uint64(responseOverhead+size))
 			p.responseBytes -= released
-			g.state.Shares.Responses.Release(p.sender, released)
+			t.shares.Responses.Release(p.sender, released)
 		}
-		g.block.Store.Delete(key)
+		t.block.Store.Delete(key)
 	}
 }
