@@ -87,7 +87,7 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
 			advance.Next, uint64(streamrules.MaxAdvancedSequence))
 	}
-	if _, err := g.getApplication(advance.Application); err != nil {
+	if _, err := g.host.GetApplication(advance.Application); err != nil {
 		return err
 	}
 	id := ir.Stream{Source: g.block.LedgerID, Destination: advance.Destination, Application: advance.Application}

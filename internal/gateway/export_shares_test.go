@@ -25,8 +25,8 @@ func (g *Gateway) CountHeldShares() int {
 	for _, quota := range g.state.EarlyBytes {
 		count += len(quota.Used)
 	}
-	for _, application := range g.applications {
-		count += len(application.state.Deferrals.Bytes.Used) + len(application.state.Deferrals.CallbackBytes.Used)
+	for _, application := range g.state.Applications {
+		count += len(application.Deferrals.Bytes.Used) + len(application.Deferrals.CallbackBytes.Used)
 	}
 	for _, link := range g.state.Outbound {
 		count += len(link.Reserve.Charges.Used)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
@@ -42,8 +43,7 @@ type Config struct {
 
 // Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
 type Gateway struct {
-	config       Config
-	applications map[string]*application
+	config Config
 
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
@@ -54,6 +54,7 @@ type Gateway struct {
 	links      *links.Table
 	history    *history.Log
 	producers  *producers.Table
+	host       *apphost.Host
 	current    blockState
 	outStreams map[ir.Stream]*outStream
 	inStreams  map[ir.Stream]*inStream
@@ -65,8 +66,7 @@ type Gateway struct {
 	revisions statemachine.Queue
 
 	// record is reused to encode what a queue copies at once.
-	record  []byte
-	handler handlerContext
+	record []byte
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
 	admission   admission
@@ -77,32 +77,26 @@ type Gateway struct {
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
-		config:       config,
-		applications: map[string]*application{},
-		outStreams:   map[ir.Stream]*outStream{},
-		inStreams:    map[ir.Stream]*inStream{},
-		revisions:    store.Queue("revisions"),
+		config:     config,
+		outStreams: map[ir.Stream]*outStream{},
+		inStreams:  map[ir.Stream]*inStream{},
+		revisions:  store.Queue("revisions"),
 	}
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
 	g.restore = restore.NewTracker(g.block, &g.state.Restore)
-	for _, handlers := range config.Applications {
-		linked, err := newApplication(handlers, store)
-		if err != nil {
-			return nil, err
-		}
-		if _, hasCursors := handlers.(app.CursorProvider); hasCursors {
-			linked.queue = g.restore.AddCursorOffset(linked.queue)
-		}
-		g.applications[linked.name] = linked
-	}
 	if err := g.loadState(); err != nil {
 		return nil, err
 	}
 	g.links = links.Open(g.block, g.restore, &g.state.linksState)
 	g.history = history.Open(g.block, g.restore, g.links, &g.state.historyState)
 	g.producers = producers.Open(g.block, g.restore, &g.state.producersState, &g.state.Shares.ClientShares)
+	var err error
+	if g.host, err = apphost.Open(g.block, g.restore, &g.state.hostState, config.Applications, config.ObservePanic); err != nil {
+		return nil, err
+	}
+	g.host.SetSender(&handlerSender{gateway: g})
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}

@@ -37,3 +37,13 @@ func (g *Gateway) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.P
 func (g *Gateway) GetPrunedCheckpoint() ir.Checkpoint {
 	return g.history.GetPrunedCheckpoint()
 }
+
+// OpenQuery implements inspect.Gateway.
+func (g *Gateway) OpenQuery(name string, request []byte) (inspect.Query, *ir.Error) {
+	return g.host.OpenQuery(name, request)
+}
+
+// QueryApplication implements inspect.Gateway.
+func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
+	return g.host.QueryApplication(name, request)
+}

@@ -3,7 +3,7 @@ package gateway
 import (
 	"errors"
 
-	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -48,11 +48,11 @@ func (g *Gateway) applyOperation(
 }
 
 func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool) ([]ir.MessageID, *ir.Error) {
-	application, err := g.getApplication(send.Application)
+	application, err := g.host.GetApplication(send.Application)
 	if err != nil {
 		return nil, err
 	}
-	if _, ok := application.handlers.(app.ClientSendable); !ok {
+	if !application.AllowsClientSends() {
 		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
 	}
 	plan := sendPlan{owner: client.Name, isResending: isResending, sends: g.clientSends[:0]}
@@ -63,15 +63,12 @@ func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send, payloadH
 }
 
 func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.OperationResult {
-	application, err := g.getApplication(call.Application)
+	application, err := g.host.GetApplication(call.Application)
 	if err != nil {
 		return ir.OperationResult{Err: err}
 	}
-	handler := func(ctx app.Context) ([]byte, error) {
-		return application.handlers.OnCall(ctx, app.Call{Sender: client.Name, Administrator: client.Administrator, Input: call.Input})
-	}
-	output, sent, handlerErr := g.runHandler(application, client.Name, ir.MaxCallOutputSize, handler)
-	if errors.Is(handlerErr, errHandlerWork) {
+	output, sent, handlerErr := g.host.RunCall(application, client, call.Input)
+	if errors.Is(handlerErr, apphost.ErrHandlerWork) {
 		return ir.OperationResult{Err: producers.ErrTransactionWork}
 	}
 	if handlerErr != nil {

@@ -19,7 +19,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Refusals:        maps.Clone(g.block.Refusals),
 		BacklogBytes:    g.state.BacklogBytes,
 		ChannelPage:     g.readChannelPage(nil),
-		Applications:    g.listApplications(),
+		Applications:    g.host.ListApplications(),
 		DeferredStreams: g.listDeferredStreams(),
 		Outbound:        g.links.ListOutbound(now),
 		Inbound:         g.links.ListInbound(),

@@ -43,7 +43,7 @@ func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
 			version, registry.RulesVersion)
 	}
 	for _, record := range current.Records().Applications {
-		if err := g.checkApplicationSupport(&record); err != nil {
+		if err := g.host.CheckSupport(&record); err != nil {
 			return err
 		}
 	}
@@ -53,7 +53,7 @@ func (g *Gateway) checkSupport(current *registry.Registry) *ir.Error {
 func (g *Gateway) setRegistry(current *registry.Registry) {
 	g.block.SetRegistry(current)
 	g.sharedRegistry.Store(current)
-	g.attachApplications()
+	g.host.AttachApplications()
 }
 
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
@@ -130,12 +130,7 @@ func (g *Gateway) activateRegistry() {
 	}
 	before := g.block.Registry
 	g.setRegistry(g.current.nextRegistry)
-	for _, application := range g.state.Applications {
-		application.MigrationError = ""
-	}
-	if g.block.HasRulesV4() {
-		g.skipVersionsWithoutMigration()
-	}
+	g.host.ResumeUpgrades()
 	g.startIncarnations(before)
 	if countInvalidations(g.block.Registry) > countInvalidations(before) {
 		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.

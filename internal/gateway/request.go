@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
@@ -81,7 +80,7 @@ func (group *routeGroup) getCaller(stream *outStream) string {
 // allowsCallerCancel reports whether the caller of an unsettled message may cancel it. No caller may cancel an
 // ordered one, because that closes a channel that all callers share.
 func (g *Gateway) allowsCallerCancel(stream *outStream, sequence uint64) bool {
-	return app.AllowsCallerCancel(g.applications[stream.Stream.Application].handlers) &&
+	return g.host.Find(stream.Stream.Application).AllowsCallerCancel() &&
 		g.loadMessage(stream, sequence).decodeHeader().ChannelSequence == 0
 }
 

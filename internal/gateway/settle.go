@@ -161,5 +161,5 @@ func (g *Gateway) finishMessage(
 	g.state.Shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.getSize())
 	g.block.Totals.Settled++
 	g.block.Emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
-	g.runCallback(&callback{owner: group.Owner, header: *header, outcome: outcome, payload: message.payload})
+	g.host.RunOutcome(group.Owner, header, outcome, message.payload)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
@@ -16,6 +17,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	hostState
 	producersState
 	historyState
 	linksState
@@ -34,7 +36,6 @@ type state struct {
 	EarlyBytes map[ir.LedgerID]*share.Quota
 	// OwnedChannels counts the outChannel records.
 	OwnedChannels share.Quota
-	Applications  map[string]*applicationState
 
 	BacklogBytes, ChannelCount uint64
 	// SendBudget and RetryBudget apply under rules version 1.
@@ -42,8 +43,6 @@ type state struct {
 	Shares                  shares `json:",omitzero"`
 	PrunedAt                ir.Time
 
-	// RequestedBlockAt is the earliest time under persist.PrefixBlockRequest, or 0.
-	RequestedBlockAt ir.Time `json:",omitzero"`
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
 	Witness     witnessState
@@ -67,4 +66,5 @@ type (
 	linksState     = links.State
 	historyState   = history.State
 	producersState = producers.State
+	hostState      = apphost.State
 )

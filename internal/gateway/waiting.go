@@ -83,7 +83,7 @@ func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage
 // getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
 func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
 	if reason != waitPredecessor {
-		return &g.applications[stream.Application].state.Deferrals.Bytes, g.block.Limits.DeferredBytes
+		return g.host.Find(stream.Application).GetDeferredBytes(), g.block.Limits.DeferredBytes
 	}
 	return collections.OpenEntry(&g.state.EarlyBytes, stream.Source), g.block.Limits.EarlyBytes
 }
@@ -117,7 +117,7 @@ func (g *Gateway) storeWaiting(
 		g.getStalledChannel(header).addMessage(header, since)
 	case waitApplication:
 		stream.Waiting.Deferred.Add(sequence)
-		g.applications[header.ID.Application].state.Deferrals.Messages.addItem(g.block.Time)
+		g.host.Find(header.ID.Application).AddDeferredMessage(g.block.Time)
 		g.storeDeferralReason(header.ID)
 	case waitBudget:
 		stream.Waiting.Ready.Add(sequence)
@@ -133,7 +133,7 @@ func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stal
 	g.block.Store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	stream.Waiting.Ready.Remove(sequence)
 	if stream.Waiting.Deferred.CheckedRemove(sequence) {
-		g.applications[stream.Stream.Application].state.Deferrals.Messages.Count--
+		g.host.Find(stream.Stream.Application).RemoveDeferredMessage()
 		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
 	}
 	if !stream.Waiting.Early.CheckedRemove(sequence) {

@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"bytes"
@@ -40,27 +40,27 @@ func decodeCallback(record []byte) *callback {
 
 // runCallback calls OnOutcome of a settled message. It returns false if the application defers the
 // call, which then waits in a queue of its own: the room that it waits for may be the backlog's.
-func (g *Gateway) runCallback(call *callback) bool {
-	application := g.applications[call.header.ID.Application]
-	_, _, err := g.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
+func (h *Host) runCallback(call *callback) bool {
+	application := h.applications[call.header.ID.Application]
+	_, _, err := h.runHandler(application, call.owner, 0, func(ctx app.Context) ([]byte, error) {
 		outcome := ir.Outcome{Verdict: call.outcome.Verdict, Result: bytes.Clone(call.outcome.Result)}
-		return nil, application.handlers.OnOutcome(g.restrictCallback(ctx, call.header.ID.Sequence),
-			g.newMessage(&call.header, call.payload), outcome)
+		return nil, application.handlers.OnOutcome(h.restrictCallback(ctx, call.header.ID.Sequence),
+			h.newMessage(&call.header, call.payload), outcome)
 	})
 	switch {
 	case err == nil:
-	case g.acceptDeferral(application, err):
+	case h.acceptDeferral(application, err):
 		record := call.encodeRecord()
-		g.block.Work.AddWork(block.KeyWork + len(record))
-		queue, schedule := g.openCallbackQueue(application, call.owner)
+		h.block.Work.AddWork(block.KeyWork + len(record))
+		queue, schedule := h.openCallbackQueue(application, call.owner)
 		queue.Append(record)
 		application.state.Deferrals.CallbackBytes.Add(call.owner, uint64(len(record)))
-		schedule.addItem(g.block.Time)
+		schedule.addItem(h.block.Time)
 		return false
 	default:
-		g.block.Totals.CallbackErrors++
+		h.block.Totals.CallbackErrors++
 		refusal := ir.Errorf(ir.CodeApplicationError, "outcome callback: %v", err)
-		g.block.LogClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
+		h.block.LogClientRefusal(ir.Refusal{Err: *refusal, ID: call.header.ID, Count: 1}, call.owner)
 	}
 	return true
 }
@@ -71,58 +71,59 @@ type ownedCallbacks struct {
 	passSchedule
 }
 
-func (g *Gateway) getCallbackQueue(application *application, owner string) statemachine.Queue {
-	return g.block.Store.Queue("callbacks/" + application.name + "/" + owner)
+func (h *Host) getCallbackQueue(application *application, owner string) statemachine.Queue {
+	return h.block.Store.Queue("callbacks/" + application.name + "/" + owner)
 }
 
 // openCallbackQueue returns the queue for a deferred callback of owner, and its schedule.
-func (g *Gateway) openCallbackQueue(application *application, owner string) (statemachine.Queue, *passSchedule) {
+func (h *Host) openCallbackQueue(application *application, owner string) (statemachine.Queue, *passSchedule) {
 	d := &application.state.Deferrals
-	if !g.block.HasRulesV3() {
+	if !h.block.HasRulesV3() {
 		return application.callbacks, &d.Callbacks
 	}
-	g.block.Work.AddWork(block.StepWork * len(d.OwnedCallbacks))
+	h.block.Work.AddWork(block.StepWork * len(d.OwnedCallbacks))
 	index := slices.IndexFunc(d.OwnedCallbacks, func(owned *ownedCallbacks) bool { return owned.Owner == owner })
 	if index < 0 {
 		index, d.OwnedCallbacks = len(d.OwnedCallbacks), append(d.OwnedCallbacks, &ownedCallbacks{Owner: owner})
 	}
-	return g.getCallbackQueue(application, owner), &d.OwnedCallbacks[index].passSchedule
+	return h.getCallbackQueue(application, owner), &d.OwnedCallbacks[index].passSchedule
 }
 
-func (g *Gateway) retryDeferredCallbacks() {
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCallbacks))
-	for application := range g.rotateApplications() {
+// RetryDeferredCallbacks runs the passes over deferred callbacks that are due.
+func (h *Host) RetryDeferredCallbacks() {
+	defer h.block.Work.SetClass(h.block.Work.SetClass(block.WorkCallbacks))
+	for application := range h.rotateApplications() {
 		d := &application.state.Deferrals
-		g.runCallbackPass(application, application.callbacks, &d.Callbacks)
+		h.runCallbackPass(application, application.callbacks, &d.Callbacks)
 		// The owner whose pass is the oldest comes first, so all share the budget.
 		slices.SortStableFunc(d.OwnedCallbacks, func(a, b *ownedCallbacks) int {
 			return cmp.Compare(a.LastPassAt, b.LastPassAt)
 		})
 		for _, owned := range d.OwnedCallbacks {
-			g.runCallbackPass(application, g.getCallbackQueue(application, owned.Owner), &owned.passSchedule)
+			h.runCallbackPass(application, h.getCallbackQueue(application, owned.Owner), &owned.passSchedule)
 		}
 		d.OwnedCallbacks = slices.DeleteFunc(d.OwnedCallbacks, func(o *ownedCallbacks) bool { return o.Count == 0 })
 	}
 }
 
-func (g *Gateway) runCallbackPass(application *application, queue statemachine.Queue, schedule *passSchedule) {
-	schedule.runPass(g.block.Time, &g.block.Work, func() bool {
+func (h *Host) runCallbackPass(application *application, queue statemachine.Queue, schedule *passSchedule) {
+	schedule.runPass(h.block.Time, &h.block.Work, func() bool {
 		record := bytes.Clone(queue.Read(queue.First()))
-		g.block.Work.AddWork(block.MessageWork + len(record))
+		h.block.Work.AddWork(block.MessageWork + len(record))
 		queue.Release(queue.First() + 1)
 		schedule.Count--
 		call := decodeCallback(record)
 		application.state.Deferrals.CallbackBytes.Release(call.owner, uint64(len(record)))
-		return g.runCallback(call)
+		return h.runCallback(call)
 	})
 }
 
-// checkCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
+// CheckCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
 // limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
-func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir.Error {
-	quota, limit := &application.state.Deferrals.CallbackBytes, g.block.Limits.DeferredBytes
+func (h *Host) CheckCallbackQuota(application *application, owner string) *ir.Error {
+	quota, limit := &application.state.Deferrals.CallbackBytes, h.block.Limits.DeferredBytes
 	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
-	if quota.Used[owner] <= limit/16 || g.block.Work.GetClass() == block.WorkCallbacks || quota.Allows(owner, 1, limit) {
+	if quota.Used[owner] <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks || quota.Allows(owner, 1, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,
@@ -131,8 +132,8 @@ func (g *Gateway) checkCallbackQuota(application *application, owner string) *ir
 }
 
 // restrictCallback returns the context for the outcome callback of the message with sequence.
-func (g *Gateway) restrictCallback(ctx app.Context, sequence uint64) app.Context {
-	if sequence <= g.block.Ledger.Incarnation.GetOffset() {
+func (h *Host) restrictCallback(ctx app.Context, sequence uint64) app.Context {
+	if sequence <= h.block.Ledger.Incarnation.GetOffset() {
 		return repeatedCallbackContext{ctx}
 	}
 	return ctx

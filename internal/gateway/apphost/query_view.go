@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ var errQueryClosed = ir.Errorf(ir.CodeUnavailable, "the query was closed")
 // queryView implements app.View. It shows the state at its creation, whatever blocks are applied while its query is
 // suspended: they first pass it what they overwrite or release. It holds no iterator of the store meanwhile.
 type queryView struct {
-	gateway     *Gateway
+	host        *Host
 	application *application
 	registry    *registry.Registry
 	ledger      *registry.Ledger
@@ -46,9 +46,9 @@ type queryView struct {
 	err *ir.Error
 }
 
-func (g *Gateway) newQueryView(a *application) *queryView {
+func (h *Host) newQueryView(a *application) *queryView {
 	return &queryView{
-		gateway: g, application: a, registry: g.block.Registry, ledger: g.block.Ledger, time: g.block.Time,
+		host: h, application: a, registry: h.block.Registry, ledger: h.block.Ledger, time: h.block.Time,
 		keyspace: a.state.Keyspace, store: persist.OverlayStore{Base: a.store},
 		queueFirst: a.queue.First(), queueNext: a.queue.Next(), queueSize: a.queue.Size(),
 	}
@@ -56,7 +56,7 @@ func (g *Gateway) newQueryView(a *application) *queryView {
 
 // isObsolete reports whether a migration has replaced the view's keys, or a restore its queue indices.
 func (v *queryView) isObsolete() bool {
-	return v.keyspace != v.application.state.Keyspace || v.ledger.Incarnation != v.gateway.block.Ledger.Incarnation
+	return v.keyspace != v.application.state.Keyspace || v.ledger.Incarnation != v.host.block.Ledger.Incarnation
 }
 
 // retainState must precede the commit of a handler's effects.
@@ -94,7 +94,7 @@ func (v *queryView) addWork(work int) {
 		}
 	}
 	if v.err != nil {
-		panic(errHandlerWork) // callApplicationCode does not report this value as the application's panic
+		panic(ErrHandlerWork) // callApplicationCode does not report this value as the application's panic
 	}
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"iter"
@@ -13,7 +13,7 @@ const queryStepWork = 256 << 10
 
 // applicationQuery implements inspect.Query. Its handler is a coroutine, so it never runs in parallel with a block.
 type applicationQuery struct {
-	gateway     *Gateway
+	host        *Host
 	application *application
 	request     []byte
 
@@ -24,18 +24,18 @@ type applicationQuery struct {
 	result inspect.QueryResult
 }
 
-// OpenQuery implements inspect.Gateway.
-func (g *Gateway) OpenQuery(name string, request []byte) (inspect.Query, *ir.Error) {
-	application, err := g.getApplication(name)
+// OpenQuery is that of inspect.Gateway.
+func (h *Host) OpenQuery(name string, request []byte) (inspect.Query, *ir.Error) {
+	application, err := h.GetApplication(name)
 	if err != nil {
 		return nil, err
 	}
-	return &applicationQuery{gateway: g, application: application, request: request}, nil
+	return &applicationQuery{host: h, application: application, request: request}, nil
 }
 
-// QueryApplication implements inspect.Gateway.
-func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
-	query, err := g.OpenQuery(name, request)
+// QueryApplication is that of inspect.Gateway.
+func (h *Host) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
+	query, err := h.OpenQuery(name, request)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (q *applicationQuery) RunStep() (result inspect.QueryResult, isDone bool) {
 		q.Close()
 		q.startHandler()
 	}
-	defer q.gateway.block.SuspendWorkMeter()()
+	defer q.host.block.SuspendWorkMeter()()
 	if q.view.err == nil {
 		if _, isSuspended := q.resume(); isSuspended {
 			return result, false
@@ -65,12 +65,12 @@ func (q *applicationQuery) RunStep() (result inspect.QueryResult, isDone bool) {
 }
 
 func (q *applicationQuery) startHandler() {
-	g, a := q.gateway, q.application
-	q.view = g.newQueryView(a)
+	h, a := q.host, q.application
+	q.view = h.newQueryView(a)
 	a.queryViews = append(a.queryViews, q.view)
 	q.resume, q.stop = iter.Pull(func(yield func(struct{}) bool) {
 		q.view.yield = yield
-		response, err := g.callApplicationCode(a, func() ([]byte, error) {
+		response, err := h.callApplicationCode(a, func() ([]byte, error) {
 			return a.handlers.Query(q.view, slices.Clone(q.request)) // a restart needs the unchanged request
 		})
 		q.result = inspect.QueryResult{Response: response, Err: ir.AsError(err, ir.CodeApplicationError)}
@@ -81,7 +81,7 @@ func (q *applicationQuery) Close() {
 	if q.view == nil {
 		return
 	}
-	defer q.gateway.block.SuspendWorkMeter()()
+	defer q.host.block.SuspendWorkMeter()()
 	views := &q.application.queryViews
 	*views = slices.DeleteFunc(*views, func(view *queryView) bool { return view == q.view })
 	q.stop()

@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"bytes"
@@ -67,7 +67,7 @@ func (a *application) getMigrateFunc() app.MigrateFunc {
 }
 
 // continueMigration does one block's step, and reports whether the state is now that of the next version.
-func (g *Gateway) continueMigration(a *application) bool {
+func (h *Host) continueMigration(a *application) bool {
 	state := a.state
 	if !a.needsMigration() {
 		return true
@@ -75,7 +75,7 @@ func (g *Gateway) continueMigration(a *application) bool {
 	if state.Migration == nil {
 		state.LastKeyspace++
 		state.Migration = &stateMigration{
-			Keyspace: state.LastKeyspace, RegistryVersion: g.block.Registry.GetApplication(a.name).GetVersion(),
+			Keyspace: state.LastKeyspace, RegistryVersion: h.block.Registry.GetApplication(a.name).GetVersion(),
 		}
 	}
 	migration := state.Migration
@@ -83,7 +83,7 @@ func (g *Gateway) continueMigration(a *application) bool {
 	extraWork := migration.extraWork
 	migration.extraWork = 0
 	for _, pair := range readPairs(a.store, migration.Cursor, remaining+extraWork) {
-		written, err := g.addConverted(a, pair)
+		written, err := h.addConverted(a, pair)
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return false
@@ -113,11 +113,11 @@ func (a *application) abortMigration(key []byte, err error) {
 }
 
 // convertPair returns the next version's pairs for one of the active version. An empty value has none.
-func (g *Gateway) convertPair(a *application, pair keyValue) (converted []keyValue, err error) {
+func (h *Host) convertPair(a *application, pair keyValue) (converted []keyValue, err error) {
 	if len(pair.value) == 0 {
 		return nil, nil
 	}
-	_, err = g.callApplicationCode(a, func() ([]byte, error) {
+	_, err = h.callApplicationCode(a, func() ([]byte, error) {
 		return nil, a.getMigrateFunc()(string(pair.key), bytes.Clone(pair.value), func(key string, value []byte) {
 			if len(value) > 0 {
 				converted = append(converted, keyValue{key: []byte(key), value: bytes.Clone(value)})
@@ -128,34 +128,34 @@ func (g *Gateway) convertPair(a *application, pair keyValue) (converted []keyVal
 }
 
 // addConverted stores the conversion of pair, and returns the work of the writes.
-func (g *Gateway) addConverted(a *application, pair keyValue) (work int, err error) {
-	converted, err := g.convertPair(a, pair)
+func (h *Host) addConverted(a *application, pair keyValue) (work int, err error) {
+	converted, err := h.convertPair(a, pair)
 	if err != nil {
 		return 0, err
 	}
-	target := a.openKeyspace(g.block.Store, a.state.Migration.Keyspace)
+	target := a.openKeyspace(h.block.Store, a.state.Migration.Keyspace)
 	for _, added := range converted {
 		if target.Get(added.key) != nil {
 			return 0, fmt.Errorf("the new key %.200q is set twice", added.key)
 		}
 		target.Set(added.key, added.value)
-		g.block.Effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
+		h.block.Effects.Write(wire.AppendBytes(wire.AppendBytes(nil, added.key), added.value))
 		work += added.getWork()
 	}
-	requests, err := g.listBlockRequests(a, converted)
-	g.storeBlockRequests(requests)
+	requests, err := h.listBlockRequests(a, converted)
+	h.storeBlockRequests(requests)
 	return work + len(requests)*block.KeyWork, err
 }
 
 // listBlockRequests returns the times of the blocks that the next version needs for its pairs.
-func (g *Gateway) listBlockRequests(a *application, pairs []keyValue) (times []ir.Time, err error) {
+func (h *Host) listBlockRequests(a *application, pairs []keyValue) (times []ir.Time, err error) {
 	getDeadline := app.GetVersion(a.versions[a.state.Version+1]).GetDeadline
 	if getDeadline == nil {
 		return nil, nil
 	}
-	_, err = g.callApplicationCode(a, func() ([]byte, error) {
+	_, err = h.callApplicationCode(a, func() ([]byte, error) {
 		for _, pair := range pairs {
-			times = g.appendBlockRequest(times, getDeadline(string(pair.key), bytes.Clone(pair.value)))
+			times = h.appendBlockRequest(times, getDeadline(string(pair.key), bytes.Clone(pair.value)))
 		}
 		return nil, nil
 	})
@@ -163,7 +163,7 @@ func (g *Gateway) listBlockRequests(a *application, pairs []keyValue) (times []i
 }
 
 // mirrorWrites applies a handler's writes to a running migration, before they change the active keyspace.
-func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
+func (h *Host) mirrorWrites(a *application, writes *persist.OverlayStore) {
 	migration := a.state.Migration
 	var changed []keyValue
 	writes.Writes.Scan(func(key string, value []byte) bool {
@@ -175,25 +175,25 @@ func (g *Gateway) mirrorWrites(a *application, writes *persist.OverlayStore) {
 		return true
 	})
 	// All deletions come first, because a new key may pass from one old key to another.
-	target := a.openKeyspace(g.block.Store, migration.Keyspace)
+	target := a.openKeyspace(h.block.Store, migration.Keyspace)
 	for _, pair := range changed {
-		outdated, err := g.convertPair(a, keyValue{key: pair.key, value: a.store.Get(pair.key)})
+		outdated, err := h.convertPair(a, keyValue{key: pair.key, value: a.store.Get(pair.key)})
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return
 		}
 		for _, removed := range outdated {
 			target.Delete(removed.key)
-			g.block.Work.AddWork(removed.getWork())
+			h.block.Work.AddWork(removed.getWork())
 		}
 	}
 	for _, pair := range changed {
-		written, err := g.addConverted(a, pair)
+		written, err := h.addConverted(a, pair)
 		if err != nil {
 			a.abortMigration(pair.key, err)
 			return
 		}
-		g.block.Work.AddWork(written)
+		h.block.Work.AddWork(written)
 	}
 }
 

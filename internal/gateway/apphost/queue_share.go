@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"github.com/fallowmere/hopgate/app"
@@ -7,21 +7,21 @@ import (
 )
 
 // getQueueQuota returns the bytes of the application's queue that the senders divide, or 0.
-func (g *Gateway) getQueueQuota(a *application) uint64 {
-	if limiter, ok := a.handlers.(app.QueueLimiter); ok && g.block.HasRulesV3() {
+func (h *Host) getQueueQuota(a *application) uint64 {
+	if limiter, ok := a.handlers.(app.QueueLimiter); ok && h.block.HasRulesV3() {
 		return limiter.GetQueueQuota()
 	}
 	return 0
 }
 
 // checkQueueShare defers the message of packet if its sender has used its share of the application's queue.
-func (g *Gateway) checkQueueShare(a *application, packet *ir.Packet, header *ir.Header) error {
-	quota, size, reserve := g.getQueueQuota(a), a.queue.Size(), &a.state.QueueReserve
+func (h *Host) checkQueueShare(a *application, packet *ir.Packet, header *ir.Header) error {
+	quota, size, reserve := h.getQueueQuota(a), a.queue.Size(), &a.state.QueueReserve
 	if quota == 0 {
 		return nil
 	}
 	reserve.Resize(size, quota)
-	owner := g.block.GetInboundOwner(header)
+	owner := h.block.GetInboundOwner(header)
 	if size == 0 || reserve.Allows(owner, links.GetPacketSize(packet.Header, packet.Payload), size, quota) {
 		return nil
 	}
@@ -30,8 +30,8 @@ func (g *Gateway) checkQueueShare(a *application, packet *ir.Packet, header *ir.
 }
 
 // chargeQueueShare charges the sender in header for the growth of the application's queue from previousSize.
-func (g *Gateway) chargeQueueShare(a *application, header *ir.Header, previousSize uint64) {
-	if quota, size := g.getQueueQuota(a), a.queue.Size(); quota > 0 && size > previousSize {
-		a.state.QueueReserve.Add(g.block.GetInboundOwner(header), size-previousSize, previousSize, quota)
+func (h *Host) chargeQueueShare(a *application, header *ir.Header, previousSize uint64) {
+	if quota, size := h.getQueueQuota(a), a.queue.Size(); quota > 0 && size > previousSize {
+		a.state.QueueReserve.Add(h.block.GetInboundOwner(header), size-previousSize, previousSize, quota)
 	}
 }

@@ -1,12 +1,10 @@
-package gateway
+package apphost
 
 import (
 	"cmp"
 
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/persist"
-	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -32,9 +30,7 @@ type deferrals struct {
 	CallbackBytes share.Quota `json:",omitzero"`
 	// Reason is that of the last deferral.
 	Reason string
-	// The next message to try is the first one from sequence NextSequence of state.InStreams[StreamIndex] on.
-	StreamIndex  int
-	NextSequence uint64
+	MessageCursor
 }
 
 // noteChange schedules every deferred item, because the application's state has changed.
@@ -94,50 +90,37 @@ func (s *passSchedule) runPass(now ir.Time, work *block.WorkMeter, retryNext fun
 }
 
 // acceptDeferral reports whether a handler's error defers it, and then records the reason.
-func (g *Gateway) acceptDeferral(application *application, err error) bool {
-	if g.block.HasRulesV1() || !app.IsDeferral(err) {
+func (h *Host) acceptDeferral(application *application, err error) bool {
+	if h.block.HasRulesV1() || !app.IsDeferral(err) {
 		return false
 	}
 	application.state.Deferrals.Reason = cmp.Or(ir.TruncateText(err.Error(), maxDeferralReasonSize), "no reason given")
 	return true
 }
 
-// storeDeferralReason keeps the reason of the message that was just deferred, for its status.
-func (g *Gateway) storeDeferralReason(id ir.MessageID) {
-	reason := g.applications[id.Application].state.Deferrals.Reason
-	g.block.Store.Set(persist.GetMessageKey(persist.PrefixDeferralReason, id.Stream, id.Sequence), []byte(reason))
+// MessageCursor belongs to the destination: the next deferred message to try is the first one from NextSequence of its
+// stream at StreamIndex on.
+type MessageCursor struct {
+	StreamIndex  int
+	NextSequence uint64
 }
 
-func (g *Gateway) retryDeferredMessages() {
-	for application := range g.rotateApplications() {
-		application.state.Deferrals.Messages.runPass(g.block.Time, &g.block.Work, func() bool {
-			return g.resumeWaiting(g.selectDeferred(application))
-		})
+// RunMessagePasses calls retryNext for each deferred message that is due. It reports whether that message has left.
+func (h *Host) RunMessagePasses(retryNext func(application string, cursor *MessageCursor) bool) {
+	for application := range h.rotateApplications() {
+		deferred := &application.state.Deferrals
+		deferred.Messages.runPass(h.block.Time, &h.block.Work, func() bool { return retryNext(application.name, &deferred.MessageCursor) })
 	}
 }
 
-// selectDeferred returns the application's deferred messages in round-robin order. There must be one.
-func (g *Gateway) selectDeferred(application *application) (*inStream, uint64) {
-	d := &application.state.Deferrals
-	for ; ; d.StreamIndex, d.NextSequence = (d.StreamIndex+1)%len(g.state.InStreams), 0 {
-		stream := g.state.InStreams[d.StreamIndex]
-		if stream.Stream.Application != application.name {
-			continue
-		}
-		if next := stream.Waiting.Deferred.List(d.NextSequence, 1); len(next) > 0 {
-			d.NextSequence = next[0] + 1
-			return stream, next[0]
-		}
-	}
-}
+// AddDeferredMessage schedules the passes for a message that the destination has stored at now.
+func (a *application) AddDeferredMessage(now ir.Time) { a.state.Deferrals.Messages.addItem(now) }
 
-func (g *Gateway) listDeferredStreams() (streams []inspect.DeferredStream) {
-	for _, stream := range g.state.InStreams {
-		if deferred := &stream.Waiting.Deferred; !deferred.IsEmpty() {
-			streams = append(streams, inspect.DeferredStream{
-				Stream: stream.Stream, Count: deferred.GetCardinality(), FirstSequence: deferred.Minimum(),
-			})
-		}
-	}
-	return streams
-}
+// RemoveDeferredMessage undoes AddDeferredMessage.
+func (a *application) RemoveDeferredMessage() { a.state.Deferrals.Messages.Count-- }
+
+// GetDeferralReason returns the reason of the last deferral.
+func (a *application) GetDeferralReason() string { return a.state.Deferrals.Reason }
+
+// GetDeferredBytes returns the account to which the destination charges the application's stored messages.
+func (a *application) GetDeferredBytes() *share.Quota { return &a.state.Deferrals.Bytes }

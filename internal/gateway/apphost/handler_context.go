@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"bytes"
@@ -22,26 +22,26 @@ import (
 // errPanicked has a fixed text, because a panic's value may differ between replicas.
 var errPanicked = errors.New("the application panicked")
 
-var errHandlerWork = fmt.Errorf("the handler read, wrote and sent more than %d bytes", block.MaxHandlerWork)
+// ErrHandlerWork ends a handler that has reached its budget.
+var ErrHandlerWork = fmt.Errorf("the handler read, wrote and sent more than %d bytes", block.MaxHandlerWork)
 
-// getApplication returns an application of the registry, all of which are linked.
-func (g *Gateway) getApplication(name string) (*application, *ir.Error) {
-	if err := g.block.CheckApplication(name); err != nil {
+// GetApplication returns an application of the registry, all of which are linked.
+func (h *Host) GetApplication(name string) (*application, *ir.Error) {
+	if err := h.block.CheckApplication(name); err != nil {
 		return nil, err
 	}
-	return g.applications[name], nil
+	return h.applications[name], nil
 }
 
 // handlerContext implements app.block.Context. It stages every effect until the handler has succeeded.
 type handlerContext struct {
-	gateway     *Gateway
+	host        *Host
 	application *application
 	store       persist.OverlayStore
 	// appended has the staged records, whose bytes are in appendedBytes.
 	appended      [][]byte
 	appendedBytes []byte
 	releaseBefore uint64
-	sends         sendPlan
 	blockRequests []ir.Time
 	// workLimit is the work of the block's current class at which the handler fails.
 	workLimit int
@@ -50,35 +50,35 @@ type handlerContext struct {
 
 // AddWork charges the handler, and ends it at its limit.
 func (c *handlerContext) addWork(work int) {
-	meter := &c.gateway.block.Work
+	meter := &c.host.block.Work
 	if meter.AddWork(work); meter.HasReached(c.workLimit) {
-		panic(errHandlerWork)
+		panic(ErrHandlerWork)
 	}
 }
 
 // resetHandlerContext returns an empty context in the memory of the last one. Handlers never nest.
-func (g *Gateway) resetHandlerContext(application *application) *handlerContext {
-	g.handler = handlerContext{
-		gateway: g, application: application, store: persist.OverlayStore{Base: &application.store},
-		appended: g.handler.appended[:0], appendedBytes: g.handler.appendedBytes[:0],
-		workLimit: g.block.Work.GetHandlerLimit(),
+func (h *Host) resetHandlerContext(application *application) *handlerContext {
+	h.handler = handlerContext{
+		host: h, application: application, store: persist.OverlayStore{Base: &application.store},
+		appended: h.handler.appended[:0], appendedBytes: h.handler.appendedBytes[:0],
+		workLimit: h.block.Work.GetHandlerLimit(),
 	}
-	return &g.handler
+	return &h.handler
 }
 
 // callApplicationCode turns a panic of code into an error, unless it is a storage fault.
-func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
+func (h *Host) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			if fault, ok := recovered.(statemachine.Fault); ok {
 				panic(fault)
 			}
-			if recovered == any(errHandlerWork) {
-				output, err = nil, errHandlerWork
+			if recovered == any(ErrHandlerWork) {
+				output, err = nil, ErrHandlerWork
 				return
 			}
-			if g.config.ObservePanic != nil {
-				g.config.ObservePanic(a.name, recovered)
+			if h.observePanic != nil {
+				h.observePanic(a.name, recovered)
 			}
 			output, err = nil, errPanicked
 		}
@@ -86,7 +86,7 @@ func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error
 	// The error is copied here, because the methods of the application's error type may panic too.
 	switch output, err = code(); {
 	case err == nil:
-		g.block.Work.AddWork(len(output))
+		h.block.Work.AddWork(len(output))
 		return bytes.Clone(output), nil
 	case app.IsDeferral(err):
 		return nil, app.Deferf("%s", err.Error())
@@ -96,14 +96,14 @@ func (g *Gateway) callApplicationCode(a *application, code func() ([]byte, error
 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
 // Those count against owner, or against the application if owner is empty.
-func (g *Gateway) runHandler(
+func (h *Host) runHandler(
 	application *application, owner string, maxOutputSize int, handler func(app.Context) ([]byte, error),
 ) ([]byte, []ir.MessageID, error) {
-	ctx := g.resetHandlerContext(application)
-	ctx.sends.owner = cmp.Or(owner, application.owner)
-	output, err := g.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
-	if g.block.Work.HasReached(ctx.workLimit) { // the handler may have recovered the panic of AddWork
-		return nil, nil, errHandlerWork
+	ctx := h.resetHandlerContext(application)
+	h.sender.StartPlan(cmp.Or(owner, application.owner))
+	output, err := h.callApplicationCode(application, func() ([]byte, error) { return handler(ctx) })
+	if h.block.Work.HasReached(ctx.workLimit) { // the handler may have recovered the panic of AddWork
+		return nil, nil, ErrHandlerWork
 	}
 	if err != nil {
 		return nil, nil, err
@@ -115,7 +115,7 @@ func (g *Gateway) runHandler(
 		view.retainState(ctx)
 	}
 	if application.state.Migration != nil {
-		g.mirrorWrites(application, &ctx.store)
+		h.mirrorWrites(application, &ctx.store)
 	}
 	if ctx.store.Writes.Len()+len(ctx.appended) > 0 || ctx.releaseBefore > 0 {
 		application.state.Deferrals.noteChange()
@@ -126,43 +126,43 @@ func (g *Gateway) runHandler(
 		} else {
 			application.store.Set([]byte(key), value)
 		}
-		g.block.Effects.Write(wire.AppendBytes(wire.AppendBytes(nil, key), value))
+		h.block.Effects.Write(wire.AppendBytes(wire.AppendBytes(nil, key), value))
 		return true
 	})
 	for _, record := range ctx.appended {
 		new(persist.PayloadAppender).AppendRecord(application.queue, record, ctx.payload)
-		g.block.Effects.Write(record)
+		h.block.Effects.Write(record)
 	}
 	if ctx.releaseBefore > 0 {
 		application.queue.Release(ctx.releaseBefore)
 	}
-	g.storeBlockRequests(ctx.blockRequests)
-	return output, g.commitSends(&ctx.sends), nil
+	h.storeBlockRequests(ctx.blockRequests)
+	return output, h.sender.CommitPlan(), nil
 }
 
-func (g *Gateway) nameMessage(id ir.MessageID) app.MessageID {
+func (h *Host) nameMessage(id ir.MessageID) app.MessageID {
 	return app.MessageID{
-		Source:      g.block.Registry.GetLedgerName(id.Source),
-		Destination: g.block.Registry.GetLedgerName(id.Destination),
+		Source:      h.block.Registry.GetLedgerName(id.Source),
+		Destination: h.block.Registry.GetLedgerName(id.Destination),
 		Application: id.Application,
 		Sequence:    id.Sequence,
 	}
 }
 
 // newMessage copies payload, whose bytes the gateway still has to store and hash.
-func (g *Gateway) newMessage(header *ir.Header, payload []byte) app.Message {
+func (h *Host) newMessage(header *ir.Header, payload []byte) app.Message {
 	return app.Message{
-		ID: g.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
+		ID: h.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
 		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload), Version: header.GetApplicationVersion(),
 	}
 }
 
-func (c *handlerContext) Ledger() string  { return c.gateway.block.Ledger.Name }
-func (c *handlerContext) Time() time.Time { return c.gateway.block.Time.Std().UTC() }
+func (c *handlerContext) Ledger() string  { return c.host.block.Ledger.Name }
+func (c *handlerContext) Time() time.Time { return c.host.block.Time.Std().UTC() }
 
-func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.gateway.block.Ledger.Incarnation }
+func (c *handlerContext) GetIncarnation() ir.Incarnation { return c.host.block.Ledger.Incarnation }
 
-func (c *handlerContext) Ledgers() []string { return listLedgerNames(c.gateway.block.Registry) }
+func (c *handlerContext) Ledgers() []string { return listLedgerNames(c.host.block.Registry) }
 
 func listLedgerNames(current *registry.Registry) []string {
 	ledgers := current.Records().Ledgers
@@ -222,7 +222,7 @@ func (c *handlerContext) Release(before uint64) {
 }
 
 func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
-	current, policy := c.gateway.block.Registry, &send.Policy
+	current, policy := c.host.block.Registry, &send.Policy
 	ledgers, err := current.ResolveLedgers(append([]string{send.Destination}, policy.ExcludedLedgers...))
 	if err != nil {
 		return app.MessageID{}, err
@@ -235,7 +235,7 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 	if max(len(policy.Protocols), len(policy.ExcludedLedgers)) > ir.MaxPolicyListLength {
 		return app.MessageID{}, ir.Errorf(ir.CodeTooLarge, "a policy's lists have at most %d elements", ir.MaxPolicyListLength)
 	}
-	id, refusal := c.gateway.planSend(&c.sends, "", &ir.Send{
+	id, refusal := c.host.sender.PlanSend(ir.Send{
 		Destination: ledgers[0],
 		Application: c.application.name,
 		Channel:     send.Channel,
@@ -249,11 +249,11 @@ func (c *handlerContext) Send(send app.Send) (app.MessageID, error) {
 			ExcludedLedgers: ledgers[1:],
 		},
 	}, sha256.Sum256(send.Payload))
-	c.addWork(block.KeyWork) // planSend has added the rest
+	c.addWork(block.KeyWork) // PlanSend has added the rest
 	if refusal != nil {
 		return app.MessageID{}, refusal
 	}
-	return c.gateway.nameMessage(id), nil
+	return c.host.nameMessage(id), nil
 }
 
 // stagedQueue is the application's queue with the handler's own changes.

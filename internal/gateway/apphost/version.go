@@ -1,4 +1,4 @@
-package gateway
+package apphost
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// application is a linked application with its part of the store.
+// Application is a linked application with its part of the store.
 type application struct {
 	// owner is charged for the messages that no client has caused.
 	owner    string
@@ -72,15 +72,15 @@ func (a *application) selectVersion(store statemachine.Store) {
 	a.handlers, a.store = a.versions[a.state.Version], a.openKeyspace(store, a.state.Keyspace)
 }
 
-// checkApplicationSupport fails unless this binary has the active version of record's application and its target.
-func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Error {
-	linked := g.applications[record.Name]
+// CheckSupport fails unless this binary has the active version of record's application and its target.
+func (h *Host) CheckSupport(record *registry.Application) *ir.Error {
+	linked := h.applications[record.Name]
 	if linked == nil {
 		return ir.Errorf(ir.CodeInvalidRevision,
 			"the registry has application %q, which is not linked into this binary", record.Name)
 	}
 	required := []uint32{record.GetVersion()}
-	if state := g.state.Applications[record.Name]; state != nil {
+	if state := h.state.Applications[record.Name]; state != nil {
 		required = append(required, state.Version)
 	}
 	for _, version := range required {
@@ -93,49 +93,49 @@ func (g *Gateway) checkApplicationSupport(record *registry.Application) *ir.Erro
 	return nil
 }
 
-// attachApplications connects the registry's applications to their state. A new one has nothing to migrate.
-func (g *Gateway) attachApplications() {
-	for _, record := range g.block.Registry.Records().Applications {
-		application := g.applications[record.Name]
-		application.state = collections.OpenEntry(&g.state.Applications, record.Name)
+// AttachApplications connects the registry's applications to their state. A new one has nothing to migrate.
+func (h *Host) AttachApplications() {
+	for _, record := range h.block.Registry.Records().Applications {
+		application := h.applications[record.Name]
+		application.state = collections.OpenEntry(&h.state.Applications, record.Name)
 		application.state.Version = cmp.Or(application.state.Version, record.GetVersion())
-		application.selectVersion(g.block.Store)
+		application.selectVersion(h.block.Store)
 	}
 }
 
 // rotateApplications yields the registry's applications. The first depends on the height, so all share a budget.
-func (g *Gateway) rotateApplications() iter.Seq[*application] {
+func (h *Host) rotateApplications() iter.Seq[*application] {
 	return func(yield func(*application) bool) {
-		records := g.block.Registry.Records().Applications
+		records := h.block.Registry.Records().Applications
 		for index := range records {
-			if !yield(g.applications[collections.GetRotated(records, index, g.block.Height).Name]) {
+			if !yield(h.applications[collections.GetRotated(records, index, h.block.Height).Name]) {
 				return
 			}
 		}
 	}
 }
 
-func (g *Gateway) isUpgrading(a *application) bool {
-	return a.state.Version < g.block.Registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
+func (h *Host) isUpgrading(a *application) bool {
+	return a.state.Version < h.block.Registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
 }
 
-// upgradeApplications ends a block with one step of each application towards the registry's version.
+// UpgradeApplications ends a block with one step of each application towards the registry's version.
 // All handlers of a block therefore have one version.
-func (g *Gateway) upgradeApplications() {
-	for application := range g.rotateApplications() {
-		application.deleteObsoleteKeys(g.block.Store)
-		if g.isUpgrading(application) && g.continueMigration(application) {
-			application.advanceVersion(g.block.Store)
+func (h *Host) UpgradeApplications() {
+	for application := range h.rotateApplications() {
+		application.deleteObsoleteKeys(h.block.Store)
+		if h.isUpgrading(application) && h.continueMigration(application) {
+			application.advanceVersion(h.block.Store)
 		}
 	}
 }
 
 // skipVersionsWithoutMigration takes each application as far towards the registry's version as needs no conversion.
 // A restored ledger thus does not serve with a version that its lost blocks had replaced.
-func (g *Gateway) skipVersionsWithoutMigration() {
-	for application := range g.rotateApplications() {
-		for g.isUpgrading(application) && !application.needsMigration() {
-			application.advanceVersion(g.block.Store)
+func (h *Host) skipVersionsWithoutMigration() {
+	for application := range h.rotateApplications() {
+		for h.isUpgrading(application) && !application.needsMigration() {
+			application.advanceVersion(h.block.Store)
 		}
 	}
 }
@@ -151,13 +151,13 @@ func (a *application) advanceVersion(store statemachine.Store) {
 	a.state.Deferrals.noteChange()
 }
 
-// getApplicationWake is GetNextWake for migrations, deferrals and requested blocks.
-func (g *Gateway) getApplicationWake() ir.Time {
-	wake := cmp.Or(g.state.RequestedBlockAt, ir.Never)
-	for application := range g.rotateApplications() {
+// GetNextWake is GetNextWake for migrations, deferrals and requested blocks.
+func (h *Host) GetNextWake() ir.Time {
+	wake := cmp.Or(h.state.RequestedBlockAt, ir.Never)
+	for application := range h.rotateApplications() {
 		state := application.state
-		if g.isUpgrading(application) || len(state.Obsolete) > 0 {
-			return g.block.Time
+		if h.isUpgrading(application) || len(state.Obsolete) > 0 {
+			return h.block.Time
 		}
 		wake = min(wake, state.Deferrals.Messages.getNextPass(), state.Deferrals.Callbacks.getNextPass())
 		for _, owned := range state.Deferrals.OwnedCallbacks {
@@ -167,14 +167,15 @@ func (g *Gateway) getApplicationWake() ir.Time {
 	return wake
 }
 
-func (g *Gateway) listApplications() (applications []inspect.Application) {
-	for _, record := range g.block.Registry.Records().Applications {
-		state := g.state.Applications[record.Name]
+// ListApplications returns the versions and deferrals of the registry's applications.
+func (h *Host) ListApplications() (applications []inspect.Application) {
+	for _, record := range h.block.Registry.Records().Applications {
+		state := h.state.Applications[record.Name]
 		deferred := &state.Deferrals
 		described := inspect.Application{
 			Name: record.Name, Version: state.Version, TargetVersion: record.GetVersion(),
 			MigrationError: state.MigrationError, DeferredCount: deferred.Messages.Count,
-			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: g.block.Limits.DeferredBytes,
+			DeferredBytes: deferred.Bytes.Total, DeferredLimitBytes: h.block.Limits.DeferredBytes,
 			DeferredCallbackCount: deferred.Callbacks.Count,
 		}
 		if state.Migration != nil {
@@ -194,4 +195,14 @@ func (g *Gateway) listApplications() (applications []inspect.Application) {
 		applications = append(applications, described)
 	}
 	return applications
+}
+
+// ResumeUpgrades lets failed migrations start again after a revision.
+func (h *Host) ResumeUpgrades() {
+	for _, application := range h.state.Applications {
+		application.MigrationError = ""
+	}
+	if h.block.HasRulesV4() {
+		h.skipVersionsWithoutMigration()
+	}
 }
