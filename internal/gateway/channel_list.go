@@ -29,9 +29,9 @@ func (g *Gateway) readChannelPage(token []byte) (page inspect.ChannelPage) {
 		case len(page.StalledChannels)+len(page.ClosedChannels) == channelPageLength:
 			page.NextChannelToken = key
 		case prefix == persist.PrefixStall:
-			page.StalledChannels = append(page.StalledChannels, g.describeStalledChannel(name))
+			page.StalledChannels = append(page.StalledChannels, g.destination.DescribeStalledChannel(name))
 		case prefix == persist.PrefixStalled:
-			page.StalledChannels = append(page.StalledChannels, g.describeChannelV1(name))
+			page.StalledChannels = append(page.StalledChannels, g.destination.DescribeChannelV1(name))
 		default:
 			page.ClosedChannels = append(page.ClosedChannels, g.describeClosedChannel(name))
 		}
@@ -55,15 +55,6 @@ func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
 		}
 	}
 	return keys
-}
-
-func (g *Gateway) describeStalledChannel(name []byte) (stalled inspect.StalledChannel) {
-	var since uint64
-	persist.DecodeFields(g.block.Store.Get(persist.AddPrefix(persist.PrefixStall, name)), &stalled.Waiting, &since)
-	stalled.Since = ir.Time(since)
-	stalled.Stream, stalled.Sender, stalled.Channel = persist.DecodeChannel(name)
-	stalled.BlockerSequence, stalled.WaitsFor = stalledChannel{store: g.block.Store, name: name}.findGap()
-	return stalled
 }
 
 func (g *Gateway) describeClosedChannel(name []byte) (closed inspect.ClosedChannel) {

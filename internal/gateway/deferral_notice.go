@@ -1,9 +1,6 @@
 package gateway
 
-import (
-	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
-	"github.com/fallowmere/hopgate/ir"
-)
+import "github.com/fallowmere/hopgate/ir"
 
 // A destination tells the source which messages it has deferred. Without that notice the source would
 // take their path for dead, and would probe with them in vain instead of resending messages that are lost.
@@ -16,31 +13,6 @@ const (
 	// its oldest is still deferred. The destination may have dropped others that could execute.
 	deferredResendInterval = 16
 )
-
-// reportDeferral answers an attempt whose message is deferred, or waits on a channel behind one that is.
-func (g *Gateway) reportDeferral(stream *inStream, attempt *ir.Attempt, header *ir.Header, reason waitReason) {
-	deferred, isDeferred := &stream.Waiting.Deferred, reason == waitApplication
-	if reason == waitPredecessor && !deferred.IsEmpty() {
-		blocker, _ := g.getStalledChannel(header).findGap()
-		isDeferred = deferred.Contains(blocker) || deferred.Contains(header.Extension.Predecessor)
-	}
-	if isDeferred {
-		g.scheduleAcknowledgement(stream, attempt).Deferred.Add(header.ID.Sequence)
-	}
-}
-
-// takeDeferralNotice removes one group's worth of sequences from Deferred or, once that is empty, from Dropped.
-func (p *pendingAcknowledgement) takeDeferralNotice() (group ir.OutcomeGroup) {
-	sequences, notice := &p.Deferred, ir.Outcome{Verdict: ir.VerdictDeferred}
-	if sequences.IsEmpty() {
-		sequences, notice = &p.Dropped, streamrules.DropNotice
-	}
-	for _, sequence := range sequences.List(0, ir.MaxCommitted) {
-		sequences.Remove(sequence)
-		group.Ranges = appendOutcome(group.Ranges, sequence, notice)
-	}
-	return group
-}
 
 func (group *routeGroup) isDeferred() bool { return group.Channel == deferredChannel }
 

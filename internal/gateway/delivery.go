@@ -34,5 +34,16 @@ func (g *Gateway) recordHistory(history *ir.History) {
 	if g.config.ObserveHistory != nil {
 		g.config.ObserveHistory(g.block.Registry, history)
 	}
-	g.indexDecisions(g.history.AppendRecord(history))
+	g.destination.IndexDecisions(g.history.AppendRecord(history))
+}
+
+// receivePacket dispatches a packet whose whole chain is verified.
+func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+	switch {
+	case packet.Attempt.Kind != ir.KindAcknowledge:
+		return g.destination.ReceiveAttempt(packet, header)
+	case ir.IsResultRelease(packet.Payload) && !g.block.HasRulesV1():
+		return g.destination.ReceiveResultRelease(packet, header)
+	}
+	return g.receiveAcknowledgement(packet, header)
 }

@@ -8,14 +8,6 @@ import (
 // A destination tells the source which waiting messages it has dropped for lack of quota. The source otherwise
 // cannot tell them from stored ones, whose resend would be a duplicate. A false notice only causes resends.
 
-// reportDrop answers an attempt over path whose message was not stored. It confirms no probe, because the resend
-// would be dropped too. A source with earlier rules would take the notice for a deferral.
-func (g *Gateway) reportDrop(stream *inStream, path ir.Path, sequence uint64) {
-	if g.block.HasRulesV3() && g.block.Registry.GetLedger(stream.Stream.Source).HasRulesV3() {
-		g.scheduleAcknowledgement(stream, &ir.Attempt{Number: 1, Path: path}).Dropped.Add(sequence)
-	}
-}
-
 // applyDropNotice marks the groups with a message in dropped. Its work does not grow with dropped.Count.
 func (g *Gateway) applyDropNotice(stream *outStream, dropped ir.OutcomeRange, path ir.Path) {
 	g.block.Work.AddWork(block.StepWork * len(stream.Groups))

@@ -32,7 +32,11 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			recorded, isRecorded := g.state.StreamEnds[claimed.Destination]
 			isTrue = isRecorded && bytes.Equal(recorded.Encode(), encoded)
 		case ir.Status:
-			isTrue = g.isStatusTrue(claimed)
+			if claimed.BySource {
+				isTrue = g.IsSettlementTrue(claimed)
+			} else {
+				isTrue = g.destination.IsStatusTrue(claimed)
+			}
 		}
 	}
 	return ir.HashStatement(g.block.Network, encoded), isTrue

@@ -10,6 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/app"
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/destination"
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
@@ -48,18 +49,16 @@ type Gateway struct {
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
 
-	state      state
-	block      *block.Context
-	restore    *restore.Tracker
-	links      *links.Table
-	history    *history.Log
-	producers  *producers.Table
-	host       *apphost.Host
-	current    blockState
-	outStreams map[ir.Stream]*outStream
-	inStreams  map[ir.Stream]*inStream
-	// acknowledgementsDueAt is at or before the DueAt of every pending acknowledgement.
-	acknowledgementsDueAt ir.Time
+	state       state
+	block       *block.Context
+	restore     *restore.Tracker
+	links       *links.Table
+	history     *history.Log
+	producers   *producers.Table
+	host        *apphost.Host
+	destination *destination.Destination
+	current     blockState
+	outStreams  map[ir.Stream]*outStream
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 
@@ -79,7 +78,6 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
 		config:     config,
 		outStreams: map[ir.Stream]*outStream{},
-		inStreams:  map[ir.Stream]*inStream{},
 		revisions:  store.Queue("revisions"),
 	}
 	g.block = block.NewContext(block.Config{
@@ -97,6 +95,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		return nil, err
 	}
 	g.host.SetSender(&handlerSender{gateway: g})
+	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}
@@ -123,9 +122,6 @@ func (g *Gateway) loadState() error {
 	}
 	for _, stream := range g.state.OutStreams {
 		g.attachOutStream(stream)
-	}
-	for _, stream := range g.state.InStreams {
-		g.attachInStream(stream)
 	}
 	return nil
 }

@@ -54,17 +54,6 @@ func (g *Gateway) skipLostMessages(offset uint64) {
 	}
 }
 
-// closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has
-// settled all that it kept of its earlier incarnations. No message of a lost block executes after that.
-func (g *Gateway) closeEarlierIncarnations(stream *inStream, settled uint64) {
-	if settled <= stream.Decided.Watermark {
-		return
-	}
-	if offset := g.block.GetSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
-		stream.markUnknown(offset + 1)
-	}
-}
-
 // getStreamEnd returns the sequence of the next message of application to destination.
 func (g *Gateway) getStreamEnd(destination ir.LedgerID, application string) uint64 {
 	id := ir.Stream{Source: g.block.LedgerID, Destination: destination, Application: application}
@@ -90,24 +79,4 @@ func (g *Gateway) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incar
 // GetStreamEnds implements linkquery.Server.
 func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 	return g.state.StreamEnds[destination]
-}
-
-// applyStreamEnds gives an unknown outcome to every message of the source that a lost block may have executed.
-func (g *Gateway) applyStreamEnds(ends *ir.StreamEnds) *ir.Error {
-	if err := g.restore.AcceptStreamEnds(ends); err != nil {
-		return err
-	}
-	for _, end := range ends.Ends {
-		id := ir.Stream{Source: ends.Source, Destination: g.block.LedgerID, Application: end.Application}
-		stream := g.openInStream(id)
-		if first := stream.Decided.Watermark + 1; first < end.Next {
-			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
-			g.restore.AddUnknownRange(lost)
-			stream.markUnknown(end.Next)
-		}
-	}
-	if g.block.HasRulesV3() {
-		g.closeStalledChannelsV1(ends.Source)
-	}
-	return nil
 }

@@ -47,3 +47,18 @@ func (g *Gateway) OpenQuery(name string, request []byte) (inspect.Query, *ir.Err
 func (g *Gateway) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
 	return g.host.QueryApplication(name, request)
 }
+
+// LocateDecision implements inspect.Gateway.
+func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
+	return g.destination.LocateDecision(id, position)
+}
+
+// GetDestinationStatus implements inspect.Gateway.
+func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
+	return g.destination.GetDestinationStatus(id)
+}
+
+// BuildProof implements inspect.Gateway.
+func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
+	return g.destination.BuildProof(id)
+}

@@ -181,3 +181,10 @@ func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 	}
 	return digests
 }
+
+// PruneSentDigests releases the digests of messages that settled long ago.
+func (g *Gateway) PruneSentDigests() {
+	for _, stream := range g.state.OutStreams {
+		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
+	}
+}

@@ -231,3 +231,16 @@ func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteCha
 	})
 	return nil
 }
+
+func (g *Gateway) checkOutChannelV1(c *outChannel, name string) *ir.Error {
+	switch {
+	case c.isClosed():
+		return ir.Errorf(ir.CodeChannelClosed,
+			"a message on ordered channel %q has failed, which closed the channel; use a new channel name", name)
+	case c.last == 0 && g.state.ChannelCount >= streamrules.MaxChannelsV1:
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%s has opened %d ordered channels, which is the limit; use an existing channel",
+			g.block.Ledger.Name, streamrules.MaxChannelsV1)
+	}
+	return nil
+}

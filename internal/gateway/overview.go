@@ -20,7 +20,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		BacklogBytes:    g.state.BacklogBytes,
 		ChannelPage:     g.readChannelPage(nil),
 		Applications:    g.host.ListApplications(),
-		DeferredStreams: g.listDeferredStreams(),
+		DeferredStreams: g.destination.ListDeferredStreams(),
 		Outbound:        g.links.ListOutbound(now),
 		Inbound:         g.links.ListInbound(),
 		History:         g.history.Describe(),

@@ -14,8 +14,11 @@ func (g *Gateway) prune() {
 		return
 	}
 	g.state.PrunedAt = g.block.Time
-	g.pruneDigests()
+	if !g.block.HasRulesV1() {
+		g.PruneSentDigests()
+		g.destination.PruneDigests()
+	}
 	g.history.PruneRecords()
-	g.pruneIndex()
+	g.destination.PruneIndex()
 	g.history.PruneCheckpoints()
 }

@@ -134,9 +134,7 @@ func (g *Gateway) activateRegistry() {
 	g.startIncarnations(before)
 	if countInvalidations(g.block.Registry) > countInvalidations(before) {
 		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.
-		for _, stream := range g.state.InStreams {
-			stream.Waiting.recheckAll()
-		}
+		g.destination.RecheckWaiting()
 	}
 	for _, link := range g.admission.links {
 		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys

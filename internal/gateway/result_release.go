@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
@@ -28,43 +27,4 @@ func (g *Gateway) sendResultRelease(stream *outStream, sequences []uint64, path 
 	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
 	g.links.EnqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
-}
-
-// receiveResultRelease marks results for releaseResults. It needs the evidence that an attempt's watermark needs.
-func (g *Gateway) receiveResultRelease(packet *ir.Packet, header *ir.Header) *ir.Error {
-	sequences, err := ir.DecodeResultRelease(packet.Payload)
-	if err != nil {
-		return ir.Errorf(ir.CodeMalformed, "result release: %v", err)
-	}
-	stream := g.inStreams[header.ID.Stream]
-	if stream == nil || stream.Results.IsEmpty() { // only a registered application has results
-		return nil
-	}
-	refusal := cmp.Or(g.restore.CheckAttemptIncarnation(packet, header.ID.Source),
-		g.block.Batch.CheckPolicy(packet, &g.block.Registry.GetApplication(header.ID.Application).Policy))
-	if refusal != nil {
-		return refusal
-	}
-	for _, sequence := range sequences {
-		if stream.Results.Contains(sequence) {
-			stream.SettledResults.Add(sequence)
-		}
-	}
-	return nil
-}
-
-// takeSettledResult removes from Results and returns a sequence that is at most settled or that a
-// release has named. It returns 0 if there is none.
-func (s *inStream) takeSettledResult(settled uint64) (sequence uint64) {
-	switch {
-	case !s.SettledResults.IsEmpty():
-		sequence = s.SettledResults.Minimum()
-		s.SettledResults.Remove(sequence)
-	case !s.Results.IsEmpty() && s.Results.Minimum() <= settled:
-		sequence = s.Results.Minimum()
-	default:
-		return 0
-	}
-	s.Results.Remove(sequence)
-	return sequence
 }

@@ -24,9 +24,6 @@ func (s *outStream) isSettling() bool { return s.DeferredCount > 0 }
 
 // receiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
-	if ir.IsResultRelease(packet.Payload) && !g.block.HasRulesV1() {
-		return g.receiveResultRelease(packet, header)
-	}
 	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSettlement))
 	id := ir.Stream{Source: g.block.LedgerID, Destination: header.ID.Source, Application: header.ID.Application}
 	stream := g.outStreams[id]

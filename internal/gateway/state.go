@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/destination"
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
@@ -17,6 +18,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	destinationState
 	hostState
 	producersState
 	historyState
@@ -29,11 +31,6 @@ type state struct {
 	Digest ir.Hash
 
 	OutStreams []*outStream
-	InStreams  []*inStream
-	// Draining lists the keys of the channelV1 records whose waiting messages may be decidable.
-	Draining [][]byte
-	// EarlyBytes has, per source, the size of the messages that wait for a predecessor.
-	EarlyBytes map[ir.LedgerID]*share.Quota
 	// OwnedChannels counts the outChannel records.
 	OwnedChannels share.Quota
 
@@ -62,9 +59,10 @@ type state struct {
 
 // Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
 type (
-	contextState   = block.State
-	linksState     = links.State
-	historyState   = history.State
-	producersState = producers.State
-	hostState      = apphost.State
+	contextState     = block.State
+	linksState       = links.State
+	historyState     = history.State
+	producersState   = producers.State
+	hostState        = apphost.State
+	destinationState = destination.State
 )

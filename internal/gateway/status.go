@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -57,51 +56,8 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 	return status
 }
 
-// LocateDecision implements inspect.Gateway.
-func (g *Gateway) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
-	candidate := inspect.Candidate{ID: id, Registry: g.block.Registry}
-	stream, status := g.inStreams[id.Stream], &candidate.Status
-	if stream == nil || stream.Decided.Get(id.Sequence) == 0 {
-		status.RestoreErr = g.restore.CheckSourceRestored(id.Source)
-	}
-	if stream == nil {
-		return candidate
-	}
-	status.HighestDecided = max(stream.HighestDecided, stream.Decided.Watermark)
-	status.Outcome = g.loadOutcome(stream, id.Sequence)
-	if status.Outcome.Verdict == 0 {
-		g.describeWaiting(stream, id.Sequence, status)
-		return candidate
-	}
-	acknowledged, digest := g.loadBoundOutcome(stream, id.Sequence)
-	status.RetainedDigest, status.IsReleased = digest, acknowledged.Verdict == ir.VerdictUnknown
-	status.IsUnbound = stream.Unbound.Contains(id.Sequence)
-	status.IsSkipped = status.Outcome.Verdict == ir.VerdictUnknown && !g.restore.IsInUnknownRange(id)
-	var historyIndex uint64
-	if historyIndex, candidate.NextPosition = g.findSpan(stream, id.Sequence, position); historyIndex > 0 {
-		candidate.History = g.history.LocateLog(inspect.LogHistory, g.restore.GetLogOffset()+historyIndex-1, 0)
-	}
-	return candidate
-}
-
-func (g *Gateway) findDecision(id ir.MessageID) *inspect.Decision {
-	decision, err := inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
-		candidate := g.LocateDecision(id, position)
-		persist.CheckStored(candidate.History.Load())
-		return candidate, nil
-	})
-	if err != nil {
-		persist.CheckStored(err)
-	}
-	return &decision
-}
-
-// GetDestinationStatus implements inspect.Gateway.
-func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
-	return g.findDecision(id).Status
-}
-
-// BuildProof implements inspect.Gateway.
-func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
-	return g.findDecision(id).BuildProof(ir.Hash{})
+// IsSettlementTrue reports whether the settled messages prove claimed, which is a source's status.
+func (g *Gateway) IsSettlementTrue(claimed ir.Status) bool {
+	stream, sequence := g.outStreams[claimed.ID.Stream], claimed.ID.Sequence
+	return stream != nil && stream.Settled.Get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
 }

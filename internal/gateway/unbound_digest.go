@@ -55,3 +55,10 @@ func (g *Gateway) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange
 	}
 	return sequences
 }
+
+// MigrateSentMessages records which messages were saved under rules version 1.
+func (g *Gateway) MigrateSentMessages() {
+	for _, stream := range g.state.OutStreams {
+		stream.UnboundThrough = stream.messages.Next() - 1
+	}
+}

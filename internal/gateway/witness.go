@@ -90,7 +90,7 @@ func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error
 
 // isBlockObserved counts only what clients observe, so that a witness's own block does not keep an idle network busy.
 func (g *Gateway) isBlockObserved() bool {
-	return g.current.hasClientTransaction || len(g.current.decisions) > 0
+	return g.current.hasClientTransaction || len(g.destination.ListDecisions()) > 0
 }
 
 // isWitnessDue reports whether the current block's checkpoint is published even without a batch.

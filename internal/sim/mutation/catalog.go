@@ -23,7 +23,7 @@ func List() []Mutation { return append(listPromiseBugs(), listIncidentBugs()...)
 func listPromiseBugs() []Mutation {
 	const (
 		link    = "internal/gateway/links/inbound.go"
-		receive = "internal/gateway/receive.go"
+		receive = "internal/gateway/destination/receive.go"
 		chain   = "verifier/chain.go"
 	)
 	return []Mutation{
@@ -55,14 +55,14 @@ func listPromiseBugs() []Mutation {
 			},
 			Edit{
 				Path: "internal/gateway/apply.go",
-				Old:  "len(g.state.Draining) > 0",
-				New:  "len(g.state.Draining)+len(g.links.Verified) > 0",
+				Old:  "g.destination.HasPendingWork()",
+				New:  "g.destination.HasPendingWork() || len(g.links.Verified) > 0",
 			},
 			disableCondition(chain, "case", "index > 0 && hops[index-1].ReceivedAt != hop.Checkpoint.Time")),
 		newMutation("saved_before_final", getCheck(audit.RuleReportedBeforeFinal),
 			Edit{Path: "internal/ledger/pipeline.go", Old: "pending.block.Time.Add(r.config.FinalityDelay)", New: "pending.block.Time"}),
 		newMutation("skipped_gap", getCheck(audit.RuleExecutedOutOfOrder),
-			disableCondition("internal/gateway/execute.go", "case", "predecessor == predecessorUndecided")),
+			disableCondition("internal/gateway/destination/execute.go", "case", "predecessor == predecessorUndecided")),
 		newMutation("vote_on_old_disk", sim.CheckDigest,
 			Edit{
 				Path: "internal/ledger/recovery.go",
@@ -76,7 +76,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("window_from_sender_time", getCheck(audit.RuleWindowShortened),
 			Edit{Path: "protocol/optimistic/state.go", Old: "max(stored.postedAt, checkpoint.Time)", New: "checkpoint.Time"}),
 		newMutation("ignored_deadline", getCheck(audit.RuleExecutedAfterDeadline),
-			Edit{Path: receive, Old: "case g.block.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
+			Edit{Path: receive, Old: "case d.block.Time > header.Deadline:", New: "case packet.Attempt.Kind == ir.KindExpire:"}),
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
 			disableCondition("internal/gateway/producers/producer.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,

@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"encoding/binary"
@@ -49,8 +49,8 @@ type stalledChannel struct {
 	name []byte
 }
 
-func (g *Gateway) getStalledChannel(header *ir.Header) stalledChannel {
-	return stalledChannel{store: g.block.Store, name: persist.EncodeChannel(header.ID.Stream, header.Sender, header.Channel)}
+func (d *Destination) getStalledChannel(header *ir.Header) stalledChannel {
+	return stalledChannel{store: d.block.Store, name: persist.EncodeChannel(header.ID.Stream, header.Sender, header.Channel)}
 }
 
 func (c stalledChannel) getSuccessorKey(predecessor uint64) []byte {
@@ -91,13 +91,13 @@ func (c stalledChannel) findGap() (blocker, position uint64) {
 }
 
 // releaseSuccessor schedules the early message, if any, that follows the decided message with header.
-func (g *Gateway) releaseSuccessor(stream *inStream, header *ir.Header) {
+func (d *Destination) releaseSuccessor(stream *inStream, header *ir.Header) {
 	if !stream.Waiting.Awaited.CheckedRemove(header.ID.Sequence) {
 		return
 	}
 	var successor uint64
-	key := g.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
-	if persist.DecodeFields(g.block.Store.Get(key), &successor, new(uint64)) {
+	key := d.getStalledChannel(header).getSuccessorKey(header.ID.Sequence)
+	if persist.DecodeFields(d.block.Store.Get(key), &successor, new(uint64)) {
 		stream.Waiting.Ready.Add(successor)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"cmp"
@@ -65,15 +65,15 @@ type waitingMessage struct {
 }
 
 // loadWaiting returns the waiting message with sequence, or nil.
-func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage {
+func (d *Destination) loadWaiting(stream *inStream, sequence uint64) *waitingMessage {
 	reason := stream.Waiting.getReason(sequence)
 	if reason == 0 {
 		return nil
 	}
-	record := g.block.Store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
+	record := d.block.Store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
-	packets, err := ir.DecodeBundle(g.block.Network, reader.Rest())
+	packets, err := ir.DecodeBundle(d.block.Network, reader.Rest())
 	persist.CheckStored(err)
 	header, err := ir.DecodeHeader(packets[0].Header)
 	persist.CheckStored(err)
@@ -81,23 +81,23 @@ func (g *Gateway) loadWaiting(stream *inStream, sequence uint64) *waitingMessage
 }
 
 // getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
-func (g *Gateway) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
+func (d *Destination) getWaitingQuota(stream ir.Stream, reason waitReason) (quota *share.Quota, limit uint64) {
 	if reason != waitPredecessor {
-		return g.host.Find(stream.Application).GetDeferredBytes(), g.block.Limits.DeferredBytes
+		return d.host.Find(stream.Application).GetDeferredBytes(), d.block.Limits.DeferredBytes
 	}
-	return collections.OpenEntry(&g.state.EarlyBytes, stream.Source), g.block.Limits.EarlyBytes
+	return collections.OpenEntry(&d.state.EarlyBytes, stream.Source), d.block.Limits.EarlyBytes
 }
 
 // storeWaiting keeps a verified message that has waited since the given time.
-func (g *Gateway) storeWaiting(
+func (d *Destination) storeWaiting(
 	stream *inStream, packet *ir.Packet, header *ir.Header, reason waitReason, since ir.Time,
 ) *ir.Error {
-	g.reportDeferral(stream, &packet.Attempt, header, reason)
-	owner := g.block.GetInboundOwner(header)
+	d.reportDeferral(stream, &packet.Attempt, header, reason)
+	owner := d.block.GetInboundOwner(header)
 	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
-	quota, limit := g.getWaitingQuota(stream.Stream, reason)
+	quota, limit := d.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
-		g.reportDrop(stream, packet.Attempt.Path, header.ID.Sequence)
+		d.reportDrop(stream, packet.Attempt.Path, header.ID.Sequence)
 		awaited := "application " + header.ID.Application
 		if reason == waitPredecessor {
 			awaited = "a predecessor"
@@ -108,17 +108,17 @@ func (g *Gateway) storeWaiting(
 	}
 	quota.Add(owner, uint64(len(record)))
 	sequence := header.ID.Sequence
-	g.block.Store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
+	d.block.Store.Set(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence), record)
 	switch reason {
 	case waitPredecessor:
-		g.current.earlyCount++
+		d.earlyCount++
 		stream.Waiting.Early.Add(sequence)
 		stream.Waiting.Awaited.Add(header.Extension.Predecessor)
-		g.getStalledChannel(header).addMessage(header, since)
+		d.getStalledChannel(header).addMessage(header, since)
 	case waitApplication:
 		stream.Waiting.Deferred.Add(sequence)
-		g.host.Find(header.ID.Application).AddDeferredMessage(g.block.Time)
-		g.storeDeferralReason(header.ID)
+		d.host.Find(header.ID.Application).AddDeferredMessage(d.block.Time)
+		d.storeDeferralReason(header.ID)
 	case waitBudget:
 		stream.Waiting.Ready.Add(sequence)
 	}
@@ -126,106 +126,106 @@ func (g *Gateway) storeWaiting(
 }
 
 // removeWaiting undoes storeWaiting. It returns since when an early message's channel was stalled, or 0.
-func (g *Gateway) removeWaiting(stream *inStream, message *waitingMessage) (stalledSince ir.Time) {
+func (d *Destination) removeWaiting(stream *inStream, message *waitingMessage) (stalledSince ir.Time) {
 	sequence := message.header.ID.Sequence
-	quota, _ := g.getWaitingQuota(stream.Stream, message.reason)
+	quota, _ := d.getWaitingQuota(stream.Stream, message.reason)
 	quota.Release(message.owner, message.size)
-	g.block.Store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
+	d.block.Store.Delete(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	stream.Waiting.Ready.Remove(sequence)
 	if stream.Waiting.Deferred.CheckedRemove(sequence) {
-		g.host.Find(stream.Stream.Application).RemoveDeferredMessage()
-		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
+		d.host.Find(stream.Stream.Application).RemoveDeferredMessage()
+		d.block.Store.Delete(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence))
 	}
 	if !stream.Waiting.Early.CheckedRemove(sequence) {
 		return 0
 	}
 	stream.Waiting.Awaited.Remove(message.header.Extension.Predecessor)
-	return g.getStalledChannel(&message.header).removeMessage(&message.header)
+	return d.getStalledChannel(&message.header).removeMessage(&message.header)
 }
 
 // receiveUndecided decides or stores a new attempt. It replaces a stored one, because its evidence is fresher.
-func (g *Gateway) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
-	since := g.block.Time
-	if stored := g.loadWaiting(stream, header.ID.Sequence); stored != nil {
-		since = cmp.Or(g.removeWaiting(stream, stored), since)
+func (d *Destination) receiveUndecided(stream *inStream, packet *ir.Packet, header *ir.Header) *ir.Error {
+	since := d.block.Time
+	if stored := d.loadWaiting(stream, header.ID.Sequence); stored != nil {
+		since = cmp.Or(d.removeWaiting(stream, stored), since)
 	}
-	reason, err := g.tryDecision(stream, packet, header)
+	reason, err := d.tryDecision(stream, packet, header)
 	if reason == 0 {
 		return err
 	}
-	return g.storeWaiting(stream, packet, header, reason, since)
+	return d.storeWaiting(stream, packet, header, reason, since)
 }
 
 // checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.
-func (g *Gateway) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
-	g.block.Work.AddWork(block.MessageWork + len(packet.Payload) + block.HopWork*len(packet.Hops()))
-	g.block.Batch.AddPacket(packet)
-	g.block.Batch.Verify()
-	_, err := g.block.Batch.CheckChain(packet, g.block.LedgerID)
+func (d *Destination) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+	d.block.Work.AddWork(block.MessageWork + len(packet.Payload) + block.HopWork*len(packet.Hops()))
+	d.block.Batch.AddPacket(packet)
+	d.block.Batch.Verify()
+	_, err := d.block.Batch.CheckChain(packet, d.block.LedgerID)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(g.restore.CheckSourceRestored(header.ID.Source), g.restore.CheckAttemptIncarnation(packet, header.ID.Source))
+	return cmp.Or(d.restore.CheckSourceRestored(header.ID.Source), d.restore.CheckAttemptIncarnation(packet, header.ID.Source))
 }
 
 // resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.
-func (g *Gateway) resumeWaiting(stream *inStream, sequence uint64) bool {
-	message := g.loadWaiting(stream, sequence)
+func (d *Destination) resumeWaiting(stream *inStream, sequence uint64) bool {
+	message := d.loadWaiting(stream, sequence)
 	stream.Waiting.Ready.Remove(sequence)
 	var reason waitReason
-	err := g.checkStoredPacket(message.packet, &message.header)
+	err := d.checkStoredPacket(message.packet, &message.header)
 	if err == nil && stream.Decided.Get(sequence) == 0 {
-		reason, err = g.tryDecision(stream, message.packet, &message.header)
+		reason, err = d.tryDecision(stream, message.packet, &message.header)
 	}
 	if reason == message.reason {
 		if reason == waitApplication {
-			g.storeDeferralReason(message.header.ID)
+			d.storeDeferralReason(message.header.ID)
 		}
 		return false
 	}
-	g.removeWaiting(stream, message)
+	d.removeWaiting(stream, message)
 	if reason != 0 {
-		err = g.storeWaiting(stream, message.packet, &message.header, reason, g.block.Time)
+		err = d.storeWaiting(stream, message.packet, &message.header, reason, d.block.Time)
 	}
 	if err != nil {
-		g.block.RefusePacket(message.packet, &message.header, err)
+		d.block.RefusePacket(message.packet, &message.header, err)
 	}
 	return true
 }
 
-// drainWaiting examines the waiting messages whose turn has come. The first stream rotates, so all share the budget.
-func (g *Gateway) drainWaiting() {
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkWaiting))
-	g.retryDeferredMessages()
-	g.drainChannelsV1()
+// DrainWaiting examines the waiting messages whose turn has come. The first stream rotates, so all share the budget.
+func (d *Destination) DrainWaiting() {
+	defer d.block.Work.SetClass(d.block.Work.SetClass(block.WorkWaiting))
+	d.retryDeferredMessages()
+	d.drainChannelsV1()
 	remaining, limit := block.MaxDrainedPerBlock, block.WorkLimits[block.WorkWaiting]
-	if g.block.HasRulesV3() {
+	if d.block.HasRulesV3() {
 		// While a channel has early messages, each arrival is early too, so more must leave than arrive. Those
 		// arrivals have left their budget of execution unused.
-		remaining += 2 * g.current.earlyCount
-		limit += g.block.Work.GetUnused(block.WorkExecution)
+		remaining += 2 * d.earlyCount
+		limit += d.block.Work.GetUnused(block.WorkExecution)
 	}
-	for index := range g.state.InStreams {
-		stream := collections.GetRotated(g.state.InStreams, index, g.block.Height)
-		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !g.block.Work.HasReached(limit); remaining-- {
-			g.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
+	for index := range d.state.InStreams {
+		stream := collections.GetRotated(d.state.InStreams, index, d.block.Height)
+		for ; !stream.Waiting.Ready.IsEmpty() && remaining > 0 && !d.block.Work.HasReached(limit); remaining-- {
+			d.resumeWaiting(stream, stream.Waiting.Ready.Minimum())
 		}
 	}
 }
 
 // describeWaiting completes the status of an undecided message.
-func (g *Gateway) describeWaiting(stream *inStream, sequence uint64, status *inspect.DestinationStatus) {
-	message := g.loadWaiting(stream, sequence)
+func (d *Destination) describeWaiting(stream *inStream, sequence uint64, status *inspect.DestinationStatus) {
+	message := d.loadWaiting(stream, sequence)
 	if message == nil {
-		g.describeEarlyV1(stream.Stream, sequence, status)
+		d.describeEarlyV1(stream.Stream, sequence, status)
 		return
 	}
 	status.Packet = message.packet
 	switch message.reason {
 	case waitPredecessor:
-		status.BlockerSequence, status.WaitsFor = g.getStalledChannel(&message.header).findGap()
+		status.BlockerSequence, status.WaitsFor = d.getStalledChannel(&message.header).findGap()
 	case waitApplication:
-		status.DeferralReason = string(g.block.Store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
+		status.DeferralReason = string(d.block.Store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
 	case waitBudget:
 		status.DeferralReason = "earlier messages have used the block's work budget"
 	}

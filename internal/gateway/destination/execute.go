@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
@@ -7,11 +7,11 @@ import (
 )
 
 // tryDecision decides a verified, undecided message, or returns either why it waits or why the attempt is dropped.
-func (g *Gateway) tryDecision(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
+func (d *Destination) tryDecision(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
 	if streamrules.IsOrderedV1(header) {
-		return g.receiveOrderedV1(stream, packet, header)
+		return d.receiveOrderedV1(stream, packet, header)
 	}
-	failure := g.findFailure(packet, header)
+	failure := d.findFailure(packet, header)
 	switch predecessor := stream.getPredecessorState(header, &packet.Attempt); {
 	case predecessor == predecessorFailed:
 		failure = ir.VerdictChannelClosed
@@ -23,24 +23,24 @@ func (g *Gateway) tryDecision(stream *inStream, packet *ir.Packet, header *ir.He
 			"the digest of the predecessor with sequence %d is not retained; the source will resend the message",
 			header.Extension.Predecessor)
 	default:
-		return g.tryExecution(stream, packet, header)
+		return d.tryExecution(stream, packet, header)
 	}
-	g.decide(stream, packet, header, ir.Outcome{Verdict: failure})
+	d.decide(stream, packet, header, ir.Outcome{Verdict: failure})
 	return 0, nil
 }
 
 // tryExecution is tryDecision for a message that no rule fails or holds back.
-func (g *Gateway) tryExecution(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
-	if err := g.checkResultQuota(stream, header); err != nil {
+func (d *Destination) tryExecution(stream *inStream, packet *ir.Packet, header *ir.Header) (waitReason, *ir.Error) {
+	if err := d.checkResultQuota(stream, header); err != nil {
 		return 0, err
 	}
-	if g.block.Work.GetClass() == block.WorkExecution && g.block.Work.IsSpent() { // a loop over waiting messages checks its own budget
+	if d.block.Work.GetClass() == block.WorkExecution && d.block.Work.IsSpent() { // a loop over waiting messages checks its own budget
 		return waitBudget, nil
 	}
-	outcome, isDeferred := g.host.RunMessage(packet, header)
+	outcome, isDeferred := d.host.RunMessage(packet, header)
 	if isDeferred {
 		return waitApplication, nil
 	}
-	g.decide(stream, packet, header, outcome)
+	d.decide(stream, packet, header, outcome)
 	return 0, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
@@ -18,10 +18,10 @@ func (s *inStream) markUnknown(next uint64) {
 
 // loadBoundOutcome returns what the destination may report about a decided sequence: the outcome and the
 // digest that it binds. Only a decision under rules version 1 has an outcome without a digest.
-func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
-	outcome, record := g.loadOutcome(stream, sequence), stream.Digests.FindRecord(sequence)
+func (d *Destination) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcome, ir.Hash) {
+	outcome, record := d.loadOutcome(stream, sequence), stream.Digests.FindRecord(sequence)
 	// A forged watermark, or one from before a source's rollback, releases what the source still needs.
-	mayHaveResult := record.HasResult || record.Sequence == 0 && g.mayLackUnboundResult(stream, outcome.Verdict)
+	mayHaveResult := record.HasResult || record.Sequence == 0 && d.mayLackUnboundResult(stream, outcome.Verdict)
 	if record.Sequence == 0 && !stream.Unbound.Contains(sequence) || mayHaveResult && len(outcome.Result) == 0 {
 		outcome = ir.Outcome{Verdict: ir.VerdictUnknown}
 	}
@@ -30,20 +30,14 @@ func (g *Gateway) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Outcom
 
 // mayLackUnboundResult reports whether a decision under rules version 1 may have had a result that is released and
 // that its source still needs. Nothing records which of them had one, and a restored source may have settled any.
-func (g *Gateway) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) bool {
-	return g.block.HasRulesV3() && verdict.IsExecuted() && g.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
+func (d *Destination) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) bool {
+	return d.block.HasRulesV3() && verdict.IsExecuted() && d.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
 }
 
-// pruneDigests releases the digests of messages that settled long ago.
-func (g *Gateway) pruneDigests() {
-	if g.block.HasRulesV1() {
-		return
-	}
-	for _, stream := range g.state.OutStreams {
-		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
-	}
-	for _, stream := range g.state.InStreams {
-		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.SourceSettled)
+// PruneDigests releases the digests of messages that settled long ago.
+func (d *Destination) PruneDigests() {
+	for _, stream := range d.state.InStreams {
+		streamrules.ReleaseDigests(d.block, &stream.Digests, stream.Stream.Source, stream.SourceSettled)
 		if above := &stream.Decided.Above; above.Rank(stream.SourceSettled) > maxDecidedAboveGap {
 			next, err := above.Select(maxDecidedAboveGap)
 			persist.CheckStored(err)
@@ -52,26 +46,19 @@ func (g *Gateway) pruneDigests() {
 	}
 }
 
-// migrateOutcomes records which messages were saved, and which were decided, under rules version 1.
-func (g *Gateway) migrateOutcomes() {
-	for _, stream := range g.state.OutStreams {
-		stream.UnboundThrough = stream.messages.Next() - 1
-	}
-	for _, stream := range g.state.InStreams {
+// MigrateOutcomes records which messages were decided under rules version 1.
+func (d *Destination) MigrateOutcomes() {
+	for _, stream := range d.state.InStreams {
 		stream.Unbound.Bitmap = *stream.Decided.Above.Clone()
 		stream.Unbound.AddRange(1, stream.Decided.Watermark+1)
 		stream.SourceSettled = 0 // format 1 lacks it, so it depends on how many blocks the replica has replayed
 	}
 }
 
-// isStatusTrue reports whether this ledger's state proves claimed.
-func (g *Gateway) isStatusTrue(claimed ir.Status) bool {
+// IsStatusTrue reports whether the decisions prove claimed, which is a destination's status.
+func (d *Destination) IsStatusTrue(claimed ir.Status) bool {
 	sequence := claimed.ID.Sequence
-	if claimed.BySource {
-		stream := g.outStreams[claimed.ID.Stream]
-		return stream != nil && stream.Settled.Get(sequence) == claimed.Verdict && !stream.Resolved.Contains(sequence)
-	}
-	stream := g.inStreams[claimed.ID.Stream]
+	stream := d.inStreams[claimed.ID.Stream]
 	if stream == nil {
 		return false
 	}

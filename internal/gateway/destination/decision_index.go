@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import "github.com/fallowmere/hopgate/internal/gateway/persist"
 
@@ -29,9 +29,9 @@ func (s *inStream) loadSpan(index uint64) (span decisionSpan) {
 	return span
 }
 
-// indexDecisions records that the history record at historyIndex has the decisions of the current block.
-func (g *Gateway) indexDecisions(historyIndex uint64) {
-	for _, stream := range g.state.InStreams {
+// IndexDecisions records that the history record at historyIndex has the decisions of the current block.
+func (d *Destination) IndexDecisions(historyIndex uint64) {
+	for _, stream := range d.state.InStreams {
 		if span := stream.span; span.high > 0 {
 			stream.HighestDecided = max(stream.HighestDecided, span.high)
 			stream.span = decisionSpan{}
@@ -42,7 +42,7 @@ func (g *Gateway) indexDecisions(historyIndex uint64) {
 
 // findSpan returns the first retained history record, of a span at or after minIndex, that may hold the
 // decision of sequence, or 0. The search continues at the span nextIndex, unless that is 0.
-func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {
+func (d *Destination) findSpan(stream *inStream, sequence, minIndex uint64) (historyIndex, nextIndex uint64) {
 	start := max(minIndex, persist.SearchQueueFromEnd(stream.index.First(), stream.index.Next(), func(index uint64) bool {
 		return stream.loadSpan(index).highest >= sequence
 	}))
@@ -54,19 +54,19 @@ func (g *Gateway) findSpan(stream *inStream, sequence, minIndex uint64) (history
 		if span.watermark >= sequence {
 			break
 		}
-		if span.low <= sequence && sequence <= span.high && span.historyIndex >= g.history.GetFirstRecordIndex() {
+		if span.low <= sequence && sequence <= span.high && span.historyIndex >= d.history.GetFirstRecordIndex() {
 			return span.historyIndex, index + 1
 		}
 	}
 	return 0, 0
 }
 
-// pruneIndex releases the spans of pruned history records.
-func (g *Gateway) pruneIndex() {
-	for _, stream := range g.state.InStreams {
-		if first := stream.index.First(); first < stream.index.Next() && g.history.GetFirstRecordIndex() > 1 {
+// PruneIndex releases the spans of pruned history records.
+func (d *Destination) PruneIndex() {
+	for _, stream := range d.state.InStreams {
+		if first := stream.index.First(); first < stream.index.Next() && d.history.GetFirstRecordIndex() > 1 {
 			persist.ReleaseAndPrefetch(stream.index, persist.SearchQueueFromStart(first, stream.index.Next(), func(index uint64) bool {
-				return stream.loadSpan(index).historyIndex >= g.history.GetFirstRecordIndex()
+				return stream.loadSpan(index).historyIndex >= d.history.GetFirstRecordIndex()
 			}))
 		}
 	}

@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"cmp"
@@ -63,77 +63,74 @@ type inStream struct {
 	span decisionSpan
 }
 
-func (g *Gateway) attachInStream(stream *inStream) {
-	stream.index = g.block.Store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
-	stream.Digests.Attach(g.block.Store, stream.Stream)
-	g.inStreams[stream.Stream] = stream
+func (d *Destination) attachInStream(stream *inStream) {
+	stream.index = d.block.Store.Queue(fmt.Sprintf("decisions/%d/%s", stream.Stream.Source, stream.Stream.Application))
+	stream.Digests.Attach(d.block.Store, stream.Stream)
+	d.inStreams[stream.Stream] = stream
 }
 
-func (g *Gateway) openInStream(id ir.Stream) *inStream {
-	if g.inStreams[id] == nil {
+func (d *Destination) openInStream(id ir.Stream) *inStream {
+	if d.inStreams[id] == nil {
 		stream := &inStream{Stream: id}
-		g.state.InStreams = append(g.state.InStreams, stream)
-		g.attachInStream(stream)
+		d.state.InStreams = append(d.state.InStreams, stream)
+		d.attachInStream(stream)
 	}
-	return g.inStreams[id]
+	return d.inStreams[id]
 }
 
 // checkStreamLimits says whether the replay state can take id.
-func (g *Gateway) checkStreamLimits(id ir.MessageID) *ir.Error {
-	stream := g.inStreams[id.Stream]
+func (d *Destination) checkStreamLimits(id ir.MessageID) *ir.Error {
+	stream := d.inStreams[id.Stream]
 	sequence := id.Sequence
 	if sequence > ir.IncarnationSpan &&
 		(stream == nil || stream.Decided.Watermark < sequence-sequence%ir.IncarnationSpan) {
-		sequence -= g.block.GetSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
+		sequence -= d.block.GetSequenceOffset(id.Source, sequence) // the skipped sequences have no verdicts yet
 	}
-	isNearDecided := g.block.HasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
+	isNearDecided := d.block.HasRulesV3() && stream != nil && id.Sequence <= stream.HighestDecided+maxSequenceStep
 	if sequence > streamrules.MaxSequenceLead && !isNearDecided &&
 		(stream == nil || !stream.Decided.HasAtLeast(sequence-streamrules.MaxSequenceLead)) {
 		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds the stream's number of outcomes by more than %d",
 			id.Sequence, uint64(streamrules.MaxSequenceLead))
 	}
-	if stream != nil || g.block.Registry.GetApplication(id.Application) != nil {
+	if stream != nil || d.block.Registry.GetApplication(id.Application) != nil {
 		return nil
 	}
-	if err := registry.CheckName(id.Application); err != nil && g.block.HasRulesV3() {
+	if err := registry.CheckName(id.Application); err != nil && d.block.HasRulesV3() {
 		return ir.Errorf(ir.CodeUnknownApplication, "no revision can add the application: %v", err)
 	}
 	unregisteredCount := 0
-	for _, other := range g.state.InStreams {
-		if other.Stream.Source == id.Source && g.block.Registry.GetApplication(other.Stream.Application) == nil {
+	for _, other := range d.state.InStreams {
+		if other.Stream.Source == id.Source && d.block.Registry.GetApplication(other.Stream.Application) == nil {
 			unregisteredCount++
 		}
 	}
 	if unregisteredCount >= maxUnregisteredStreams {
 		return ir.Errorf(ir.CodeUnknownApplication, "application %q is unknown at registry revision %d, like %d others from this source; install the revision that adds it",
-			id.Application, g.block.Registry.Revision(), unregisteredCount)
+			id.Application, d.block.Registry.Revision(), unregisteredCount)
 	}
 	return nil
 }
 
-// receivePacket handles a packet whose whole chain is verified. Nothing before this point touches
+// ReceiveAttempt handles an attempt whose whole chain is verified. Nothing before this point touches
 // the state of a message's identity.
-func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error {
+func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.Error {
 	attempt := &packet.Attempt
-	if attempt.Kind == ir.KindAcknowledge {
-		return g.receiveAcknowledgement(packet, header)
-	}
 	source := header.ID.Source
-	err := cmp.Or(g.restore.CheckSourceRestored(source), g.restore.CheckAttemptIncarnation(packet, source))
-	if err = cmp.Or(err, g.restore.CheckIncarnationKnown(packet, source), g.checkStreamLimits(header.ID)); err != nil {
+	err := cmp.Or(d.restore.CheckSourceRestored(source), d.restore.CheckAttemptIncarnation(packet, source))
+	if err = cmp.Or(err, d.restore.CheckIncarnationKnown(packet, source), d.checkStreamLimits(header.ID)); err != nil {
 		return err
 	}
-	stream := g.openInStream(header.ID.Stream)
+	stream := d.openInStream(header.ID.Stream)
 	stream.SourceSettled = min(attempt.Settled, header.ID.Sequence-1)
-	g.releaseResults(stream, attempt.Settled)
-	g.closeEarlierIncarnations(stream, stream.SourceSettled)
+	d.releaseResults(stream, attempt.Settled)
+	d.closeEarlierIncarnations(stream, stream.SourceSettled)
 	if verdict := stream.Decided.Get(header.ID.Sequence); verdict != 0 {
-		g.block.Totals.RepeatedAttempts++
-		g.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
-		if stream.RepeatLoggedAt.Add(repeatLogInterval) > g.block.Time {
+		d.block.Totals.RepeatedAttempts++
+		d.scheduleAcknowledgement(stream, attempt).Sequences.Add(header.ID.Sequence)
+		if stream.RepeatLoggedAt.Add(repeatLogInterval) > d.block.Time {
 			return nil
 		}
-		stream.RepeatLoggedAt = g.block.Time
+		stream.RepeatLoggedAt = d.block.Time
 		if digest, ok := stream.Digests.Get(header.ID.Sequence); ok && digest != packet.Digest {
 			return ir.Errorf(ir.CodeDuplicateMessage,
 				"attempt %d has an id_conflict: the ID was decided for the digest %s",
@@ -142,37 +139,24 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
-	if attempt.Kind == ir.KindExpire && g.block.Time <= header.Deadline {
-		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, g.block.Time)
+	if attempt.Kind == ir.KindExpire && d.block.Time <= header.Deadline {
+		return ir.Errorf(ir.CodeNotExpired, "the deadline %d has not passed at %d", header.Deadline, d.block.Time)
 	}
-	if g.current.historyErr != nil {
-		return g.current.historyErr
+	if d.historyErr != nil {
+		return d.historyErr
 	}
-	return g.receiveUndecided(stream, packet, header)
-}
-
-// checkResultQuota says whether a message may execute and store a result. Results may be released
-// only up to the source's oldest unsettled message, so that one passes once every earlier result is released.
-func (g *Gateway) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
-	sequence, limit := header.ID.Sequence, g.block.Limits.BacklogBytes
-	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
-		stream.ResultShares.Allows(g.block.GetInboundOwner(header), streamrules.ResultOverhead, stream.ResultBytes, limit))
-	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
-		return nil
-	}
-	return ir.Errorf(ir.CodeBacklogFull, "%d bytes of the stream's results are not settled, the limit is %d; the source will resend the message",
-		stream.ResultBytes, g.block.Limits.BacklogBytes)
+	return d.receiveUndecided(stream, packet, header)
 }
 
 // findFailure returns the verdict that keeps a message from executing now, or 0.
-func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
+func (d *Destination) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 	switch {
-	case g.block.Time > header.Deadline:
+	case d.block.Time > header.Deadline:
 		return ir.VerdictExpired
 	case packet.Attempt.Kind == ir.KindCancel:
 		return ir.VerdictCancelled
 	}
-	record := g.block.Registry.GetApplication(header.ID.Application)
+	record := d.block.Registry.GetApplication(header.ID.Application)
 	if len(record.AllowedSources) > 0 && !slices.Contains(record.AllowedSources, header.ID.Source) ||
 		len(record.AllowedSenders) > 0 && header.Sender != "" && !slices.Contains(record.AllowedSenders, header.Sender) {
 		return ir.VerdictPolicyRefused
@@ -181,35 +165,35 @@ func (g *Gateway) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdict {
 }
 
 // decide gives an undecided message its one outcome.
-func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
+func (d *Destination) decide(stream *inStream, packet *ir.Packet, header *ir.Header, outcome ir.Outcome) {
 	sequence := header.ID.Sequence
 	if outcome.Verdict.IsExecuted() {
-		g.block.Totals.Executed++
+		d.block.Totals.Executed++
 	} else {
-		g.block.Totals.Failed++
+		d.block.Totals.Failed++
 	}
 	stream.span.add(sequence, stream.Decided.Watermark)
 	stream.Decided.Add(sequence, outcome.Verdict)
-	g.releaseSuccessor(stream, header)
+	d.releaseSuccessor(stream, header)
 	if len(outcome.Result) > 0 {
 		stream.Results.Add(sequence)
 		size := streamrules.ResultOverhead + uint64(len(outcome.Result))
-		if !g.block.HasRulesV1() {
-			stream.ResultShares.Add(g.block.GetInboundOwner(header), size, stream.ResultBytes, g.block.Limits.BacklogBytes)
+		if !d.block.HasRulesV1() {
+			stream.ResultShares.Add(d.block.GetInboundOwner(header), size, stream.ResultBytes, d.block.Limits.BacklogBytes)
 		}
 		stream.ResultBytes += size
-		g.block.Work.AddWork(block.KeyWork + len(outcome.Result))
-		g.block.Store.Set(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence), outcome.Result)
+		d.block.Work.AddWork(block.KeyWork + len(outcome.Result))
+		d.block.Store.Set(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence), outcome.Result)
 	}
-	g.current.decisions = append(g.current.decisions, ir.Decision{Packet: packet, Outcome: outcome})
-	if pending := g.scheduleAcknowledgement(stream, &packet.Attempt); g.block.HasRulesV1() {
+	d.decisions = append(d.decisions, ir.Decision{Packet: packet, Outcome: outcome})
+	if pending := d.scheduleAcknowledgement(stream, &packet.Attempt); d.block.HasRulesV1() {
 		pending.Sequences.Add(sequence)
 	} else {
 		record := seqset.DigestRecord{Sequence: sequence, Digest: packet.Digest, HasResult: len(outcome.Result) > 0}
 		stream.Digests.Add(record)
 		pending.addDecision(record)
 	}
-	g.block.Emit(&event.Event{
+	d.block.Emit(&event.Event{
 		Kind:          event.Decided,
 		ID:            header.ID,
 		Attempt:       block.DescribeAttempt(packet),
@@ -219,34 +203,4 @@ func (g *Gateway) decide(stream *inStream, packet *ir.Packet, header *ir.Header,
 		Verdict:       outcome.Verdict,
 		EvidenceBytes: uint32(packet.GetEvidenceSize()),
 	})
-}
-
-// loadOutcome returns the outcome of sequence, without its result once the source has settled it.
-func (g *Gateway) loadOutcome(stream *inStream, sequence uint64) ir.Outcome {
-	outcome := ir.Outcome{Verdict: stream.Decided.Get(sequence)}
-	if stream.Results.Contains(sequence) {
-		outcome.Result = g.block.Store.Get(persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence))
-		g.block.Work.AddWork(block.KeyWork + len(outcome.Result))
-	}
-	return outcome
-}
-
-// releaseResults drops stored results up to settled: a bounded number, and more than one packet adds.
-func (g *Gateway) releaseResults(stream *inStream, settled uint64) {
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkCleanup))
-	maxCount := 16
-	if g.block.Work.IsSpent() {
-		maxCount = 2
-	}
-	for range maxCount {
-		sequence := stream.takeSettledResult(settled)
-		if sequence == 0 {
-			return
-		}
-		g.block.Work.AddWork(2 * block.KeyWork)
-		key := persist.GetMessageKey(persist.PrefixResult, stream.Stream, sequence)
-		stream.ResultBytes -= min(stream.ResultBytes, streamrules.ResultOverhead+uint64(len(g.block.Store.Get(key))))
-		stream.ResultShares.Resize(stream.ResultBytes, g.block.Limits.BacklogBytes)
-		g.block.Store.Delete(key)
-	}
 }

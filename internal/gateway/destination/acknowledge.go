@@ -1,4 +1,4 @@
-package gateway
+package destination
 
 import (
 	"slices"
@@ -68,72 +68,72 @@ func (d *decisionGroup) canAppend(sequence uint64) bool {
 }
 
 // scheduleAcknowledgement returns the acknowledgement to which the caller adds the answer to attempt.
-func (g *Gateway) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt) *pendingAcknowledgement {
+func (d *Destination) scheduleAcknowledgement(stream *inStream, attempt *ir.Attempt) *pendingAcknowledgement {
 	index := slices.IndexFunc(stream.Pending, func(pending *pendingAcknowledgement) bool { return pending.Path == attempt.Path })
 	if index < 0 {
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
 			Path:  attempt.Path,
-			DueAt: block.RoundUp(g.block.Time, streamrules.GetAcknowledgementInterval(g.block.Registry, attempt.Path), g.block.GetPhase()),
+			DueAt: block.RoundUp(d.block.Time, streamrules.GetAcknowledgementInterval(d.block.Registry, attempt.Path), d.block.GetPhase()),
 		})
 	}
 	pending := stream.Pending[index]
 	if attempt.Number > 1 {
-		pending.DueAt = min(pending.DueAt, g.block.ScheduleAt(g.block.Time))
+		pending.DueAt = min(pending.DueAt, d.block.ScheduleAt(d.block.Time))
 	}
 	pending.AttemptNumber = max(pending.AttemptNumber, attempt.Number)
-	g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
+	d.acknowledgementsDueAt = min(d.acknowledgementsDueAt, pending.DueAt)
 	return pending
 }
 
-// flushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have
+// FlushAcknowledgements sends the acknowledgements that are due, as far as the budget allows. They have
 // no retention: if one is lost, or its link is gone or full, the source's next attempt causes another.
-func (g *Gateway) flushAcknowledgements() {
-	if g.acknowledgementsDueAt > g.block.Time {
+func (d *Destination) FlushAcknowledgements() {
+	if d.acknowledgementsDueAt > d.block.Time {
 		return
 	}
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkAcknowledgements))
-	g.acknowledgementsDueAt = ir.Never
-	distance := g.block.Height
-	if g.block.HasRulesV1() {
+	defer d.block.Work.SetClass(d.block.Work.SetClass(block.WorkAcknowledgements))
+	d.acknowledgementsDueAt = ir.Never
+	distance := d.block.Height
+	if d.block.HasRulesV1() {
 		distance = 0
 	}
-	for index := range g.state.InStreams {
-		stream := collections.GetRotated(g.state.InStreams, index, distance)
+	for index := range d.state.InStreams {
+		stream := collections.GetRotated(d.state.InStreams, index, distance)
 		stream.Pending = slices.DeleteFunc(stream.Pending, func(pending *pendingAcknowledgement) bool {
-			if pending.DueAt <= g.block.Time {
-				if g.links.CheckOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
+			if pending.DueAt <= d.block.Time {
+				if d.links.CheckOutbound(pending.Path.Reverse()[0], ir.KindAcknowledge) != nil {
 					return true
 				}
-				if g.sendAcknowledgements(stream, pending); pending.isEmpty() {
+				if d.sendAcknowledgements(stream, pending); pending.isEmpty() {
 					return true
 				}
 			}
-			g.acknowledgementsDueAt = min(g.acknowledgementsDueAt, pending.DueAt)
+			d.acknowledgementsDueAt = min(d.acknowledgementsDueAt, pending.DueAt)
 			return false
 		})
 	}
 }
 
 // sendAcknowledgements moves outcomes from pending into packets until it is empty or the budget is spent.
-func (g *Gateway) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
+func (d *Destination) sendAcknowledgements(stream *inStream, pending *pendingAcknowledgement) {
 	header := ir.Header{ID: ir.MessageID{Stream: ir.Stream{
-		Source:      g.block.LedgerID,
+		Source:      d.block.LedgerID,
 		Destination: stream.Stream.Source,
 		Application: stream.Stream.Application,
 	}}}
-	takePayload := g.takeAcknowledgement
-	if g.block.HasRulesV1() {
-		takePayload = g.takeAcknowledgementV1
+	takePayload := d.takeAcknowledgement
+	if d.block.HasRulesV1() {
+		takePayload = d.takeAcknowledgementV1
 	}
-	for !pending.isEmpty() && !g.block.Work.IsSpent() {
+	for !pending.isEmpty() && !d.block.Work.IsSpent() {
 		payload := takePayload(stream, pending)
-		g.block.Work.AddWork(block.MessageWork + len(payload))
+		d.block.Work.AddWork(block.MessageWork + len(payload))
 		attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: pending.Path.Reverse()}
 		if pending.isEmpty() { // only the last part confirms a probe, after all that it follows has settled
 			attempt.Number = pending.AttemptNumber
 		}
-		g.links.EnqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), payload, attempt))
+		d.links.EnqueuePacket(ir.NewPacket(d.block.Network, header.Append(nil), payload, attempt))
 	}
 }
 
@@ -142,11 +142,11 @@ func (p *pendingAcknowledgement) isEmpty() bool {
 }
 
 // takeAcknowledgement removes the outcomes of one payload from pending, and returns that payload.
-func (g *Gateway) takeAcknowledgement(stream *inStream, pending *pendingAcknowledgement) []byte {
+func (d *Destination) takeAcknowledgement(stream *inStream, pending *pendingAcknowledgement) []byte {
 	const maxCount = ir.MaxAcknowledged - ir.MaxCommitted
 	var groups []ir.OutcomeGroup
 	for count, size := uint64(0), 0; !pending.isEmpty() && count <= maxCount && size < maxAcknowledgementSize; {
-		group := g.takeOutcomeGroup(stream, pending)
+		group := d.takeOutcomeGroup(stream, pending)
 		groups, size = append(groups, group), size+len(group.Commitment)
 		for _, outcomes := range group.Ranges {
 			count += outcomes.Count
@@ -156,14 +156,14 @@ func (g *Gateway) takeAcknowledgement(stream *inStream, pending *pendingAcknowle
 	return ir.EncodeAcknowledgement(groups)
 }
 
-func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
+func (d *Destination) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledgement) ir.OutcomeGroup {
 	if pending.Sequences.IsEmpty() {
 		if len(pending.Decisions) == 0 {
 			return pending.takeDeferralNotice()
 		}
 		decisions := pending.Decisions[0]
 		pending.Decisions = pending.Decisions[1:]
-		if group, hasAllResults := g.loadOutcomeGroup(stream, &decisions); hasAllResults {
+		if group, hasAllResults := d.loadOutcomeGroup(stream, &decisions); hasAllResults {
 			return group
 		}
 		for _, run := range decisions.Runs { // a forged watermark has released a result
@@ -172,16 +172,16 @@ func (g *Gateway) takeOutcomeGroup(stream *inStream, pending *pendingAcknowledge
 	}
 	sequence := pending.Sequences.Minimum()
 	pending.Sequences.Remove(sequence)
-	g.block.Work.AddWork(block.KeyWork)
-	outcome, digest := g.loadBoundOutcome(stream, sequence)
+	d.block.Work.AddWork(block.KeyWork)
+	outcome, digest := d.loadBoundOutcome(stream, sequence)
 	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
 }
 
-func (g *Gateway) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
+func (d *Destination) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
 	group, resultCount := ir.OutcomeGroup{Commitment: decisions.Commitment}, 0
 	for _, run := range decisions.Runs {
 		for sequence := run[0]; sequence <= run[1]; sequence++ {
-			outcome := g.loadOutcome(stream, sequence)
+			outcome := d.loadOutcome(stream, sequence)
 			group.Ranges = appendOutcome(group.Ranges, sequence, outcome)
 			if len(outcome.Result) > 0 {
 				resultCount++
@@ -192,13 +192,13 @@ func (g *Gateway) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (
 }
 
 // takeAcknowledgementV1 is takeAcknowledgement under rules version 1.
-func (g *Gateway) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
+func (d *Destination) takeAcknowledgementV1(stream *inStream, pending *pendingAcknowledgement) []byte {
 	var ranges []ir.OutcomeRange
 	for count, size := 0, 0; !pending.isEmpty() && count < ir.MaxAcknowledged &&
 		size < maxAcknowledgementSize; count++ {
 		sequence, rangeCount := pending.Sequences.Minimum(), len(ranges)
 		pending.Sequences.Remove(sequence)
-		outcome := g.loadOutcome(stream, sequence)
+		outcome := d.loadOutcome(stream, sequence)
 		if ranges = appendOutcome(ranges, sequence, outcome); len(ranges) > rangeCount {
 			size += outcomeRangeOverhead + len(outcome.Result)
 		}

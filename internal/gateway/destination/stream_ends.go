@@ -1,0 +1,37 @@
+package destination
+
+import (
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// closeEarlierIncarnations lets the watermark pass the sequences that the source skipped, once the source has
+// settled all that it kept of its earlier incarnations. No message of a lost block executes after that.
+func (d *Destination) closeEarlierIncarnations(stream *inStream, settled uint64) {
+	if settled <= stream.Decided.Watermark {
+		return
+	}
+	if offset := d.block.GetSequenceOffset(stream.Stream.Source, settled); offset > stream.Decided.Watermark {
+		stream.markUnknown(offset + 1)
+	}
+}
+
+// ApplyStreamEnds gives an unknown outcome to every message of the source that a lost block may have executed.
+func (d *Destination) ApplyStreamEnds(ends *ir.StreamEnds) *ir.Error {
+	if err := d.restore.AcceptStreamEnds(ends); err != nil {
+		return err
+	}
+	for _, end := range ends.Ends {
+		id := ir.Stream{Source: ends.Source, Destination: d.block.LedgerID, Application: end.Application}
+		stream := d.openInStream(id)
+		if first := stream.Decided.Watermark + 1; first < end.Next {
+			lost := inspect.SequenceRange{Stream: stream.Stream, First: first, Last: end.Next - 1}
+			d.restore.AddUnknownRange(lost)
+			stream.markUnknown(end.Next)
+		}
+	}
+	if d.block.HasRulesV3() {
+		d.closeStalledChannelsV1(ends.Source)
+	}
+	return nil
+}
