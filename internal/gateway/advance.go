@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"github.com/fallowmere/hopgate/event"
-	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
-	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -12,41 +10,10 @@ import (
 // maxSkippedRanges bounds a stream's advances. Each stays in memory, and each read of a message passes over all.
 const maxSkippedRanges = 1024
 
-// messageQueue addresses a queue, whose indices are dense, by the sequences of a stream that skips some.
-type messageQueue struct {
-	records statemachine.Queue
-	skipped *[]*seqset.UnknownRange
-}
-
-// getIndex returns the index of the first record whose sequence is at least sequence.
-func (q messageQueue) getIndex(sequence uint64) uint64 {
-	index := sequence
-	for _, skipped := range *q.skipped {
-		index -= min(sequence, skipped.End) - min(sequence, skipped.First)
-	}
-	return index
-}
-
-func (q messageQueue) getSequence(index uint64) uint64 {
-	sequence := index
-	for _, skipped := range *q.skipped {
-		if sequence >= skipped.First {
-			sequence += skipped.End - skipped.First
-		}
-	}
-	return sequence
-}
-
-// First, Next, Append and Read are those of statemachine.Queue, in sequences. Read takes no skipped one.
-func (q messageQueue) First() uint64               { return q.getSequence(q.records.First()) }
-func (q messageQueue) Next() uint64                { return q.getSequence(q.records.Next()) }
-func (q messageQueue) Append(record []byte)        { q.records.Append(record) }
-func (q messageQueue) Read(sequence uint64) []byte { return q.records.Read(q.getIndex(sequence)) }
-
 // skipTo raises the sequence of the stream's next message to next, unless it is there already.
 func (g *Gateway) skipTo(stream *outStream, next uint64) {
 	stream.ConflictSequence = 0
-	if first := stream.messages.Next(); first < next {
+	if first := stream.GetNextSequence(); first < next {
 		stream.Settled.AddUnknown(first, next)
 		g.block.Emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
 	}
@@ -55,8 +22,8 @@ func (g *Gateway) skipTo(stream *outStream, next uint64) {
 // getAdvanceLimit returns the highest next sequence for which checkStreamLimits passes at the destination, at the
 // latest when that has decided the stream's earlier messages. It is far below the next incarnation's sequences.
 func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
-	offset, next := g.block.Ledger.Incarnation.GetOffset(), stream.messages.Next()
-	savedCount := stream.messages.getIndex(next) - stream.messages.getIndex(offset+1)
+	offset, next := g.block.Ledger.Incarnation.GetOffset(), stream.GetNextSequence()
+	savedCount := stream.CountSavedAbove(offset)
 	limit := max(offset+streamrules.MaxSequenceLead+savedCount, stream.HighestReported+1)
 	return max(min(limit, offset+ir.IncarnationSpan/2), next)
 }
@@ -92,7 +59,7 @@ func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStre
 	}
 	id := ir.Stream{Source: g.block.LedgerID, Destination: advance.Destination, Application: advance.Application}
 	stream := g.openOutStream(id)
-	if advance.Next > stream.messages.Next() && len(stream.Settled.Unknown) >= maxSkippedRanges {
+	if advance.Next > stream.GetNextSequence() && len(stream.Settled.Unknown) >= maxSkippedRanges {
 		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
 	}
 	g.block.Work.AddWork(len(stream.Settled.Unknown))

@@ -28,13 +28,13 @@ func (g *Gateway) moveBlockedMessages(stream *outStream, origin *routeGroup) (ha
 	// path would explain the delay of its predecessor too.
 	now, mayHaveFailed := g.block.Time, g.block.HasRulesV4() && !g.hasTimelyOutcome(stream, origin)
 	for _, sequence := range origin.Unsettled.List(0, maxSweepLength) {
-		message := g.loadMessage(stream, sequence)
+		message := stream.LoadMessage(sequence)
 		if g.getDueTime(stream, origin, origin.getLastAttempt(message)) > now ||
 			!g.hasUnsettledPredecessor(stream, origin, message) {
 			break
 		}
-		header := message.decodeHeader()
-		if mayHaveFailed && g.loadMessage(stream, header.Extension.Predecessor).first.Path == message.first.Path {
+		header := message.DecodeHeader()
+		if mayHaveFailed && stream.LoadMessage(header.Extension.Predecessor).First.Path == message.First.Path {
 			break
 		}
 		if g.hasRecentDrops(stream, origin) && !stream.findGroup(header.Extension.Predecessor).isBlockedGroup() {

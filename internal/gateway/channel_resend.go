@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -15,12 +16,12 @@ import (
 func (group *routeGroup) isChannelGroup() bool { return group.Channel != "" && !group.isDeferred() }
 
 // hasUnsettledPredecessor reports whether oldest, a channel group's oldest message, follows one of another group.
-func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, oldest *savedMessage) bool {
+func (g *Gateway) hasUnsettledPredecessor(stream *outStream, group *routeGroup, oldest *backlog.Message) bool {
 	if !g.block.HasRulesV3() || !group.isChannelGroup() {
 		return false
 	}
 	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
-	return stream.findGroup(oldest.decodeHeader().Extension.Predecessor) != nil
+	return stream.findGroup(oldest.DecodeHeader().Extension.Predecessor) != nil
 }
 
 // isBlockedOnWorkingPath reports whether a channel group's overdue attempt may have waited for a predecessor, and path
@@ -49,7 +50,7 @@ func (g *Gateway) hasTimelyAnswer(stream *outStream, group *routeGroup, getTime 
 // route while it probes next. It does if it may only wait for a predecessor, and that route still carries its owner's
 // outcomes. New messages that took a dead path would make the groups of their successors time out in turn.
 func (g *Gateway) keepsRouteDuringProbe(
-	stream *outStream, group *routeGroup, next routing.Route, oldest *savedMessage,
+	stream *outStream, group *routeGroup, next routing.Route, oldest *backlog.Message,
 ) bool {
 	probe := group.Retry.Probe
 	isBlocked := probe != nil && probe.IsBlocked || g.hasUnsettledPredecessor(stream, group, oldest)
@@ -95,12 +96,12 @@ func (g *Gateway) startChannelResends(stream *outStream, confirmed *routeGroup, 
 
 // resendPredecessor advances the resend of the group that has the predecessor of message, if that takes the same
 // path. It returns false while that resend has not reached the predecessor.
-func (g *Gateway) resendPredecessor(stream *outStream, group *routeGroup, message *savedMessage) bool {
+func (g *Gateway) resendPredecessor(stream *outStream, group *routeGroup, message *backlog.Message) bool {
 	if !g.block.HasRulesV3() || !group.isChannelGroup() {
 		return true
 	}
 	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
-	predecessor := message.decodeHeader().Extension.Predecessor
+	predecessor := message.DecodeHeader().Extension.Predecessor
 	other := stream.findGroup(predecessor)
 	if other == nil || other == group || other.IsRouteStale {
 		return true

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/ir"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // A destination tells the source which messages it has deferred. Without that notice the source would
 // take their path for dead, and would probe with them in vain instead of resending messages that are lost.
@@ -22,8 +25,8 @@ func (group *routeGroup) acceptsDeferral() bool {
 }
 
 // applyDeferralNotice moves message from origin to the deferred group with the same send options.
-func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, message *savedMessage, deadline ir.Time) {
-	if !origin.acceptsDeferral() || stream.Cancelled.Contains(message.sequence) {
+func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, message *backlog.Message, deadline ir.Time) {
+	if !origin.acceptsDeferral() || stream.Cancelled.Contains(message.Sequence) {
 		return
 	}
 	key := origin.groupKey
@@ -39,7 +42,7 @@ func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, mes
 }
 
 // moveMessage moves message from origin to group, which has the same send options.
-func (g *Gateway) moveMessage(stream *outStream, origin, group *routeGroup, message *savedMessage, deadline ir.Time) {
+func (g *Gateway) moveMessage(stream *outStream, origin, group *routeGroup, message *backlog.Message, deadline ir.Time) {
 	// addToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
 	expiry := &group.Expiry
 	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)
@@ -47,7 +50,7 @@ func (g *Gateway) moveMessage(stream *outStream, origin, group *routeGroup, mess
 	if expiry.MinTimeout = minTimeout; expiry.Next > 0 {
 		expiry.Earliest = min(expiry.Earliest, deadline)
 	}
-	origin.remove(message.sequence)
+	origin.remove(message.Sequence)
 }
 
 // skipsResend reports whether the acknowledgement of the group's probe only says that it is still deferred.

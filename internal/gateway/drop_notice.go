@@ -40,6 +40,6 @@ func (g *Gateway) resendDropped(stream *outStream, group *routeGroup, probe *ret
 		sequence := group.Dropped.List(group.NextDropped, 1)[0]
 		group.Dropped.Remove(sequence)
 		group.NextDropped = sequence + 1
-		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
+		g.retryFromBudget(stream, group, stream.LoadMessage(sequence), probe.Attempt)
 	}
 }

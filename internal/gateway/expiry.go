@@ -31,13 +31,13 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		if g.block.Work.IsSpent() {
 			return
 		}
-		message := g.loadMessage(stream, sequence)
-		if bound := message.first.Time.Add(expiry.MinTimeout); bound >= now {
+		message := stream.LoadMessage(sequence)
+		if bound := message.First.Time.Add(expiry.MinTimeout); bound >= now {
 			expiry.Earliest = min(expiry.Earliest, bound)
 			isComplete = true
 			break
 		}
-		deadline := message.decodeHeader().Deadline
+		deadline := message.DecodeHeader().Deadline
 		switch {
 		case deadline >= now:
 			expiry.Earliest = min(expiry.Earliest, deadline)
@@ -45,7 +45,7 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 			return
 		default:
 			settlement := g.openSettlementGroup(stream, group)
-			g.retryFromBudget(stream, group, message, g.startAttempt(stream, settlement.Route.Path))
+			g.retryFromBudget(stream, group, message, stream.StartAttempt(settlement.Route.Path))
 			g.addToGroup(stream, settlement, message, deadline)
 			if g.block.HasRulesV3() {
 				group.Failover.ExpiryDueAt = now.Add(g.getRoundTrip(stream, settlement.Route.Path) + maxCongestionDelay)

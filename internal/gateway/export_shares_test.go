@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 )
@@ -41,7 +42,7 @@ func (g *Gateway) CountHeldShares() int {
 // EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
 func (g *Gateway) EarnRetryCredits(owner string) uint64 {
 	for range maxRetryTokens {
-		g.addRetryCredit(owner, &savedMessage{})
+		g.addRetryCredit(owner, &backlog.Message{})
 	}
 	return g.state.Shares.RetryCredits.Used[owner]
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -107,11 +108,11 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 // avoidPath records that an attempt over failed timed out, and returns the group's next route. A slower
 // path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
-func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *savedMessage) routing.Route {
+func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *backlog.Message) routing.Route {
 	failover, now := &group.Failover, g.block.Time
 	failover.recordFailure(failed, now)
 	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
-	remaining := oldest.decodeHeader().Deadline.Sub(now)
+	remaining := oldest.DecodeHeader().Deadline.Sub(now)
 	request := g.newRouteRequest(stream, group)
 	getPenalty := g.newPenalty(failover.Failures)
 	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + streamrules.AcknowledgementInterval
@@ -145,19 +146,19 @@ func (d *failoverState) recordFailure(failed ir.Path, now ir.Time) {
 }
 
 // getEarliestDeadline returns a time before which none of the group's messages expires.
-func (group *routeGroup) getEarliestDeadline(oldest *savedMessage) ir.Time {
-	return oldest.first.Time.Add(group.Expiry.MinTimeout)
+func (group *routeGroup) getEarliestDeadline(oldest *backlog.Message) ir.Time {
+	return oldest.First.Time.Add(group.Expiry.MinTimeout)
 }
 
 // estimateResendTime returns how long a resend of the whole group takes if no acknowledgement earns tokens meanwhile.
-func (group *routeGroup) estimateResendTime(oldest *savedMessage) ir.Duration {
-	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*oldest.getRetryCost()/retryRate.PerSecond)
+func (group *routeGroup) estimateResendTime(oldest *backlog.Message) ir.Duration {
+	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*getRetryCost(oldest)/retryRate.PerSecond)
 }
 
 // avoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it
 // ever to be overdue. The message has left its group by now, so this concerns each group that it may have been in.
-func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *savedMessage, deadline ir.Time) {
-	failed, timeout := message.first.Path, deadline.Sub(message.first.Time)
+func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *backlog.Message, deadline ir.Time) {
+	failed, timeout := message.First.Path, deadline.Sub(message.First.Time)
 	if !g.block.HasRulesV3() || timeout > g.getRoundTrip(stream, failed)+maxCongestionDelay {
 		return
 	}
@@ -166,7 +167,7 @@ func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *
 		failover := &group.Failover
 		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
 			!group.acceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(g.block.Time) ||
-			message.first.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.sequence {
+			message.First.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.Sequence {
 			continue
 		}
 		failover.ExpiredAt = g.block.Time
@@ -213,8 +214,8 @@ func (g *Gateway) testCandidate(stream *outStream, group *routeGroup) bool {
 	if !failover.isTestingCandidate(now) {
 		return false
 	}
-	newest := g.loadMessage(stream, group.Unsettled.Maximum())
-	g.retryFromBudget(stream, group, newest, g.startAttempt(stream, failover.Candidate.Path))
+	newest := stream.LoadMessage(group.Unsettled.Maximum())
+	g.retryFromBudget(stream, group, newest, stream.StartAttempt(failover.Candidate.Path))
 	failover.TestAt = now.Add(candidateTestInterval)
 	return true
 }
@@ -270,8 +271,8 @@ func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
 			return
 		}
 		for _, path := range g.listTestPaths(stream, group) {
-			attempt := g.startAttempt(stream, path)
-			g.retryFromBudget(stream, group, g.loadMessage(stream, group.Unsettled.Minimum()), attempt)
+			attempt := stream.StartAttempt(path)
+			g.retryFromBudget(stream, group, stream.LoadMessage(group.Unsettled.Minimum()), attempt)
 			failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
 			g.sharePathTest(stream, group, attempt.Number)
 		}

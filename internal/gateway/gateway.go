@@ -96,6 +96,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	}
 	g.host.SetSender(&handlerSender{gateway: g})
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
+	for _, stream := range g.state.OutStreams {
+		g.attachOutStream(stream)
+	}
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}
@@ -119,9 +122,6 @@ func (g *Gateway) loadState() error {
 		return fmt.Errorf("the stored state has format %d and is of ledger %d in network %s; "+
 			"expected format 1 to %d, ledger %d, network %s",
 			s.Version, s.Ledger, s.Network, block.StateVersion, g.block.LedgerID, g.block.Network)
-	}
-	for _, stream := range g.state.OutStreams {
-		g.attachOutStream(stream)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (g *Gateway) startIncarnations(before *registry.Registry) {
 // skipLostMessages moves the outbound streams above offset.
 func (g *Gateway) skipLostMessages(offset uint64) {
 	for _, stream := range g.state.OutStreams {
-		if next := stream.messages.Next(); next <= offset {
+		if next := stream.GetNextSequence(); next <= offset {
 			lost := inspect.SequenceRange{Stream: stream.Stream, First: next, Last: offset}
 			g.restore.AddUnknownRange(lost)
 			g.skipTo(stream, offset+1)
@@ -58,7 +58,7 @@ func (g *Gateway) skipLostMessages(offset uint64) {
 func (g *Gateway) getStreamEnd(destination ir.LedgerID, application string) uint64 {
 	id := ir.Stream{Source: g.block.LedgerID, Destination: destination, Application: application}
 	if stream := g.outStreams[id]; stream != nil {
-		return stream.messages.Next()
+		return stream.GetNextSequence()
 	}
 	return g.block.Ledger.Incarnation.GetOffset() + 1
 }

@@ -22,7 +22,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	}
 	next := g.block.Ledger.Incarnation.GetOffset() + 1
 	if stream != nil {
-		next = stream.messages.Next()
+		next = stream.GetNextSequence()
 	}
 	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > next }
 	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }

@@ -191,16 +191,6 @@ func (g *Gateway) settleOrdered(header *ir.Header, verdict ir.Verdict) {
 	}
 }
 
-// cancelAfterFailure allows only cancel attempts of a message whose predecessor has failed. The
-// destination may have executed another message under that ID, and may have released its digest.
-// A deliver attempt whose watermark covers its predecessor therefore proves that the predecessor executed.
-func (s *outStream) cancelAfterFailure(message *savedMessage) {
-	predecessor := message.decodeHeader().Extension.Predecessor
-	if verdict := s.Settled.Get(predecessor); verdict != 0 && !verdict.IsExecuted() {
-		s.Cancelled.Add(message.sequence)
-	}
-}
-
 // deleteChannel removes the record of a closed channel, whose name is then free. It waits for every
 // outcome, because an undecided message could otherwise execute after a later one with the same channel name.
 func (g *Gateway) deleteChannel(client *registry.Client, operation *ir.DeleteChannel) *ir.Error {

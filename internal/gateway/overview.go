@@ -26,7 +26,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		History:         g.history.Describe(),
 	}
 	for _, stream := range g.state.OutStreams {
-		if stream.countUnsettled() > 0 || stream.ConflictSequence > 0 {
+		if stream.CountUnsettled() > 0 || stream.ConflictSequence > 0 {
 			overview.Streams = append(overview.Streams, g.describeStream(stream))
 		}
 	}
@@ -36,11 +36,11 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 	described := inspect.Stream{
 		Stream:           stream.Stream,
-		Unsettled:        stream.countUnsettled(),
+		Unsettled:        stream.CountUnsettled(),
 		ConflictSequence: stream.ConflictSequence,
 	}
 	if described.Unsettled > 0 {
-		described.OldestTime = g.loadMessage(stream, stream.Settled.Watermark+1).first.Time
+		described.OldestTime = stream.LoadMessage(stream.Settled.Watermark + 1).First.Time
 	}
 	for _, group := range stream.Groups {
 		if group.NeedsResolution {

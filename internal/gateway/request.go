@@ -6,12 +6,9 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
-	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
-	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
-	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -51,7 +48,7 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 	}
 	sender := group.Sender
 	if group.Owner == "" {
-		sender = g.loadMessage(stream, id.Sequence).decodeHeader().Sender
+		sender = stream.LoadMessage(id.Sequence).DecodeHeader().Sender
 	}
 	switch {
 	case client.Administrator || client.Name == sender:
@@ -81,7 +78,7 @@ func (group *routeGroup) getCaller(stream *outStream) string {
 // ordered one, because that closes a channel that all callers share.
 func (g *Gateway) allowsCallerCancel(stream *outStream, sequence uint64) bool {
 	return g.host.Find(stream.Stream.Application).AllowsCallerCancel() &&
-		g.loadMessage(stream, sequence).decodeHeader().ChannelSequence == 0
+		stream.LoadMessage(sequence).DecodeHeader().ChannelSequence == 0
 }
 
 // cancelMessage turns the next and every later attempt of a message into a cancel attempt.
@@ -119,7 +116,7 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 // requestAttempt queues an attempt over path, or over the group's route if path is zero.
 func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
 	if g.block.HasRulesV1() {
-		return g.makeRequestedAttempt(stream, group, sequence, path)
+		return stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(path, group.Route.Path))
 	}
 	if err := g.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, links.PacketOverhead); err != nil {
 		return err
@@ -145,32 +142,7 @@ func (g *Gateway) makeRequestedAttempts(stream *outStream, group *routeGroup) {
 		}
 		g.block.Work.AddWork(block.KeyWork)
 		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
-			_ = g.makeRequestedAttempt(stream, group, sequence, request.Path) // a refused attempt counts as lost
+			_ = stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
 		}
 	}
-}
-
-// makeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.
-func (g *Gateway) makeRequestedAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
-	attempt := g.startAttempt(stream, cmp.Or(path, group.Route.Path))
-	if err := g.repeatMessage(stream, group, g.loadMessage(stream, sequence), attempt); err != nil {
-		return err
-	}
-	stream.Requested.Add(sequence)
-	record := attempt.Path.Append(persist.EncodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
-	g.block.Store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence), record)
-	return nil
-}
-
-// loadRequestedAttempt returns the last attempt that a client asked for, or the zero value.
-func (g *Gateway) loadRequestedAttempt(stream *outStream, sequence uint64) inspect.AttemptStatus {
-	if !stream.Requested.Contains(sequence) {
-		return inspect.AttemptStatus{}
-	}
-	reader := wire.NewReader(g.block.Store.Get(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence)))
-	attempt := inspect.AttemptStatus{
-		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
-	}
-	persist.CheckStored(reader.Finish())
-	return attempt
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/ir"
@@ -40,7 +41,7 @@ func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
 	if now < extension.RampUpEnd || len(next) == 0 {
 		return
 	}
-	lag := now.Sub(g.loadMessage(stream, next[0]).first.Time)
+	lag := now.Sub(stream.LoadMessage(next[0]).First.Time)
 	if extension.MinLag = min(cmp.Or(extension.MinLag, lag), lag); lag > extension.MinLag+roundTrip {
 		extension.FailedPath = ir.Path{}
 	}
@@ -82,16 +83,16 @@ func (g *Gateway) canFollowPredecessor(send *plannedSend, failed ir.Path) bool {
 	if !group.Unsettled.Contains(sequence) || g.isMuchSlower(stream, group.Route, group.Preferred) {
 		return false
 	}
-	predecessor := g.loadMessage(stream, sequence)
+	predecessor := stream.LoadMessage(sequence)
 	roundTrip := g.getRoundTrip(stream, group.Route.Path)
 	needed := 2*roundTrip + min(group.estimateResendTime(predecessor), rampUpRoundTrips*roundTrip)
 	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.block.Time) > needed &&
-		g.links.CheckOutboundShare(failed[0], group.Owner, links.GetPacketSize(predecessor.header, send.payload)) == nil
+		g.links.CheckOutboundShare(failed[0], group.Owner, links.GetPacketSize(predecessor.Header, send.payload)) == nil
 }
 
 // skipsMessage reports whether message is in the extension and made its first attempt over the path of the pass.
-func (p *retryPass) skipsMessage(message *savedMessage) bool {
-	return message.sequence > p.Through && message.first.Path == p.Attempt.Path
+func (p *retryPass) skipsMessage(message *backlog.Message) bool {
+	return message.Sequence > p.Through && message.First.Path == p.Attempt.Path
 }
 
 // isResendStalled reports whether a resend that can grow has not settled the group's oldest message since its last

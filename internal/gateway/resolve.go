@@ -52,9 +52,9 @@ func (g *Gateway) resolveMessage(client *registry.Client, resolve *ir.Resolve) *
 	case len(resolve.Outcome.Result) > 0 && !resolve.Outcome.Verdict.IsExecuted():
 		return ir.Errorf(ir.CodeInvalidArgument, "the verdict %s has no result", resolve.Outcome.Verdict)
 	}
-	message := g.loadMessage(stream, resolve.ID.Sequence)
-	header := message.decodeHeader()
-	stream.Resolved.Add(message.sequence)
+	message := stream.LoadMessage(resolve.ID.Sequence)
+	header := message.DecodeHeader()
+	stream.Resolved.Add(message.Sequence)
 	g.block.Emit(&event.Event{Kind: event.Resolved, ID: resolve.ID})
 	// The callback cannot be repeated, so earlier operations of the transaction must not reduce its budget.
 	transactionLimit := g.block.Work.TransactionLimit

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -105,18 +106,18 @@ func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
 
 // getLastAttempt returns the last attempt that the group's schedule made of message. For a completed
 // resend, the height and time are those of its end.
-func (group *routeGroup) getLastAttempt(message *savedMessage) inspect.AttemptStatus {
+func (group *routeGroup) getLastAttempt(message *backlog.Message) inspect.AttemptStatus {
 	for _, pass := range []*retryPass{group.Retry.Resend, group.Retry.Probe, group.Retry.Resent} {
-		if pass != nil && message.sequence < pass.Next && !pass.skipsMessage(message) {
+		if pass != nil && message.Sequence < pass.Next && !pass.skipsMessage(message) {
 			return pass.Attempt
 		}
 	}
 	if group.IsSettlement { // the first expire attempt follows the deadline
 		return inspect.AttemptStatus{
-			Number: message.first.Number + 1, Path: group.Route.Path, Time: message.decodeHeader().Deadline,
+			Number: message.First.Number + 1, Path: group.Route.Path, Time: message.DecodeHeader().Deadline,
 		}
 	}
-	return message.first
+	return message.First
 }
 
 func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspect.AttemptStatus) ir.Time {
@@ -143,9 +144,9 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		resend.Attempt.Time = resend.FailsAt.Add(-g.getRoundTrip(stream, resend.Attempt.Path))
 		retry.Probe, retry.Resend = resend, nil
 	}
-	oldest := g.loadMessage(stream, group.Unsettled.Minimum())
+	oldest := stream.LoadMessage(group.Unsettled.Minimum())
 	attempt := group.getLastAttempt(oldest)
-	if retry.Probe != nil && oldest.sequence > retry.Probe.Through ||
+	if retry.Probe != nil && oldest.Sequence > retry.Probe.Through ||
 		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, group, attempt) > now {
 		// Everything overdue has settled.
 		*retry = retryState{
@@ -157,7 +158,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		attempt = retry.Probe.Attempt
 	}
 	due := g.getDueTime(stream, group, attempt)
-	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.sequence {
+	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.Sequence {
 		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(g.block.Registry, attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
@@ -179,7 +180,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 		return
 	}
 	// If a later message came through, the path works and the oldest was lost on the way, or dropped at its end.
-	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.sequence ||
+	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.Sequence ||
 		retry.Probe == nil && g.hasRecentDrops(stream, group)
 	isAnswered := group.isDeferred() && retry.Probe == nil
 	isBlocked := g.isBlockedOnWorkingPath(stream, group, attempt.Path)
@@ -211,7 +212,7 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 }
 
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
-func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route routing.Route, oldest *savedMessage) bool {
+func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route routing.Route, oldest *backlog.Message) bool {
 	needed := g.getRoundTrip(stream, route.Path) + route.Floor + overdueSlack
 	if g.isMuchSlower(stream, route, group.Preferred) {
 		needed += group.estimateResendTime(oldest)
@@ -219,8 +220,8 @@ func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route ro
 	return group.getEarliestDeadline(oldest).Sub(g.block.Time) > needed
 }
 
-func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path, oldest *savedMessage) {
-	probe := &retryPass{Attempt: g.startAttempt(stream, path), Through: group.Unsettled.Maximum()}
+func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path, oldest *backlog.Message) {
+	probe := &retryPass{Attempt: stream.StartAttempt(path), Through: group.Unsettled.Maximum()}
 	probe.IsBlocked = g.hasUnsettledPredecessor(stream, group, oldest)
 	size := maxProbeSize
 	if group.Retry.FailureCount != 1 {
@@ -230,7 +231,7 @@ func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path,
 		if index > 0 && !g.canRetry(stream, group.Owner) {
 			break
 		}
-		g.retryFromBudget(stream, group, g.loadMessage(stream, sequence), probe.Attempt)
+		g.retryFromBudget(stream, group, stream.LoadMessage(sequence), probe.Attempt)
 		probe.Next = sequence + 1
 	}
 	group.Retry.Probe, group.CheckAt = probe, g.scheduleCheck(stream, group, g.getDueTime(stream, group, probe.Attempt))
@@ -264,7 +265,7 @@ func (g *Gateway) resetBackoff(stream *outStream, group *routeGroup, probe *retr
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
 func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
 	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, g.block.Time
-	group.Retry.Resend = &retryPass{Attempt: g.startAttempt(stream, path), Through: through}
+	group.Retry.Resend = &retryPass{Attempt: stream.StartAttempt(path), Through: through}
 	group.Retry.Extension.RampUpEnd, group.Retry.Extension.MinLag = 0, 0
 	g.extendResend(stream, group)
 }
@@ -303,22 +304,22 @@ func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through ui
 		if !g.canRetry(stream, group.Owner) {
 			return false
 		}
-		message := g.loadMessage(stream, iterator.Next())
+		message := stream.LoadMessage(iterator.Next())
 		if !g.resendPredecessor(stream, group, message) {
 			return false
 		}
 		if !resend.skipsMessage(message) {
 			g.retryFromBudget(stream, group, message, resend.Attempt)
 		}
-		resend.Next = message.sequence + 1
+		resend.Next = message.Sequence + 1
 	}
 	return false
 }
 
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
 func (g *Gateway) retryFromBudget(
-	stream *outStream, group *routeGroup, message *savedMessage, attempt inspect.AttemptStatus,
+	stream *outStream, group *routeGroup, message *backlog.Message, attempt inspect.AttemptStatus,
 ) {
 	g.takeRetryTokens(group.Owner, message)
-	_ = g.repeatMessage(stream, group, message, attempt)
+	_ = stream.RepeatMessage(group.Owner, message, attempt)
 }

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fallowmere/hopgate/internal/gateway/quota"
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
+)
 
 const (
 	// A resent message costs one token, plus one per retryBytesPerToken. One that a later attempt settles
@@ -14,7 +17,7 @@ const (
 // It is low because resending messages that are only delayed adds to the overload that delays them.
 var retryRate = quota.RateLimit{PerSecond: 250, Burst: 1000}
 
-func (m *savedMessage) getRetryCost() int64 { return 1 + int64(len(m.payload)/retryBytesPerToken) }
+func getRetryCost(m *backlog.Message) int64 { return 1 + int64(len(m.Payload)/retryBytesPerToken) }
 
 // canRetry reports whether the block's budget and the tokens of owner allow another attempt in stream.
 func (g *Gateway) canRetry(stream *outStream, owner string) bool {
@@ -41,21 +44,21 @@ func (g *Gateway) hasRetryTokens(owner string) bool {
 
 // takeRetryTokens charges owner for an attempt of message. Probes and tests do not wait for tokens.
 // They are free without any, since their debt would grow without bound and stop all resends.
-func (g *Gateway) takeRetryTokens(owner string, message *savedMessage) {
+func (g *Gateway) takeRetryTokens(owner string, message *backlog.Message) {
 	switch shares := &g.state.Shares; {
 	case !g.hasRetryTokens(owner):
 	case g.block.HasRulesV1():
-		g.state.RetryBudget.Add(-message.getRetryCost())
+		g.state.RetryBudget.Add(-getRetryCost(message))
 	case shares.Retries.HasTokens(owner, g.block.Time, retryRate):
-		shares.Retries.TakeTokens(owner, message.getRetryCost(), g.block.Time, retryRate)
+		shares.Retries.TakeTokens(owner, getRetryCost(message), g.block.Time, retryRate)
 	default:
-		shares.RetryCredits.Release(owner, uint64(message.getRetryCost()))
+		shares.RetryCredits.Release(owner, uint64(getRetryCost(message)))
 	}
 }
 
 // addRetryCredit rewards owner for a message that a later attempt has settled.
-func (g *Gateway) addRetryCredit(owner string, message *savedMessage) {
-	gain, credits := retryGain*message.getRetryCost(), &g.state.Shares.RetryCredits
+func (g *Gateway) addRetryCredit(owner string, message *backlog.Message) {
+	gain, credits := retryGain*getRetryCost(message), &g.state.Shares.RetryCredits
 	if g.block.HasRulesV1() {
 		g.state.RetryBudget.Add(gain)
 		return

@@ -47,7 +47,7 @@ func (g *Gateway) markRestart(stream *outStream) {
 	if len(g.state.Restarts) == 0 {
 		return
 	}
-	added := streamRestart{First: stream.messages.Next(), Time: g.state.Restarts[len(g.state.Restarts)-1].Time}
+	added := streamRestart{First: stream.GetNextSequence(), Time: g.state.Restarts[len(g.state.Restarts)-1].Time}
 	if stream.findRestartBefore(added.First) < added.Time {
 		stream.Restarts = collections.AppendBounded(stream.Restarts, added, maxStreamRestartCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/routing"
@@ -277,8 +278,8 @@ func (g *Gateway) refreshRoute(stream *outStream, group *routeGroup) {
 }
 
 // addToGroup starts the timers for a message that has just made an attempt on the group's path.
-func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *savedMessage, deadline ir.Time) {
-	group.Unsettled.Add(message.sequence)
+func (g *Gateway) addToGroup(stream *outStream, group *routeGroup, message *backlog.Message, deadline ir.Time) {
+	group.Unsettled.Add(message.Sequence)
 	if !group.IsSettlement {
 		group.Expiry.At = min(group.Expiry.At, g.block.ScheduleAt(deadline+1))
 		group.Expiry.MinTimeout = min(group.Expiry.MinTimeout, deadline.Sub(g.block.Time))

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -115,8 +115,8 @@ func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
 func (g *Gateway) settleMessage(
 	stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet,
 ) *ir.Error {
-	message := g.loadMessage(stream, sequence)
-	header := message.decodeHeader()
+	message := stream.LoadMessage(sequence)
+	header := message.DecodeHeader()
 	if err := g.block.Batch.CheckPolicy(acknowledgement, &header.Policy); err != nil {
 		return err
 	}
@@ -140,26 +140,24 @@ func (g *Gateway) settleMessage(
 
 // finishMessage releases a message and calls its outcome callback.
 func (g *Gateway) finishMessage(
-	stream *outStream, group *routeGroup, message *savedMessage, header *ir.Header, outcome ir.Outcome,
+	stream *outStream, group *routeGroup, message *backlog.Message, header *ir.Header, outcome ir.Outcome,
 ) {
-	sequence := message.sequence
+	sequence := message.Sequence
 	g.trackConflict(stream, sequence, outcome.Verdict)
-	stream.Settled.Add(sequence, outcome.Verdict)
-	stream.Cancelled.Remove(sequence)
+	stream.Settle(sequence, outcome.Verdict)
 	delete(stream.heightCache, sequence)
 	group.remove(sequence)
-	if stream.Requested.CheckedRemove(sequence) {
-		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixLastAttempt, stream.Stream, sequence))
-	}
-	if sequence < stream.messages.First() {
-		g.block.Store.Delete(persist.GetMessageKey(persist.PrefixSpilled, stream.Stream, sequence))
-	}
 	if header.ChannelSequence > 0 {
 		g.settleOrdered(header, outcome.Verdict)
 	}
-	g.state.BacklogBytes -= message.getSize()
-	g.state.Shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.getSize())
+	g.state.BacklogBytes -= message.GetSize()
+	g.state.Shares.Backlog.ReleaseBytes(group.Owner, header.ID.Destination, message.GetSize())
 	g.block.Totals.Settled++
 	g.block.Emit(&event.Event{Kind: event.Settled, ID: header.ID, Verdict: outcome.Verdict})
-	g.host.RunOutcome(group.Owner, header, outcome, message.payload)
+	g.host.RunOutcome(group.Owner, header, outcome, message.Payload)
+}
+
+// releaseSettled frees the settled messages of stream.
+func (g *Gateway) releaseSettled(stream *outStream) {
+	stream.ReleaseSettled(g.state.Shares.Backlog.GetBound(stream.Stream.Destination, g.state.BacklogBytes))
 }

@@ -20,14 +20,12 @@ func (g *Gateway) getDeferredQueue(stream *outStream) statemachine.Queue {
 	return g.block.Store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
 }
 
-func (s *outStream) isSettling() bool { return s.DeferredCount > 0 }
-
 // receiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.
 func (g *Gateway) receiveAcknowledgement(packet *ir.Packet, header *ir.Header) (refusal *ir.Error) {
 	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSettlement))
 	id := ir.Stream{Source: g.block.LedgerID, Destination: header.ID.Source, Application: header.ID.Application}
 	stream := g.outStreams[id]
-	if stream == nil || !stream.isSettling() && !g.block.Work.IsSpent() {
+	if stream == nil || !stream.IsSettling() && !g.block.Work.IsSpent() {
 		var isComplete bool
 		if isComplete, refusal = g.applyAcknowledgement(stream, packet); isComplete {
 			return refusal
@@ -48,7 +46,7 @@ func (g *Gateway) continueSettlement() {
 	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkSettlement))
 	for index := range g.state.OutStreams {
 		stream := collections.GetRotated(g.state.OutStreams, index, g.block.Height)
-		for stream.isSettling() && !g.block.Work.IsSpent() {
+		for stream.IsSettling() && !g.block.Work.IsSpent() {
 			g.applyDeferredAcknowledgement(stream)
 		}
 		if stream.IsSpilling {

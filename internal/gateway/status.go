@@ -23,10 +23,10 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 }
 
 func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequence uint64) inspect.SourceStatus {
-	message := g.loadMessage(stream, sequence)
+	message := stream.LoadMessage(sequence)
 	status := inspect.SourceStatus{
-		Header: message.decodeHeader(), Attempts: []inspect.AttemptStatus{message.first},
-		PayloadSize: len(message.payload), Cancelling: stream.Cancelled.Contains(sequence),
+		Header: message.DecodeHeader(), Attempts: []inspect.AttemptStatus{message.First},
+		PayloadSize: len(message.Payload), Cancelling: stream.Cancelled.Contains(sequence),
 	}
 	if header := &status.Header; header.ChannelSequence > 1 {
 		channel := g.loadOutChannel(stream.Stream, header.Sender, header.Channel)
@@ -36,20 +36,20 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		}
 	}
 	status.Caller = group.getCaller(stream)
-	status.Cursor = inspect.UnsettledCursor{Height: message.first.Height, ID: status.Header.ID}
+	status.Cursor = inspect.UnsettledCursor{Height: message.First.Height, ID: status.Header.ID}
 	status.Digest, _ = g.findSentDigest(stream, sequence)
 	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()
 	last := group.getLastAttempt(message)
-	if requested := g.loadRequestedAttempt(stream, sequence); requested.Time >= last.Time {
+	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
 	if last.Number > 1 {
-		last.Kind = stream.getAttemptKind(sequence, last.Path)
+		last.Kind = stream.GetAttemptKind(sequence, last.Path)
 		status.Attempts = append(status.Attempts, last)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.block.Registry, last.Path))
 	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.block.Ledger.FinalityDelay)
-	status.OverdueAt = message.first.Time.Add(g.getRoundTrip(stream, message.first.Path) + g.block.Ledger.FinalityDelay)
+	status.OverdueAt = message.First.Time.Add(g.getRoundTrip(stream, message.First.Path) + g.block.Ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}

@@ -61,7 +61,7 @@ func (g *Gateway) serviceGroups() {
 
 func (g *Gateway) serviceGroup(stream *outStream, group *routeGroup) {
 	// A message whose acknowledgement only waits for the settlement budget is not overdue.
-	now, isSettling, wasResending := g.block.Time, stream.isSettling(), group.Retry.isResending(g.block.Time)
+	now, isSettling, wasResending := g.block.Time, stream.IsSettling(), group.Retry.isResending(g.block.Time)
 	if g.getIdleTestTime(stream, group) <= now {
 		g.testPreferredPath(stream, group)
 	}

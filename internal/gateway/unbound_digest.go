@@ -10,8 +10,8 @@ import (
 
 // computeSentDigest hashes an unsettled message, which takes a read of its payload.
 func (g *Gateway) computeSentDigest(stream *outStream, sequence uint64) ir.Hash {
-	message := g.loadMessage(stream, sequence)
-	return ir.HashMessage(g.block.Network, message.header, sha256.Sum256(message.payload))
+	message := stream.LoadMessage(sequence)
+	return ir.HashMessage(g.block.Network, message.Header, sha256.Sum256(message.Payload))
 }
 
 // storeUnboundDigests stores the digests that matching an acknowledgement needs of messages that were
@@ -59,6 +59,6 @@ func (g *Gateway) listMissingDigests(stream *outStream, ranges []ir.OutcomeRange
 // MigrateSentMessages records which messages were saved under rules version 1.
 func (g *Gateway) MigrateSentMessages() {
 	for _, stream := range g.state.OutStreams {
-		stream.UnboundThrough = stream.messages.Next() - 1
+		stream.UnboundThrough = stream.GetNextSequence() - 1
 	}
 }

@@ -40,13 +40,13 @@ type unsettledScan struct {
 func (g *Gateway) loadCursor(stream *outStream, sequence uint64, payloadBytes *int) inspect.UnsettledCursor {
 	height, isCached := stream.heightCache[sequence]
 	if !isCached {
-		message := g.loadMessage(stream, sequence)
-		if height = message.first.Height; len(message.payload) >= minCachedPayloadBytes {
+		message := stream.LoadMessage(sequence)
+		if height = message.First.Height; len(message.Payload) >= minCachedPayloadBytes {
 			if stream.heightCache == nil {
 				stream.heightCache = map[uint64]uint64{}
 			}
 			stream.heightCache[sequence] = height
-			*payloadBytes += len(message.payload)
+			*payloadBytes += len(message.Payload)
 		}
 	}
 	return inspect.UnsettledCursor{Height: height, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}}

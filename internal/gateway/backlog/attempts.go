@@ -1,0 +1,96 @@
+package backlog
+
+import (
+	"crypto/sha256"
+
+	"github.com/fallowmere/hopgate/event"
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// StartAttempt returns a new attempt over path, which any number of the stream's messages may make once each.
+func (s *SavedStream) StartAttempt(path ir.Path) inspect.AttemptStatus {
+	s.LastAttemptNumber++
+	return inspect.AttemptStatus{Number: s.LastAttemptNumber, Path: path, Height: s.block.Height, Time: s.block.Time}
+}
+
+// GetAttemptKind returns the kind of a message's next attempt over path.
+func (s *SavedStream) GetAttemptKind(sequence uint64, path ir.Path) ir.AttemptKind {
+	switch {
+	case path[0].IsSettlement():
+		return ir.KindExpire
+	case s.Cancelled.Contains(sequence):
+		return ir.KindCancel
+	}
+	return ir.KindDeliver
+}
+
+// cancelAfterFailure allows only cancel attempts of a message whose predecessor has failed. The
+// destination may have executed another message under that ID, and may have released its digest.
+// A deliver attempt whose watermark covers its predecessor therefore proves that the predecessor executed.
+func (s *SavedStream) cancelAfterFailure(message *Message) {
+	predecessor := message.DecodeHeader().Extension.Predecessor
+	if verdict := s.Settled.Get(predecessor); verdict != 0 && !verdict.IsExecuted() {
+		s.Cancelled.Add(message.Sequence)
+	}
+}
+
+// RepeatMessage makes a later attempt of message, unless its owner's share of the first outbox is full.
+func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt inspect.AttemptStatus) *ir.Error {
+	s.cancelAfterFailure(message)
+	attempt.Kind = s.GetAttemptKind(message.Sequence, attempt.Path)
+	size := links.GetPacketSize(message.Header, message.Payload)
+	if err := s.links.CheckOutboundShare(attempt.Path[0], owner, size); err != nil {
+		return err
+	}
+	s.block.Work.AddWork(block.MessageWork + int(size))
+	packet := s.EnqueueAttempt(owner, message, sha256.Sum256(message.Payload), attempt)
+	s.block.Totals.Retried++
+	s.block.Emit(&event.Event{
+		Kind:    event.Attempted,
+		ID:      ir.MessageID{Stream: s.Stream, Sequence: message.Sequence},
+		Attempt: block.DescribeAttempt(packet),
+	})
+	return nil
+}
+
+// EnqueueAttempt puts an attempt of message on its first link, at the cost of owner.
+func (s *SavedStream) EnqueueAttempt(owner string, message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
+	packet := ir.NewHashedPacket(s.block.Network, message.Header, message.Payload, payloadHash, ir.Attempt{
+		Number:  attempt.Number,
+		Kind:    attempt.Kind,
+		Path:    attempt.Path,
+		Settled: s.Settled.Watermark,
+	})
+	s.links.EnqueueOwnedPacket(packet, owner)
+	return packet
+}
+
+// MakeRequestedAttempt makes one attempt outside the group's schedule and records it for the status.
+func (s *SavedStream) MakeRequestedAttempt(owner string, sequence uint64, path ir.Path) *ir.Error {
+	attempt := s.StartAttempt(path)
+	if err := s.RepeatMessage(owner, s.LoadMessage(sequence), attempt); err != nil {
+		return err
+	}
+	s.Requested.Add(sequence)
+	record := attempt.Path.Append(persist.EncodeFields(attempt.Number, attempt.Height, uint64(attempt.Time)))
+	s.block.Store.Set(persist.GetMessageKey(persist.PrefixLastAttempt, s.Stream, sequence), record)
+	return nil
+}
+
+// LoadRequestedAttempt returns the last attempt that a client asked for, or the zero value.
+func (s *SavedStream) LoadRequestedAttempt(sequence uint64) inspect.AttemptStatus {
+	if !s.Requested.Contains(sequence) {
+		return inspect.AttemptStatus{}
+	}
+	reader := wire.NewReader(s.block.Store.Get(persist.GetMessageKey(persist.PrefixLastAttempt, s.Stream, sequence)))
+	attempt := inspect.AttemptStatus{
+		Number: reader.Uint(), Height: reader.Uint(), Time: ir.ReadTime(reader), Path: ir.ReadPath(reader),
+	}
+	persist.CheckStored(reader.Finish())
+	return attempt
+}
