@@ -7,6 +7,8 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
+	"github.com/fallowmere/hopgate/internal/inspect"
 )
 
 // SetProducerLimits sets the limits until the end of t, which must not be parallel.
@@ -41,8 +43,9 @@ func (g *Gateway) CountHeldShares() int {
 
 // EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
 func (g *Gateway) EarnRetryCredits(owner string) uint64 {
-	for range maxRetryTokens {
-		g.addRetryCredit(owner, &backlog.Message{})
+	group := &routegroup.Group{Key: routegroup.Key{Owner: owner}}
+	for range routegroup.MaxRetryTokens {
+		g.retry.RewardRetry(group, &backlog.Message{First: inspect.AttemptStatus{Number: 2}}, 2)
 	}
 	return g.state.Shares.RetryCredits.Used[owner]
 }

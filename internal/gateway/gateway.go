@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -57,6 +58,7 @@ type Gateway struct {
 	producers   *producers.Table
 	host        *apphost.Host
 	destination *destination.Destination
+	retry       *routegroup.Scheduler
 	current     blockState
 	outStreams  map[ir.Stream]*outStream
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
@@ -96,6 +98,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	}
 	g.host.SetSender(&handlerSender{gateway: g})
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
+	g.retry = routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
 	for _, stream := range g.state.OutStreams {
 		g.attachOutStream(stream)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -84,7 +85,7 @@ func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.L
 
 // canAvoidLink reports whether the stream's application allows a path without link, with a floor up to maxFloor.
 func (g *Gateway) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Duration) bool {
-	request := g.newRouteRequest(stream, &routeGroup{})
+	request := g.retry.NewRouteRequest(&stream.GroupedStream, &routegroup.Group{})
 	request.CountSteps = func(int) {}
 	getPenalty := func(route routing.Route) int { return slices.Index(route.Path.Links(), link) + 1 }
 	alternate, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
@@ -74,8 +75,8 @@ func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, erro
 func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.OutcomeRange {
 	for _, outcomes := range ranges {
 		if outcomes.Verdict == ir.VerdictDeferred {
-			isAffected := func(group *routeGroup) bool {
-				return group.acceptsDeferral() && group.hasUnsettled(outcomes)
+			isAffected := func(group *routegroup.Group) bool {
+				return group.AcceptsDeferral() && group.HasUnsettled(outcomes)
 			}
 			if slices.ContainsFunc(s.Groups, isAffected) {
 				matched = append(matched, outcomes)
@@ -88,20 +89,12 @@ func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.Outcom
 			matched, first = append(matched, outcomes), first+outcomes.Count
 		}
 		unknown := ir.OutcomeRange{First: first, Count: end - first, Outcome: ir.Outcome{Verdict: ir.VerdictUnknown}}
-		isAffected := func(group *routeGroup) bool { return !group.NeedsResolution && group.hasUnsettled(unknown) }
+		isAffected := func(group *routegroup.Group) bool { return !group.NeedsResolution && group.HasUnsettled(unknown) }
 		if first < end && slices.ContainsFunc(s.Groups, isAffected) {
 			matched = append(matched, unknown)
 		}
 	}
 	return matched
-}
-
-func (group *routeGroup) hasUnsettled(outcomes ir.OutcomeRange) bool {
-	if hasFirst := group.Unsettled.Contains(outcomes.First); hasFirst || outcomes.Count == 1 {
-		return hasFirst
-	}
-	next := group.Unsettled.List(outcomes.First, 1)
-	return len(next) > 0 && next[0] < outcomes.First+outcomes.Count
 }
 
 // matchCommitment returns the outcomes of a group with a commitment. A group that it skips settles later:
@@ -145,7 +138,7 @@ func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, pack
 	var refusal *ir.Error
 	for _, group := range stream.Groups {
 		g.block.Work.AddWork(block.StepWork * len(ranges))
-		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.hasUnsettled) {
+		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.HasUnsettled) {
 			if refusal = g.block.Batch.CheckPolicy(packet, &group.Policy); refusal == nil {
 				return true, nil
 			}
@@ -159,7 +152,7 @@ func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, b
 	if digest, isStored := stream.Digests.Get(sequence); isStored || sequence > stream.UnboundThrough {
 		return digest, isStored
 	}
-	if stream.findGroup(sequence) == nil {
+	if stream.FindGroup(sequence) == nil {
 		return ir.Hash{}, false
 	}
 	return g.computeSentDigest(stream, sequence), true

@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -50,7 +51,7 @@ func (g *Gateway) loadOutChannel(stream ir.Stream, sender, channel string) outCh
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
 	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= g.block.Ledger.Incarnation.GetOffset() {
-		if isIdleV1 := !c.isCounted && g.outStreams[stream].findGroup(c.last) == nil; !isIdleV1 || !g.block.HasRulesV3() {
+		if isIdleV1 := !c.isCounted && g.outStreams[stream].FindGroup(c.last) == nil; !isIdleV1 || !g.block.HasRulesV3() {
 			c.next, c.last = 0, 0
 		}
 	}
@@ -79,8 +80,8 @@ func (g *Gateway) removeOutChannel(c *outChannel) {
 // predecessor, or nil if that is settled.
 func (g *Gateway) planOrderedSend(
 	plan *sendPlan, stream *outStream, header *ir.Header, c *outChannel,
-) (*routeGroup, *ir.Error) {
-	var group *routeGroup
+) (*routegroup.Group, *ir.Error) {
+	var group *routegroup.Group
 	var digest ir.Hash
 	if earlier := plan.findChannelEnd(stream, header.Channel); earlier != nil {
 		*c, group = earlier.channel, earlier.group
@@ -92,7 +93,7 @@ func (g *Gateway) planOrderedSend(
 		if err := g.checkOutChannel(plan, c, header); err != nil {
 			return nil, err
 		}
-		group = stream.findGroup(c.last)
+		group = stream.FindGroup(c.last)
 		if !c.isCounted && !g.block.HasRulesV1() {
 			plan.newChannelCount++
 			if group == nil { // rules version 1 kept the record of an idle channel

@@ -1,18 +1,15 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // outStream is the source's side of a stream.
 type outStream struct {
-	backlog.SavedStream
-	// Every unsettled message is in exactly one group.
-	Groups []*routeGroup `json:"Lanes"`
+	routegroup.GroupedStream
 	// Digests has those of the unsettled and the recently settled messages above UnboundThrough.
 	Digests seqset.DigestLog
 	// UnboundThrough is the last sequence that was saved under rules version 1.
@@ -25,8 +22,6 @@ type outStream struct {
 	HighestReported uint64 `json:",omitempty"`
 	// Matched has the outcomes that are left of the acknowledgement that is being applied.
 	Matched []ir.OutcomeRange `json:",omitempty"`
-	// IsUnreachable is set from the timeout of an expire attempt until the stream's next acknowledgement.
-	IsUnreachable bool `json:",omitempty"`
 	// Restarts has the first sequence after each of the ledger's last restarts.
 	Restarts []streamRestart `json:",omitempty"`
 
@@ -36,13 +31,14 @@ type outStream struct {
 
 func (g *Gateway) attachOutStream(stream *outStream) {
 	stream.Attach(g.block, g.links)
+	g.retry.AddStream(&stream.GroupedStream)
 	stream.Digests.Attach(g.block.Store, stream.Stream)
 	g.outStreams[stream.Stream] = stream
 }
 
 func (g *Gateway) openOutStream(id ir.Stream) *outStream {
 	if g.outStreams[id] == nil {
-		stream := &outStream{SavedStream: backlog.NewSavedStream(id)}
+		stream := &outStream{GroupedStream: routegroup.GroupedStream{SavedStream: backlog.NewSavedStream(id)}}
 		g.state.OutStreams = append(g.state.OutStreams, stream)
 		g.attachOutStream(stream)
 		g.skipTo(stream, g.block.Ledger.Incarnation.GetOffset()+1)
@@ -58,13 +54,4 @@ func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.block.Ledger.Name, g.block.Registry.FormatMessageID(id))
 	}
 	return stream, nil
-}
-
-// findGroup returns the group of sequence, or nil if it is not unsettled.
-func (s *outStream) findGroup(sequence uint64) *routeGroup {
-	hasSequence := func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }
-	if index := slices.IndexFunc(s.Groups, hasSequence); index >= 0 {
-		return s.Groups[index]
-	}
-	return nil
 }

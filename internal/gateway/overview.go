@@ -46,7 +46,7 @@ func (g *Gateway) describeStream(stream *outStream) inspect.Stream {
 		if group.NeedsResolution {
 			described.NeedsResolution += group.Unsettled.GetCardinality()
 		}
-		since := group.Retry.OverdueSince
+		since := group.GetOverdueSince()
 		if since != 0 && (described.OverdueSince == 0 || since < described.OverdueSince) {
 			described.OverdueSince = since
 		}

@@ -1,31 +1,14 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
-
-	"github.com/fallowmere/hopgate/internal/gateway/block"
-	"github.com/fallowmere/hopgate/internal/gateway/links"
-	"github.com/fallowmere/hopgate/internal/gateway/quota"
-	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// maxRequestedPaths bounds the pinned paths for which a group has requests.
-const maxRequestedPaths = 8
-
-// attemptRequest is the messages of a group that a client has asked to cancel or retry over one path,
-// and that have not made that attempt yet. Repeated requests for a message thus cause one attempt.
-type attemptRequest struct {
-	// Path is zero for the group's route.
-	Path      ir.Path
-	Sequences seqset.Set
-}
-
 // findUnsettledMessage returns the stream and the route group of an unsettled message.
-func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routegroup.Group, *ir.Error) {
 	stream, err := g.findOutStream(id)
 	if err != nil {
 		return nil, nil, err
@@ -34,11 +17,11 @@ func (g *Gateway) findUnsettledMessage(id ir.MessageID) (*outStream, *routeGroup
 		return nil, nil, ir.Errorf(ir.CodeAlreadySettled, "%s has its outcome: %s",
 			g.block.Registry.FormatMessageID(id), verdict)
 	}
-	return stream, stream.findGroup(id.Sequence), nil
+	return stream, stream.FindGroup(id.Sequence), nil
 }
 
 // findOwnMessage returns the stream and the group of an unsettled message that client may cancel or retry.
-func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routeGroup, *ir.Error) {
+func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*outStream, *routegroup.Group, *ir.Error) {
 	stream, group, err := g.findUnsettledMessage(id)
 	if err == nil {
 		err = g.checkNotSuspended(group, id)
@@ -52,7 +35,7 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 	}
 	switch {
 	case client.Administrator || client.Name == sender:
-	case !g.block.HasRulesV4() || client.Name != group.getCaller(stream):
+	case !g.block.HasRulesV4() || client.Name != group.GetCaller(stream.Stream.Application):
 		return nil, nil, ir.Errorf(ir.CodeUnauthorized,
 			"only the sender of %s or an administrator may cancel or retry it", g.block.Registry.FormatMessageID(id))
 	case !g.allowsCallerCancel(stream, id.Sequence):
@@ -61,17 +44,9 @@ func (g *Gateway) findOwnMessage(client *registry.Client, id ir.MessageID) (*out
 			id.Application, g.block.Registry.FormatMessageID(id))
 	}
 	if group.IsRouteStale {
-		g.refreshRoute(stream, group)
+		g.retry.RefreshRoute(&stream.GroupedStream, group)
 	}
 	return stream, group, nil
-}
-
-// getCaller returns the client that owns the group's messages if their application sent them, and otherwise "".
-func (group *routeGroup) getCaller(stream *outStream) string {
-	if group.Sender != "" || group.Owner == quota.FormatApplicationOwner(stream.Stream.Application) {
-		return ""
-	}
-	return group.Owner
 }
 
 // allowsCallerCancel reports whether the caller of an unsettled message may cancel it. No caller may cancel an
@@ -85,7 +60,7 @@ func (g *Gateway) allowsCallerCancel(stream *outStream, sequence uint64) bool {
 func (g *Gateway) cancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
 	stream, group, err := g.findOwnMessage(client, id)
 	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && group.NoPath == nil {
-		_ = g.requestAttempt(stream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
+		_ = g.retry.RequestAttempt(&stream.GroupedStream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
 	}
 	return err
 }
@@ -97,7 +72,7 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 	}
 	var pinned routing.Route
 	if err = group.NoPath; len(retry.Via) > 0 && !group.IsSettlement {
-		request := g.newRouteRequest(stream, group)
+		request := g.retry.NewRouteRequest(&stream.GroupedStream, group)
 		request.Via = retry.Via
 		pinned, err = routing.Find(g.block.Registry, request)
 	}
@@ -110,39 +85,5 @@ func (g *Gateway) retryMessage(client *registry.Client, retry *ir.Retry) *ir.Err
 		}
 		g.chargeSendRate(client.Name)
 	}
-	return g.requestAttempt(stream, group, retry.ID.Sequence, pinned.Path)
-}
-
-// requestAttempt queues an attempt over path, or over the group's route if path is zero.
-func (g *Gateway) requestAttempt(stream *outStream, group *routeGroup, sequence uint64, path ir.Path) *ir.Error {
-	if g.block.HasRulesV1() {
-		return stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(path, group.Route.Path))
-	}
-	if err := g.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, links.PacketOverhead); err != nil {
-		return err
-	}
-	index := slices.IndexFunc(group.Requests, func(request *attemptRequest) bool { return request.Path == path })
-	if index < 0 {
-		if index = len(group.Requests); index >= maxRequestedPaths && path.Len() > 0 {
-			return ir.Errorf(ir.CodeBacklogFull, "retries over %d other paths are waiting; retry later", index)
-		}
-		group.Requests = append(group.Requests, &attemptRequest{Path: path})
-	}
-	group.Requests[index].Sequences.Add(sequence)
-	return nil
-}
-
-// makeRequestedAttempts serves the group's requests until the block's budget is spent.
-func (g *Gateway) makeRequestedAttempts(stream *outStream, group *routeGroup) {
-	for len(group.Requests) > 0 && !g.block.Work.IsSpent() {
-		request := group.Requests[0]
-		sequence := request.Sequences.Minimum()
-		if request.Sequences.Remove(sequence); request.Sequences.IsEmpty() {
-			group.Requests = slices.Delete(group.Requests, 0, 1)
-		}
-		g.block.Work.AddWork(block.KeyWork)
-		if group.Unsettled.Contains(sequence) && (group.NoPath == nil || request.Path.Len() > 0) {
-			_ = stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(request.Path, group.Route.Path)) // a refused attempt counts as lost
-		}
-	}
+	return g.retry.RequestAttempt(&stream.GroupedStream, group, retry.ID.Sequence, pinned.Path)
 }

@@ -1,35 +1,15 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// suspendMessage moves a message whose outcome is unknown to its owner's group without timers. It
-// may have executed, so neither its deadline nor a client may fail it.
-func (g *Gateway) suspendMessage(stream *outStream, group *routeGroup, sequence uint64) {
-	if group.NeedsResolution {
-		return
-	}
-	index := slices.IndexFunc(stream.Groups, func(other *routeGroup) bool {
-		return other.NeedsResolution && other.hasSameOwner(&group.groupKey)
-	})
-	if index < 0 {
-		suspended := newRouteGroup(group.getOwnerKey())
-		suspended.NeedsResolution = true
-		index, stream.Groups = len(stream.Groups), append(stream.Groups, suspended)
-	}
-	group.remove(sequence)
-	stream.Groups[index].Unsettled.Add(sequence)
-	g.block.Emit(&event.Event{Kind: event.OutcomeUnknown, ID: ir.MessageID{Stream: stream.Stream, Sequence: sequence}})
-}
-
 // checkNotSuspended refuses a client's attempt of a message whose outcome is unknown.
-func (g *Gateway) checkNotSuspended(group *routeGroup, id ir.MessageID) *ir.Error {
+func (g *Gateway) checkNotSuspended(group *routegroup.Group, id ir.MessageID) *ir.Error {
 	if !group.NeedsResolution {
 		return nil
 	}

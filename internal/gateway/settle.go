@@ -7,6 +7,7 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -21,12 +22,7 @@ func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (is
 		}
 		var ranges []ir.OutcomeRange
 		if ranges, refusal = g.matchAcknowledgement(stream, packet); refusal == nil && stream != nil {
-			stream.IsUnreachable = false
-			// An expiry may have settled the messages already.
-			for _, group := range stream.Groups {
-				g.confirmCandidate(stream, group, packet.Attempt.Path.Reverse())
-				g.selectPendingRoute(stream, group, packet.Attempt.Path.Reverse())
-			}
+			g.retry.StartAcknowledgement(&stream.GroupedStream, packet.Attempt.Path.Reverse())
 		}
 		if ranges == nil {
 			return true, refusal
@@ -36,9 +32,7 @@ func (g *Gateway) applyAcknowledgement(stream *outStream, packet *ir.Packet) (is
 	refusal = cmp.Or(g.settleMatched(stream, packet), refusal)
 	if isComplete = len(stream.Matched) == 0; isComplete {
 		stream.Matched = nil
-		for _, group := range stream.Groups {
-			g.confirmPath(stream, group, packet.Attempt.Path.Reverse(), packet.Attempt.Number)
-		}
+		g.retry.FinishAcknowledgement(&stream.GroupedStream, packet.Attempt.Path.Reverse(), packet.Attempt.Number)
 	}
 	g.releaseSettled(stream)
 	return isComplete, refusal
@@ -59,7 +53,7 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 			if g.block.Work.IsSpent() {
 				return refusal
 			}
-			g.applyDropNotice(stream, *outcomes, path)
+			g.retry.ApplyDropNotice(&stream.GroupedStream, *outcomes, path)
 			continue
 		}
 		end := outcomes.First + outcomes.Count
@@ -68,18 +62,18 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 				outcomes.First, outcomes.Count = sequence, end-sequence
 				return refusal
 			}
-			hasSequence := func(group *routeGroup) bool { return group.Unsettled.Contains(sequence) }
+			hasSequence := func(group *routegroup.Group) bool { return group.Unsettled.Contains(sequence) }
 			if index < 0 || !hasSequence(groups[index]) { // consecutive sequences mostly share a group
 				g.block.Work.AddWork(block.StepWork * len(groups))
 				index = slices.IndexFunc(groups, hasSequence)
 			}
 			if index < 0 {
-				sequence = findUnsettled(groups, sequence, end)
+				sequence = routegroup.FindUnsettled(groups, sequence, end)
 				continue
 			}
 			group := groups[index]
 			// This needs the group's retry state, which the settlement of its last message clears.
-			g.shareFailover(stream, group, path)
+			g.retry.ShareFailover(&stream.GroupedStream, group, path)
 			if err := g.settleMessage(stream, group, sequence, outcomes.Outcome, packet); err != nil {
 				refusal, groups, index = err, slices.Delete(groups, index, index+1), -1
 			}
@@ -87,33 +81,17 @@ func (g *Gateway) settleMatched(stream *outStream, packet *ir.Packet) (refusal *
 				stream.Settled.Get(sequence) != 0 {
 				released = append(released, sequence)
 			}
-			if path == group.Route.Path {
-				group.Retry.HighestAcknowledged = max(group.Retry.HighestAcknowledged, sequence)
-				group.Retry.AcknowledgedAt = g.block.Time
-			}
-			if extension := &group.Retry.Extension; path == extension.FailedPath {
-				extension.FailedPath = ir.Path{}
-			}
+			g.retry.RecordOutcome(group, sequence, path)
 			sequence++
 		}
 	}
 	return refusal
 }
 
-// findUnsettled returns the lowest sequence of groups in [first, end), or end.
-func findUnsettled(groups []*routeGroup, first, end uint64) uint64 {
-	for _, group := range groups {
-		if next := group.Unsettled.List(first, 1); len(next) > 0 {
-			end = min(end, next[0])
-		}
-	}
-	return end
-}
-
 // settleMessage applies a matched outcome, unless the message's own policy does not accept the path of
 // the acknowledgement.
 func (g *Gateway) settleMessage(
-	stream *outStream, group *routeGroup, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet,
+	stream *outStream, group *routegroup.Group, sequence uint64, outcome ir.Outcome, acknowledgement *ir.Packet,
 ) *ir.Error {
 	message := stream.LoadMessage(sequence)
 	header := message.DecodeHeader()
@@ -121,32 +99,30 @@ func (g *Gateway) settleMessage(
 		return err
 	}
 	if outcome.Verdict == ir.VerdictDeferred {
-		g.applyDeferralNotice(stream, group, message, header.Deadline)
+		g.retry.ApplyDeferralNotice(&stream.GroupedStream, group, message, header.Deadline)
 		return nil
 	}
-	if number := group.getLastAttempt(message).Number; number > 1 && acknowledgement.Attempt.Number >= number {
-		g.addRetryCredit(group.Owner, message)
-	}
+	g.retry.RewardRetry(group, message, acknowledgement.Attempt.Number)
 	if outcome.Verdict == ir.VerdictUnknown {
-		g.suspendMessage(stream, group, sequence)
+		g.retry.SuspendMessage(&stream.GroupedStream, group, sequence)
 	} else {
 		g.finishMessage(stream, group, message, &header, outcome)
 	}
 	if outcome.Verdict == ir.VerdictExpired {
-		g.avoidExpiredPath(stream, &group.groupKey, message, header.Deadline)
+		g.retry.AvoidExpiredPath(&stream.GroupedStream, group, message, header.Deadline)
 	}
 	return nil
 }
 
 // finishMessage releases a message and calls its outcome callback.
 func (g *Gateway) finishMessage(
-	stream *outStream, group *routeGroup, message *backlog.Message, header *ir.Header, outcome ir.Outcome,
+	stream *outStream, group *routegroup.Group, message *backlog.Message, header *ir.Header, outcome ir.Outcome,
 ) {
 	sequence := message.Sequence
 	g.trackConflict(stream, sequence, outcome.Verdict)
 	stream.Settle(sequence, outcome.Verdict)
 	delete(stream.heightCache, sequence)
-	group.remove(sequence)
+	group.Remove(sequence)
 	if header.ChannelSequence > 0 {
 		g.settleOrdered(header, outcome.Verdict)
 	}

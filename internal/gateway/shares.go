@@ -3,7 +3,7 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
-	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -13,16 +13,13 @@ import (
 // message from an outcome callback has the owner of the settled message, and one from any other handler
 // belongs to its application. What was stored under rules version 1 has the owner "".
 type shares struct {
+	routegroup.RetryShares
 	producers.ClientShares
 	Backlog quota.Backlog `json:",omitzero"`
-	// Groups counts the routeGroup.PoolCost of each owner's groups.
-	Groups share.Quota `json:",omitzero"`
-	// Sends divides the ledger's RateLimit. The others divide retryRate and timerRate.
-	Sends, Retries, Timers quota.SharedRate `json:",omitzero"`
+	// Sends divides the ledger's RateLimit.
+	Sends quota.SharedRate `json:",omitzero"`
 	// Links divides the getLinkRate of each link that is or was a bottleneck.
 	Links map[ir.LinkID]*quota.SharedRate `json:",omitempty"`
-	// RetryCredits has the retry tokens that each owner has earned by resends that settled.
-	RetryCredits share.Quota `json:",omitzero"`
 	// Refusals divides refusalLogRate.
 	Refusals quota.SharedRate `json:",omitzero"`
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/share"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -18,6 +19,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	retryGroupsState
 	destinationState
 	hostState
 	producersState
@@ -35,10 +37,10 @@ type state struct {
 	OwnedChannels share.Quota
 
 	BacklogBytes, ChannelCount uint64
-	// SendBudget and RetryBudget apply under rules version 1.
-	SendBudget, RetryBudget quota.TokenBucket
-	Shares                  shares `json:",omitzero"`
-	PrunedAt                ir.Time
+	// SendBudget applies under rules version 1.
+	SendBudget quota.TokenBucket
+	Shares     shares `json:",omitzero"`
+	PrunedAt   ir.Time
 
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
@@ -65,4 +67,5 @@ type (
 	producersState   = producers.State
 	hostState        = apphost.State
 	destinationState = destination.State
+	retryGroupsState = routegroup.State
 )

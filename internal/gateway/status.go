@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
@@ -19,10 +20,10 @@ func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Er
 			IsResolved: stream.Resolved.Contains(id.Sequence), SavedAfter: stream.findRestartBefore(id.Sequence),
 		}, nil
 	}
-	return g.describeUnsettled(stream, stream.findGroup(id.Sequence), id.Sequence), nil
+	return g.describeUnsettled(stream, stream.FindGroup(id.Sequence), id.Sequence), nil
 }
 
-func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequence uint64) inspect.SourceStatus {
+func (g *Gateway) describeUnsettled(stream *outStream, group *routegroup.Group, sequence uint64) inspect.SourceStatus {
 	message := stream.LoadMessage(sequence)
 	status := inspect.SourceStatus{
 		Header: message.DecodeHeader(), Attempts: []inspect.AttemptStatus{message.First},
@@ -35,11 +36,11 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 			status.ChannelClosedBy, status.Cancelling = channel.last, false
 		}
 	}
-	status.Caller = group.getCaller(stream)
+	status.Caller = group.GetCaller(stream.Stream.Application)
 	status.Cursor = inspect.UnsettledCursor{Height: message.First.Height, ID: status.Header.ID}
 	status.Digest, _ = g.findSentDigest(stream, sequence)
-	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.isDeferred()
-	last := group.getLastAttempt(message)
+	status.NeedsResolution, status.IsDeferred = group.NeedsResolution, group.IsDeferred()
+	last := group.GetLastAttempt(message)
 	if requested := stream.LoadRequestedAttempt(sequence); requested.Time >= last.Time {
 		last = requested
 	}
@@ -48,8 +49,8 @@ func (g *Gateway) describeUnsettled(stream *outStream, group *routeGroup, sequen
 		status.Attempts = append(status.Attempts, last)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(g.block.Registry, last.Path))
-	status.SettleBy = last.Time.Add(g.getRoundTrip(stream, last.Path) + g.block.Ledger.FinalityDelay)
-	status.OverdueAt = message.First.Time.Add(g.getRoundTrip(stream, message.First.Path) + g.block.Ledger.FinalityDelay)
+	status.SettleBy = last.Time.Add(g.retry.GetRoundTrip(&stream.GroupedStream, last.Path) + g.block.Ledger.FinalityDelay)
+	status.OverdueAt = message.First.Time.Add(g.retry.GetRoundTrip(&stream.GroupedStream, message.First.Path) + g.block.Ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
@@ -90,7 +91,7 @@ func (g *Gateway) ReadUnsettledPage(
 	var scans []*unsettledScan
 	payloadBytes := 0
 	loadStatus := func(scan *unsettledScan, sequence uint64) {
-		status := g.describeUnsettled(scan.stream, scan.stream.findGroup(sequence), sequence)
+		status := g.describeUnsettled(scan.stream, scan.stream.FindGroup(sequence), sequence)
 		scan.status, scan.cursor = &status, status.Cursor
 		payloadBytes += status.PayloadSize
 	}
@@ -120,11 +121,11 @@ func (g *Gateway) ReadUnsettledPage(
 		if oldest.status == nil {
 			loadStatus(oldest, page.Next.ID.Sequence)
 		}
-		group := oldest.stream.findGroup(page.Next.ID.Sequence)
+		group := oldest.stream.FindGroup(page.Next.ID.Sequence)
 		switch {
 		case !filter.OverdueOnly || group.IsSettlement || oldest.status.OverdueAt < now:
 			page.Statuses = append(page.Statuses, *oldest.status)
-		case now.Sub(oldest.status.Attempts[0].Time) <= overdueSlack:
+		case now.Sub(oldest.status.Attempts[0].Time) <= routegroup.OverdueSlack:
 			// No round trip is shorter, so the group's later messages are not overdue, whatever paths they took.
 			oldest.sequences.AndNot(&group.Unsettled.Bitmap)
 		default:

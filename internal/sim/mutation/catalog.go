@@ -80,7 +80,7 @@ func listPromiseBugs() []Mutation {
 		newMutation("repeated_transaction_applied", getCheck(audit.RuleSavedTwice),
 			disableCondition("internal/gateway/producers/producer.go", "if", "transaction.Sequence <= p.last")),
 		newMutation("no_retry", sim.CheckSettlement,
-			Edit{Path: "internal/gateway/timers.go", Old: "g.checkGroup(stream, group)",
+			Edit{Path: "internal/gateway/routegroup/timers.go", Old: "s.checkGroup(stream, group)",
 				New: "group.CheckAt = ir.Never"}),
 		newMutation("unconfirmed_read", sim.CheckStaleRead,
 			Edit{Path: "internal/ledger/read.go",

@@ -17,7 +17,7 @@ func listIncidentBugs() []Mutation {
 		newMutation("status_ignores_digest", sim.CheckFalseOutcome,
 			Edit{Path: "internal/inspect/digest.go", Old: "case isAny || own == digest:", New: "case true:"}),
 		newMutation("unknown_outcome_fails", sim.CheckFalseOutcome,
-			editGateway("settle.go", "g.suspendMessage(stream, group, sequence)",
+			editGateway("settle.go", "g.retry.SuspendMessage(&stream.GroupedStream, group, sequence)",
 				"g.finishMessage(stream, group, message, &header, ir.Outcome{Verdict: ir.VerdictExpired})")),
 		newMutation("deferral_counts_as_execution", sim.CheckFalseOutcome,
 			editGateway("destination/execute.go", "return waitApplication, nil",

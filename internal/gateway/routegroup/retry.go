@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
@@ -11,7 +11,7 @@ import (
 const (
 	// An attempt is overdue this long after its acknowledgement was expected. The slack covers a
 	// leader change or a relayer failover, neither of which should cause a retry.
-	overdueSlack, overdueSlackPerHop ir.Duration = 2000, 250
+	OverdueSlack, overdueSlackPerHop ir.Duration = 2000, 250
 	maxBackoff                                   = 30 * ir.Second
 	// maxCongestionDelay is how much longer a path may take while it still settles messages in order.
 	// Resending what a congested path has only delayed would add to the congestion.
@@ -67,35 +67,35 @@ func (r *retryState) isResending(now ir.Time) bool {
 	return r.Resend != nil && (r.Resend.FailsAt == 0 || now < r.Resend.FailsAt)
 }
 
-// getRoundTrip returns the block time from an attempt over path until it is overdue.
-func (g *Gateway) getRoundTrip(stream *outStream, path ir.Path) ir.Duration {
-	floor := routing.GetFloor(g.block.Registry, path)
-	ends := g.block.Ledger.FinalityDelay + g.block.Registry.GetLedger(stream.Stream.Destination).FinalityDelay
-	return 2*(floor+g.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + getOverdueSlack(path, floor)
+// GetRoundTrip returns the block time from an attempt over path until it is overdue.
+func (s *Scheduler) GetRoundTrip(stream *GroupedStream, path ir.Path) ir.Duration {
+	floor := routing.GetFloor(s.block.Registry, path)
+	ends := s.block.Ledger.FinalityDelay + s.block.Registry.GetLedger(stream.Stream.Destination).FinalityDelay
+	return 2*(floor+s.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + getOverdueSlack(path, floor)
 }
 
 // getOverdueSlack returns the part of the round trip that follows the expected time of the acknowledgement.
 func getOverdueSlack(path ir.Path, floor ir.Duration) ir.Duration {
-	return overdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
+	return OverdueSlack + overdueSlackPerHop*ir.Duration(path.Len()) + floor/20
 }
 
 // sumBlockIntervals adds up the configured block intervals of the ledgers on path. The slack covers the default ones.
-func (g *Gateway) sumBlockIntervals(path ir.Path) ir.Duration {
-	if !g.block.HasRulesV3() {
+func (s *Scheduler) sumBlockIntervals(path ir.Path) ir.Duration {
+	if !s.block.HasRulesV3() {
 		return 0
 	}
-	sum := g.block.Ledger.BlockInterval
+	sum := s.block.Ledger.BlockInterval
 	for _, link := range path.Links() {
-		sum += g.block.Registry.GetProfile(link).To.BlockInterval
+		sum += s.block.Registry.GetProfile(link).To.BlockInterval
 	}
 	return sum
 }
 
 // getBackoff returns the extra wait for an attempt over path. It grows with that path's own failures and blocked
 // probes, so a group searches its untried paths without delay.
-func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
+func (group *Group) getBackoff(path ir.Path) ir.Duration {
 	failureCount := group.Retry.FailureCount - group.Retry.AnsweredCount
-	if !group.IsSettlement && !group.isDeferred() {
+	if !group.IsSettlement && !group.IsDeferred() {
 		failureCount = min(failureCount, group.Failover.getFailureCount(path)+group.Retry.BlockedProbeCount)
 	}
 	if failureCount <= 2 {
@@ -104,9 +104,9 @@ func (group *routeGroup) getBackoff(path ir.Path) ir.Duration {
 	return min(ir.Second<<min(failureCount-3, 16), maxBackoff)
 }
 
-// getLastAttempt returns the last attempt that the group's schedule made of message. For a completed
+// GetLastAttempt returns the last attempt that the group's schedule made of message. For a completed
 // resend, the height and time are those of its end.
-func (group *routeGroup) getLastAttempt(message *backlog.Message) inspect.AttemptStatus {
+func (group *Group) GetLastAttempt(message *backlog.Message) inspect.AttemptStatus {
 	for _, pass := range []*retryPass{group.Retry.Resend, group.Retry.Probe, group.Retry.Resent} {
 		if pass != nil && message.Sequence < pass.Next && !pass.skipsMessage(message) {
 			return pass.Attempt
@@ -120,34 +120,34 @@ func (group *routeGroup) getLastAttempt(message *backlog.Message) inspect.Attemp
 	return message.First
 }
 
-func (g *Gateway) getDueTime(stream *outStream, group *routeGroup, attempt inspect.AttemptStatus) ir.Time {
-	return attempt.Time.Add(g.getAttemptTimeout(stream, group, attempt.Path) + group.getBackoff(attempt.Path))
+func (s *Scheduler) getDueTime(stream *GroupedStream, group *Group, attempt inspect.AttemptStatus) ir.Time {
+	return attempt.Time.Add(s.getAttemptTimeout(stream, group, attempt.Path) + group.getBackoff(attempt.Path))
 }
 
-// getAttemptTimeout is getRoundTrip, without the block intervals if the group's timeouts leave no time for them.
-func (g *Gateway) getAttemptTimeout(stream *outStream, group *routeGroup, path ir.Path) ir.Duration {
-	timeout := g.getRoundTrip(stream, path)
+// getAttemptTimeout is GetRoundTrip, without the block intervals if the group's timeouts leave no time for them.
+func (s *Scheduler) getAttemptTimeout(stream *GroupedStream, group *Group, path ir.Path) ir.Duration {
+	timeout := s.GetRoundTrip(stream, path)
 	if group.Expiry.MinTimeout < 4*timeout {
-		timeout -= 2 * g.sumBlockIntervals(path)
+		timeout -= 2 * s.sumBlockIntervals(path)
 	}
 	return timeout
 }
 
 // checkGroup continues a resend, or probes if the group's oldest message is overdue.
-func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
-	retry, now := &group.Retry, g.block.Time
+func (s *Scheduler) checkGroup(stream *GroupedStream, group *Group) {
+	retry, now := &group.Retry, s.block.Time
 	if retry.isResending(now) {
-		g.continueResend(stream, group)
+		s.continueResend(stream, group)
 		return
 	}
 	if resend := retry.Resend; resend != nil {
-		resend.Attempt.Time = resend.FailsAt.Add(-g.getRoundTrip(stream, resend.Attempt.Path))
+		resend.Attempt.Time = resend.FailsAt.Add(-s.GetRoundTrip(stream, resend.Attempt.Path))
 		retry.Probe, retry.Resend = resend, nil
 	}
 	oldest := stream.LoadMessage(group.Unsettled.Minimum())
-	attempt := group.getLastAttempt(oldest)
+	attempt := group.GetLastAttempt(oldest)
 	if retry.Probe != nil && oldest.Sequence > retry.Probe.Through ||
-		retry.Probe == nil && attempt.Number == 1 && g.getDueTime(stream, group, attempt) > now {
+		retry.Probe == nil && attempt.Number == 1 && s.getDueTime(stream, group, attempt) > now {
 		// Everything overdue has settled.
 		*retry = retryState{
 			HighestAcknowledged: retry.HighestAcknowledged, AcknowledgedAt: retry.AcknowledgedAt,
@@ -157,134 +157,134 @@ func (g *Gateway) checkGroup(stream *outStream, group *routeGroup) {
 	if retry.Probe != nil {
 		attempt = retry.Probe.Attempt
 	}
-	due := g.getDueTime(stream, group, attempt)
+	due := s.getDueTime(stream, group, attempt)
 	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.Sequence {
-		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(g.block.Registry, attempt.Path)+overdueSlack), due.Add(maxCongestionDelay)))
+		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry, attempt.Path)+OverdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
-		group.CheckAt = g.scheduleCheck(stream, group, due)
+		group.CheckAt = s.scheduleCheck(stream, group, due)
 		return
 	}
-	if g.moveBlockedMessages(stream, group) {
+	if s.moveBlockedMessages(stream, group) {
 		return // the timer stays due
 	}
 	retry.FailureCount++
 	if retry.OverdueSince == 0 {
 		retry.OverdueSince = now
 	}
-	if group.IsSettlement && g.block.HasRulesV3() {
+	if group.IsSettlement && s.block.HasRulesV3() {
 		stream.IsUnreachable = true
 	}
 	if group.NoPath != nil {
-		retry.Probe, group.CheckAt = nil, ir.Never // refreshRoute restarts the timer
+		retry.Probe, group.CheckAt = nil, ir.Never // RefreshRoute restarts the timer
 		return
 	}
 	// If a later message came through, the path works and the oldest was lost on the way, or dropped at its end.
 	isLoss := retry.FailureCount == 1 && retry.HighestAcknowledged > oldest.Sequence ||
-		retry.Probe == nil && g.hasRecentDrops(stream, group)
-	isAnswered := group.isDeferred() && retry.Probe == nil
-	isBlocked := g.isBlockedOnWorkingPath(stream, group, attempt.Path)
+		retry.Probe == nil && s.hasRecentDrops(stream, group)
+	isAnswered := group.IsDeferred() && retry.Probe == nil
+	isBlocked := s.isBlockedOnWorkingPath(stream, group, attempt.Path)
 	if isBlocked && retry.Probe != nil {
 		retry.BlockedProbeCount++
 	} else {
 		retry.BlockedProbeCount = 0
 	}
 	if !isLoss && !isAnswered && !isBlocked && !group.IsSettlement {
-		if g.block.HasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
+		if s.block.HasRulesV3() && retry.Extension.FailedPath == (ir.Path{}) {
 			retry.Extension.FailedPath = group.Route.Path
 		}
-		route := g.avoidPath(stream, group, attempt.Path, oldest)
-		if g.keepsRouteDuringProbe(stream, group, route, oldest) {
-			g.selectRoute(stream, group, group.Route)
-			g.startProbe(stream, group, route.Path, oldest)
+		route := s.avoidPath(stream, group, attempt.Path, oldest)
+		if s.keepsRouteDuringProbe(stream, group, route, oldest) {
+			s.selectRoute(stream, group, group.Route)
+			s.startProbe(stream, group, route.Path, oldest)
 			retry.Probe.PendingRoute = &route
 			return
 		}
-		g.selectRoute(stream, group, route)
-		if g.block.HasRulesV3() && route.Path != attempt.Path && !g.canWaitForProbe(stream, group, route, oldest) {
-			g.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
+		s.selectRoute(stream, group, route)
+		if s.block.HasRulesV3() && route.Path != attempt.Path && !s.canWaitForProbe(stream, group, route, oldest) {
+			s.startResend(stream, group, group.Route.Path, group.Unsettled.Maximum())
 			return
 		}
 	}
-	if g.startProbe(stream, group, group.Route.Path, oldest); isAnswered {
-		g.resendDropped(stream, group, retry.Probe)
+	if s.startProbe(stream, group, group.Route.Path, oldest); isAnswered {
+		s.resendDropped(stream, group, retry.Probe)
 	}
 }
 
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
-func (g *Gateway) canWaitForProbe(stream *outStream, group *routeGroup, route routing.Route, oldest *backlog.Message) bool {
-	needed := g.getRoundTrip(stream, route.Path) + route.Floor + overdueSlack
-	if g.isMuchSlower(stream, route, group.Preferred) {
+func (s *Scheduler) canWaitForProbe(stream *GroupedStream, group *Group, route routing.Route, oldest *backlog.Message) bool {
+	needed := s.GetRoundTrip(stream, route.Path) + route.Floor + OverdueSlack
+	if s.isMuchSlower(stream, route, group.Preferred) {
 		needed += group.estimateResendTime(oldest)
 	}
-	return group.getEarliestDeadline(oldest).Sub(g.block.Time) > needed
+	return group.getEarliestDeadline(oldest).Sub(s.block.Time) > needed
 }
 
-func (g *Gateway) startProbe(stream *outStream, group *routeGroup, path ir.Path, oldest *backlog.Message) {
+func (s *Scheduler) startProbe(stream *GroupedStream, group *Group, path ir.Path, oldest *backlog.Message) {
 	probe := &retryPass{Attempt: stream.StartAttempt(path), Through: group.Unsettled.Maximum()}
-	probe.IsBlocked = g.hasUnsettledPredecessor(stream, group, oldest)
+	probe.IsBlocked = s.hasUnsettledPredecessor(stream, group, oldest)
 	size := maxProbeSize
 	if group.Retry.FailureCount != 1 {
-		size = int(min(max(g.getRoundTrip(stream, path)/probeMessageTime, 1), maxProbeSize))
+		size = int(min(max(s.GetRoundTrip(stream, path)/probeMessageTime, 1), maxProbeSize))
 	}
 	for index, sequence := range group.Unsettled.List(0, size) {
-		if index > 0 && !g.canRetry(stream, group.Owner) {
+		if index > 0 && !s.canRetry(stream, group.Owner) {
 			break
 		}
-		g.retryFromBudget(stream, group, stream.LoadMessage(sequence), probe.Attempt)
+		s.retryFromBudget(stream, group, stream.LoadMessage(sequence), probe.Attempt)
 		probe.Next = sequence + 1
 	}
-	group.Retry.Probe, group.CheckAt = probe, g.scheduleCheck(stream, group, g.getDueTime(stream, group, probe.Attempt))
+	group.Retry.Probe, group.CheckAt = probe, s.scheduleCheck(stream, group, s.getDueTime(stream, group, probe.Attempt))
 }
 
 // confirmPath handles an acknowledgement of attempts up to number that took path.
-func (g *Gateway) confirmPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
-	g.confirmPreferredPath(stream, group, path, number)
+func (s *Scheduler) confirmPath(stream *GroupedStream, group *Group, path ir.Path, number uint64) {
+	s.confirmPreferredPath(stream, group, path, number)
 	if resend := group.Retry.Resend; resend != nil && resend.Attempt.Path == path && !group.isResendStalled() {
-		g.extendResend(stream, group)
+		s.extendResend(stream, group)
 	}
 	if probe := group.Retry.Probe; probe != nil && probe.Attempt.Path == path && number >= probe.Attempt.Number {
 		if group.skipsResend() {
 			group.Retry.Probe, group.Retry.Resent = nil, probe
 		} else {
-			g.resetBackoff(stream, group, probe)
-			g.startResend(stream, group, path, probe.Through)
-			g.startChannelResends(stream, group, path)
+			s.resetBackoff(stream, group, probe)
+			s.startResend(stream, group, path, probe.Through)
+			s.startChannelResends(stream, group, path)
 		}
 	}
 }
 
 // resetBackoff ends the backoff if probe is acknowledged in time. A congested path needs it to answer any probe.
-func (g *Gateway) resetBackoff(stream *outStream, group *routeGroup, probe *retryPass) {
-	if g.block.HasRulesV3() && group.acceptsDeferral() &&
-		g.block.Time.Sub(probe.Attempt.Time) <= g.getRoundTrip(stream, probe.Attempt.Path) {
+func (s *Scheduler) resetBackoff(stream *GroupedStream, group *Group, probe *retryPass) {
+	if s.block.HasRulesV3() && group.AcceptsDeferral() &&
+		s.block.Time.Sub(probe.Attempt.Time) <= s.GetRoundTrip(stream, probe.Attempt.Path) {
 		group.Retry.AnsweredCount = group.Retry.FailureCount
 	}
 }
 
 // startResend replaces any probe or resend with a resend over path of the messages up to sequence through.
-func (g *Gateway) startResend(stream *outStream, group *routeGroup, path ir.Path, through uint64) {
-	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, g.block.Time
+func (s *Scheduler) startResend(stream *GroupedStream, group *Group, path ir.Path, through uint64) {
+	group.Retry.Probe, group.Retry.BlockedProbeCount, group.CheckAt = nil, 0, s.block.Time
 	group.Retry.Resend = &retryPass{Attempt: stream.StartAttempt(path), Through: through}
 	group.Retry.Extension.RampUpEnd, group.Retry.Extension.MinLag = 0, 0
-	g.extendResend(stream, group)
+	s.extendResend(stream, group)
 }
 
-func (g *Gateway) extendResend(stream *outStream, group *routeGroup) {
-	if resend := group.Retry.Resend; g.block.HasRulesV3() && group.acceptsDeferral() {
-		resend.FailsAt = g.block.Time.Add(g.getRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
+func (s *Scheduler) extendResend(stream *GroupedStream, group *Group) {
+	if resend := group.Retry.Resend; s.block.HasRulesV3() && group.AcceptsDeferral() {
+		resend.FailsAt = s.block.Time.Add(s.GetRoundTrip(stream, resend.Attempt.Path) + maxCongestionDelay)
 		resend.Oldest = group.Unsettled.Minimum()
 	}
 }
 
-func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
+func (s *Scheduler) continueResend(stream *GroupedStream, group *Group) {
 	retry := &group.Retry
-	g.checkResendLag(stream, group)
-	isComplete := g.resendThrough(stream, group, retry.getResendEnd())
-	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = g.block.Height, g.block.Time, g.block.Time
+	s.checkResendLag(stream, group)
+	isComplete := s.resendThrough(stream, group, retry.getResendEnd())
+	retry.Resend.Attempt.Height, retry.Resend.Attempt.Time, group.CheckAt = s.block.Height, s.block.Time, s.block.Time
 	if isComplete {
 		retry.Resend, retry.Resent, retry.Extension = nil, retry.Resend, resendExtension{}
-		g.checkGroup(stream, group)
+		s.checkGroup(stream, group)
 	}
 }
 
@@ -292,7 +292,7 @@ func (g *Gateway) continueResend(stream *outStream, group *routeGroup) {
 func (r *retryState) getResendEnd() uint64 { return max(r.Resend.Through, r.Extension.Through) }
 
 // resendThrough advances the group's resend by a bounded step, and reports whether it has passed sequence through.
-func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through uint64) bool {
+func (s *Scheduler) resendThrough(stream *GroupedStream, group *Group, through uint64) bool {
 	resend, addedCount := group.Retry.Resend, group.Retry.Extension.AddedCount
 	limit := addedCount + max(maxRetriesPerBlock, addedCount/2)
 	group.Retry.Extension.AddedCount = 0
@@ -301,15 +301,15 @@ func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through ui
 		if !iterator.HasNext() || iterator.PeekNext() > through {
 			return true
 		}
-		if !g.canRetry(stream, group.Owner) {
+		if !s.canRetry(stream, group.Owner) {
 			return false
 		}
 		message := stream.LoadMessage(iterator.Next())
-		if !g.resendPredecessor(stream, group, message) {
+		if !s.resendPredecessor(stream, group, message) {
 			return false
 		}
 		if !resend.skipsMessage(message) {
-			g.retryFromBudget(stream, group, message, resend.Attempt)
+			s.retryFromBudget(stream, group, message, resend.Attempt)
 		}
 		resend.Next = message.Sequence + 1
 	}
@@ -317,9 +317,12 @@ func (g *Gateway) resendThrough(stream *outStream, group *routeGroup, through ui
 }
 
 // retryFromBudget makes an attempt. One that does not fit in the outbox counts as lost.
-func (g *Gateway) retryFromBudget(
-	stream *outStream, group *routeGroup, message *backlog.Message, attempt inspect.AttemptStatus,
+func (s *Scheduler) retryFromBudget(
+	stream *GroupedStream, group *Group, message *backlog.Message, attempt inspect.AttemptStatus,
 ) {
-	g.takeRetryTokens(group.Owner, message)
+	s.takeRetryTokens(group.Owner, message)
 	_ = stream.RepeatMessage(group.Owner, message, attempt)
 }
+
+// GetOverdueSince returns since when the group has had overdue messages, or 0.
+func (group *Group) GetOverdueSince() ir.Time { return group.Retry.OverdueSince }

@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"cmp"
@@ -30,12 +30,12 @@ type resendExtension struct {
 
 // checkResendLag stops new messages from following a resend that is slower than they arrive. Its lag is the age of the
 // next message to resend, and may grow by one round trip after the ramp-up.
-func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
-	resend, extension, now := group.Retry.Resend, &group.Retry.Extension, g.block.Time
+func (s *Scheduler) checkResendLag(stream *GroupedStream, group *Group) {
+	resend, extension, now := group.Retry.Resend, &group.Retry.Extension, s.block.Time
 	if extension.Through == 0 || extension.FailedPath == (ir.Path{}) {
 		return
 	}
-	roundTrip := g.getRoundTrip(stream, resend.Attempt.Path)
+	roundTrip := s.GetRoundTrip(stream, resend.Attempt.Path)
 	extension.RampUpEnd = cmp.Or(extension.RampUpEnd, now.Add(rampUpRoundTrips*roundTrip))
 	next := group.Unsettled.List(resend.Next, 1)
 	if now < extension.RampUpEnd || len(next) == 0 {
@@ -47,8 +47,25 @@ func (g *Gateway) checkResendLag(stream *outStream, group *routeGroup) {
 	}
 }
 
+// newMessage is a message that is being saved.
+type newMessage struct {
+	stream  *GroupedStream
+	group   *Group
+	header  *ir.Header
+	payload []byte
+}
+
+// SelectFirstPath returns the path for the first attempt of a message that joins group.
+func (s *Scheduler) SelectFirstPath(stream *GroupedStream, group *Group, header *ir.Header, payload []byte) ir.Path {
+	route := group.Route
+	if header.Deadline.Sub(s.block.Time) < route.Floor { // an alternate path that is too slow cannot help
+		route = group.Preferred
+	}
+	return s.extendResendRange(&newMessage{stream: stream, group: group, header: header, payload: payload}, route.Path)
+}
+
 // extendResendRange returns the path for the first attempt of send, whose group has chosen path.
-func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
+func (s *Scheduler) extendResendRange(send *newMessage, path ir.Path) ir.Path {
 	retry, sequence := &send.group.Retry, send.header.ID.Sequence
 	pass, extension := retry.Resend, &retry.Extension
 	if pass == nil {
@@ -56,15 +73,15 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 	}
 	switch {
 	case pass == nil:
-	case g.hasRecentDrops(send.stream, send.group):
+	case s.hasRecentDrops(send.stream, send.group):
 		extension.AddedCount++
 		pass.Through = sequence
-		g.current.addedResendWork += send.estimateResendWork()
+		s.addedResendWork += send.estimateResendWork()
 	case extension.FailedPath != ir.Path{} && extension.FailedPath != path && pass.Attempt.Path == path:
 		extension.AddedCount++
-		if g.canFollowPredecessor(send, extension.FailedPath) {
+		if s.canFollowPredecessor(send, extension.FailedPath) {
 			extension.Through = sequence
-			g.current.addedResendWork += send.estimateResendWork()
+			s.addedResendWork += send.estimateResendWork()
 			return extension.FailedPath
 		}
 	}
@@ -72,22 +89,22 @@ func (g *Gateway) extendResendRange(send *plannedSend, path ir.Path) ir.Path {
 }
 
 // estimateResendWork returns the work of loading and repeating the message, plus half of that to reduce the backlog.
-func (s *plannedSend) estimateResendWork() int {
+func (s *newMessage) estimateResendWork() int {
 	return 3 * (block.MessageWork + links.PacketOverhead + len(s.payload))
 }
 
 // canFollowPredecessor reports whether the predecessor of send still waits on failed for its resend, and send has
 // the time to wait for its own. A resend over a much slower path earns its tokens too late to catch up.
-func (g *Gateway) canFollowPredecessor(send *plannedSend, failed ir.Path) bool {
+func (s *Scheduler) canFollowPredecessor(send *newMessage, failed ir.Path) bool {
 	stream, group, sequence := send.stream, send.group, send.header.Extension.Predecessor
-	if !group.Unsettled.Contains(sequence) || g.isMuchSlower(stream, group.Route, group.Preferred) {
+	if !group.Unsettled.Contains(sequence) || s.isMuchSlower(stream, group.Route, group.Preferred) {
 		return false
 	}
 	predecessor := stream.LoadMessage(sequence)
-	roundTrip := g.getRoundTrip(stream, group.Route.Path)
+	roundTrip := s.GetRoundTrip(stream, group.Route.Path)
 	needed := 2*roundTrip + min(group.estimateResendTime(predecessor), rampUpRoundTrips*roundTrip)
-	return group.getLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(g.block.Time) > needed &&
-		g.links.CheckOutboundShare(failed[0], group.Owner, links.GetPacketSize(predecessor.Header, send.payload)) == nil
+	return group.GetLastAttempt(predecessor).Path == failed && send.header.Deadline.Sub(s.block.Time) > needed &&
+		s.links.CheckOutboundShare(failed[0], group.Owner, links.GetPacketSize(predecessor.Header, send.payload)) == nil
 }
 
 // skipsMessage reports whether message is in the extension and made its first attempt over the path of the pass.
@@ -97,7 +114,7 @@ func (p *retryPass) skipsMessage(message *backlog.Message) bool {
 
 // isResendStalled reports whether a resend that can grow has not settled the group's oldest message since its last
 // acknowledgement. It must time out then, or a message that was lost again would wait for its end.
-func (group *routeGroup) isResendStalled() bool {
+func (group *Group) isResendStalled() bool {
 	retry := &group.Retry
 	return (retry.DroppedAt != 0 || retry.Extension.Through != 0) && group.Unsettled.Contains(retry.Resend.Oldest)
 }

@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"cmp"
@@ -83,7 +83,7 @@ func (d *failoverState) limitFailures(next ir.Path) {
 // newPenalty scores a path by the failures of its links and intermediate ledgers. The source cannot
 // tell which part of a path failed, but the faulty part is in every failed path and so scores highest.
 // A path's own failures count quadratically, so in the end every allowed path is tried.
-func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
+func (s *Scheduler) newPenalty(failures []pathFailure) func(routing.Route) int {
 	paths := map[ir.Path]int{}
 	links := map[ir.LinkID]int{}
 	ledgers := map[ir.LedgerID]int{}
@@ -92,14 +92,14 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 		for index, link := range failure.Path.Links() {
 			links[link] += failure.Count
 			if index > 0 {
-				ledgers[g.block.Registry.GetProfile(link).From.ID] += failure.Count
+				ledgers[s.block.Registry.GetProfile(link).From.ID] += failure.Count
 			}
 		}
 	}
 	return func(route routing.Route) int {
 		penalty := paths[route.Path]
 		for _, link := range route.Path.Links() {
-			penalty += links[link] + ledgers[g.block.Registry.GetProfile(link).From.ID]
+			penalty += links[link] + ledgers[s.block.Registry.GetProfile(link).From.ID]
 		}
 		return penalty
 	}
@@ -108,21 +108,21 @@ func (g *Gateway) newPenalty(failures []pathFailure) func(routing.Route) int {
 // avoidPath records that an attempt over failed timed out, and returns the group's next route. A slower
 // path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
-func (g *Gateway) avoidPath(stream *outStream, group *routeGroup, failed ir.Path, oldest *backlog.Message) routing.Route {
-	failover, now := &group.Failover, g.block.Time
+func (s *Scheduler) avoidPath(stream *GroupedStream, group *Group, failed ir.Path, oldest *backlog.Message) routing.Route {
+	failover, now := &group.Failover, s.block.Time
 	failover.recordFailure(failed, now)
-	untilNextTry := g.getRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
+	untilNextTry := s.GetRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
 	remaining := oldest.DecodeHeader().Deadline.Sub(now)
-	request := g.newRouteRequest(stream, group)
-	getPenalty := g.newPenalty(failover.Failures)
-	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + overdueSlack + streamrules.AcknowledgementInterval
-	route, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)
-	slow, found := routing.FindAlternate(g.block.Registry, request, remaining, getPenalty)
+	request := s.NewRouteRequest(stream, group)
+	getPenalty := s.newPenalty(failover.Failures)
+	maxFloor := group.Preferred.Floor + now.Sub(group.Retry.OverdueSince) + OverdueSlack + streamrules.AcknowledgementInterval
+	route, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, getPenalty)
+	slow, found := routing.FindAlternate(s.block.Registry, request, remaining, getPenalty)
 	if found && slow.Floor > maxFloor && remaining < slow.Floor+2*untilNextTry {
 		route, ok = slow, true
-	} else if g.block.HasRulesV3() && found && slow.Floor > maxFloor {
+	} else if s.block.HasRulesV3() && found && slow.Floor > maxFloor {
 		if remaining = group.getEarliestDeadline(oldest).Sub(now); remaining < slow.Floor {
-			slow, found = routing.FindAlternate(g.block.Registry, request, remaining, getPenalty)
+			slow, found = routing.FindAlternate(s.block.Registry, request, remaining, getPenalty)
 		}
 		lead := 2 * untilNextTry
 		if !ok || failover.getFailureCount(route.Path) > 0 {
@@ -146,57 +146,57 @@ func (d *failoverState) recordFailure(failed ir.Path, now ir.Time) {
 }
 
 // getEarliestDeadline returns a time before which none of the group's messages expires.
-func (group *routeGroup) getEarliestDeadline(oldest *backlog.Message) ir.Time {
+func (group *Group) getEarliestDeadline(oldest *backlog.Message) ir.Time {
 	return oldest.First.Time.Add(group.Expiry.MinTimeout)
 }
 
 // estimateResendTime returns how long a resend of the whole group takes if no acknowledgement earns tokens meanwhile.
-func (group *routeGroup) estimateResendTime(oldest *backlog.Message) ir.Duration {
+func (group *Group) estimateResendTime(oldest *backlog.Message) ir.Duration {
 	return ir.Second * ir.Duration(int64(group.Unsettled.GetCardinality())*getRetryCost(oldest)/retryRate.PerSecond)
 }
 
-// avoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it
+// AvoidExpiredPath counts an expiry as a failure of the message's first path, if its timeout was too short for it
 // ever to be overdue. The message has left its group by now, so this concerns each group that it may have been in.
-func (g *Gateway) avoidExpiredPath(stream *outStream, owner *groupKey, message *backlog.Message, deadline ir.Time) {
+func (s *Scheduler) AvoidExpiredPath(stream *GroupedStream, origin *Group, message *backlog.Message, deadline ir.Time) {
 	failed, timeout := message.First.Path, deadline.Sub(message.First.Time)
-	if !g.block.HasRulesV3() || timeout > g.getRoundTrip(stream, failed)+maxCongestionDelay {
+	if !s.block.HasRulesV3() || timeout > s.GetRoundTrip(stream, failed)+maxCongestionDelay {
 		return
 	}
 	for _, group := range stream.Groups {
-		g.block.Work.AddWork(block.StepWork)
+		s.block.Work.AddWork(block.StepWork)
 		failover := &group.Failover
-		if group.Route.Path != failed || !group.hasSameOwner(owner) || group.TimeoutClass != getTimeoutClass(timeout) ||
-			!group.acceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(g.block.Time) ||
+		if group.Route.Path != failed || !group.hasSameOwner(&origin.Key) || group.TimeoutClass != GetTimeoutClass(timeout) ||
+			!group.AcceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(s.block.Time) ||
 			message.First.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.Sequence {
 			continue
 		}
-		failover.ExpiredAt = g.block.Time
-		failover.recordFailure(failed, g.block.Time)
+		failover.ExpiredAt = s.block.Time
+		failover.recordFailure(failed, s.block.Time)
 		if failover.Candidate != nil {
 			failover.addFailure(failover.Candidate.Path)
 		}
-		route, ok := g.findTestRoute(stream, group, timeout, func(route routing.Route) bool { return route.Path != failed })
-		g.selectRoute(stream, group, group.Route)
+		route, ok := s.findTestRoute(stream, group, timeout, func(route routing.Route) bool { return route.Path != failed })
+		s.selectRoute(stream, group, group.Route)
 		if failover.Candidate = nil; ok {
 			failover.Candidate, failover.TestAt, failover.CandidateFailsAt = &route, 0, 0
 			if !group.Unsettled.IsEmpty() {
-				g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+				s.startResend(stream, group, route.Path, group.Unsettled.Maximum())
 			}
 		}
 	}
 }
 
 // confirmCandidate moves a group to its candidate if an acknowledgement took that path.
-func (g *Gateway) confirmCandidate(stream *outStream, group *routeGroup, path ir.Path) {
+func (s *Scheduler) confirmCandidate(stream *GroupedStream, group *Group, path ir.Path) {
 	if candidate := group.Failover.Candidate; candidate != nil && path == candidate.Path {
-		g.moveGroup(stream, group, *candidate)
+		s.moveGroup(stream, group, *candidate)
 	}
 }
 
 // moveGroup selects a route that is known to work, and resends over it.
-func (g *Gateway) moveGroup(stream *outStream, group *routeGroup, route routing.Route) {
-	if g.selectRoute(stream, group, route); !group.Unsettled.IsEmpty() {
-		g.startResend(stream, group, route.Path, group.Unsettled.Maximum())
+func (s *Scheduler) moveGroup(stream *GroupedStream, group *Group, route routing.Route) {
+	if s.selectRoute(stream, group, route); !group.Unsettled.IsEmpty() {
+		s.startResend(stream, group, route.Path, group.Unsettled.Maximum())
 	}
 }
 
@@ -206,26 +206,26 @@ func (d *failoverState) isTestingCandidate(now ir.Time) bool {
 
 // testCandidate repeats the newest message, which alone may still arrive in time, for one round trip from the first
 // test. It reports whether it did.
-func (g *Gateway) testCandidate(stream *outStream, group *routeGroup) bool {
-	failover, now := &group.Failover, g.block.Time
+func (s *Scheduler) testCandidate(stream *GroupedStream, group *Group) bool {
+	failover, now := &group.Failover, s.block.Time
 	if failover.Candidate != nil && failover.CandidateFailsAt == 0 {
-		failover.CandidateFailsAt = now.Add(g.getRoundTrip(stream, failover.Candidate.Path))
+		failover.CandidateFailsAt = now.Add(s.GetRoundTrip(stream, failover.Candidate.Path))
 	}
 	if !failover.isTestingCandidate(now) {
 		return false
 	}
 	newest := stream.LoadMessage(group.Unsettled.Maximum())
-	g.retryFromBudget(stream, group, newest, stream.StartAttempt(failover.Candidate.Path))
+	s.retryFromBudget(stream, group, newest, stream.StartAttempt(failover.Candidate.Path))
 	failover.TestAt = now.Add(candidateTestInterval)
 	return true
 }
 
 // findTestRoute returns the route with the fewest failures among those up to maxFloor that isEligible accepts.
-func (g *Gateway) findTestRoute(
-	stream *outStream, group *routeGroup, maxFloor ir.Duration, isEligible func(routing.Route) bool,
+func (s *Scheduler) findTestRoute(
+	stream *GroupedStream, group *Group, maxFloor ir.Duration, isEligible func(routing.Route) bool,
 ) (routing.Route, bool) {
-	request, getPenalty := g.newRouteRequest(stream, group), g.newPenalty(group.Failover.Failures)
-	route, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, func(route routing.Route) int {
+	request, getPenalty := s.NewRouteRequest(stream, group), s.newPenalty(group.Failover.Failures)
+	route, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, func(route routing.Route) int {
 		if !isEligible(route) {
 			return math.MaxInt
 		}
@@ -235,74 +235,74 @@ func (g *Gateway) findTestRoute(
 }
 
 // selectRoute makes route the group's path after a failure.
-func (g *Gateway) selectRoute(stream *outStream, group *routeGroup, route routing.Route) {
-	failover, now := &group.Failover, g.block.Time
+func (s *Scheduler) selectRoute(stream *GroupedStream, group *Group, route routing.Route) {
+	failover, now := &group.Failover, s.block.Time
 	failover.limitFailures(route.Path)
 	if group.Route == group.Preferred && route != group.Preferred {
 		failover.TestAt = now.Add(failover.getTestInterval())
 		failover.TestNumber = 0
 	}
 	if route != group.Route {
-		g.changeRoute(group, route)
+		s.changeRoute(group, route)
 		group.Retry.HighestAcknowledged, group.Retry.DroppedAt, failover.Candidate = 0, 0, nil
 	}
-	failover.ForgetAt = now.Add(g.getRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
+	failover.ForgetAt = now.Add(s.GetRoundTrip(stream, route.Path) + maxTestInterval + failureMemory)
 }
 
-func (g *Gateway) changeRoute(group *routeGroup, route routing.Route) {
-	if group.Route = route; g.block.HasRulesV3() {
-		group.Failover.SelectedAt = g.block.Time
+func (s *Scheduler) changeRoute(group *Group, route routing.Route) {
+	if group.Route = route; s.block.HasRulesV3() {
+		group.Failover.SelectedAt = s.block.Time
 	}
 }
 
-// testPreferredPath periodically repeats the oldest message of a group on an alternate path over the preferred
+// TestPreferredPath periodically repeats the oldest message of a group on an alternate path over the preferred
 // path. A newer ordered message would wait for its predecessors, and not be acknowledged.
-func (g *Gateway) testPreferredPath(stream *outStream, group *routeGroup) {
+func (s *Scheduler) TestPreferredPath(stream *GroupedStream, group *Group) {
 	failover := &group.Failover
-	if group.Route == group.Preferred && failover.Candidate == nil || failover.TestAt > g.block.Time {
+	if group.Route == group.Preferred && failover.Candidate == nil || failover.TestAt > s.block.Time {
 		return
 	}
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkTimers))
-	if g.block.Work.IsSpent() {
+	defer s.block.Work.SetClass(s.block.Work.SetClass(block.WorkTimers))
+	if s.block.Work.IsSpent() {
 		return
 	}
-	g.runAtTimerRate(group.Owner, func() {
-		if g.testCandidate(stream, group) || group.Route == group.Preferred {
+	s.runAtTimerRate(group.Owner, func() {
+		if s.testCandidate(stream, group) || group.Route == group.Preferred {
 			return
 		}
-		for _, path := range g.listTestPaths(stream, group) {
+		for _, path := range s.listTestPaths(stream, group) {
 			attempt := stream.StartAttempt(path)
-			g.retryFromBudget(stream, group, stream.LoadMessage(group.Unsettled.Minimum()), attempt)
+			s.retryFromBudget(stream, group, stream.LoadMessage(group.Unsettled.Minimum()), attempt)
 			failover.TestNumber = cmp.Or(failover.TestNumber, attempt.Number)
-			g.sharePathTest(stream, group, attempt.Number)
+			s.sharePathTest(stream, group, attempt.Number)
 		}
-		failover.TestAt = g.block.Time.Add(failover.getTestInterval())
+		failover.TestAt = s.block.Time.Add(failover.getTestInterval())
 	})
 }
 
 // getIdleTestTime returns when a group on a much slower path tests its preferred path without a send, or ir.Never.
-func (g *Gateway) getIdleTestTime(stream *outStream, group *routeGroup) ir.Time {
-	if !g.block.HasRulesV3() || group.Route == group.Preferred || group.NoPath != nil || group.IsRouteStale ||
-		group.Unsettled.IsEmpty() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
+func (s *Scheduler) getIdleTestTime(stream *GroupedStream, group *Group) ir.Time {
+	if !s.block.HasRulesV3() || group.Route == group.Preferred || group.NoPath != nil || group.IsRouteStale ||
+		group.Unsettled.IsEmpty() || !s.isMuchSlower(stream, group.Route, group.Preferred) {
 		return ir.Never
 	}
 	return group.Failover.TestAt.Add(idleTestDelay)
 }
 
 // scheduleCheck returns the CheckAt of a group whose attempt is overdue at due.
-func (g *Gateway) scheduleCheck(stream *outStream, group *routeGroup, due ir.Time) ir.Time {
-	return g.block.ScheduleAt(min(due, g.getIdleTestTime(stream, group)))
+func (s *Scheduler) scheduleCheck(stream *GroupedStream, group *Group, due ir.Time) ir.Time {
+	return s.block.ScheduleAt(min(due, s.getIdleTestTime(stream, group)))
 }
 
 // listTestPaths returns the preferred path and, if there are others that are much faster than the group's, one of
 // those. That one counts as failed until it answers, so that they take turns.
-func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path {
+func (s *Scheduler) listTestPaths(stream *GroupedStream, group *Group) []ir.Path {
 	paths := []ir.Path{group.Preferred.Path}
-	if !g.block.HasRulesV3() || !g.isMuchSlower(stream, group.Route, group.Preferred) {
+	if !s.block.HasRulesV3() || !s.isMuchSlower(stream, group.Route, group.Preferred) {
 		return paths
 	}
-	if route, ok := g.findTestRoute(stream, group, group.Route.Floor/2, func(route routing.Route) bool {
-		return route != group.Preferred && g.isMuchSlower(stream, group.Route, route)
+	if route, ok := s.findTestRoute(stream, group, group.Route.Floor/2, func(route routing.Route) bool {
+		return route != group.Preferred && s.isMuchSlower(stream, group.Route, route)
 	}); ok {
 		group.Failover.addFailure(route.Path)
 		paths = append(paths, route.Path)
@@ -311,14 +311,14 @@ func (g *Gateway) listTestPaths(stream *outStream, group *routeGroup) []ir.Path 
 }
 
 // confirmFasterPath moves a group from a slow detour to another alternate path whose test is acknowledged.
-func (g *Gateway) confirmFasterPath(stream *outStream, group *routeGroup, path ir.Path) {
-	if !g.block.HasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
-		!routing.IsAllowed(g.block.Registry, g.newRouteRequest(stream, group), path) {
+func (s *Scheduler) confirmFasterPath(stream *GroupedStream, group *Group, path ir.Path) {
+	if !s.block.HasRulesV3() || path == group.Route.Path || group.Failover.getFailureCount(path) == 0 ||
+		!routing.IsAllowed(s.block.Registry, s.NewRouteRequest(stream, group), path) {
 		return
 	}
-	route := routing.Route{Path: path, Floor: routing.GetFloor(g.block.Registry, path)}
-	if g.isMuchSlower(stream, group.Route, route) {
-		g.moveGroup(stream, group, route)
+	route := routing.Route{Path: path, Floor: routing.GetFloor(s.block.Registry, path)}
+	if s.isMuchSlower(stream, group.Route, route) {
+		s.moveGroup(stream, group, route)
 		group.Failover.Count++
 	}
 }
@@ -326,23 +326,23 @@ func (g *Gateway) confirmFasterPath(stream *outStream, group *routeGroup, path i
 // confirmPreferredPath ends a failover once a test is acknowledged. The test was behind the path's
 // backlog, so that has drained too. What is on a much slower path is resent: it would otherwise
 // delay its successors on ordered channels, and the detection of the group's next failure.
-func (g *Gateway) confirmPreferredPath(stream *outStream, group *routeGroup, path ir.Path, number uint64) {
+func (s *Scheduler) confirmPreferredPath(stream *GroupedStream, group *Group, path ir.Path, number uint64) {
 	if group.Route == group.Preferred || group.Failover.TestNumber == 0 || number < group.Failover.TestNumber {
 		return
 	}
 	if path != group.Preferred.Path {
-		g.confirmFasterPath(stream, group, path)
+		s.confirmFasterPath(stream, group, path)
 		return
 	}
-	if g.isMuchSlower(stream, group.Route, group.Preferred) && !group.Unsettled.IsEmpty() {
-		g.startResend(stream, group, path, group.Unsettled.Maximum())
+	if s.isMuchSlower(stream, group.Route, group.Preferred) && !group.Unsettled.IsEmpty() {
+		s.startResend(stream, group, path, group.Unsettled.Maximum())
 	}
-	g.changeRoute(group, group.Preferred)
+	s.changeRoute(group, group.Preferred)
 	group.Failover.TestNumber = 0
 	group.Failover.Count++
 }
 
 // isMuchSlower reports whether an outcome returns over fast before an attempt over slow has arrived.
-func (g *Gateway) isMuchSlower(stream *outStream, slow, fast routing.Route) bool {
-	return slow.Floor > fast.Floor+g.getRoundTrip(stream, fast.Path)
+func (s *Scheduler) isMuchSlower(stream *GroupedStream, slow, fast routing.Route) bool {
+	return slow.Floor > fast.Floor+s.GetRoundTrip(stream, fast.Path)
 }

@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"cmp"
@@ -9,36 +9,36 @@ import (
 )
 
 // maxRetainedGroups is the number of an owner's groups in a stream above which no empty pooled one is retained.
-// It exceeds the limit of openChannelGroup, and leaves capacity for the groups without which a send is refused.
+// It exceeds the limit of OpenChannelGroup, and leaves capacity for the groups without which a send is refused.
 const maxRetainedGroups = maxGroups * 3 / 4
 
 // needsFailoverState reports whether a replacement of the empty group would start on a path that may have failed.
-func (g *Gateway) needsFailoverState(group *routeGroup) bool {
-	failover, now := &group.Failover, g.block.Time
+func (s *Scheduler) needsFailoverState(group *Group) bool {
+	failover, now := &group.Failover, s.block.Time
 	isFailedOver := group.Route != group.Preferred || failover.Candidate != nil
-	return g.block.HasRulesV3() && !group.isBlockedGroup() && (now <= max(failover.ExpiryDueAt, group.RetainedUntil) ||
+	return s.block.HasRulesV3() && !group.isBlockedGroup() && (now <= max(failover.ExpiryDueAt, group.RetainedUntil) ||
 		isFailedOver && now <= max(failover.ForgetAt, failover.TestAt.Add(failureMemory)))
 }
 
 // hasOutdatedRoute reports whether the group is empty, and shared has selected another route since the group's own
 // was selected or last carried an outcome.
-func (group *routeGroup) hasOutdatedRoute(shared *routeGroup) bool {
+func (group *Group) hasOutdatedRoute(shared *Group) bool {
 	return group.Unsettled.IsEmpty() && group.Route != shared.Route &&
 		shared.Failover.SelectedAt > max(group.Failover.SelectedAt, group.Retry.AcknowledgedAt)
 }
 
-// shareFailover copies a channel group's new route, at its first outcome, to the empty group from which new channel
+// ShareFailover copies a channel group's new route, at its first outcome, to the empty group from which new channel
 // groups take theirs. That outcome shows that their timeouts leave the time to fail over from that route too.
-func (g *Gateway) shareFailover(stream *outStream, group *routeGroup, path ir.Path) {
-	if group.Retry.FailureCount == 0 || group.Retry.HighestAcknowledged > 0 || !g.block.HasRulesV3() ||
+func (s *Scheduler) ShareFailover(stream *GroupedStream, group *Group, path ir.Path) {
+	if group.Retry.FailureCount == 0 || group.Retry.HighestAcknowledged > 0 || !s.block.HasRulesV3() ||
 		!group.isChannelGroup() || group.IsRouteStale || path != group.Route.Path ||
-		g.isMuchSlower(stream, group.Route, group.Preferred) {
+		s.isMuchSlower(stream, group.Route, group.Preferred) {
 		return
 	}
-	key := group.groupKey
+	key := group.Key
 	key.Channel = ""
-	if shared, _ := g.matchGroup(stream, &key); shared != nil && shared.hasOutdatedRoute(group) &&
-		group.Failover.getFailureCount(shared.Route.Path) > 0 && !g.hasTimelyOutcome(stream, shared) {
+	if shared, _ := s.matchGroup(stream, &key); shared != nil && shared.hasOutdatedRoute(group) &&
+		group.Failover.getFailureCount(shared.Route.Path) > 0 && !s.hasTimelyOutcome(stream, shared) {
 		shared.copyRoute(group)
 		shared.Retry.HighestAcknowledged = 0
 	}
@@ -46,15 +46,15 @@ func (g *Gateway) shareFailover(stream *outStream, group *routeGroup, path ir.Pa
 
 // hasRecentOutcome reports whether the group's route has carried an outcome within the preferred path's round trip.
 // An idle group keeps its route for minutes, and does not notice when that fails.
-func (g *Gateway) hasRecentOutcome(stream *outStream, group *routeGroup) bool {
+func (s *Scheduler) hasRecentOutcome(stream *GroupedStream, group *Group) bool {
 	return group.Retry.HighestAcknowledged > 0 &&
-		g.block.Time.Sub(group.Retry.AcknowledgedAt) <= g.getRoundTrip(stream, group.Preferred.Path)
+		s.block.Time.Sub(group.Retry.AcknowledgedAt) <= s.GetRoundTrip(stream, group.Preferred.Path)
 }
 
 // newRetentionFilter returns a predicate for the stream's empty groups that are needed and within their owner's limits.
-func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
+func (s *Scheduler) newRetentionFilter(stream *GroupedStream) func(*Group) bool {
 	// An idle stream holds no share of the pool, because no block may follow to release it.
-	isActive := slices.ContainsFunc(stream.Groups, func(group *routeGroup) bool { return !group.Unsettled.IsEmpty() })
+	isActive := slices.ContainsFunc(stream.Groups, func(group *Group) bool { return !group.Unsettled.IsEmpty() })
 	var ownedCounts map[string]int
 	if len(stream.Groups) > maxRetainedGroups {
 		ownedCounts = map[string]int{}
@@ -62,25 +62,25 @@ func (g *Gateway) newRetentionFilter(stream *outStream) func(*routeGroup) bool {
 			ownedCounts[group.Owner]++
 		}
 	}
-	return func(group *routeGroup) bool {
-		return g.needsFailoverState(group) && (group.PoolCost == 0 ||
+	return func(group *Group) bool {
+		return s.needsFailoverState(group) && (group.PoolCost == 0 ||
 			isActive && ownedCounts[group.Owner] <= maxRetainedGroups &&
-				g.state.Shares.Groups.Allows(group.Owner, group.PoolCost, groupPoolSize/2))
+				s.shares.Groups.Allows(group.Owner, group.PoolCost, groupPoolSize/2))
 	}
 }
 
 // sharePathTest lets the test with attemptNumber that tester has made count for its owner's empty groups with the
 // same routes. Each would otherwise repeat its next message, and stay on its alternate path until then.
-func (g *Gateway) sharePathTest(stream *outStream, tester *routeGroup, attemptNumber uint64) {
-	if !g.block.HasRulesV3() || g.isMuchSlower(stream, tester.Route, tester.Preferred) {
+func (s *Scheduler) sharePathTest(stream *GroupedStream, tester *Group, attemptNumber uint64) {
+	if !s.block.HasRulesV3() || s.isMuchSlower(stream, tester.Route, tester.Preferred) {
 		return
 	}
-	g.block.Work.AddWork(block.StepWork * len(stream.Groups))
+	s.block.Work.AddWork(block.StepWork * len(stream.Groups))
 	for _, group := range stream.Groups {
-		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.hasSameOwner(&tester.groupKey) &&
+		if failover := &group.Failover; group.Unsettled.IsEmpty() && group.hasSameOwner(&tester.Key) &&
 			group.Route == tester.Route && group.Preferred == tester.Preferred && failover.Candidate == nil {
 			failover.TestNumber = cmp.Or(failover.TestNumber, attemptNumber)
-			failover.TestAt = max(failover.TestAt, g.block.Time.Add(minTestInterval))
+			failover.TestAt = max(failover.TestAt, s.block.Time.Add(minTestInterval))
 		}
 	}
 }

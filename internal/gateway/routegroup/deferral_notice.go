@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
@@ -17,44 +17,45 @@ const (
 	deferredResendInterval = 16
 )
 
-func (group *routeGroup) isDeferred() bool { return group.Channel == deferredChannel }
+// IsDeferred reports whether the destination has deferred the group's messages.
+func (group *Group) IsDeferred() bool { return group.Channel == deferredChannel }
 
-// acceptsDeferral reports whether a notice moves the group's messages.
-func (group *routeGroup) acceptsDeferral() bool {
-	return !group.isDeferred() && !group.IsSettlement && !group.NeedsResolution
+// AcceptsDeferral reports whether a notice moves the group's messages.
+func (group *Group) AcceptsDeferral() bool {
+	return !group.IsDeferred() && !group.IsSettlement && !group.NeedsResolution
 }
 
-// applyDeferralNotice moves message from origin to the deferred group with the same send options.
-func (g *Gateway) applyDeferralNotice(stream *outStream, origin *routeGroup, message *backlog.Message, deadline ir.Time) {
-	if !origin.acceptsDeferral() || stream.Cancelled.Contains(message.Sequence) {
+// ApplyDeferralNotice moves message from origin to the deferred group with the same send options.
+func (s *Scheduler) ApplyDeferralNotice(stream *GroupedStream, origin *Group, message *backlog.Message, deadline ir.Time) {
+	if !origin.AcceptsDeferral() || stream.Cancelled.Contains(message.Sequence) {
 		return
 	}
-	key := origin.groupKey
+	key := origin.Key
 	key.Channel = deferredChannel
-	group, ownedCount := g.matchGroup(stream, &key)
+	group, ownedCount := s.matchGroup(stream, &key)
 	if group == nil {
 		group = newRouteGroup(key)
 		group.Preferred, group.Route = origin.Preferred, origin.Route
 		group.NoPath, group.IsRouteStale = origin.NoPath, origin.IsRouteStale
-		g.addGroup(stream, group, g.getPoolCost(&key, ownedCount))
+		s.addGroup(stream, group, s.getPoolCost(&key, ownedCount))
 	}
-	g.moveMessage(stream, origin, group, message, deadline)
+	s.moveMessage(stream, origin, group, message, deadline)
 }
 
 // moveMessage moves message from origin to group, which has the same send options.
-func (g *Gateway) moveMessage(stream *outStream, origin, group *routeGroup, message *backlog.Message, deadline ir.Time) {
-	// addToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
+func (s *Scheduler) moveMessage(stream *GroupedStream, origin, group *Group, message *backlog.Message, deadline ir.Time) {
+	// AddToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
 	expiry := &group.Expiry
 	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)
-	g.addToGroup(stream, group, message, deadline)
+	s.AddToGroup(stream, group, message, deadline)
 	if expiry.MinTimeout = minTimeout; expiry.Next > 0 {
 		expiry.Earliest = min(expiry.Earliest, deadline)
 	}
-	origin.remove(message.Sequence)
+	origin.Remove(message.Sequence)
 }
 
 // skipsResend reports whether the acknowledgement of the group's probe only says that it is still deferred.
-func (group *routeGroup) skipsResend() bool {
-	return group.isDeferred() && group.Unsettled.Minimum() < group.Retry.Probe.Next &&
+func (group *Group) skipsResend() bool {
+	return group.IsDeferred() && group.Unsettled.Minimum() < group.Retry.Probe.Next &&
 		group.Retry.FailureCount%deferredResendInterval != 0
 }

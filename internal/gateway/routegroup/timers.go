@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import (
 	"maps"
@@ -13,8 +13,8 @@ import (
 // timerRate bounds the work of probes, requested attempts, expiry and rerouting. Resends have retryRate.
 var timerRate = quota.RateLimit{PerSecond: 32 << 20, Burst: 32 << 20}
 
-// getWakeTime returns when serviceGroups next has work for the group, or ir.Never.
-func (group *routeGroup) getWakeTime(now ir.Time) ir.Time {
+// getWakeTime returns when ServiceGroups next has work for the group, or ir.Never.
+func (group *Group) getWakeTime(now ir.Time) ir.Time {
 	if len(group.Requests) > 0 || group.IsRouteStale {
 		return now
 	}
@@ -23,19 +23,19 @@ func (group *routeGroup) getWakeTime(now ir.Time) ir.Time {
 
 // dueGroup is a group whose wake time has come.
 type dueGroup struct {
-	stream *outStream
-	group  *routeGroup
+	stream *GroupedStream
+	group  *Group
 }
 
-// serviceGroups runs the timers that are due, as far as the budgets allow; the others stay due. The
+// ServiceGroups runs the timers that are due, as far as the budgets allow; the others stay due. The
 // first owner rotates from block to block, and so does each owner's first group, so none is starved.
-func (g *Gateway) serviceGroups() {
-	defer g.block.Work.SetClass(g.block.Work.SetClass(block.WorkTimers))
-	g.block.Work.BorrowBudget(block.WorkClients, g.current.addedResendWork)
-	now, height := g.block.Time, g.block.Height
+func (s *Scheduler) ServiceGroups() {
+	defer s.block.Work.SetClass(s.block.Work.SetClass(block.WorkTimers))
+	s.block.Work.BorrowBudget(block.WorkClients, s.addedResendWork)
+	now, height := s.block.Time, s.block.Height
 	dueByOwner := map[string][]dueGroup{}
-	for index := range g.state.OutStreams {
-		stream := collections.GetRotated(g.state.OutStreams, index, height)
+	for index := range s.streams {
+		stream := collections.GetRotated(s.streams, index, height)
 		for _, group := range stream.Groups {
 			if group.getWakeTime(now) <= now {
 				dueByOwner[group.Owner] = append(dueByOwner[group.Owner], dueGroup{stream, group})
@@ -45,50 +45,50 @@ func (g *Gateway) serviceGroups() {
 	owners := slices.Sorted(maps.Keys(dueByOwner))
 	for index := range owners {
 		due, distance := dueByOwner[collections.GetRotated(owners, index, height)], uint64(0)
-		if !g.block.HasRulesV1() {
+		if !s.block.HasRulesV1() {
 			slices.SortStableFunc(due, func(a, b dueGroup) int { return a.stream.Stream.Compare(b.stream.Stream) })
 			distance = height / uint64(len(owners))
 		}
-		for position := 0; position < len(due) && !g.block.Work.IsSpent(); position++ {
+		for position := 0; position < len(due) && !s.block.Work.IsSpent(); position++ {
 			next := collections.GetRotated(due, position, distance)
-			g.serviceGroup(next.stream, next.group)
+			s.serviceGroup(next.stream, next.group)
 		}
 	}
-	for _, stream := range g.state.OutStreams {
-		g.dropIdleGroups(stream)
+	for _, stream := range s.streams {
+		s.dropIdleGroups(stream)
 	}
 }
 
-func (g *Gateway) serviceGroup(stream *outStream, group *routeGroup) {
+func (s *Scheduler) serviceGroup(stream *GroupedStream, group *Group) {
 	// A message whose acknowledgement only waits for the settlement budget is not overdue.
-	now, isSettling, wasResending := g.block.Time, stream.IsSettling(), group.Retry.isResending(g.block.Time)
-	if g.getIdleTestTime(stream, group) <= now {
-		g.testPreferredPath(stream, group)
+	now, isSettling, wasResending := s.block.Time, stream.IsSettling(), group.Retry.isResending(s.block.Time)
+	if s.getIdleTestTime(stream, group) <= now {
+		s.TestPreferredPath(stream, group)
 	}
-	g.runAtTimerRate(group.Owner, func() {
+	s.runAtTimerRate(group.Owner, func() {
 		if group.IsRouteStale {
-			g.refreshRoute(stream, group)
+			s.RefreshRoute(stream, group)
 		}
-		g.makeRequestedAttempts(stream, group)
+		s.makeRequestedAttempts(stream, group)
 		if group.Expiry.At <= now && !isSettling {
-			g.sweepExpired(stream, group)
+			s.sweepExpired(stream, group)
 		}
 		if group.CheckAt <= now && !isSettling && !wasResending {
-			g.checkGroup(stream, group)
+			s.checkGroup(stream, group)
 		}
 	})
 	if wasResending && group.Retry.Resend != nil && !isSettling {
-		g.continueResend(stream, group)
+		s.continueResend(stream, group)
 	}
 }
 
 // runAtTimerRate calls run and charges its work to owner, unless owner has used its share of timerRate.
-func (g *Gateway) runAtTimerRate(owner string, run func()) {
-	rate, start := &g.state.Shares.Timers, g.block.Work.GetUsed()
-	if g.block.HasRulesV1() {
+func (s *Scheduler) runAtTimerRate(owner string, run func()) {
+	rate, start := &s.shares.Timers, s.block.Work.GetUsed()
+	if s.block.HasRulesV1() {
 		run()
-	} else if rate.HasTokens(owner, g.block.Time, timerRate) {
+	} else if rate.HasTokens(owner, s.block.Time, timerRate) {
 		run()
-		rate.TakeTokens(owner, int64(g.block.Work.GetUsed()-start), g.block.Time, timerRate)
+		rate.TakeTokens(owner, int64(s.block.Work.GetUsed()-start), s.block.Time, timerRate)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package routegroup
 
 import "github.com/fallowmere/hopgate/ir"
 
@@ -23,12 +23,12 @@ func newExpiryState() expiryState {
 
 // sweepExpired moves expired messages to the settlement group, with an expire attempt each. The
 // destination answers with the outcome that it has, or decides that they expired.
-func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
-	now, expiry := g.block.Time, &group.Expiry
+func (s *Scheduler) sweepExpired(stream *GroupedStream, group *Group) {
+	now, expiry := s.block.Time, &group.Expiry
 	sequences := group.Unsettled.List(expiry.Next, maxSweepLength)
 	isComplete := len(sequences) < maxSweepLength
 	for _, sequence := range sequences {
-		if g.block.Work.IsSpent() {
+		if s.block.Work.IsSpent() {
 			return
 		}
 		message := stream.LoadMessage(sequence)
@@ -41,16 +41,16 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		switch {
 		case deadline >= now:
 			expiry.Earliest = min(expiry.Earliest, deadline)
-		case !g.hasStreamRetryTokens(stream, group.Owner):
+		case !s.hasStreamRetryTokens(stream, group.Owner):
 			return
 		default:
-			settlement := g.openSettlementGroup(stream, group)
-			g.retryFromBudget(stream, group, message, stream.StartAttempt(settlement.Route.Path))
-			g.addToGroup(stream, settlement, message, deadline)
-			if g.block.HasRulesV3() {
-				group.Failover.ExpiryDueAt = now.Add(g.getRoundTrip(stream, settlement.Route.Path) + maxCongestionDelay)
+			settlement := s.openSettlementGroup(stream, group)
+			s.retryFromBudget(stream, group, message, stream.StartAttempt(settlement.Route.Path))
+			s.AddToGroup(stream, settlement, message, deadline)
+			if s.block.HasRulesV3() {
+				group.Failover.ExpiryDueAt = now.Add(s.GetRoundTrip(stream, settlement.Route.Path) + maxCongestionDelay)
 			}
-			group.remove(sequence)
+			group.Remove(sequence)
 			if group.Unsettled.IsEmpty() {
 				return
 			}
@@ -58,7 +58,7 @@ func (g *Gateway) sweepExpired(stream *outStream, group *routeGroup) {
 		expiry.Next = sequence + 1
 	}
 	if isComplete {
-		expiry.At = g.block.ScheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
+		expiry.At = s.block.ScheduleAt(min(expiry.Earliest, now.Add(expiry.MinTimeout)) + 1)
 		expiry.Next = 0
 		expiry.Earliest = ir.Never
 	}
