@@ -199,7 +199,7 @@ func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
 		}
 	case ir.StreamEnds:
 		for _, end := range stated.Ends {
-			if end.Next > g.getStreamEnd(stated.Destination, end.Application) {
+			if end.Next > g.source.GetStreamEnd(stated.Destination, end.Application) {
 				return fmt.Sprintf("that saved sequence %d of application %q", end.Next-1, end.Application)
 			}
 		}

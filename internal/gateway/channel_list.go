@@ -33,7 +33,7 @@ func (g *Gateway) readChannelPage(token []byte) (page inspect.ChannelPage) {
 		case prefix == persist.PrefixStalled:
 			page.StalledChannels = append(page.StalledChannels, g.destination.DescribeChannelV1(name))
 		default:
-			page.ClosedChannels = append(page.ClosedChannels, g.describeClosedChannel(name))
+			page.ClosedChannels = append(page.ClosedChannels, g.source.DescribeClosedChannel(name))
 		}
 	}
 	return page
@@ -55,10 +55,4 @@ func (g *Gateway) listChannelKeys(first []byte, limit int) (keys [][]byte) {
 		}
 	}
 	return keys
-}
-
-func (g *Gateway) describeClosedChannel(name []byte) (closed inspect.ClosedChannel) {
-	closed.Stream, closed.Sender, closed.Channel = persist.DecodeChannel(name)
-	closed.FailedSequence = g.loadOutChannel(closed.Stream, closed.Sender, closed.Channel).last
-	return closed
 }

@@ -45,5 +45,5 @@ func (g *Gateway) receivePacket(packet *ir.Packet, header *ir.Header) *ir.Error 
 	case ir.IsResultRelease(packet.Payload) && !g.block.HasRulesV1():
 		return g.destination.ReceiveResultRelease(packet, header)
 	}
-	return g.receiveAcknowledgement(packet, header)
+	return g.source.ReceiveAcknowledgement(packet, header)
 }

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"bytes"
-
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -29,11 +27,10 @@ func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 			first, hasOutbox := g.links.GetOutboxStart(claimed.Link)
 			isTrue = hasOutbox && claimed.Sequence <= first
 		case ir.StreamEnds:
-			recorded, isRecorded := g.state.StreamEnds[claimed.Destination]
-			isTrue = isRecorded && bytes.Equal(recorded.Encode(), encoded)
+			isTrue = g.source.AreStreamEndsTrue(claimed.Destination, encoded)
 		case ir.Status:
 			if claimed.BySource {
-				isTrue = g.IsSettlementTrue(claimed)
+				isTrue = g.source.IsSettlementTrue(claimed)
 			} else {
 				isTrue = g.destination.IsStatusTrue(claimed)
 			}

@@ -7,14 +7,15 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/seqset"
+	"github.com/fallowmere/hopgate/internal/gateway/source"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 )
 
 // SetMaxOwnedChannels sets the limit until the end of t, which must not be parallel.
 func SetMaxOwnedChannels(t *testing.T, limit uint64) {
-	previous := maxOwnedChannels
-	maxOwnedChannels = limit
-	t.Cleanup(func() { maxOwnedChannels = previous })
+	previous := source.MaxOwnedChannels
+	source.MaxOwnedChannels = limit
+	t.Cleanup(func() { source.MaxOwnedChannels = previous })
 }
 
 // RetainedDigests is seqset.RetainedDigests.

@@ -17,6 +17,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
+	"github.com/fallowmere/hopgate/internal/gateway/source"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -58,34 +59,27 @@ type Gateway struct {
 	producers   *producers.Table
 	host        *apphost.Host
 	destination *destination.Destination
-	retry       *routegroup.Scheduler
+	source      *source.Source
 	current     blockState
-	outStreams  map[ir.Stream]*outStream
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
 
 	revisions statemachine.Queue
 
-	// record is reused to encode what a queue copies at once.
-	record []byte
-	// clientSends is the memory of the plan of a client's send.
-	clientSends [1]plannedSend
-	admission   admission
-	bottlenecks bottleneckCache
+	admission admission
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g := &Gateway{
-		config:     config,
-		outStreams: map[ir.Stream]*outStream{},
-		revisions:  store.Queue("revisions"),
+		config:    config,
+		revisions: store.Queue("revisions"),
 	}
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
-	g.restore = restore.NewTracker(g.block, &g.state.Restore)
+	g.restore = restore.NewTracker(g.block, &g.state.Restore, &g.state.Restarts)
 	if err := g.loadState(); err != nil {
 		return nil, err
 	}
@@ -96,12 +90,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	if g.host, err = apphost.Open(g.block, g.restore, &g.state.hostState, config.Applications, config.ObservePanic); err != nil {
 		return nil, err
 	}
-	g.host.SetSender(&handlerSender{gateway: g})
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
-	g.retry = routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
-	for _, stream := range g.state.OutStreams {
-		g.attachOutStream(stream)
-	}
+	retry := routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
+	g.source = source.Open(g.block, g.restore, g.links, g.host, retry, &g.state.sourceState, &g.state.Shares.SendShares)
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}

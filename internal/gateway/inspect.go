@@ -62,3 +62,22 @@ func (g *Gateway) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatu
 func (g *Gateway) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return g.destination.BuildProof(id)
 }
+
+// GetSourceStatus implements inspect.Gateway.
+func (g *Gateway) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Error) {
+	return g.source.GetSourceStatus(id)
+}
+
+// ReadUnsettledPage implements inspect.Gateway.
+func (g *Gateway) ReadUnsettledPage(
+	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
+) (page inspect.UnsettledPage) {
+	return g.source.ReadUnsettledPage(after, limit, filter, now)
+}
+
+// ListUnsettled implements inspect.Gateway.
+func (g *Gateway) ListUnsettled(
+	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
+) (statuses []inspect.SourceStatus) {
+	return g.source.ListUnsettled(after, limit, filter, now)
+}

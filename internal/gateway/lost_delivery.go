@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
+	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -86,11 +87,11 @@ func (g *Gateway) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]b
 // isLostDelivery reports whether a batch with checkpoint, which witness accepted at acceptedAt, stops the ledger.
 func (g *Gateway) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
 	dismissedAt := max(g.state.Dismissed.Time, g.state.Dismissed.WitnessTimes[witness])
-	isInOutage := func(restart restartPoint) bool {
+	isInOutage := func(restart restore.Restart) bool {
 		return restart.PreviousTime <= checkpoint.Time && checkpoint.Time < restart.Time &&
 			restart.Time > dismissedAt && acceptedAt <= restart.Time.Add(maxDeliveryDelay)
 	}
-	return g.needsEvidence(witness) && slices.ContainsFunc(g.state.Restarts, isInOutage) &&
+	return g.needsEvidence(witness) && slices.ContainsFunc(g.restore.ListRestarts(), isInOutage) &&
 		g.describeMissingBlock(checkpoint) != "" && !g.isDismissed(checkpoint.Encode())
 }
 
@@ -103,13 +104,14 @@ func (g *Gateway) needsEvidence(witness ir.LedgerID) bool {
 
 // GetDeliveryDeadline implements statemachine.Witnessed.
 func (g *Gateway) GetDeliveryDeadline() ir.Time {
-	if len(g.state.Restarts) == 0 {
+	restartedAt := g.restore.GetLastRestartTime()
+	if restartedAt == 0 {
 		return 0
 	}
-	return g.state.Restarts[len(g.state.Restarts)-1].Time.Add(maxDeliveryDelay)
+	return restartedAt.Add(maxDeliveryDelay)
 }
 
-// ReportLostDelivery implements statemachine.Witnessed. state.Restarts is empty before rules version 3.
+// ReportLostDelivery implements statemachine.Witnessed. No restart is recorded before rules version 3.
 func (g *Gateway) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) []byte {
 	for _, encoded := range deliveries {
 		reader := wire.NewReader(encoded)

@@ -7,7 +7,7 @@ func (g *Gateway) needsMigration() bool { return g.block.HasRulesV1() && g.block
 
 // migrateState converts the state from format 1, before the transactions of this release's first block.
 func (g *Gateway) migrateState() {
-	g.MigrateSentMessages()
+	g.source.MigrateSentMessages()
 	g.destination.MigrateOutcomes()
 	g.block.Version = block.StateVersion
 }

@@ -23,43 +23,28 @@ func (g *Gateway) applyOperation(
 ) (result ir.OperationResult) {
 	switch operation := operation.(type) {
 	case *ir.Send:
-		result.Sent, result.Err = g.sendForClient(client, operation, payloadHash, isResending)
+		result.Sent, result.Err = g.source.SendForClient(client, operation, payloadHash, isResending)
 	case *ir.Call:
 		result = g.callApplication(client, operation)
 	case *ir.Cancel:
-		result.Err = g.cancelMessage(client, operation.ID)
+		result.Err = g.source.CancelMessage(client, operation.ID)
 	case *ir.Retry:
-		result.Err = g.retryMessage(client, operation)
+		result.Err = g.source.RetryMessage(client, operation)
 	case *ir.Archive:
 		result.Err = g.history.MoveArchiveCursor(client, operation)
 	case *ir.DeleteChannel:
-		result.Err = g.deleteChannel(client, operation)
+		result.Err = g.source.DeleteChannel(client, operation)
 	case *ir.Reconcile:
 		result.Err = g.restore.ReconcileOwner(client, operation)
 	case *ir.DetachArchive:
 		result.Err = g.history.RemoveArchiveCursor(client)
 	case *ir.AdvanceStream:
-		result.Err = g.advanceStream(client, operation)
+		result.Err = g.source.AdvanceStream(client, operation)
 	case *ir.Resolve:
-		result.Err = g.resolveMessage(client, operation)
+		result.Err = g.source.ResolveMessage(client, operation)
 	}
-	result.Digests = g.listSentDigests(result.Sent)
+	result.Digests = g.source.ListSentDigests(result.Sent)
 	return result
-}
-
-func (g *Gateway) sendForClient(client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool) ([]ir.MessageID, *ir.Error) {
-	application, err := g.host.GetApplication(send.Application)
-	if err != nil {
-		return nil, err
-	}
-	if !application.AllowsClientSends() {
-		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
-	}
-	plan := sendPlan{owner: client.Name, isResending: isResending, sends: g.clientSends[:0]}
-	if _, err := g.planSend(&plan, client.Name, send, payloadHash); err != nil {
-		return nil, err
-	}
-	return g.commitSends(&plan), nil
 }
 
 func (g *Gateway) callApplication(client *registry.Client, call *ir.Call) ir.OperationResult {

@@ -15,7 +15,7 @@ func (g *Gateway) prune() {
 	}
 	g.state.PrunedAt = g.block.Time
 	if !g.block.HasRulesV1() {
-		g.PruneSentDigests()
+		g.source.PruneSentDigests()
 		g.destination.PruneDigests()
 	}
 	g.history.PruneRecords()

@@ -62,3 +62,8 @@ func (g *Gateway) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 func (g *Gateway) NeedsHistorySearch(height uint64) bool {
 	return g.history.NeedsHistorySearch(height)
 }
+
+// GetStreamEnds implements linkquery.Server.
+func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
+	return g.source.GetStreamEnds(destination)
+}

@@ -140,7 +140,7 @@ func (g *Gateway) activateRegistry() {
 		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys
 	}
 	g.links.ReleaseRemovedLinks()
-	g.retry.RefreshRoutes()
+	g.source.RefreshRoutes()
 }
 
 // countInvalidations counts the restores and the revoked epochs. Each makes some verified attempts invalid.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"github.com/fallowmere/hopgate/internal/gateway/collections"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -16,64 +15,11 @@ type rollbackEvidence struct {
 	Witness ir.LedgerID `json:",omitzero"`
 }
 
-// Bounds of state.Restarts and outStream.Restarts.
-const maxRestartCount, maxStreamRestartCount = 64, 16
-
-// restartPoint is a block of a leader that waited for its witnesses. Block time never decreases, so a checkpoint
-// at or above Height and before Time is of a lost block, even after the ledger has pruned its own.
-type restartPoint struct {
-	Height uint64
-	Time   ir.Time
-	// PreviousTime is the time of the block before it, or 0 for the first block and one that activates rules version 3.
-	PreviousTime ir.Time `json:",omitzero"`
-}
-
-func (g *Gateway) recordRestart(input statemachine.Block, previousTime ir.Time) {
-	if input.PrecedesService && g.block.HasRulesV3() && len(g.state.Rollbacks) == 0 {
-		added := restartPoint{Height: g.block.Height, Time: g.block.Time, PreviousTime: previousTime}
-		g.state.Restarts = collections.AppendBounded(g.state.Restarts, added, maxRestartCount)
-	}
-}
-
-// streamRestart says that the sequences from First on were saved after Time. If an undetected rollback has reused one,
-// that tells its first sender so even after the digest is pruned.
-type streamRestart struct {
-	First uint64
-	Time  ir.Time
-}
-
-// markRestart precedes each message that stream saves.
-func (g *Gateway) markRestart(stream *outStream) {
-	if len(g.state.Restarts) == 0 {
-		return
-	}
-	added := streamRestart{First: stream.GetNextSequence(), Time: g.state.Restarts[len(g.state.Restarts)-1].Time}
-	if stream.findRestartBefore(added.First) < added.Time {
-		stream.Restarts = collections.AppendBounded(stream.Restarts, added, maxStreamRestartCount)
-	}
-}
-
-// findRestartBefore returns the time of the last known restart before sequence was saved, or 0.
-func (s *outStream) findRestartBefore(sequence uint64) ir.Time {
-	for _, restart := range slices.Backward(s.Restarts) {
-		if restart.First <= sequence {
-			return restart.Time
-		}
-	}
-	return 0
-}
-
-func (g *Gateway) contradictsRestart(checkpoint ir.Checkpoint) bool {
-	return slices.ContainsFunc(g.state.Restarts, func(restart restartPoint) bool {
-		return checkpoint.Height >= restart.Height && checkpoint.Time < restart.Time
-	})
-}
-
 // contradictsChain reports whether the applied blocks are known to lack checkpoint.
 func (g *Gateway) contradictsChain(checkpoint ir.Checkpoint) bool {
 	own, err := g.history.GetCheckpoint(checkpoint.Height)
 	if err != nil && err.Code == ir.CodePruned {
-		return g.contradictsRestart(checkpoint)
+		return g.restore.ContradictsRestart(checkpoint)
 	}
 	return err != nil || own != checkpoint
 }
@@ -172,4 +118,11 @@ func (g *Gateway) checkStopped(transaction ir.Transaction) *ir.Error {
 		return nil
 	}
 	return g.CheckRollback()
+}
+
+// recordRestart follows a block at previousTime. A stopped ledger has not restarted.
+func (g *Gateway) recordRestart(input statemachine.Block, previousTime ir.Time) {
+	if input.PrecedesService && g.block.HasRulesV3() && len(g.state.Rollbacks) == 0 {
+		g.restore.RecordRestart(previousTime)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
-	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/gateway/source"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -19,6 +19,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	sourceState
 	retryGroupsState
 	destinationState
 	hostState
@@ -32,15 +33,8 @@ type state struct {
 	// Digest is that of the last applied block.
 	Digest ir.Hash
 
-	OutStreams []*outStream
-	// OwnedChannels counts the outChannel records.
-	OwnedChannels share.Quota
-
-	BacklogBytes, ChannelCount uint64
-	// SendBudget applies under rules version 1.
-	SendBudget quota.TokenBucket
-	Shares     shares `json:",omitzero"`
-	PrunedAt   ir.Time
+	Shares   shares `json:",omitzero"`
+	PrunedAt ir.Time
 
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
@@ -48,15 +42,13 @@ type state struct {
 	Statements  acceptedStatements `json:",omitzero"`
 	// Rollbacks is empty unless the ledger is stopped.
 	Rollbacks []rollbackEvidence
-	Restarts  []restartPoint    `json:",omitzero"`
+	Restarts  []restore.Restart `json:",omitzero"`
 	Dismissed dismissedEvidence `json:",omitzero"`
 	Restore   restore.State
 	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
 	FenceTerm registry.Term `json:",omitzero"`
 	// IsSuperseded stops the ledger: it has a revision that a move of the sequencer has omitted.
 	IsSuperseded bool `json:",omitzero"`
-	// StreamEnds maps each restored destination to what this ledger certifies for it.
-	StreamEnds map[ir.LedgerID]ir.StreamEnds
 }
 
 // Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
@@ -68,4 +60,14 @@ type (
 	hostState        = apphost.State
 	destinationState = destination.State
 	retryGroupsState = routegroup.State
+	sourceState      = source.State
 )
+
+// shares is each owner's part of the ledger's limits.
+type shares struct {
+	source.SendShares
+	routegroup.RetryShares
+	producers.ClientShares
+	// Refusals divides refusalLogRate.
+	Refusals quota.SharedRate `json:",omitzero"`
+}

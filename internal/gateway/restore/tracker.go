@@ -42,13 +42,14 @@ type State struct {
 
 // Tracker changes a State, and tells the other parts what the last restore means for them.
 type Tracker struct {
-	block *block.Context
-	state *State
+	block    *block.Context
+	state    *State
+	restarts *[]Restart
 }
 
-// NewTracker returns the Tracker of state.
-func NewTracker(context *block.Context, state *State) *Tracker {
-	return &Tracker{block: context, state: state}
+// NewTracker returns the Tracker of state and restarts.
+func NewTracker(context *block.Context, state *State, restarts *[]Restart) *Tracker {
+	return &Tracker{block: context, state: state, restarts: restarts}
 }
 
 // EndIncarnation records that next restores this ledger, in a block with clockLag. The lost blocks cannot have had

@@ -89,7 +89,7 @@ func listPromiseBugs() []Mutation {
 			Edit{Path: "internal/ledger/clock.go", Old: "c.followMedian(low, high, now)",
 				New: "low, high = r.self.clock.wall.low, r.self.clock.wall.high\nc.clampToMedian(low, high)"}),
 		newMutation("refund_of_granted_loan", sim.CheckLending,
-			Edit{Path: "internal/gateway/settle.go", Old: "g.host.RunOutcome(",
-				New: "if g.block.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}\ng.host.RunOutcome("}),
+			Edit{Path: "internal/gateway/source/settle.go", Old: "s.host.RunOutcome(",
+				New: "if s.block.Time > header.Deadline {\noutcome.Verdict = ir.VerdictExpired\n}\ns.host.RunOutcome("}),
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/backlog"
@@ -29,29 +29,29 @@ type outStream struct {
 	heightCache map[uint64]uint64
 }
 
-func (g *Gateway) attachOutStream(stream *outStream) {
-	stream.Attach(g.block, g.links)
-	g.retry.AddStream(&stream.GroupedStream)
-	stream.Digests.Attach(g.block.Store, stream.Stream)
-	g.outStreams[stream.Stream] = stream
+func (s *Source) attachOutStream(stream *outStream) {
+	stream.Attach(s.block, s.links)
+	s.retry.AddStream(&stream.GroupedStream)
+	stream.Digests.Attach(s.block.Store, stream.Stream)
+	s.outStreams[stream.Stream] = stream
 }
 
-func (g *Gateway) openOutStream(id ir.Stream) *outStream {
-	if g.outStreams[id] == nil {
+func (s *Source) openOutStream(id ir.Stream) *outStream {
+	if s.outStreams[id] == nil {
 		stream := &outStream{GroupedStream: routegroup.GroupedStream{SavedStream: backlog.NewSavedStream(id)}}
-		g.state.OutStreams = append(g.state.OutStreams, stream)
-		g.attachOutStream(stream)
-		g.skipTo(stream, g.block.Ledger.Incarnation.GetOffset()+1)
+		s.state.OutStreams = append(s.state.OutStreams, stream)
+		s.attachOutStream(stream)
+		s.skipTo(stream, s.block.Ledger.Incarnation.GetOffset()+1)
 	}
-	return g.outStreams[id]
+	return s.outStreams[id]
 }
 
 // findOutStream returns the stream of a message that this ledger saved.
-func (g *Gateway) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
-	stream := g.outStreams[id.Stream]
+func (s *Source) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
+	stream := s.outStreams[id.Stream]
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.GetNextSequence() ||
 		stream.Settled.FindUnknown(id.Sequence) != nil {
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", g.block.Ledger.Name, g.block.Registry.FormatMessageID(id))
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", s.block.Ledger.Name, s.block.Registry.FormatMessageID(id))
 	}
 	return stream, nil
 }

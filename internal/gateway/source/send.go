@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // sendPlan is the sends of one operation or handler. They are checked and numbered, but not saved.
@@ -34,24 +35,24 @@ type plannedSend struct {
 }
 
 // planSend refuses what the source can tell will not work, and otherwise adds send to plan.
-func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
+func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
 	timeout := cmp.Or(send.Timeout, ir.DefaultTimeout)
 	key := routegroup.Key{Policy: send.Policy, Via: send.Via, TimeoutClass: routegroup.GetTimeoutClass(timeout)}
 	size := uint64(len(send.Payload))
-	if !g.block.HasRulesV1() {
+	if !s.block.HasRulesV1() {
 		key.Owner, key.Sender = plan.owner, sender
 		size += uint64(links.PacketOverhead + len(send.Channel) + routegroup.GetPolicySize(&send.Policy))
 	}
-	g.block.Work.AddWork(block.MessageWork + int(size) + len(plan.sends)/2)
-	if err := g.checkSendLimits(plan, send, timeout, plan.bytes+size); err != nil {
+	s.block.Work.AddWork(block.MessageWork + int(size) + len(plan.sends)/2)
+	if err := s.checkSendLimits(plan, send, timeout, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
-	application := g.host.Find(send.Application)
-	if err := g.host.CheckCallbackQuota(application, plan.owner); err != nil {
+	application := s.host.Find(send.Application)
+	if err := s.host.CheckCallbackQuota(application, plan.owner); err != nil {
 		return ir.MessageID{}, err
 	}
-	stream := g.openOutStream(ir.Stream{Source: g.block.LedgerID, Destination: send.Destination, Application: send.Application})
-	group, err := g.retry.OpenGroup(&stream.GroupedStream, &key)
+	stream := s.openOutStream(ir.Stream{Source: s.block.LedgerID, Destination: send.Destination, Application: send.Application})
+	group, err := s.retry.OpenGroup(&stream.GroupedStream, &key)
 	if err != nil {
 		return ir.MessageID{}, err
 	}
@@ -59,17 +60,17 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 		return ir.MessageID{}, ir.Errorf(ir.CodeDeadlineTooShort, "the timeout of %d ms is shorter than the path's floor of %d ms; raise it",
 			timeout, group.Preferred.Floor)
 	}
-	if err := g.links.CheckOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
+	if err := s.links.CheckOutboundShare(group.Route.Path[0], group.Owner, plan.bytes+size); err != nil {
 		return ir.MessageID{}, err
 	}
 	if plan.isResending { // Nothing would repeat the send of a handler or of another producer.
-		if err := g.checkLinkShares(stream, group.Route, plan.owner); err != nil {
+		if err := s.checkLinkShares(stream, group.Route, plan.owner); err != nil {
 			return ir.MessageID{}, err
 		}
 	}
 	header := ir.Header{
 		ID: ir.MessageID{Stream: stream.Stream, Sequence: stream.GetNextSequence()}, Sender: sender, Channel: send.Channel,
-		Deadline: g.block.Time.Add(timeout), Policy: send.Policy,
+		Deadline: s.block.Time.Add(timeout), Policy: send.Policy,
 	}
 	if version := application.GetVersion(); version > 1 {
 		header.Extension.ApplicationVersion = version
@@ -82,12 +83,12 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 	predecessorGroup := group
 	var channel outChannel
 	if send.Ordered {
-		if predecessorGroup, err = g.planOrderedSend(plan, stream, &header, &channel); err != nil {
+		if predecessorGroup, err = s.planOrderedSend(plan, stream, &header, &channel); err != nil {
 			return ir.MessageID{}, err
 		}
 	}
 	if predecessorGroup != nil && predecessorGroup != group {
-		group = g.retry.OpenChannelGroup(&stream.GroupedStream, group, sender+"/"+send.Channel)
+		group = s.retry.OpenChannelGroup(&stream.GroupedStream, group, sender+"/"+send.Channel)
 	}
 	plan.sends = append(plan.sends, plannedSend{
 		stream: stream, group: group, header: header, payload: send.Payload, payloadHash: payloadHash, channel: channel,
@@ -97,81 +98,97 @@ func (g *Gateway) planSend(plan *sendPlan, sender string, send *ir.Send, payload
 }
 
 // checkSendLimits says whether plan may add send, with which it has planBytes.
-func (g *Gateway) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration, planBytes uint64) *ir.Error {
+func (s *Source) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration, planBytes uint64) *ir.Error {
 	switch {
-	case g.block.Registry.GetLedger(send.Destination) == nil:
-		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination, g.block.Registry.Revision())
-	case uint64(len(send.Payload)) > g.block.Limits.PayloadBytes:
-		return ir.Errorf(ir.CodeTooLarge, "the payload has %d bytes, the limit is %d", len(send.Payload), g.block.Limits.PayloadBytes)
+	case s.block.Registry.GetLedger(send.Destination) == nil:
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination, s.block.Registry.Revision())
+	case uint64(len(send.Payload)) > s.block.Limits.PayloadBytes:
+		return ir.Errorf(ir.CodeTooLarge, "the payload has %d bytes, the limit is %d", len(send.Payload), s.block.Limits.PayloadBytes)
 	case timeout < 0 || timeout > ir.MaxTimeout:
 		return ir.Errorf(ir.CodeInvalidArgument, "the timeout of %d ms is outside 0 to %d ms (30 days)", timeout, ir.MaxTimeout)
 	case len(plan.sends) >= ir.MaxOperations:
 		return ir.Errorf(ir.CodeTooLarge, "one handler sends at most %d messages", ir.MaxOperations)
-	case g.block.Ledger.Paused:
-		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", g.block.Ledger.Name)
-	case g.state.BacklogBytes+planBytes > g.block.Limits.BacklogBytes:
+	case s.block.Ledger.Paused:
+		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", s.block.Ledger.Name)
+	case s.state.BacklogBytes+planBytes > s.block.Limits.BacklogBytes:
 		return ir.Errorf(ir.CodeBacklogFull, "%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
-			g.block.Ledger.Name, g.state.BacklogBytes, g.block.Limits.BacklogBytes)
-	case !g.block.HasRulesV1():
-		backlog, total, limit := &g.state.Shares.Backlog, g.state.BacklogBytes, g.block.Limits.BacklogBytes
+			s.block.Ledger.Name, s.state.BacklogBytes, s.block.Limits.BacklogBytes)
+	case !s.block.HasRulesV1():
+		backlog, total, limit := &s.shares.Backlog, s.state.BacklogBytes, s.block.Limits.BacklogBytes
 		if err := backlog.CheckBytes(plan.owner, send.Destination, planBytes, total, limit); err != nil {
 			return err
 		}
 	}
-	return g.checkSendRate(plan.owner)
+	return s.checkSendRate(plan.owner)
 }
 
 // commitSends saves the planned messages and makes their first attempts.
-func (g *Gateway) commitSends(plan *sendPlan) (ids []ir.MessageID) {
-	g.chargePlan(plan)
-	g.chargeLinkShares(plan)
+func (s *Source) commitSends(plan *sendPlan) (ids []ir.MessageID) {
+	s.chargePlan(plan)
+	s.chargeLinkShares(plan)
 	for index := range plan.sends {
-		g.saveMessage(&plan.sends[index])
+		s.saveMessage(&plan.sends[index])
 		ids = append(ids, plan.sends[index].header.ID)
 	}
 	return ids
 }
 
-func (g *Gateway) saveMessage(send *plannedSend) {
+func (s *Source) saveMessage(send *plannedSend) {
 	stream, group, header := send.stream, send.group, &send.header
-	path := g.retry.SelectFirstPath(&stream.GroupedStream, group, header, send.payload)
+	path := s.retry.SelectFirstPath(&stream.GroupedStream, group, header, send.payload)
 	message := &backlog.Message{
 		Sequence: header.ID.Sequence, Header: header.Append(make([]byte, 0, 64)), Payload: send.payload,
 		First: inspect.AttemptStatus{
-			Number: 1, Kind: ir.KindDeliver, Path: path, Height: g.block.Height, Time: g.block.Time,
+			Number: 1, Kind: ir.KindDeliver, Path: path, Height: s.block.Height, Time: s.block.Time,
 		},
 	}
-	g.markRestart(stream)
-	g.record = stream.AppendMessage(message, group.Route.Floor, g.record)
-	if !g.block.HasRulesV3() {
-		g.chargeSendRate(group.Owner)
+	s.markRestart(stream)
+	s.record = stream.AppendMessage(message, group.Route.Floor, s.record)
+	if !s.block.HasRulesV3() {
+		s.chargeSendRate(group.Owner)
 	}
-	g.state.BacklogBytes += message.GetSize()
-	g.state.Shares.Backlog.AddBytes(group.Owner, header.ID.Destination, message.GetSize())
-	g.block.Totals.Saved++
+	s.state.BacklogBytes += message.GetSize()
+	s.shares.Backlog.AddBytes(group.Owner, header.ID.Destination, message.GetSize())
+	s.block.Totals.Saved++
 	packet := stream.EnqueueAttempt(group.Owner, message, send.payloadHash, message.First)
-	g.recordSent(stream, message.Sequence, packet.Digest)
+	s.recordSent(stream, message.Sequence, packet.Digest)
 	if header.ChannelSequence > 0 {
-		g.commitOrderedSend(send)
+		s.commitOrderedSend(send)
 	}
-	g.block.Emit(&event.Event{
+	s.block.Emit(&event.Event{
 		Kind: event.Saved, ID: header.ID, Attempt: block.DescribeAttempt(packet), Message: block.DescribeMessage(header, packet),
-		IsPinned: len(group.Via) > 0 && g.block.HasRulesV3(),
+		IsPinned: len(group.Via) > 0 && s.block.HasRulesV3(),
 	})
-	g.retry.AddToGroup(&stream.GroupedStream, group, message, header.Deadline)
-	g.retry.TestPreferredPath(&stream.GroupedStream, group)
+	s.retry.AddToGroup(&stream.GroupedStream, group, message, header.Deadline)
+	s.retry.TestPreferredPath(&stream.GroupedStream, group)
 }
 
 // handlerSender implements Sender.
 type handlerSender struct {
-	gateway *Gateway
-	plan    sendPlan
+	source *Source
+	plan   sendPlan
 }
 
 func (h *handlerSender) StartPlan(owner string) { h.plan = sendPlan{owner: owner} }
 
 func (h *handlerSender) PlanSend(send ir.Send, payloadHash ir.Hash) (ir.MessageID, *ir.Error) {
-	return h.gateway.planSend(&h.plan, "", &send, payloadHash)
+	return h.source.planSend(&h.plan, "", &send, payloadHash)
 }
 
-func (h *handlerSender) CommitPlan() []ir.MessageID { return h.gateway.commitSends(&h.plan) }
+func (h *handlerSender) CommitPlan() []ir.MessageID { return h.source.commitSends(&h.plan) }
+
+// SendForClient saves the message of send. isResending is ir.ProducerID.IsResending for the client's producer.
+func (s *Source) SendForClient(client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool) ([]ir.MessageID, *ir.Error) {
+	application, err := s.host.GetApplication(send.Application)
+	if err != nil {
+		return nil, err
+	}
+	if !application.AllowsClientSends() {
+		return nil, ir.Errorf(ir.CodeUnauthorized, "only application %q sends on its streams; use `hopgate call`", send.Application)
+	}
+	plan := sendPlan{owner: client.Name, isResending: isResending, sends: s.clientSends[:0]}
+	if _, err := s.planSend(&plan, client.Name, send, payloadHash); err != nil {
+		return nil, err
+	}
+	return s.commitSends(&plan), nil
+}

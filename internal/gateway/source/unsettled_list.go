@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"cmp"
@@ -38,7 +38,7 @@ type unsettledScan struct {
 
 // loadCursor returns the cursor of an unsettled message. It adds the size of a payload that it loads for
 // heightCache to payloadBytes.
-func (g *Gateway) loadCursor(stream *outStream, sequence uint64, payloadBytes *int) inspect.UnsettledCursor {
+func (s *Source) loadCursor(stream *outStream, sequence uint64, payloadBytes *int) inspect.UnsettledCursor {
 	height, isCached := stream.heightCache[sequence]
 	if !isCached {
 		message := stream.LoadMessage(sequence)
@@ -55,11 +55,11 @@ func (g *Gateway) loadCursor(stream *outStream, sequence uint64, payloadBytes *i
 
 // startScan returns a scan of stream and its first sequence after the cursor, which is 0 if there is none.
 // The result is invalid if payloadBytes has reached maxListedPayloadBytes.
-func (g *Gateway) startScan(
+func (s *Source) startScan(
 	stream *outStream, after inspect.UnsettledCursor, filter inspect.UnsettledFilter, payloadBytes *int,
 ) (*unsettledScan, uint64) {
 	if filter.Application != "" && stream.Stream.Application != filter.Application ||
-		filter.Destination != "" && g.block.Registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
+		filter.Destination != "" && s.block.Registry.GetLedgerName(stream.Stream.Destination) != filter.Destination {
 		return nil, 0
 	}
 	scan := &unsettledScan{stream: stream}
@@ -76,7 +76,7 @@ func (g *Gateway) startScan(
 	count := scan.sequences.GetCardinality()
 	rank := persist.SearchQueue(0, count, func(rank uint64) bool {
 		return after.Height == 0 || *payloadBytes >= maxListedPayloadBytes ||
-			compareCursors(g.loadCursor(stream, getSequence(rank), payloadBytes), after) > 0
+			compareCursors(s.loadCursor(stream, getSequence(rank), payloadBytes), after) > 0
 	})
 	if rank == count {
 		return nil, 0
@@ -84,14 +84,14 @@ func (g *Gateway) startScan(
 	return scan, getSequence(rank)
 }
 
-// ReadUnsettledPage implements inspect.Gateway. It merges one scan per stream.
-func (g *Gateway) ReadUnsettledPage(
+// ReadUnsettledPage is that of inspect.Gateway. It merges one scan per stream.
+func (s *Source) ReadUnsettledPage(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (page inspect.UnsettledPage) {
 	var scans []*unsettledScan
 	payloadBytes := 0
 	loadStatus := func(scan *unsettledScan, sequence uint64) {
-		status := g.describeUnsettled(scan.stream, scan.stream.FindGroup(sequence), sequence)
+		status := s.describeUnsettled(scan.stream, scan.stream.FindGroup(sequence), sequence)
 		scan.status, scan.cursor = &status, status.Cursor
 		payloadBytes += status.PayloadSize
 	}
@@ -101,9 +101,9 @@ func (g *Gateway) ReadUnsettledPage(
 		})
 		scans = slices.Insert(scans, index, scan)
 	}
-	for _, stream := range g.state.OutStreams {
-		if scan, sequence := g.startScan(stream, after, filter, &payloadBytes); sequence > 0 {
-			scan.cursor = g.loadCursor(stream, sequence, &payloadBytes)
+	for _, stream := range s.state.OutStreams {
+		if scan, sequence := s.startScan(stream, after, filter, &payloadBytes); sequence > 0 {
+			scan.cursor = s.loadCursor(stream, sequence, &payloadBytes)
 			insertScan(scan)
 		}
 		if after.Height == 0 {
@@ -139,12 +139,12 @@ func (g *Gateway) ReadUnsettledPage(
 	return inspect.UnsettledPage{Statuses: page.Statuses}
 }
 
-// ListUnsettled implements inspect.Gateway.
-func (g *Gateway) ListUnsettled(
+// ListUnsettled is that of inspect.Gateway.
+func (s *Source) ListUnsettled(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (statuses []inspect.SourceStatus) {
 	for {
-		page := g.ReadUnsettledPage(after, limit-len(statuses), filter, now)
+		page := s.ReadUnsettledPage(after, limit-len(statuses), filter, now)
 		statuses, after = append(statuses, page.Statuses...), page.Next
 		if len(statuses) >= limit || after.Height == 0 {
 			return statuses

@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"slices"
@@ -17,39 +17,39 @@ const maxLinkBacklog = 5 * ir.Second
 
 // getLinkRate returns the rate at which this ledger sends over link, or zero without a limit. It leaves a sixteenth
 // to acknowledgements and resends.
-func (g *Gateway) getLinkRate(link ir.LinkID) quota.RateLimit {
-	limit := int64(g.block.Registry.GetProfile(link).Link.RateLimit)
+func (s *Source) getLinkRate(link ir.LinkID) quota.RateLimit {
+	limit := int64(s.block.Registry.GetProfile(link).Link.RateLimit)
 	return quota.RateLimit{PerSecond: limit - limit/16, Burst: limit * int64(maxLinkBacklog/ir.Second)}
 }
 
 // checkLinkShares says whether owner may send a message of stream over route.
-func (g *Gateway) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
+func (s *Source) checkLinkShares(stream *outStream, route routing.Route, owner string) *ir.Error {
 	for _, link := range route.Path.Links() {
-		rate := g.state.Shares.Links[link]
+		rate := s.shares.Links[link]
 		// The route of a group without a path can have a removed link.
-		if rate != nil && g.block.Registry.GetProfile(link) != nil && g.isBottleneck(stream, route, link) &&
-			!rate.HasTokens(owner, g.block.Time, g.getLinkRate(link)) {
+		if rate != nil && s.block.Registry.GetProfile(link) != nil && s.isBottleneck(stream, route, link) &&
+			!rate.HasTokens(owner, s.block.Time, s.getLinkRate(link)) {
 			return ir.Errorf(ir.CodeRateLimited,
 				ir.LinkSharePrefix+"%s accepts %d packets per second, and %q has used its share of the next %d ms",
-				g.block.Registry.FormatLink(link), g.block.Registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+				s.block.Registry.FormatLink(link), s.block.Registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
 		}
 	}
 	return nil
 }
 
 // chargeLinkShares counts the sends of plan in one step per link, as chargePlan does.
-func (g *Gateway) chargeLinkShares(plan *sendPlan) {
+func (s *Source) chargeLinkShares(plan *sendPlan) {
 	var counts map[ir.LinkID]*int64
 	for index := range plan.sends {
 		send := &plan.sends[index]
 		for _, link := range send.group.Route.Path.Links() {
-			if g.isBottleneck(send.stream, send.group.Route, link) {
+			if s.isBottleneck(send.stream, send.group.Route, link) {
 				*collections.OpenEntry(&counts, link)++
 			}
 		}
 	}
 	for link, count := range counts {
-		collections.OpenEntry(&g.state.Shares.Links, link).TakeTokens(plan.owner, *count, g.block.Time, g.getLinkRate(link))
+		collections.OpenEntry(&s.shares.Links, link).TakeTokens(plan.owner, *count, s.block.Time, s.getLinkRate(link))
 	}
 }
 
@@ -67,28 +67,28 @@ type bottleneckCache struct {
 
 // isBottleneck reports whether a backlog at the rate limit of link, a part of route, would hold back another client.
 // It does not if there is no other client, or if overdue messages fail over to a path that is about as fast.
-func (g *Gateway) isBottleneck(stream *outStream, route routing.Route, link ir.LinkID) bool {
-	if !g.block.HasRulesV3() || g.getLinkRate(link).Burst == 0 {
+func (s *Source) isBottleneck(stream *outStream, route routing.Route, link ir.LinkID) bool {
+	if !s.block.HasRulesV3() || s.getLinkRate(link).Burst == 0 {
 		return false
 	}
-	if g.bottlenecks.registry != g.block.Registry {
-		g.bottlenecks = bottleneckCache{registry: g.block.Registry, results: map[bottleneckKey]bool{}}
+	if s.bottlenecks.registry != s.block.Registry {
+		s.bottlenecks = bottleneckCache{registry: s.block.Registry, results: map[bottleneckKey]bool{}}
 	}
 	key := bottleneckKey{stream: stream.Stream, link: link, floor: route.Floor}
-	result, isKnown := g.bottlenecks.results[key]
+	result, isKnown := s.bottlenecks.results[key]
 	if !isKnown {
-		result = countWriters(g.block.Registry) > 1 && !g.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
-		g.bottlenecks.results[key] = result
+		result = countWriters(s.block.Registry) > 1 && !s.canAvoidLink(stream, link, route.Floor+maxLinkBacklog)
+		s.bottlenecks.results[key] = result
 	}
 	return result
 }
 
 // canAvoidLink reports whether the stream's application allows a path without link, with a floor up to maxFloor.
-func (g *Gateway) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Duration) bool {
-	request := g.retry.NewRouteRequest(&stream.GroupedStream, &routegroup.Group{})
+func (s *Source) canAvoidLink(stream *outStream, link ir.LinkID, maxFloor ir.Duration) bool {
+	request := s.retry.NewRouteRequest(&stream.GroupedStream, &routegroup.Group{})
 	request.CountSteps = func(int) {}
 	getPenalty := func(route routing.Route) int { return slices.Index(route.Path.Links(), link) + 1 }
-	alternate, ok := routing.FindAlternate(g.block.Registry, request, maxFloor, getPenalty)
+	alternate, ok := routing.FindAlternate(s.block.Registry, request, maxFloor, getPenalty)
 	return ok && getPenalty(alternate) == 0
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"slices"
@@ -13,18 +13,18 @@ import (
 
 // getResultReleaseDistance returns how many sequences above the watermark need no release, because their
 // results fill at most a sixteenth of the destination's quota.
-func (g *Gateway) getResultReleaseDistance(stream *outStream) uint64 {
-	quota := g.block.Registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
+func (s *Source) getResultReleaseDistance(stream *outStream) uint64 {
+	quota := s.block.Registry.GetLedger(stream.Stream.Destination).Limits.WithDefaults().BacklogBytes
 	return quota / 16 / (streamrules.ResultOverhead + ir.MaxResultSize)
 }
 
 // sendResultRelease tells the stream's destination over path that sequences have settled.
-func (g *Gateway) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
-	if len(sequences) == 0 || g.block.HasRulesV1() || g.links.CheckOutbound(path[0], ir.KindAcknowledge) != nil {
+func (s *Source) sendResultRelease(stream *outStream, sequences []uint64, path ir.Path) {
+	if len(sequences) == 0 || s.block.HasRulesV1() || s.links.CheckOutbound(path[0], ir.KindAcknowledge) != nil {
 		return
 	}
 	slices.Sort(sequences)
 	header := ir.Header{ID: ir.MessageID{Stream: stream.Stream}}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindAcknowledge, Path: path}
-	g.links.EnqueuePacket(ir.NewPacket(g.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
+	s.links.EnqueuePacket(ir.NewPacket(s.block.Network, header.Append(nil), ir.EncodeResultRelease(sequences), attempt))
 }

@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"cmp"
@@ -16,26 +16,26 @@ import (
 // that stream, which may be nil, has saved. They are sorted by their first sequence and may overlap.
 // Drop notices come last, because a deferral notice changes the group that they concern.
 // A refusal with a nil slice concerns the whole acknowledgement.
-func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
-	groups, err := g.decodeAcknowledgement(packet.Payload)
+func (s *Source) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]ir.OutcomeRange, *ir.Error) {
+	groups, err := s.decodeAcknowledgement(packet.Payload)
 	if err != nil {
 		return nil, ir.Errorf(ir.CodeMalformed, "acknowledgement: %v", err)
 	}
-	next := g.block.Ledger.Incarnation.GetOffset() + 1
+	next := s.block.Ledger.Incarnation.GetOffset() + 1
 	if stream != nil {
 		next = stream.GetNextSequence()
 	}
 	isUnsaved := func(outcomes ir.OutcomeRange) bool { return outcomes.First+outcomes.Count > next }
 	hasUnsaved := func(group ir.OutcomeGroup) bool { return slices.ContainsFunc(group.Ranges, isUnsaved) }
 	if stream == nil && next == 1 || slices.ContainsFunc(groups, hasUnsaved) {
-		g.recordUnsavedOutcomes(packet, groups)
+		s.recordUnsavedOutcomes(packet, groups)
 		return nil, ir.Errorf(ir.CodeInvalidOutcome, "the acknowledgement names a message that %s has not saved",
-			g.block.Ledger.Name)
+			s.block.Ledger.Name)
 	}
 	if stream == nil {
 		return nil, nil // only lost blocks had the stream
 	}
-	if g.block.HasRulesV1() {
+	if s.block.HasRulesV1() {
 		return groups[0].Ranges, nil
 	}
 	var refusal *ir.Error
@@ -43,7 +43,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	var dropped []ir.OutcomeRange
 	for _, group := range groups {
 		if len(group.Ranges) > 0 && !slices.ContainsFunc(group.Ranges, func(outcomes ir.OutcomeRange) bool {
-			return !streamrules.IsDropNotice(g.block, outcomes.Outcome)
+			return !streamrules.IsDropNotice(s.block, outcomes.Outcome)
 		}) {
 			dropped = append(dropped, group.Ranges...)
 			continue
@@ -52,7 +52,7 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 			matched = stream.appendUnbound(matched, group.Ranges)
 			continue
 		}
-		ranges, err := g.matchCommitment(stream, group, packet)
+		ranges, err := s.matchCommitment(stream, group, packet)
 		matched, refusal = append(matched, ranges...), cmp.Or(err, refusal)
 		if err != nil && err.Code == ir.CodeInvalidOutcome {
 			break // a hub can repeat the acknowledgement, so it gets one commitment that settles nothing
@@ -62,8 +62,8 @@ func (g *Gateway) matchAcknowledgement(stream *outStream, packet *ir.Packet) ([]
 	return append(matched, dropped...), refusal
 }
 
-func (g *Gateway) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
-	if g.block.HasRulesV1() {
+func (s *Source) decodeAcknowledgement(payload []byte) ([]ir.OutcomeGroup, error) {
+	if s.block.HasRulesV1() {
 		ranges, err := ir.DecodeAcknowledgementV1(payload)
 		return []ir.OutcomeGroup{{Ranges: ranges}}, err
 	}
@@ -99,10 +99,10 @@ func (s *outStream) appendUnbound(matched, ranges []ir.OutcomeRange) []ir.Outcom
 
 // matchCommitment returns the outcomes of a group with a commitment. A group that it skips settles later:
 // the destination answers a repeated attempt with a group for that message alone.
-func (g *Gateway) matchCommitment(
+func (s *Source) matchCommitment(
 	stream *outStream, group ir.OutcomeGroup, packet *ir.Packet,
 ) ([]ir.OutcomeRange, *ir.Error) {
-	if canSettle, err := g.canSettleAny(stream, group.Ranges, packet); !canSettle {
+	if canSettle, err := s.canSettleAny(stream, group.Ranges, packet); !canSettle {
 		return nil, err
 	}
 	var commitment ir.Hash
@@ -110,14 +110,14 @@ func (g *Gateway) matchCommitment(
 	for _, outcomes := range group.Ranges {
 		count, end = count+outcomes.Count, outcomes.First+outcomes.Count
 		for sequence := outcomes.First; sequence < end; sequence++ {
-			digest, ok := g.findSentDigest(stream, sequence)
+			digest, ok := s.findSentDigest(stream, sequence)
 			if !ok {
 				return nil, nil
 			}
 			commitment = ir.ExtendCommitment(commitment, digest)
 		}
 	}
-	g.block.Work.AddWork(block.KeyWork / 4 * int(count))
+	s.block.Work.AddWork(block.KeyWork / 4 * int(count))
 	stream.Digests.Prefetch(end, count*3/2+persist.PrefetchSlack)
 	switch first := group.Ranges[0].First; {
 	case commitment == group.Commitment:
@@ -128,18 +128,18 @@ func (g *Gateway) matchCommitment(
 		return nil, ir.Errorf(ir.CodeInvalidOutcome,
 			"the destination decided another message than %s saved under one of the sequences %d to %d; "+
 				"retries find it",
-			g.block.Ledger.Name, first, end-1)
+			s.block.Ledger.Name, first, end-1)
 	}
 }
 
 // canSettleAny reports whether ranges have an unsettled message whose policy accepts the path of the
 // acknowledgement. Its work does not grow with the lengths of the ranges.
-func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
+func (s *Source) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, packet *ir.Packet) (bool, *ir.Error) {
 	var refusal *ir.Error
 	for _, group := range stream.Groups {
-		g.block.Work.AddWork(block.StepWork * len(ranges))
+		s.block.Work.AddWork(block.StepWork * len(ranges))
 		if !group.Unsettled.IsEmpty() && slices.ContainsFunc(ranges, group.HasUnsettled) {
-			if refusal = g.block.Batch.CheckPolicy(packet, &group.Policy); refusal == nil {
+			if refusal = s.block.Batch.CheckPolicy(packet, &group.Policy); refusal == nil {
 				return true, nil
 			}
 		}
@@ -148,27 +148,27 @@ func (g *Gateway) canSettleAny(stream *outStream, ranges []ir.OutcomeRange, pack
 }
 
 // findSentDigest returns the digest of an unsettled message, or of a settled one while it is retained.
-func (g *Gateway) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
+func (s *Source) findSentDigest(stream *outStream, sequence uint64) (ir.Hash, bool) {
 	if digest, isStored := stream.Digests.Get(sequence); isStored || sequence > stream.UnboundThrough {
 		return digest, isStored
 	}
 	if stream.FindGroup(sequence) == nil {
 		return ir.Hash{}, false
 	}
-	return g.computeSentDigest(stream, sequence), true
+	return s.computeSentDigest(stream, sequence), true
 }
 
 // recordSent retains the digest of a message that was just saved.
-func (g *Gateway) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
-	if !g.block.HasRulesV1() {
+func (s *Source) recordSent(stream *outStream, sequence uint64, digest ir.Hash) {
+	if !s.block.HasRulesV1() {
 		stream.Digests.Add(seqset.DigestRecord{Sequence: sequence, Digest: digest})
 	}
 }
 
-// listSentDigests returns the digests of messages that the current block saved.
-func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
+// ListSentDigests returns the digests of messages that the current block saved.
+func (s *Source) ListSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 	for _, id := range ids {
-		if digest, ok := g.outStreams[id.Stream].Digests.Get(id.Sequence); ok { // rules version 1 retain none
+		if digest, ok := s.outStreams[id.Stream].Digests.Get(id.Sequence); ok { // rules version 1 retain none
 			digests = append(digests, digest)
 		}
 	}
@@ -176,8 +176,8 @@ func (g *Gateway) listSentDigests(ids []ir.MessageID) (digests []ir.Hash) {
 }
 
 // PruneSentDigests releases the digests of messages that settled long ago.
-func (g *Gateway) PruneSentDigests() {
-	for _, stream := range g.state.OutStreams {
-		streamrules.ReleaseDigests(g.block, &stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
+func (s *Source) PruneSentDigests() {
+	for _, stream := range s.state.OutStreams {
+		streamrules.ReleaseDigests(s.block, &stream.Digests, stream.Stream.Source, stream.Settled.Watermark)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package source
 
 import (
 	"github.com/fallowmere/hopgate/event"
@@ -11,18 +11,18 @@ import (
 const maxSkippedRanges = 1024
 
 // skipTo raises the sequence of the stream's next message to next, unless it is there already.
-func (g *Gateway) skipTo(stream *outStream, next uint64) {
+func (s *Source) skipTo(stream *outStream, next uint64) {
 	stream.ConflictSequence = 0
 	if first := stream.GetNextSequence(); first < next {
 		stream.Settled.AddUnknown(first, next)
-		g.block.Emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
+		s.block.Emit(&event.Event{Kind: event.Advanced, ID: ir.MessageID{Stream: stream.Stream, Sequence: next}})
 	}
 }
 
 // getAdvanceLimit returns the highest next sequence for which checkStreamLimits passes at the destination, at the
 // latest when that has decided the stream's earlier messages. It is far below the next incarnation's sequences.
-func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
-	offset, next := g.block.Ledger.Incarnation.GetOffset(), stream.GetNextSequence()
+func (s *Source) getAdvanceLimit(stream *outStream) uint64 {
+	offset, next := s.block.Ledger.Incarnation.GetOffset(), stream.GetNextSequence()
 	savedCount := stream.CountSavedAbove(offset)
 	limit := max(offset+streamrules.MaxSequenceLead+savedCount, stream.HighestReported+1)
 	return max(min(limit, offset+ir.IncarnationSpan/2), next)
@@ -30,12 +30,12 @@ func (g *Gateway) getAdvanceLimit(stream *outStream) uint64 {
 
 // recordUnsavedOutcomes notes how far the destination of an acknowledgement has decided sequences that forged
 // messages took, so that the stream can be advanced past them.
-func (g *Gateway) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGroup) {
+func (s *Source) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGroup) {
 	id := streamrules.ReadClaimedID(packet.Header)
-	if !g.block.HasRulesV3() || g.block.Registry.GetApplication(id.Application) == nil {
+	if !s.block.HasRulesV3() || s.block.Registry.GetApplication(id.Application) == nil {
 		return
 	}
-	stream := g.openOutStream(ir.Stream{Source: g.block.LedgerID, Destination: id.Source, Application: id.Application})
+	stream := s.openOutStream(ir.Stream{Source: s.block.LedgerID, Destination: id.Source, Application: id.Application})
 	for _, group := range groups {
 		for _, outcomes := range group.Ranges {
 			stream.HighestReported = max(stream.HighestReported, outcomes.First+outcomes.Count-1)
@@ -43,30 +43,31 @@ func (g *Gateway) recordUnsavedOutcomes(packet *ir.Packet, groups []ir.OutcomeGr
 	}
 }
 
-func (g *Gateway) advanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
+// AdvanceStream skips sequences of a stream, if client may.
+func (s *Source) AdvanceStream(client *registry.Client, advance *ir.AdvanceStream) *ir.Error {
 	switch {
 	case !client.Administrator:
 		return ir.Errorf(ir.CodeUnauthorized, "only an administrator may advance a stream")
-	case advance.Destination == g.block.LedgerID || g.block.Registry.GetLedger(advance.Destination) == nil:
+	case advance.Destination == s.block.LedgerID || s.block.Registry.GetLedger(advance.Destination) == nil:
 		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is not a destination of %s", advance.Destination,
-			g.block.Ledger.Name)
+			s.block.Ledger.Name)
 	case advance.Next > streamrules.MaxAdvancedSequence:
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, the limit is %d",
 			advance.Next, uint64(streamrules.MaxAdvancedSequence))
 	}
-	if _, err := g.host.GetApplication(advance.Application); err != nil {
+	if _, err := s.host.GetApplication(advance.Application); err != nil {
 		return err
 	}
-	id := ir.Stream{Source: g.block.LedgerID, Destination: advance.Destination, Application: advance.Application}
-	stream := g.openOutStream(id)
+	id := ir.Stream{Source: s.block.LedgerID, Destination: advance.Destination, Application: advance.Application}
+	stream := s.openOutStream(id)
 	if advance.Next > stream.GetNextSequence() && len(stream.Settled.Unknown) >= maxSkippedRanges {
 		return ir.Errorf(ir.CodeTooLarge, "the stream was advanced %d times, which is the limit", maxSkippedRanges)
 	}
-	g.block.Work.AddWork(len(stream.Settled.Unknown))
-	if limit := g.getAdvanceLimit(stream); advance.Next > limit && g.block.HasRulesV3() {
+	s.block.Work.AddWork(len(stream.Settled.Unknown))
+	if limit := s.getAdvanceLimit(stream); advance.Next > limit && s.block.HasRulesV3() {
 		return ir.Errorf(ir.CodeInvalidArgument, "the next sequence is %d, and %s is known to accept only up to %d",
-			advance.Next, g.block.Registry.GetLedgerName(advance.Destination), limit)
+			advance.Next, s.block.Registry.GetLedgerName(advance.Destination), limit)
 	}
-	g.skipTo(stream, advance.Next)
+	s.skipTo(stream, advance.Next)
 	return nil
 }
