@@ -35,12 +35,6 @@ type admission struct {
 	// producers maps a producer's key to its last admitted sequence.
 	producers map[string]uint64
 	clients   clientAdmission
-	// witness has the neighbours' admitted checkpoints.
-	witness witnessState
-	// statements has those of the admitted link transactions. It lacks one of the pending block at undecodedHeight,
-	// which needs a revision that a replay had not reached.
-	statements      acceptedStatements
-	undecodedHeight uint64
 	// registry has the admitted revisions, or is nil. fenceTerm is that of the last admitted fence.
 	registry     *registry.Registry
 	fenceTerm    registry.Term
@@ -93,6 +87,7 @@ func (l *linkAdmission) addBatch(sequence uint64) {
 // ResetAdmission implements statemachine.Machine.
 func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 	g.admission = admission{links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{}}
+	g.witness.ClearAdmitted()
 	g.ExtendAdmission(pending)
 }
 
@@ -116,12 +111,12 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 			case *ir.FenceTransaction:
 				_ = g.admitFence(transaction)
 			case *ir.CheckpointTransaction:
-				_ = g.admission.witness.retainCheckpoint(transaction)
+				g.witness.AddPendingCheckpoint(transaction)
 			}
 			if err := prepared.check.Err; err == nil {
-				g.retainStatement(&g.admission.statements, &prepared, block.Time)
+				g.witness.AdmitStatement(prepared.getEvidence(), block.Time)
 			} else if err.Code == ir.CodeUnknownLink || err.Code == ir.CodeUnknownEpoch {
-				g.admission.undecodedHeight = block.Height
+				g.witness.MarkUndecoded(block.Height)
 			}
 		}
 	}
@@ -133,7 +128,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	batch := g.newBatch(g.block.Registry, now)
 	prepared := g.decodeTransaction(batch, encoded)
 	batch.Verify()
-	err := cmp.Or(g.checkStopped(prepared.decoded), prepared.check.Err)
+	err := cmp.Or(g.witness.CheckStopped(prepared.decoded), prepared.check.Err)
 	var dueAt ir.Time
 	work := prepared.estimatedWork
 	if err == nil {
@@ -153,7 +148,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.ProtocolTransaction:
 			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
 		case *ir.CheckpointTransaction:
-			if err = g.admitCheckpoint(transaction); err == nil {
+			if err = g.witness.AdmitCheckpoint(transaction); err == nil {
 				isOwn := transaction.Checkpoint.Ledger == g.block.LedgerID
 				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
 			}
@@ -174,7 +169,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		}
 	}
 	if err == nil {
-		g.retainStatement(&g.admission.statements, &prepared, now)
+		g.witness.AdmitStatement(prepared.getEvidence(), now)
 		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
 	}
 	report := g.reportRefusal(prepared.decoded, err, now)

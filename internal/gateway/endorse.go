@@ -16,7 +16,7 @@ func (g *Gateway) GetValidators() statemachine.Validators {
 func (g *Gateway) Endorse(encoded []byte) (ir.Hash, bool) {
 	statement, err := ir.DecodeStatement(encoded)
 	isTrue := false
-	if err == nil && !g.isStopped() {
+	if err == nil && !g.witness.IsStopped() {
 		switch claimed := statement.(type) {
 		case ir.Checkpoint:
 			checkpoint, err := g.history.GetCheckpoint(claimed.Height)

@@ -18,6 +18,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/source"
+	"github.com/fallowmere/hopgate/internal/gateway/witness"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -46,6 +47,8 @@ type Config struct {
 
 // Gateway implements statemachine.Machine, inspect.Gateway and linkquery.Server.
 type Gateway struct {
+	// Witnessed is witness, for the ledger.
+	statemachine.Witnessed
 	config Config
 
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
@@ -60,6 +63,7 @@ type Gateway struct {
 	host        *apphost.Host
 	destination *destination.Destination
 	source      *source.Source
+	witness     *witness.Evidence
 	current     blockState
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
@@ -93,6 +97,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
 	retry := routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
 	g.source = source.Open(g.block, g.restore, g.links, g.host, retry, &g.state.sourceState, &g.state.Shares.SendShares)
+	chain := witness.Chain{History: g.history, Links: g.links, Source: g.source}
+	g.witness = witness.NewEvidence(g.block, g.restore, chain, config.Genesis, &g.state.witnessState)
+	g.Witnessed = g.witness
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}

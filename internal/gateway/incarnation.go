@@ -15,7 +15,7 @@ func (g *Gateway) endIncarnation(next *registry.Registry) {
 
 // startIncarnations handles each ledger whose incarnation has increased since the registry before.
 func (g *Gateway) startIncarnations(before *registry.Registry) {
-	g.dropRollbackEvidence()
+	g.witness.DropRollbackEvidence()
 	if g.block.IsIncarnationEnded {
 		g.restore.StartIncarnation(g.history.HasArchiveCursor())
 		g.links.SkipLostBatches(g.block.Ledger.Incarnation.GetOffset())

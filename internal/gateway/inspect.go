@@ -81,3 +81,8 @@ func (g *Gateway) ListUnsettled(
 ) (statuses []inspect.SourceStatus) {
 	return g.source.ListUnsettled(after, limit, filter, now)
 }
+
+// CheckRollback implements inspect.Gateway and linkquery.Server.
+func (g *Gateway) CheckRollback() *ir.Error {
+	return g.witness.CheckRollback()
+}

@@ -13,7 +13,7 @@ func (g *Gateway) GetOverview(now ir.Time) inspect.Overview {
 		Height:          g.block.Height,
 		Time:            g.block.Time,
 		Revision:        g.block.Registry.Revision(),
-		Rollback:        g.CheckRollback(),
+		Rollback:        g.witness.CheckRollback(),
 		Restore:         g.restore.Describe(),
 		Totals:          g.block.Totals,
 		Refusals:        maps.Clone(g.block.Refusals),

@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
+	"github.com/fallowmere/hopgate/internal/gateway/witness"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -206,4 +207,9 @@ func (g *Gateway) openDelivery(batch *verifier.Batch, prepared *preparedTransact
 			batch.AddPacket(packet)
 		}
 	}
+}
+
+// getEvidence returns the part of the transaction that a witness needs.
+func (t *preparedTransaction) getEvidence() *witness.Transaction {
+	return &witness.Transaction{Decoded: t.decoded, Checkpoint: t.checkpoint, LinkChange: t.linkChange}
 }

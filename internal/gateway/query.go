@@ -67,3 +67,8 @@ func (g *Gateway) NeedsHistorySearch(height uint64) bool {
 func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 	return g.source.GetStreamEnds(destination)
 }
+
+// ListWitnessedCheckpoints implements linkquery.Server.
+func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
+	return g.witness.ListWitnessedCheckpoints(id)
+}

@@ -59,7 +59,7 @@ func (g *Gateway) setRegistry(current *registry.Registry) {
 // applyRevision installs a revision. The rest of the block still runs under the earlier registry.
 func (g *Gateway) applyRevision(signed []byte) *ir.Error {
 	if g.current.nextRegistry.IsSupersededBy(signed) {
-		g.state.IsSuperseded = true
+		g.witness.MarkSuperseded()
 		return nil
 	}
 	next, err := extendRegistry(g.current.nextRegistry, signed)
@@ -156,4 +156,12 @@ func countRevokedEpochs(current *registry.Registry) (count int) {
 		count += keySet.CountRevokedEpochs()
 	}
 	return count
+}
+
+// getAdmittedRestore returns the incarnation that the admitted revisions start, or 0.
+func (g *Gateway) getAdmittedRestore() ir.Incarnation {
+	if next := g.admission.registry.GetLedger(g.block.LedgerID).Incarnation; next > g.block.Ledger.Incarnation {
+		return next
+	}
+	return 0
 }

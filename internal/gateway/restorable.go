@@ -7,7 +7,7 @@ import (
 
 // GetIncarnations implements statemachine.Restorable.
 func (g *Gateway) GetIncarnations() (applied, known ir.Incarnation) {
-	return g.block.Ledger.Incarnation, g.getNewestRegistry().GetLedger(g.block.LedgerID).Incarnation
+	return g.block.Ledger.Incarnation, g.witness.GetNewestRegistry().GetLedger(g.block.LedgerID).Incarnation
 }
 
 var _ statemachine.Restorable = (*Gateway)(nil)

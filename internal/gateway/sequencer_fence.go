@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -72,24 +71,4 @@ func (g *Gateway) applyFence(fence *ir.FenceTransaction) *ir.Error {
 		g.installRegistry(next)
 	}
 	return err
-}
-
-// checkSuperseded fails if the ledger has a revision that a move of the sequencer has omitted.
-func (g *Gateway) checkSuperseded() *ir.Error {
-	if !g.state.IsSuperseded {
-		return nil
-	}
-	return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it has a registry revision that the other ledgers lacked "+
-		"when the sequencer moved; run `hopgate ledger restore %[1]s` with a backup from before that revision",
-		g.block.Ledger.Name)
-}
-
-// listMissingRevisions returns the revisions of current that a ledger at installedNumber needs. They include the last
-// move, which stops that ledger if its own revisions differ.
-func listMissingRevisions(current *registry.Registry, installedNumber uint64) [][]byte {
-	missing := current.Revisions()[min(installedNumber, current.Revision()):]
-	if number, move := current.GetLastMove(); move != nil && number <= installedNumber {
-		return slices.Concat([][]byte{move}, missing)
-	}
-	return missing
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/source"
+	"github.com/fallowmere/hopgate/internal/gateway/witness"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -19,6 +20,7 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
+	witnessState
 	sourceState
 	retryGroupsState
 	destinationState
@@ -38,17 +40,10 @@ type state struct {
 
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
-	Witness     witnessState
-	Statements  acceptedStatements `json:",omitzero"`
-	// Rollbacks is empty unless the ledger is stopped.
-	Rollbacks []rollbackEvidence
-	Restarts  []restore.Restart `json:",omitzero"`
-	Dismissed dismissedEvidence `json:",omitzero"`
-	Restore   restore.State
+	Restarts    []restore.Restart `json:",omitzero"`
+	Restore     restore.State
 	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
 	FenceTerm registry.Term `json:",omitzero"`
-	// IsSuperseded stops the ledger: it has a revision that a move of the sequencer has omitted.
-	IsSuperseded bool `json:",omitzero"`
 }
 
 // Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
@@ -61,6 +56,7 @@ type (
 	destinationState = destination.State
 	retryGroupsState = routegroup.State
 	sourceState      = source.State
+	witnessState     = witness.State
 )
 
 // shares is each owner's part of the ledger's limits.

@@ -1,4 +1,4 @@
-package gateway
+package witness
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/collections"
-	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -17,8 +16,6 @@ const (
 	witnessQueryVersion = 1
 	// maxAnswerRevisionBytes is the size after which an answer takes no further revision.
 	maxAnswerRevisionBytes = 1 << 20
-	// witnessInterval is the least time from a published checkpoint to one that is published only for the witnesses.
-	witnessInterval = ir.Second
 	// A ledger that has skipped a witness may pass its lost heights, and must still find the conflict
 	// later. Its outage has left a gap in its block times, so a witness keeps the checkpoints before the last gaps.
 	minGapDuration = 4 * ir.Second
@@ -38,12 +35,12 @@ type witnessedCheckpoints struct {
 	BeforeRotations [][]byte `json:",omitzero"`
 }
 
-// witnessState maps neighbours to their retained checkpoints.
-type witnessState map[ir.LedgerID]witnessedCheckpoints
+// retainedCheckpoints maps neighbours to their retained checkpoints.
+type retainedCheckpoints map[ir.LedgerID]witnessedCheckpoints
 
 // checkNewer refuses a checkpoint that would not replace the retained one. The epoch is compared first, so
 // that a height that stolen keys certified does not outlast them.
-func (w witnessState) checkNewer(certified *ir.CheckpointTransaction) *ir.Error {
+func (w retainedCheckpoints) checkNewer(certified *ir.CheckpointTransaction) *ir.Error {
 	retained, height := w[certified.Checkpoint.Ledger], certified.Checkpoint.Height
 	if cmp.Or(cmp.Compare(certified.Certificate.Epoch, retained.Epoch), cmp.Compare(height, retained.Height)) <= 0 {
 		return ir.Errorf(ir.CodeDuplicateBatch, "the checkpoint at height %d is retained already", retained.Height)
@@ -51,12 +48,12 @@ func (w witnessState) checkNewer(certified *ir.CheckpointTransaction) *ir.Error 
 	return nil
 }
 
-func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
+func (w *retainedCheckpoints) retainCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
 	if err := w.checkNewer(certified); err != nil {
 		return err
 	}
 	if *w == nil {
-		*w = witnessState{}
+		*w = retainedCheckpoints{}
 	}
 	retained := (*w)[certified.Checkpoint.Ledger]
 	if retained.Newest != nil && certified.Checkpoint.Time.Sub(retained.Time) >= minGapDuration {
@@ -71,65 +68,42 @@ func (w *witnessState) retainCheckpoint(certified *ir.CheckpointTransaction) *ir
 	return nil
 }
 
-func (g *Gateway) admitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
-	if certified.Checkpoint.Ledger == g.block.LedgerID {
-		return g.checkRollbackEvidence(certified)
+// AdmitCheckpoint is ApplyCheckpoint for the leader's view.
+func (e *Evidence) AdmitCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
+	if certified.Checkpoint.Ledger == e.block.LedgerID {
+		return e.checkRollbackEvidence(certified)
 	}
-	if err := g.state.Witness.checkNewer(certified); err != nil {
+	if err := e.state.Witness.checkNewer(certified); err != nil {
 		return err
 	}
-	return g.admission.witness.retainCheckpoint(certified)
+	return e.admission.witness.retainCheckpoint(certified)
 }
 
-func (g *Gateway) applyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
-	if certified.Checkpoint.Ledger == g.block.LedgerID {
-		return g.applyRollbackEvidence(certified)
+// ApplyCheckpoint retains a neighbour's checkpoint, or stops the ledger for an own one that its chain lacks.
+func (e *Evidence) ApplyCheckpoint(certified *ir.CheckpointTransaction) *ir.Error {
+	if certified.Checkpoint.Ledger == e.block.LedgerID {
+		return e.applyRollbackEvidence(certified)
 	}
-	return g.state.Witness.retainCheckpoint(certified)
+	return e.state.Witness.retainCheckpoint(certified)
 }
 
-// isBlockObserved counts only what clients observe, so that a witness's own block does not keep an idle network busy.
-func (g *Gateway) isBlockObserved() bool {
-	return g.current.hasClientTransaction || len(g.destination.ListDecisions()) > 0
-}
-
-// isWitnessDue reports whether the current block's checkpoint is published even without a batch.
-func (g *Gateway) isWitnessDue() bool {
-	return g.isBlockObserved() && g.block.Time.Sub(g.state.PublishedAt) >= witnessInterval
-}
-
-// countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint for isClaimRefuted.
-func (g *Gateway) countUnobservedBlock(hasBatch bool) {
-	next := g.current.nextRegistry
-	hasRevocation := next != g.block.Registry && countRevokedEpochs(next) > countRevokedEpochs(g.block.Registry)
-	if g.unobservedCount++; hasBatch || g.isBlockObserved() || g.block.IsIncarnationEnded || hasRevocation {
-		g.unobservedCount = 0
-	}
-}
-
-// GetHead implements linkquery.Server.
-func (g *Gateway) GetHead() linkquery.Head {
-	checkpoint, _ := g.history.GetCheckpoint(g.block.Height) // It is zero until a new incarnation has a block.
-	return linkquery.Head{ObservedHeight: g.block.Height - g.unobservedCount, Checkpoint: checkpoint}
-}
-
-// getNewestRegistry returns the registry in force, or the one that the process started with if that is
+// GetNewestRegistry returns the registry in force, or the one that the process started with if that is
 // newer, as after a rollback. Replicas may differ in it, so Apply must not use it.
-func (g *Gateway) getNewestRegistry() *registry.Registry {
-	if g.config.Genesis.IsNewerThan(g.block.Registry) {
-		return g.config.Genesis
+func (e *Evidence) GetNewestRegistry() *registry.Registry {
+	if e.started.IsNewerThan(e.block.Registry) {
+		return e.started
 	}
-	return g.block.Registry
+	return e.block.Registry
 }
 
 // ListWitnesses implements statemachine.Witnessed.
-func (g *Gateway) ListWitnesses() (witnesses []statemachine.Witness) {
-	newest := g.getNewestRegistry()
-	ids := newest.ListNeighbours(g.block.LedgerID)
+func (e *Evidence) ListWitnesses() (witnesses []statemachine.Witness) {
+	newest := e.GetNewestRegistry()
+	ids := newest.ListNeighbours(e.block.LedgerID)
 	// A pending link has carried nothing, and its other end may not exist yet. If it was activated in a lost block,
 	// any other witness passes that revision.
 	connected := slices.DeleteFunc(slices.Clone(ids), func(id ir.LedgerID) bool {
-		return !slices.ContainsFunc(newest.GetOutbound(g.block.LedgerID), func(profile *registry.Profile) bool {
+		return !slices.ContainsFunc(newest.GetOutbound(e.block.LedgerID), func(profile *registry.Profile) bool {
 			return profile.To.ID == id && !profile.Link.Pending
 		})
 	})
@@ -159,50 +133,50 @@ func decodeWitnessQuery(encoded []byte) (witnessQuery, error) {
 }
 
 // EncodeWitnessQuery implements statemachine.Witnessed.
-func (g *Gateway) EncodeWitnessQuery() []byte {
-	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, g.block.LedgerID), g.block.Registry.Revision())
+func (e *Evidence) EncodeWitnessQuery() []byte {
+	query := wire.AppendUint(wire.AppendUint([]byte{witnessQueryVersion}, e.block.LedgerID), e.block.Registry.Revision())
 	return append(query, 0, 0)
 }
 
 // CheckWitnessQuery implements statemachine.Witnessed.
-func (g *Gateway) CheckWitnessQuery(encoded []byte) (acceptsReport bool, err error) {
+func (e *Evidence) CheckWitnessQuery(encoded []byte) (acceptsReport bool, err error) {
 	query, err := decodeWitnessQuery(encoded)
 	return query.epochCount == 0, err
 }
 
 // AnswerWitnessQuery implements statemachine.Witnessed. The revisions that the asking ledger lacks precede the
 // checkpoints, which need their keys and incarnations.
-func (g *Gateway) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
+func (e *Evidence) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
 	query, err := decodeWitnessQuery(encoded)
 	if err != nil {
 		return nil
 	}
 	size := 0
-	for _, signed := range listMissingRevisions(g.getNewestRegistry(), query.revision) {
+	for _, signed := range listMissingRevisions(e.GetNewestRegistry(), query.revision) {
 		if size >= maxAnswerRevisionBytes {
 			return transactions
 		}
 		transactions = append(transactions, (&ir.RevisionTransaction{Revision: signed}).Encode())
 		size += len(signed)
 	}
-	return append(transactions, g.ListWitnessedCheckpoints(query.ledger)...)
+	return append(transactions, e.ListWitnessedCheckpoints(query.ledger)...)
 }
 
-// ListWitnessedCheckpoints implements linkquery.Server.
-func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
-	if id == g.block.LedgerID {
+// ListWitnessedCheckpoints is that of linkquery.Server.
+func (e *Evidence) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
+	if id == e.block.LedgerID {
 		return nil
 	}
-	retained := g.state.Witness[id]
+	retained := e.state.Witness[id]
 	checkpoints := slices.Concat(
-		[][]byte{g.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
+		[][]byte{e.admission.witness[id].Newest, retained.Newest}, retained.BeforeGaps, retained.BeforeRotations)
 	return slices.DeleteFunc(checkpoints, func(encoded []byte) bool { return encoded == nil })
 }
 
 // CheckWitnessAnswer implements statemachine.Witnessed. A checkpoint of revoked or ended keys cannot stop the
 // ledger, but it confirms nothing either: it is ignored only if the witness has one of a later epoch.
-func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
-	if err := g.checkStartRegistry(); err != nil {
+func (e *Evidence) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
+	if err := e.checkStartRegistry(); err != nil {
 		return err
 	}
 	var newestEpoch uint32
@@ -210,18 +184,18 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 	for _, encoded := range transactions {
 		switch decoded, _ := ir.DecodeTransaction(encoded); transaction := decoded.(type) {
 		case *ir.RevisionTransaction:
-			if _, err := extendRegistry(g.block.Registry, transaction.Revision); err == nil ||
-				err.Code != ir.CodeDuplicateBatch {
-				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", g.block.Registry.Revision())
+			isInstalled := func(known []byte) bool { return bytes.Equal(known, transaction.Revision) }
+			if !slices.ContainsFunc(e.block.Registry.Revisions(), isInstalled) {
+				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", e.block.Registry.Revision())
 			}
 		case *ir.CheckpointTransaction:
 			epoch := transaction.Certificate.Epoch
 			if epoch > newestEpoch {
 				newestEpoch, conflict = epoch, nil
 			}
-			if epoch == newestEpoch && g.checkRollbackEvidence(transaction) == nil {
+			if epoch == newestEpoch && e.checkRollbackEvidence(transaction) == nil {
 				conflict = ir.Errorf(ir.CodeRolledBack, "%s lacks the block at height %d, certified in key epoch %d",
-					g.block.Ledger.Name, transaction.Checkpoint.Height, epoch)
+					e.block.Ledger.Name, transaction.Checkpoint.Height, epoch)
 			}
 		}
 	}
@@ -230,19 +204,29 @@ func (g *Gateway) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 
 // checkStartRegistry fails if the revisions that the process started with contradict the installed ones. The
 // ledger would otherwise ignore a restore that was signed from an outdated directory.
-func (g *Gateway) checkStartRegistry() *ir.Error {
-	if g.block.Registry.Supersedes(g.config.Genesis) {
+func (e *Evidence) checkStartRegistry() *ir.Error {
+	if e.block.Registry.Supersedes(e.started) {
 		return nil
 	}
-	started, installed := g.config.Genesis.Revisions(), g.block.Registry.Revisions()
+	started, installed := e.started.Revisions(), e.block.Registry.Revisions()
 	for index := range min(len(started), len(installed)) {
 		if !bytes.Equal(started[index], installed[index]) {
 			return ir.Errorf(ir.CodeInvalidRevision,
 				"revision %d in the leader's network directory differs from the one that %s has installed",
-				index+1, g.block.Ledger.Name)
+				index+1, e.block.Ledger.Name)
 		}
 	}
 	return nil
 }
 
-var _ statemachine.Witnessed = (*Gateway)(nil)
+var _ statemachine.Witnessed = (*Evidence)(nil)
+
+// listMissingRevisions returns the revisions of current that a ledger at installedNumber needs. They include the last
+// move, which stops that ledger if its own revisions differ.
+func listMissingRevisions(current *registry.Registry, installedNumber uint64) [][]byte {
+	missing := current.Revisions()[min(installedNumber, current.Revision()):]
+	if number, move := current.GetLastMove(); move != nil && number <= installedNumber {
+		return slices.Concat([][]byte{move}, missing)
+	}
+	return missing
+}

@@ -1,4 +1,4 @@
-package gateway
+package witness
 
 import (
 	"crypto/sha256"
@@ -72,9 +72,9 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 }
 
 // ListWitnessedDeliveries implements statemachine.Witnessed.
-func (g *Gateway) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]byte) {
+func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
-	for _, accepted := range slices.Concat(g.admission.statements, g.state.Statements) {
+	for _, accepted := range slices.Concat(e.admission.statements, e.state.Statements) {
 		if accepted.Ledger == query.ledger && accepted.Origin == originDelivery {
 			deliveries = slices.Concat(deliveries, [][]byte{accepted.encodeDelivery()},
 				accepted.Earlier.BeforeGaps, accepted.Earlier.BeforeOutages,
@@ -85,26 +85,26 @@ func (g *Gateway) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]b
 }
 
 // isLostDelivery reports whether a batch with checkpoint, which witness accepted at acceptedAt, stops the ledger.
-func (g *Gateway) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
-	dismissedAt := max(g.state.Dismissed.Time, g.state.Dismissed.WitnessTimes[witness])
+func (e *Evidence) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
+	dismissedAt := max(e.state.Dismissed.Time, e.state.Dismissed.WitnessTimes[witness])
 	isInOutage := func(restart restore.Restart) bool {
 		return restart.PreviousTime <= checkpoint.Time && checkpoint.Time < restart.Time &&
 			restart.Time > dismissedAt && acceptedAt <= restart.Time.Add(maxDeliveryDelay)
 	}
-	return g.needsEvidence(witness) && slices.ContainsFunc(g.restore.ListRestarts(), isInOutage) &&
-		g.describeMissingBlock(checkpoint) != "" && !g.isDismissed(checkpoint.Encode())
+	return e.needsEvidence(witness) && slices.ContainsFunc(e.restore.ListRestarts(), isInOutage) &&
+		e.describeMissingBlock(checkpoint) != "" && !e.isDismissed(checkpoint.Encode())
 }
 
 // needsEvidence reports whether a lost delivery of witness would be recorded. A ledger that deliveries have stopped keeps
 // one per witness, because each witness is dismissed alone.
-func (g *Gateway) needsEvidence(witness ir.LedgerID) bool {
-	return !g.isStopped() || g.GetStoppingWitness() != 0 &&
-		!slices.ContainsFunc(g.state.Rollbacks, func(known rollbackEvidence) bool { return known.Witness == witness })
+func (e *Evidence) needsEvidence(witness ir.LedgerID) bool {
+	return !e.IsStopped() || e.GetStoppingWitness() != 0 &&
+		!slices.ContainsFunc(e.state.Rollbacks, func(known rollbackEvidence) bool { return known.Witness == witness })
 }
 
 // GetDeliveryDeadline implements statemachine.Witnessed.
-func (g *Gateway) GetDeliveryDeadline() ir.Time {
-	restartedAt := g.restore.GetLastRestartTime()
+func (e *Evidence) GetDeliveryDeadline() ir.Time {
+	restartedAt := e.restore.GetLastRestartTime()
 	if restartedAt == 0 {
 		return 0
 	}
@@ -112,36 +112,36 @@ func (g *Gateway) GetDeliveryDeadline() ir.Time {
 }
 
 // ReportLostDelivery implements statemachine.Witnessed. No restart is recorded before rules version 3.
-func (g *Gateway) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) []byte {
+func (e *Evidence) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) []byte {
 	for _, encoded := range deliveries {
 		reader := wire.NewReader(encoded)
 		acceptedAt := ir.ReadTime(reader)
 		statement, _ := ir.DecodeStatement(reader.Blob()) // A malformed one is no evidence.
-		if checkpoint, ok := statement.(ir.Checkpoint); ok && g.isLostDelivery(witness, checkpoint, acceptedAt) {
+		if checkpoint, ok := statement.(ir.Checkpoint); ok && e.isLostDelivery(witness, checkpoint, acceptedAt) {
 			return (&ir.LostDeliveryReport{Witness: witness, Checkpoint: checkpoint}).Encode()
 		}
 	}
 	return nil
 }
 
-// applyLostDelivery checks report again, because a dismissal or a restore may have preceded it in the log.
-func (g *Gateway) applyLostDelivery(report *ir.LostDeliveryReport) {
-	if g.isLostDelivery(report.Witness, report.Checkpoint, 0) {
+// ApplyLostDelivery checks report again, because a dismissal or a restore may have preceded it in the log.
+func (e *Evidence) ApplyLostDelivery(report *ir.LostDeliveryReport) {
+	if e.isLostDelivery(report.Witness, report.Checkpoint, 0) {
 		added := rollbackEvidence{Checkpoint: report.Checkpoint, Witness: report.Witness}
-		g.state.Rollbacks = append(g.state.Rollbacks, added)
+		e.state.Rollbacks = append(e.state.Rollbacks, added)
 	}
 }
 
 // GetStoppingWitness implements statemachine.Witnessed. Certified evidence is inserted before a delivery.
-func (g *Gateway) GetStoppingWitness() ir.LedgerID {
-	if len(g.state.Rollbacks) == 0 {
+func (e *Evidence) GetStoppingWitness() ir.LedgerID {
+	if len(e.state.Rollbacks) == 0 {
 		return 0
 	}
-	return g.state.Rollbacks[0].Witness
+	return e.state.Rollbacks[0].Witness
 }
 
-func (g *Gateway) isDismissed(statement []byte) bool {
-	return slices.Contains(g.state.Dismissed.StatementHashes, sha256.Sum256(statement))
+func (e *Evidence) isDismissed(statement []byte) bool {
+	return slices.Contains(e.state.Dismissed.StatementHashes, sha256.Sum256(statement))
 }
 
 // hashWitness returns the element of ir.EvidenceDismissal.StatementHashes that stands for all deliveries of witness.
@@ -150,13 +150,13 @@ func hashWitness(witness ir.LedgerID) ir.Hash {
 }
 
 // DismissEvidence implements statemachine.Witnessed.
-func (g *Gateway) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) []byte {
-	if !g.block.HasRulesV3() {
+func (e *Evidence) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) []byte {
+	if !e.block.HasRulesV3() {
 		return nil
 	}
-	if g.GetStoppingWitness() != 0 {
-		witnesses = slices.Compact(append(slices.Clip(witnesses), g.GetStoppingWitness()))
-		statements = append(slices.Clip(statements), g.state.Rollbacks[0].Checkpoint.Encode())
+	if e.GetStoppingWitness() != 0 {
+		witnesses = slices.Compact(append(slices.Clip(witnesses), e.GetStoppingWitness()))
+		statements = append(slices.Clip(statements), e.state.Rollbacks[0].Checkpoint.Encode())
 	}
 	var hashes []ir.Hash
 	for _, witness := range witnesses {
@@ -164,15 +164,16 @@ func (g *Gateway) DismissEvidence(witnesses []ir.LedgerID, statements [][]byte) 
 	}
 	for _, encoded := range statements {
 		hash := sha256.Sum256(encoded)
-		if g.CheckWitnessedStatements([][]byte{encoded}) != nil && !slices.Contains(hashes, hash) {
+		if e.CheckWitnessedStatements([][]byte{encoded}) != nil && !slices.Contains(hashes, hash) {
 			hashes = append(hashes, hash)
 		}
 	}
 	return (&ir.EvidenceDismissal{StatementHashes: hashes}).Encode()
 }
 
-func (g *Gateway) applyDismissal(dismissal *ir.EvidenceDismissal) {
-	dismissed := &g.state.Dismissed
+// ApplyDismissal makes the evidence that dismissal names ineffective, which may end a stop.
+func (e *Evidence) ApplyDismissal(dismissal *ir.EvidenceDismissal) {
+	dismissed := &e.state.Dismissed
 	for _, hash := range dismissal.StatementHashes {
 		dismissed.StatementHashes = collections.AppendBounded(dismissed.StatementHashes, hash, maxDismissedCount)
 	}
@@ -180,16 +181,16 @@ func (g *Gateway) applyDismissal(dismissal *ir.EvidenceDismissal) {
 		dismissed.WitnessTimes = map[ir.LedgerID]ir.Time{}
 	}
 	var witnesses []ir.LedgerID
-	for _, record := range g.block.Registry.Records().Ledgers {
+	for _, record := range e.block.Registry.Records().Ledgers {
 		if slices.Contains(dismissal.StatementHashes, hashWitness(record.ID)) {
-			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), g.block.Time
+			witnesses, dismissed.WitnessTimes[record.ID] = append(witnesses, record.ID), e.block.Time
 		}
 	}
 	if len(witnesses) == 0 {
-		dismissed.Time = g.block.Time
+		dismissed.Time = e.block.Time
 	}
-	if g.GetStoppingWitness() != 0 {
-		g.state.Rollbacks = slices.DeleteFunc(g.state.Rollbacks, func(known rollbackEvidence) bool {
+	if e.GetStoppingWitness() != 0 {
+		e.state.Rollbacks = slices.DeleteFunc(e.state.Rollbacks, func(known rollbackEvidence) bool {
 			return len(witnesses) == 0 || slices.Contains(witnesses, known.Witness)
 		})
 	}

@@ -1,4 +1,4 @@
-package gateway
+package witness
 
 import (
 	"cmp"
@@ -60,13 +60,13 @@ type claimDetails struct {
 type acceptedStatements []acceptedStatement
 
 // retainStatement adds the statement of a verified transaction, if it has one, to retained.
-func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *preparedTransaction, now ir.Time) {
-	added, statement := g.extractStatement(prepared)
+func (e *Evidence) retainStatement(retained *acceptedStatements, verified *Transaction, now ir.Time) {
+	added, statement := e.extractStatement(verified)
 	if statement == nil {
 		return
 	}
 	added.Statement, added.AcceptedAt = statement.Encode(), now
-	added.Incarnation = g.block.Registry.GetLedger(added.Ledger).Incarnation
+	added.Incarnation = e.block.Registry.GetLedger(added.Ledger).Incarnation
 	if checkpoint, ok := statement.(ir.Checkpoint); ok {
 		added.Height, added.Time = checkpoint.Height, checkpoint.Time
 	}
@@ -79,7 +79,7 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 	}
 	previous := &(*retained)[index]
 	if added.Origin == originProtocol {
-		if !g.isStatementObsolete(*previous) {
+		if !e.isStatementObsolete(*previous) {
 			added.Claim.MaxTime = max(added.Claim.MaxTime, previous.Claim.MaxTime, previous.Time)
 		}
 		previous.Claim.MaxTime = added.Claim.MaxTime
@@ -91,22 +91,22 @@ func (g *Gateway) retainStatement(retained *acceptedStatements, prepared *prepar
 }
 
 // extractStatement returns a nil statement if the transaction has none. key has Ledger, Link and Origin.
-func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedStatement, statement ir.Statement) {
-	switch transaction := prepared.decoded.(type) {
+func (e *Evidence) extractStatement(verified *Transaction) (key acceptedStatement, statement ir.Statement) {
+	switch transaction := verified.Decoded.(type) {
 	case *ir.Delivery:
-		profile := g.block.Registry.GetProfile(transaction.Link)
-		return acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}, prepared.checkpoint
+		profile := e.block.Registry.GetProfile(transaction.Link)
+		return acceptedStatement{Ledger: profile.From.ID, Link: profile.ID, Origin: originDelivery}, verified.Checkpoint
 	case *ir.ProtocolTransaction:
-		claim, ok := prepared.linkChange.(protocol.Claim)
+		claim, ok := verified.LinkChange.(protocol.Claim)
 		if !ok || len(claim.ListClaimedCheckpoints()) == 0 {
 			return key, nil
 		}
 		highest := slices.MaxFunc(claim.ListClaimedCheckpoints(), func(a, b ir.Checkpoint) int {
 			return cmp.Compare(a.Height, b.Height)
 		})
-		sender := g.block.Registry.GetProfile(transaction.Link).From.ID
+		sender := e.block.Registry.GetProfile(transaction.Link).From.ID
 		key = acceptedStatement{Ledger: sender, Link: transaction.Link, Origin: originProtocol}
-		if attestations := prepared.linkChange.Attestations(); len(attestations) == 1 {
+		if attestations := verified.LinkChange.Attestations(); len(attestations) == 1 {
 			key.Claim = claimDetails{KeySet: attestations[0].KeySet.Name, Epoch: attestations[0].Quorum.Epoch}
 		}
 		for _, checkpoint := range claim.ListClaimedCheckpoints() {
@@ -115,11 +115,11 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 		return key, highest
 	case *ir.CursorTransaction:
 		link := transaction.Cursor.Link
-		key = acceptedStatement{Ledger: g.block.Registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
+		key = acceptedStatement{Ledger: e.block.Registry.GetProfile(link).To.ID, Link: link, Origin: originCursor}
 		return key, transaction.Cursor
 	case *ir.SkipTransaction:
 		link := transaction.Start.Link
-		key = acceptedStatement{Ledger: g.block.Registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
+		key = acceptedStatement{Ledger: e.block.Registry.GetProfile(link).From.ID, Link: link, Origin: originSkip}
 		return key, transaction.Start
 	case *ir.StreamEndsTransaction:
 		return acceptedStatement{Ledger: transaction.StreamEnds.Source, Origin: originStreamEnds}, transaction.StreamEnds
@@ -129,16 +129,16 @@ func (g *Gateway) extractStatement(prepared *preparedTransaction) (key acceptedS
 
 // isStatementObsolete reports whether accepted is of an earlier incarnation, a checkpoint that a retained certified one
 // covers, or a refuted claim. A revocation of its signers alone does not show that it is false.
-func (g *Gateway) isStatementObsolete(accepted acceptedStatement) bool {
-	return accepted.Incarnation < g.block.Registry.GetLedger(accepted.Ledger).Incarnation ||
-		accepted.Height > 0 && accepted.Height <= g.state.Witness[accepted.Ledger].Height || g.isClaimRefuted(accepted)
+func (e *Evidence) isStatementObsolete(accepted acceptedStatement) bool {
+	return accepted.Incarnation < e.block.Registry.GetLedger(accepted.Ledger).Incarnation ||
+		accepted.Height > 0 && accepted.Height <= e.state.Witness[accepted.Ledger].Height || e.isClaimRefuted(accepted)
 }
 
 // isClaimRefuted reports whether accepted is a claim of revoked keys that is dated before the retained certified
 // checkpoint of its incarnation. Block time never decreases, so the claimed block does not follow that checkpoint, and a
 // rollback that loses the former loses the latter too. A ledger certifies nothing while it waits for its witnesses.
-func (g *Gateway) isClaimRefuted(accepted acceptedStatement) bool {
-	certified, keySet := g.state.Witness[accepted.Ledger], g.block.Registry.GetKeySet(accepted.Claim.KeySet)
+func (e *Evidence) isClaimRefuted(accepted acceptedStatement) bool {
+	certified, keySet := e.state.Witness[accepted.Ledger], e.block.Registry.GetKeySet(accepted.Claim.KeySet)
 	if keySet == nil || accepted.Claim.MaxTime >= certified.Time ||
 		accepted.Height/ir.IncarnationSpan != certified.Height/ir.IncarnationSpan {
 		return false
@@ -148,15 +148,15 @@ func (g *Gateway) isClaimRefuted(accepted acceptedStatement) bool {
 }
 
 // CanAnswerWitnessQuery implements statemachine.Witnessed.
-func (g *Gateway) CanAnswerWitnessQuery() bool {
-	return g.block.Height%ir.IncarnationSpan >= g.admission.undecodedHeight
+func (e *Evidence) CanAnswerWitnessQuery() bool {
+	return e.block.Height%ir.IncarnationSpan >= e.admission.undecodedHeight
 }
 
 // ListWitnessedStatements implements statemachine.Witnessed.
-func (g *Gateway) ListWitnessedStatements(encodedQuery []byte) (statements [][]byte) {
+func (e *Evidence) ListWitnessedStatements(encodedQuery []byte) (statements [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
-	for _, accepted := range slices.Concat(g.admission.statements, g.state.Statements) {
-		if accepted.Ledger == query.ledger && !g.isStatementObsolete(accepted) {
+	for _, accepted := range slices.Concat(e.admission.statements, e.state.Statements) {
+		if accepted.Ledger == query.ledger && !e.isStatementObsolete(accepted) {
 			statements = append(statements, accepted.Statement)
 		}
 	}
@@ -164,42 +164,42 @@ func (g *Gateway) ListWitnessedStatements(encodedQuery []byte) (statements [][]b
 }
 
 // CheckWitnessedStatements implements statemachine.Witnessed.
-func (g *Gateway) CheckWitnessedStatements(statements [][]byte) *ir.Error {
+func (e *Evidence) CheckWitnessedStatements(statements [][]byte) *ir.Error {
 	for _, encoded := range statements {
 		statement, err := ir.DecodeStatement(encoded)
 		if err != nil {
 			return ir.AsError(err, ir.CodeMalformed)
 		}
-		if missing := g.describeMissingBlock(statement); missing != "" && !g.isDismissed(encoded) {
-			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", g.block.Ledger.Name, missing)
+		if missing := e.describeMissingBlock(statement); missing != "" && !e.isDismissed(encoded) {
+			return ir.Errorf(ir.CodeRolledBack, "%s lacks the block %s", e.block.Ledger.Name, missing)
 		}
 	}
 	return nil
 }
 
 // describeMissingBlock returns "" unless statement needs a block that this ledger has not applied.
-func (g *Gateway) describeMissingBlock(statement ir.Statement) string {
+func (e *Evidence) describeMissingBlock(statement ir.Statement) string {
 	switch stated := statement.(type) {
 	case ir.Checkpoint:
 		// The height and the time identify a block, so another root for them is a forgery and no loss.
-		own, _ := g.history.GetCheckpoint(stated.Height)
-		if stated.GetIncarnation() >= g.block.Ledger.Incarnation && own.Time != stated.Time && g.contradictsChain(stated) {
+		own, _ := e.chain.History.GetCheckpoint(stated.Height)
+		if stated.GetIncarnation() >= e.block.Ledger.Incarnation && own.Time != stated.Time && e.contradictsChain(stated) {
 			return fmt.Sprintf("at height %d, which the signers of a link have stated", stated.Height)
 		}
 	case ir.Cursor:
 		// Until a restored ledger accepts a batch, the cursor may be a late one of its previous incarnation.
-		acceptedAt := g.links.GetAcceptedAt(stated.Link)
-		if stated.Sequence > g.links.GetCursor(stated.Link) && acceptedAt >= g.restore.GetTime() {
-			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, g.block.Registry.FormatLink(stated.Link))
+		acceptedAt := e.chain.Links.GetAcceptedAt(stated.Link)
+		if stated.Sequence > e.chain.Links.GetCursor(stated.Link) && acceptedAt >= e.restore.GetTime() {
+			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, e.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.OutboxStart:
-		firstSequence, _ := g.links.GetOutboxStart(stated.Link)
+		firstSequence, _ := e.chain.Links.GetOutboxStart(stated.Link)
 		if stated.Sequence > firstSequence {
-			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, g.block.Registry.FormatLink(stated.Link))
+			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, e.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.StreamEnds:
 		for _, end := range stated.Ends {
-			if end.Next > g.source.GetStreamEnd(stated.Destination, end.Application) {
+			if end.Next > e.chain.Source.GetStreamEnd(stated.Destination, end.Application) {
 				return fmt.Sprintf("that saved sequence %d of application %q", end.Next-1, end.Application)
 			}
 		}
