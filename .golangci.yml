@@ -71,6 +71,18 @@ linters:
           deny:
             - { pkg: github.com/fallowmere/hopgate, desc: row 3 imports only rows 1 to 3 }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/gatewaytest, desc: only tests import row 8 }
+        gateway-source:
+          files: ["!$test", "**/internal/gateway/{backlog,routegroup,source}/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/destination, desc: the two ends of a stream share only streamrules }
+        gateway-destination:
+          files: ["!$test", "**/internal/gateway/{apphost,destination,history,links,producers,restore}/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/backlog, desc: only the source changes saved messages }
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/routegroup, desc: only the source retries }
+            - { pkg: github.com/fallowmere/hopgate/internal/gateway/source, desc: the two ends of a stream share only streamrules }
         row4:
           files: ["!$test", "**/internal/{atomicfile,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax

@@ -43,9 +43,9 @@ func (g *Gateway) CountHeldShares() int {
 
 // EarnRetryCredits returns the credits of owner after more settled resends than it is rewarded for.
 func (g *Gateway) EarnRetryCredits(owner string) uint64 {
-	retry := routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
+	retry := routegroup.NewScheduler(g.block, g.links, &g.state.routeGroupState, &g.state.Shares.RetryShares)
 	group := &routegroup.Group{Key: routegroup.Key{Owner: owner}}
-	for range routegroup.MaxRetryTokens {
+	for range 32_000 {
 		retry.RewardRetry(group, &backlog.Message{First: inspect.AttemptStatus{Number: 2}}, 2)
 	}
 	return g.state.Shares.RetryCredits.Used[owner]

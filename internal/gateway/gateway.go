@@ -1,5 +1,8 @@
-// Package gateway is the deterministic state machine that every ledger runs. It saves and routes
-// messages, forwards packets, verifies journeys, runs applications and settles outcomes.
+// Package gateway is the deterministic state machine that every ledger runs. It decodes, verifies and admits
+// transactions, dispatches them to its parts, installs revisions and seals each block.
+//
+// Each part is a subpackage that owns its state, and can reach only the parts that its constructor takes.
+// docs/architecture.md lists them.
 package gateway
 
 import (
@@ -50,11 +53,9 @@ type Gateway struct {
 	// Witnessed is witness, for the ledger.
 	statemachine.Witnessed
 	config Config
+	// state holds the parts' states for Save. Only a part changes its own.
+	state state
 
-	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
-	sharedRegistry atomic.Pointer[registry.Registry]
-
-	state       state
 	block       *block.Context
 	restore     *restore.Tracker
 	links       *links.Table
@@ -64,29 +65,27 @@ type Gateway struct {
 	destination *destination.Destination
 	source      *source.Source
 	witness     *witness.Evidence
-	current     blockState
-	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
-	unobservedCount uint64
 
 	revisions statemachine.Queue
-
-	admission admission
+	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
+	sharedRegistry atomic.Pointer[registry.Registry]
+	current        blockState
+	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
+	unobservedCount uint64
+	admission       admission
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
-	g := &Gateway{
-		config:    config,
-		revisions: store.Queue("revisions"),
-	}
+	g := &Gateway{config: config, revisions: store.Queue("revisions")}
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
-	g.restore = restore.NewTracker(g.block, &g.state.Restore, &g.state.Restarts)
 	if err := g.loadState(); err != nil {
 		return nil, err
 	}
+	g.restore = restore.NewTracker(g.block, &g.state.Restore, &g.state.Restarts)
 	g.links = links.Open(g.block, g.restore, &g.state.linksState)
 	g.history = history.Open(g.block, g.restore, g.links, &g.state.historyState)
 	g.producers = producers.Open(g.block, g.restore, &g.state.producersState, &g.state.Shares.ClientShares)
@@ -95,7 +94,7 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		return nil, err
 	}
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)
-	retry := routegroup.NewScheduler(g.block, g.links, &g.state.retryGroupsState, &g.state.Shares.RetryShares)
+	retry := routegroup.NewScheduler(g.block, g.links, &g.state.routeGroupState, &g.state.Shares.RetryShares)
 	g.source = source.Open(g.block, g.restore, g.links, g.host, retry, &g.state.sourceState, &g.state.Shares.SendShares)
 	chain := witness.Chain{History: g.history, Links: g.links, Source: g.source}
 	g.witness = witness.NewEvidence(g.block, g.restore, chain, config.Genesis, &g.state.witnessState)

@@ -20,33 +20,32 @@ import (
 // of links, streams and clients, not on the backlog. Save stores it as JSON, so the names of the exported
 // fields, here and in the types that it holds, are a disk format. Lists are in order of creation.
 type state struct {
-	witnessState
-	sourceState
-	retryGroupsState
-	destinationState
-	hostState
-	producersState
-	historyState
-	linksState
 	contextState
+	linksState
+	historyState
+	producersState
+	hostState
+	destinationState
+	routeGroupState
+	sourceState
+	witnessState
+	Restore  restore.State
+	Restarts []restore.Restart `json:",omitzero"`
+	Shares   shares            `json:",omitzero"`
 
 	Network ir.Hash
 	Ledger  ir.LedgerID
 	// Digest is that of the last applied block.
-	Digest ir.Hash
-
-	Shares   shares `json:",omitzero"`
+	Digest   ir.Hash
 	PrunedAt ir.Time
-
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
-	Restarts    []restore.Restart `json:",omitzero"`
-	Restore     restore.State
 	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
 	FenceTerm registry.Term `json:",omitzero"`
 }
 
-// Each part has a pointer to its own share of state. These names embed them, so their fields are stored side by side.
+// Each part has a pointer to its own State. These aliases embed them in state, so their fields are stored side by
+// side, and no two may have the same name.
 type (
 	contextState     = block.State
 	linksState       = links.State
@@ -54,7 +53,7 @@ type (
 	producersState   = producers.State
 	hostState        = apphost.State
 	destinationState = destination.State
-	retryGroupsState = routegroup.State
+	routeGroupState  = routegroup.State
 	sourceState      = source.State
 	witnessState     = witness.State
 )
@@ -64,6 +63,6 @@ type shares struct {
 	source.SendShares
 	routegroup.RetryShares
 	producers.ClientShares
-	// Refusals divides refusalLogRate.
+	// Refusals divides the rate of the refusal log.
 	Refusals quota.SharedRate `json:",omitzero"`
 }

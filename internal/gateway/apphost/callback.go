@@ -71,12 +71,12 @@ type ownedCallbacks struct {
 	passSchedule
 }
 
-func (h *Host) getCallbackQueue(application *application, owner string) statemachine.Queue {
+func (h *Host) getCallbackQueue(application *Application, owner string) statemachine.Queue {
 	return h.block.Store.Queue("callbacks/" + application.name + "/" + owner)
 }
 
 // openCallbackQueue returns the queue for a deferred callback of owner, and its schedule.
-func (h *Host) openCallbackQueue(application *application, owner string) (statemachine.Queue, *passSchedule) {
+func (h *Host) openCallbackQueue(application *Application, owner string) (statemachine.Queue, *passSchedule) {
 	d := &application.state.Deferrals
 	if !h.block.HasRulesV3() {
 		return application.callbacks, &d.Callbacks
@@ -106,7 +106,7 @@ func (h *Host) RetryDeferredCallbacks() {
 	}
 }
 
-func (h *Host) runCallbackPass(application *application, queue statemachine.Queue, schedule *passSchedule) {
+func (h *Host) runCallbackPass(application *Application, queue statemachine.Queue, schedule *passSchedule) {
 	schedule.runPass(h.block.Time, &h.block.Work, func() bool {
 		record := bytes.Clone(queue.Read(queue.First()))
 		h.block.Work.AddWork(block.MessageWork + len(record))
@@ -120,7 +120,7 @@ func (h *Host) runCallbackPass(application *application, queue statemachine.Queu
 
 // CheckCallbackQuota refuses new messages of owner while its deferred callbacks exceed its share of the
 // limit. That bounds them by the limit plus the backlog. Callbacks may still send, or none could finish.
-func (h *Host) CheckCallbackQuota(application *application, owner string) *ir.Error {
+func (h *Host) CheckCallbackQuota(application *Application, owner string) *ir.Error {
 	quota, limit := &application.state.Deferrals.CallbackBytes, h.block.Limits.DeferredBytes
 	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
 	if quota.Used[owner] <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks || quota.Allows(owner, 1, limit) {

@@ -90,7 +90,7 @@ func (s *passSchedule) runPass(now ir.Time, work *block.WorkMeter, retryNext fun
 }
 
 // acceptDeferral reports whether a handler's error defers it, and then records the reason.
-func (h *Host) acceptDeferral(application *application, err error) bool {
+func (h *Host) acceptDeferral(application *Application, err error) bool {
 	if h.block.HasRulesV1() || !app.IsDeferral(err) {
 		return false
 	}
@@ -114,13 +114,13 @@ func (h *Host) RunMessagePasses(retryNext func(application string, cursor *Messa
 }
 
 // AddDeferredMessage schedules the passes for a message that the destination has stored at now.
-func (a *application) AddDeferredMessage(now ir.Time) { a.state.Deferrals.Messages.addItem(now) }
+func (a *Application) AddDeferredMessage(now ir.Time) { a.state.Deferrals.Messages.addItem(now) }
 
 // RemoveDeferredMessage undoes AddDeferredMessage.
-func (a *application) RemoveDeferredMessage() { a.state.Deferrals.Messages.Count-- }
+func (a *Application) RemoveDeferredMessage() { a.state.Deferrals.Messages.Count-- }
 
 // GetDeferralReason returns the reason of the last deferral.
-func (a *application) GetDeferralReason() string { return a.state.Deferrals.Reason }
+func (a *Application) GetDeferralReason() string { return a.state.Deferrals.Reason }
 
 // GetDeferredBytes returns the account to which the destination charges the application's stored messages.
-func (a *application) GetDeferredBytes() *share.Quota { return &a.state.Deferrals.Bytes }
+func (a *Application) GetDeferredBytes() *share.Quota { return &a.state.Deferrals.Bytes }

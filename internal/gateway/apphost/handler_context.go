@@ -26,7 +26,7 @@ var errPanicked = errors.New("the application panicked")
 var ErrHandlerWork = fmt.Errorf("the handler read, wrote and sent more than %d bytes", block.MaxHandlerWork)
 
 // GetApplication returns an application of the registry, all of which are linked.
-func (h *Host) GetApplication(name string) (*application, *ir.Error) {
+func (h *Host) GetApplication(name string) (*Application, *ir.Error) {
 	if err := h.block.CheckApplication(name); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (h *Host) GetApplication(name string) (*application, *ir.Error) {
 // handlerContext implements app.block.Context. It stages every effect until the handler has succeeded.
 type handlerContext struct {
 	host        *Host
-	application *application
+	application *Application
 	store       persist.OverlayStore
 	// appended has the staged records, whose bytes are in appendedBytes.
 	appended      [][]byte
@@ -57,7 +57,7 @@ func (c *handlerContext) addWork(work int) {
 }
 
 // resetHandlerContext returns an empty context in the memory of the last one. Handlers never nest.
-func (h *Host) resetHandlerContext(application *application) *handlerContext {
+func (h *Host) resetHandlerContext(application *Application) *handlerContext {
 	h.handler = handlerContext{
 		host: h, application: application, store: persist.OverlayStore{Base: &application.store},
 		appended: h.handler.appended[:0], appendedBytes: h.handler.appendedBytes[:0],
@@ -67,7 +67,7 @@ func (h *Host) resetHandlerContext(application *application) *handlerContext {
 }
 
 // callApplicationCode turns a panic of code into an error, unless it is a storage fault.
-func (h *Host) callApplicationCode(a *application, code func() ([]byte, error)) (output []byte, err error) {
+func (h *Host) callApplicationCode(a *Application, code func() ([]byte, error)) (output []byte, err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			if fault, ok := recovered.(statemachine.Fault); ok {
@@ -97,7 +97,7 @@ func (h *Host) callApplicationCode(a *application, code func() ([]byte, error)) 
 // runHandler runs handler as a transaction and returns its output and the messages that it sent.
 // Those count against owner, or against the application if owner is empty.
 func (h *Host) runHandler(
-	application *application, owner string, maxOutputSize int, handler func(app.Context) ([]byte, error),
+	application *Application, owner string, maxOutputSize int, handler func(app.Context) ([]byte, error),
 ) ([]byte, []ir.MessageID, error) {
 	ctx := h.resetHandlerContext(application)
 	h.sender.StartPlan(cmp.Or(owner, application.owner))

@@ -31,7 +31,7 @@ type Host struct {
 	block        *block.Context
 	state        *State
 	sender       Sender
-	applications map[string]*application
+	applications map[string]*Application
 	// observePanic, unless nil, is called with the value of an application's panic, on the panicking stack.
 	observePanic func(application string, value any)
 	handler      handlerContext
@@ -42,7 +42,7 @@ func Open(
 	context *block.Context, tracker *restore.Tracker, state *State, applications []app.Application,
 	observePanic func(application string, value any),
 ) (*Host, error) {
-	h := &Host{block: context, state: state, applications: map[string]*application{}, observePanic: observePanic}
+	h := &Host{block: context, state: state, applications: map[string]*Application{}, observePanic: observePanic}
 	for _, handlers := range applications {
 		linked, err := newApplication(handlers, context.Store)
 		if err != nil {
@@ -60,16 +60,16 @@ func Open(
 func (h *Host) SetSender(sender Sender) { h.sender = sender }
 
 // Find returns the linked application with name, or nil.
-func (h *Host) Find(name string) *application { return h.applications[name] }
+func (h *Host) Find(name string) *Application { return h.applications[name] }
 
 // GetVersion returns the active version.
-func (a *application) GetVersion() uint32 { return a.state.Version }
+func (a *Application) GetVersion() uint32 { return a.state.Version }
 
 // AllowsClientSends reports whether clients may send on the application's streams.
-func (a *application) AllowsClientSends() bool {
+func (a *Application) AllowsClientSends() bool {
 	_, isSendable := a.handlers.(app.ClientSendable)
 	return isSendable
 }
 
 // AllowsCallerCancel is app.AllowsCallerCancel for the active version.
-func (a *application) AllowsCallerCancel() bool { return app.AllowsCallerCancel(a.handlers) }
+func (a *Application) AllowsCallerCancel() bool { return app.AllowsCallerCancel(a.handlers) }

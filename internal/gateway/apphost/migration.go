@@ -56,7 +56,7 @@ func readPairs(store protocol.Store, start []byte, limit int) (pairs []keyValue)
 }
 
 // getMigrateFunc returns the running migration's function: the newest activated correction, or else the original.
-func (a *application) getMigrateFunc() app.MigrateFunc {
+func (a *Application) getMigrateFunc() app.MigrateFunc {
 	next := a.state.Version + 1
 	for number := a.state.Migration.RegistryVersion; number > next; number-- {
 		if corrected := app.GetVersion(a.versions[number]).CorrectedMigrations[next]; corrected != nil {
@@ -67,7 +67,7 @@ func (a *application) getMigrateFunc() app.MigrateFunc {
 }
 
 // continueMigration does one block's step, and reports whether the state is now that of the next version.
-func (h *Host) continueMigration(a *application) bool {
+func (h *Host) continueMigration(a *Application) bool {
 	state := a.state
 	if !a.needsMigration() {
 		return true
@@ -105,7 +105,7 @@ func (h *Host) continueMigration(a *application) bool {
 	return true
 }
 
-func (a *application) abortMigration(key []byte, err error) {
+func (a *Application) abortMigration(key []byte, err error) {
 	state := a.state
 	state.Obsolete = append(state.Obsolete, obsoleteKeyspace{Keyspace: state.Migration.Keyspace})
 	text := fmt.Sprintf("the migration to version %d failed at key %.200q: %v", state.Version+1, key, err)
@@ -113,7 +113,7 @@ func (a *application) abortMigration(key []byte, err error) {
 }
 
 // convertPair returns the next version's pairs for one of the active version. An empty value has none.
-func (h *Host) convertPair(a *application, pair keyValue) (converted []keyValue, err error) {
+func (h *Host) convertPair(a *Application, pair keyValue) (converted []keyValue, err error) {
 	if len(pair.value) == 0 {
 		return nil, nil
 	}
@@ -128,7 +128,7 @@ func (h *Host) convertPair(a *application, pair keyValue) (converted []keyValue,
 }
 
 // addConverted stores the conversion of pair, and returns the work of the writes.
-func (h *Host) addConverted(a *application, pair keyValue) (work int, err error) {
+func (h *Host) addConverted(a *Application, pair keyValue) (work int, err error) {
 	converted, err := h.convertPair(a, pair)
 	if err != nil {
 		return 0, err
@@ -148,7 +148,7 @@ func (h *Host) addConverted(a *application, pair keyValue) (work int, err error)
 }
 
 // listBlockRequests returns the times of the blocks that the next version needs for its pairs.
-func (h *Host) listBlockRequests(a *application, pairs []keyValue) (times []ir.Time, err error) {
+func (h *Host) listBlockRequests(a *Application, pairs []keyValue) (times []ir.Time, err error) {
 	getDeadline := app.GetVersion(a.versions[a.state.Version+1]).GetDeadline
 	if getDeadline == nil {
 		return nil, nil
@@ -163,7 +163,7 @@ func (h *Host) listBlockRequests(a *application, pairs []keyValue) (times []ir.T
 }
 
 // mirrorWrites applies a handler's writes to a running migration, before they change the active keyspace.
-func (h *Host) mirrorWrites(a *application, writes *persist.OverlayStore) {
+func (h *Host) mirrorWrites(a *Application, writes *persist.OverlayStore) {
 	migration := a.state.Migration
 	var changed []keyValue
 	writes.Writes.Scan(func(key string, value []byte) bool {
@@ -197,7 +197,7 @@ func (h *Host) mirrorWrites(a *application, writes *persist.OverlayStore) {
 	}
 }
 
-func (a *application) deleteObsoleteKeys(store statemachine.Store) {
+func (a *Application) deleteObsoleteKeys(store statemachine.Store) {
 	if len(a.state.Obsolete) == 0 {
 		return
 	}

@@ -14,7 +14,7 @@ const queryStepWork = 256 << 10
 // applicationQuery implements inspect.Query. Its handler is a coroutine, so it never runs in parallel with a block.
 type applicationQuery struct {
 	host        *Host
-	application *application
+	application *Application
 	request     []byte
 
 	// view, resume and stop are nil unless the handler has started.

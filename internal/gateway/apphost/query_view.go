@@ -29,7 +29,7 @@ var errQueryClosed = ir.Errorf(ir.CodeUnavailable, "the query was closed")
 // suspended: they first pass it what they overwrite or release. It holds no iterator of the store meanwhile.
 type queryView struct {
 	host        *Host
-	application *application
+	application *Application
 	registry    *registry.Registry
 	ledger      *registry.Ledger
 	time        ir.Time
@@ -46,7 +46,7 @@ type queryView struct {
 	err *ir.Error
 }
 
-func (h *Host) newQueryView(a *application) *queryView {
+func (h *Host) newQueryView(a *Application) *queryView {
 	return &queryView{
 		host: h, application: a, registry: h.block.Registry, ledger: h.block.Ledger, time: h.block.Time,
 		keyspace: a.state.Keyspace, store: persist.OverlayStore{Base: a.store},

@@ -7,7 +7,7 @@ import (
 )
 
 // getQueueQuota returns the bytes of the application's queue that the senders divide, or 0.
-func (h *Host) getQueueQuota(a *application) uint64 {
+func (h *Host) getQueueQuota(a *Application) uint64 {
 	if limiter, ok := a.handlers.(app.QueueLimiter); ok && h.block.HasRulesV3() {
 		return limiter.GetQueueQuota()
 	}
@@ -15,7 +15,7 @@ func (h *Host) getQueueQuota(a *application) uint64 {
 }
 
 // checkQueueShare defers the message of packet if its sender has used its share of the application's queue.
-func (h *Host) checkQueueShare(a *application, packet *ir.Packet, header *ir.Header) error {
+func (h *Host) checkQueueShare(a *Application, packet *ir.Packet, header *ir.Header) error {
 	quota, size, reserve := h.getQueueQuota(a), a.queue.Size(), &a.state.QueueReserve
 	if quota == 0 {
 		return nil
@@ -30,7 +30,7 @@ func (h *Host) checkQueueShare(a *application, packet *ir.Packet, header *ir.Hea
 }
 
 // chargeQueueShare charges the sender in header for the growth of the application's queue from previousSize.
-func (h *Host) chargeQueueShare(a *application, header *ir.Header, previousSize uint64) {
+func (h *Host) chargeQueueShare(a *Application, header *ir.Header, previousSize uint64) {
 	if quota, size := h.getQueueQuota(a), a.queue.Size(); quota > 0 && size > previousSize {
 		a.state.QueueReserve.Add(h.block.GetInboundOwner(header), size-previousSize, previousSize, quota)
 	}

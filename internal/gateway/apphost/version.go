@@ -17,7 +17,7 @@ import (
 )
 
 // Application is a linked application with its part of the store.
-type application struct {
+type Application struct {
 	// owner is charged for the messages that no client has caused.
 	owner    string
 	name     string
@@ -49,17 +49,17 @@ type applicationState struct {
 	QueueReserve share.Reserve `json:",omitzero"`
 }
 
-func newApplication(newest app.Application, store statemachine.Store) (*application, error) {
+func newApplication(newest app.Application, store statemachine.Store) (*Application, error) {
 	versions, err := app.ListVersions(newest)
 	name := newest.Name()
-	return &application{
+	return &Application{
 		owner: quota.FormatApplicationOwner(name),
 		name:  name, versions: versions,
 		queue: store.Queue("application/" + name), callbacks: store.Queue("callbacks/" + name),
 	}, err
 }
 
-func (a *application) openKeyspace(store statemachine.Store, keyspace uint64) persist.PrefixedStore {
+func (a *Application) openKeyspace(store statemachine.Store, keyspace uint64) persist.PrefixedStore {
 	prefix := []byte{persist.PrefixApplication}
 	if keyspace > 0 {
 		prefix = wire.AppendUint([]byte{persist.PrefixKeyspace}, keyspace)
@@ -68,7 +68,7 @@ func (a *application) openKeyspace(store statemachine.Store, keyspace uint64) pe
 }
 
 // selectVersion points handlers and store to the version in state.
-func (a *application) selectVersion(store statemachine.Store) {
+func (a *Application) selectVersion(store statemachine.Store) {
 	a.handlers, a.store = a.versions[a.state.Version], a.openKeyspace(store, a.state.Keyspace)
 }
 
@@ -104,8 +104,8 @@ func (h *Host) AttachApplications() {
 }
 
 // rotateApplications yields the registry's applications. The first depends on the height, so all share a budget.
-func (h *Host) rotateApplications() iter.Seq[*application] {
-	return func(yield func(*application) bool) {
+func (h *Host) rotateApplications() iter.Seq[*Application] {
+	return func(yield func(*Application) bool) {
 		records := h.block.Registry.Records().Applications
 		for index := range records {
 			if !yield(h.applications[collections.GetRotated(records, index, h.block.Height).Name]) {
@@ -115,7 +115,7 @@ func (h *Host) rotateApplications() iter.Seq[*application] {
 	}
 }
 
-func (h *Host) isUpgrading(a *application) bool {
+func (h *Host) isUpgrading(a *Application) bool {
 	return a.state.Version < h.block.Registry.GetApplication(a.name).GetVersion() && a.state.MigrationError == ""
 }
 
@@ -141,11 +141,11 @@ func (h *Host) skipVersionsWithoutMigration() {
 }
 
 // needsMigration reports whether the next version converts the state.
-func (a *application) needsMigration() bool {
+func (a *Application) needsMigration() bool {
 	return app.GetVersion(a.versions[a.state.Version+1]).Migrate != nil
 }
 
-func (a *application) advanceVersion(store statemachine.Store) {
+func (a *Application) advanceVersion(store statemachine.Store) {
 	a.state.Version++
 	a.selectVersion(store)
 	a.state.Deferrals.noteChange()

@@ -15,7 +15,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// SavedStream is the messages that a source has saved in one s. The names of its exported fields are a disk format.
+// SavedStream is the messages that a source has saved in one stream. The names of its exported fields are a disk format.
 type SavedStream struct {
 	Stream  ir.Stream
 	Settled seqset.VerdictSet

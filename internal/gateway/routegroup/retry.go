@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// An attempt is overdue this long after its acknowledgement was expected. The slack covers a
+	// OverdueSlack is the least time by which an overdue attempt follows its expected acknowledgement. It covers a
 	// leader change or a relayer failover, neither of which should cause a retry.
-	OverdueSlack, overdueSlackPerHop ir.Duration = 2000, 250
-	maxBackoff                                   = 30 * ir.Second
+	OverdueSlack       ir.Duration = 2000
+	overdueSlackPerHop ir.Duration = 250
+	maxBackoff                     = 30 * ir.Second
 	// maxCongestionDelay is how much longer a path may take while it still settles messages in order.
 	// Resending what a congested path has only delayed would add to the congestion.
 	maxCongestionDelay = 8 * ir.Second

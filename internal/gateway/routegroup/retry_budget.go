@@ -8,8 +8,8 @@ import (
 const (
 	// A resent message costs one token, plus one per retryBytesPerToken. One that a later attempt settles
 	// earns its owner retryGain times its cost, so the rate rises above retryRate only while resends are
-	// not duplicates (journal/overload.md). A single owner can save up MaxRetryTokens.
-	retryGain, MaxRetryTokens = 3, 32000
+	// not duplicates (journal/overload.md). A single owner can save up maxRetryTokens.
+	retryGain, maxRetryTokens = 3, 32000
 	retryBytesPerToken        = 2048
 )
 
@@ -35,7 +35,7 @@ func (s *Scheduler) hasStreamRetryTokens(stream *GroupedStream, owner string) bo
 
 func (s *Scheduler) hasRetryTokens(owner string) bool {
 	if budget := &s.state.RetryBudget; s.block.HasRulesV1() {
-		burst := min(max(budget.GetTokens(), retryRate.Burst), MaxRetryTokens)
+		burst := min(max(budget.GetTokens(), retryRate.Burst), maxRetryTokens)
 		return budget.Refill(s.block.Time, retryRate.PerSecond, burst) > 0
 	}
 	shares := s.shares
@@ -64,7 +64,7 @@ func (s *Scheduler) addRetryCredit(owner string, message *backlog.Message) {
 		return
 	}
 	// An owner spends credits only in its next failure, so the largest holder yields to one that needs them now.
-	const limit = MaxRetryTokens * 4 / 3
+	const limit = maxRetryTokens * 4 / 3
 	if !credits.Allows(owner, uint64(gain), limit) {
 		if largest := credits.FindLargestOwner(); credits.Used[largest] > credits.Used[owner] {
 			credits.Release(largest, uint64(2*gain))
