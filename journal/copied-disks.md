@@ -15,6 +15,7 @@ The premise was wrong for every restore that copies files: the copy is another f
 | Device number | A remount can change it |
 | A file that is written once | A copy into the existing file, or a tool that skips unchanged files, keeps it valid. So an original replaces it at each start, state commit and stop. That costs two syncs each time |
 | Replacing it, and nothing else | A backup of hard links keeps the old inode with its valid content. So the replica overwrites the old content after the rename |
+| A file of constant size | `down`, a backup and `up` take under a second, so the next file had the backup's size and modification time, and `rsync` skipped it. After a crash before the next commit, the ledger reused an ID. Padding now gives 64 successive files different sizes |
 
 A copy keeps the mismatch, so it needs no second mark, and a crash at any point leaves either the old or the new valid file.
 

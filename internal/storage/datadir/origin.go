@@ -19,6 +19,9 @@ const (
 	originName = "ORIGIN"
 	// originFormat is the content of that file: its own fileIdentity.
 	originFormat = "%d %d\n"
+	// originSizeCount is the number of sizes through which padding takes successive files, and the smallest of them.
+	// rsync would skip a file with the backup's size that was written in the same second.
+	originSizeCount = 64
 )
 
 var errReplaced = errors.New("the data directory was replaced or deleted while the replica was running; " +
@@ -153,7 +156,8 @@ func (o *originFile) installFile() (err error) {
 func (o *originFile) writeIdentity(file vfs.File) error {
 	identity, err := readFileIdentity(file)
 	if err == nil && !o.isCopy {
-		_, err = fmt.Fprintf(file, originFormat, identity.inode, identity.birthTime)
+		size := originSizeCount + (len(o.version.content)+1)%originSizeCount
+		_, err = fmt.Fprintf(file, "%-*s", size, fmt.Sprintf(originFormat, identity.inode, identity.birthTime))
 	}
 	return err
 }

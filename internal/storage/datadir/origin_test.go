@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,11 +93,17 @@ func TestOriginalStaysOne(t *testing.T) {
 	}
 }
 
-// A tool that skips unchanged files restores such a backup without replacing the file, unless its content has changed.
+// rsync skips a file whose size and modification time, in seconds, are those in the backup.
 func TestOpenCommitAndCloseEachOutdateTheOriginFile(t *testing.T) {
 	f := newOriginFixture(t)
 	path := filepath.Join(f.root, "data", originName)
 	var disk storage.Disk
+	readSize := func() int64 {
+		info, err := os.Stat(path)
+		requireNoError(t, err)
+		return info.Size()
+	}
+	sizes := []int64{readSize()}
 	for _, step := range []struct {
 		name string
 		run  func()
@@ -111,6 +118,8 @@ func TestOpenCommitAndCloseEachOutdateTheOriginFile(t *testing.T) {
 		after, err := os.ReadFile(path)
 		requireNoError(t, err)
 		requireEqual(t, "the content has changed by "+step.name, string(after) != string(before), true)
+		requireEqual(t, "an earlier file has the size after "+step.name, slices.Contains(sizes, readSize()), false)
+		sizes = append(sizes, readSize())
 	}
 }
 
