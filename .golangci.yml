@@ -9,7 +9,7 @@ linters:
       # The rows are those of docs/architecture.md. Rows 1 to 5 list what they may import, so a new package needs a row.
       rules:
         row1:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
@@ -17,6 +17,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -34,6 +35,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -59,6 +61,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/linkquery
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/wire
             - github.com/fallowmere/hopgate/ir
@@ -98,6 +101,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/netdir
             - github.com/fallowmere/hopgate/internal/probe
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -136,6 +140,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/relayer
             - github.com/fallowmere/hopgate/internal/routing
             - github.com/fallowmere/hopgate/internal/share
+            - github.com/fallowmere/hopgate/internal/stage
             - github.com/fallowmere/hopgate/internal/statemachine
             - github.com/fallowmere/hopgate/internal/storage
             - github.com/fallowmere/hopgate/internal/timeutil
@@ -171,7 +176,7 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/protocol/protocoltest, desc: only tests import row 8 }
             - { pkg: github.com/fallowmere/hopgate/test/, desc: only tests import row 8 }
         pure:
-          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
+          files: ["!$test", "**/{app,event,ir,merkle,registry,signature}/*.go", "**/internal/{actor,jsontree,share,stage,statemachine,wire}/*.go", "**/{proofjson,verifier}/*.go", "**/protocol/**", "**/apps/**", "**/internal/{gateway,inspect,linkquery,routing}/**", "!**/internal/gateway/gatewaytest/*.go", "**/client/internal/ordering/*.go", "!**/internal/actor/*.go"]
           list-mode: lax
           deny:
             - { pkg: net, desc: rows 1 to 3 do no I/O }
@@ -199,7 +204,7 @@ linters:
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [forbidigo]
-        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|statemachine|wire))/
+        path-except: ^(app|apps|client/internal/ordering|event|ir|merkle|proofjson|protocol|registry|signature|verifier|internal/(agent|agents|gateway|inspect|jsontree|ledger|linkquery|relayer|routing|share|stage|statemachine|wire))/
 formatters:
   enable: [gofmt]
 issues:

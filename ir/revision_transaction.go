@@ -8,11 +8,7 @@ const maxFenceRevisionCount = 1 << 12
 // IsRevisionTransaction reports whether encoded has the kind of a revision or of a fence. It reads only the version
 // and the kind.
 func IsRevisionTransaction(encoded []byte) bool {
-	if len(encoded) < 2 || encoded[0] != Version {
-		return false
-	}
-	kind := transactionKind(encoded[1])
-	return kind == transactionRevision || kind == transactionFence
+	return hasKind(encoded, transactionRevision, transactionFence)
 }
 
 // FenceTransaction makes a ledger refuse every later revision of a sequencer's term below Term.

@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The product has this code, as [ported](#the-port) from commit e47890b. The findings on flow control and stalled channels are of that commit alone.
 
 # Reading the cause of a tail: stages, scenarios and the load generator
 
@@ -92,3 +92,22 @@ reads every log, so `--sending-shards` keeps their number at eight on a network 
 **No gain:** the API takes about 4% of the replicas' CPU, and a leader makes 100 socket writes per second for the generator. We guessed that net/http splits each message at its
 4 KiB buffers. Joining each envelope's prefix with its message, and omitting heartbeats while answers flow, gave 96 writes, and was discarded. The rest are probably the
 messages themselves and HTTP/2 window updates, whose threshold net/http does not expose.
+
+## The port
+
+- **Where a transaction's origin comes from.** In e47890b the gateway returned it from `Admit`. We built that first. The node now derives it from the transaction's header and
+  its registry (`stage.FindOrigin`). That decodes one header per batch twice, and keeps diagnostics out of the state machine and its interface.
+- **A former leader's open block.** The recorder held its admissions, which a lost election would have left for that replica's next block. The proposer now owns them.
+- **`queue` is `retry`**, because sources have no queues. The leader's wait for a barrier counts as `commit`.
+- **Generated workloads** moved from the scenarios into `bench --workload`. The hubs are the ledgers that forward the most pairs, so the seed does not change them.
+
+Single runs on a generated network of 14 ledgers at 3,000 messages/s for 20 s, with a 3 s window. Other work kept the 32 cores about 80% busy. In ms:
+
+| | Overhead | `submit` | `block_wait` | `commit` | `apply` | `signing` | `claim` | `relay` |
+|---|---|---|---|---|---|---|---|---|
+| Mean | 117 | 12 | 63 | 0 | 3 | 3 | 13 | 22 |
+| Slowest 1% | 328 | 14 | 83 | 0 | 4 | 5 | 77 | 145 |
+| Slowest 1% of `through-hubs`, with one hub's disks at 64 KiB/s for 3 s | 2,709 | 12 | 97 | 2,334, all on that hub | 21 | 82 | 46 | 91 |
+
+Without a fault nothing was `unknown`, and the tail was an optimistic link out of a hub. CPU profiles of the 14 leaders under load, taken with the origin from `Admit`, had
+1,121 samples. None was in the recorder, and one was in the handler that `bench` polls.

@@ -44,10 +44,16 @@ type subscription[T any] struct {
 	// isQueued is set while the scheduler has a call of check.
 	isQueued bool
 	unwatch  func()
+	// unpolledSince is when the first block after the last poll was applied, and unsentSince the same for the
+	// update that the stream is sending. They are zero if there is none.
+	unpolledSince, unsentSince time.Time
 }
 
 // notify runs after each block, in one event for all subscriptions.
 func (u *subscription[T]) notify() {
+	if u.unpolledSince.IsZero() {
+		u.unpolledSince = time.Now()
+	}
 	if u.isWaiting && !u.isQueued {
 		u.isQueued = true
 		u.server.scheduler.runOrEnqueue(&u.caller.reads, func() {
@@ -80,8 +86,10 @@ func (u *subscription[T]) pollGateway(gateway inspect.Gateway) *ir.Error {
 	}
 	update, found, err := u.poll(gateway)
 	if !found {
+		u.unpolledSince = time.Time{}
 		u.caller.response.tryResize(0)
 	} else if err == nil {
+		u.unpolledSince, u.unsentSince = time.Time{}, u.unpolledSince
 		u.deliver(result[T]{value: update})
 	}
 	return err
@@ -99,7 +107,10 @@ func (u *subscription[T]) wait() {
 	if u.unwatch == nil {
 		u.unwatch = u.server.Replica.WatchBlocks(u.notify)
 	}
-	u.isWaiting = true
+	if !u.unsentSince.IsZero() && u.server.OnStreamUpdate != nil {
+		u.server.OnStreamUpdate(time.Since(u.unsentSince))
+	}
+	u.isWaiting, u.unsentSince = true, time.Time{}
 	u.check()
 }
 

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -50,6 +51,8 @@ type Config struct {
 	Post func(func()) bool
 	// OnRefusal, if set, runs on the actor for each link transaction that the ledger refuses.
 	OnRefusal func(submitter keys.Identity, code ir.Code)
+	// OnStreamUpdate, if set, runs on the actor with the time from a block's Apply until a stream has sent its update.
+	OnStreamUpdate func(delay time.Duration)
 	// NewResolutionChecker is called for each transaction of an administrator that has a Resolve operation.
 	NewResolutionChecker func() ResolutionChecker
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/ir"
 	rpc "github.com/fallowmere/hopgate/proto/hopgate/v1/hopgatev1connect"
 	"github.com/fallowmere/hopgate/registry"
@@ -35,6 +36,7 @@ type procedure struct {
 var procedures = map[string]procedure{
 	HealthPath:        {role: registry.ClientMonitor},
 	MetricsPath:       {role: registry.ClientMonitor},
+	stage.Path:        {role: registry.ClientMonitor},
 	netdir.StatusPath: {role: registry.ClientMonitor},
 	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
 	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.

@@ -36,10 +36,11 @@ type Config struct {
 // It keeps 20 bytes per message for the whole run, about 110 more until the message is settled,
 // about 150 per attempt after the first, and one map entry per checkpoint with a challenge window.
 type Auditor struct {
-	config   Config
-	registry *registry.Registry
-	logs     map[ir.LedgerID]*ledgerLog
-	streams  map[ir.Stream]*stream
+	config        Config
+	registry      *registry.Registry
+	logs          map[ir.LedgerID]*ledgerLog
+	streams       map[ir.Stream]*stream
+	recentStreams [streamCacheSize]*stream
 	// journeys holds the attempts that are not in a message's detail.
 	journeys    map[attemptKey]*journey
 	paths       []pathRecord

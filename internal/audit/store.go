@@ -11,6 +11,9 @@ import (
 // pageSize is the number of consecutive sequences that are allocated and released together.
 const pageSize = 64
 
+// streamCacheSize is the size of the direct-mapped cache of Auditor.streams. Up to 64 ledgers have no collision.
+const streamCacheSize = 64 * 64
+
 type flags uint16
 
 const (
@@ -72,7 +75,15 @@ type page struct {
 	summaries   [pageSize]summary
 }
 
+type numberedPage struct {
+	number uint64
+	page   *page
+}
+
 type stream struct {
+	key ir.Stream
+	// recentPages is a direct-mapped cache of pages.
+	recentPages           [4]numberedPage
 	pages                 map[uint64]*page
 	channels              map[channelKey]*channel
 	firstSaved, lastSaved uint64
@@ -95,24 +106,36 @@ type message struct {
 }
 
 func (a *Auditor) getStream(key ir.Stream) *stream {
+	cached := &a.recentStreams[(uint(key.Source)*64+uint(key.Destination))%streamCacheSize]
+	if *cached != nil && (*cached).key == key {
+		return *cached
+	}
 	s := a.streams[key]
 	if s == nil {
 		s = &stream{
-			pages: map[uint64]*page{}, channels: map[channelKey]*channel{},
+			key: key, pages: map[uint64]*page{}, channels: map[channelKey]*channel{},
 			refused: map[event.Fingerprint]uint32{}, unknown: map[event.Fingerprint]uint32{},
 		}
 		a.streams[key] = s
 	}
+	*cached = s
 	return s
+}
+
+func (s *stream) getPage(number uint64) *page {
+	cached := &s.recentPages[number%uint64(len(s.recentPages))]
+	if cached.page == nil || cached.number != number {
+		if *cached = (numberedPage{number: number, page: s.pages[number]}); cached.page == nil {
+			cached.page = &page{}
+			s.pages[number] = cached.page
+		}
+	}
+	return cached.page
 }
 
 func (a *Auditor) getMessage(id ir.MessageID) message {
 	s := a.getStream(id.Stream)
-	p := s.pages[id.Sequence/pageSize]
-	if p == nil {
-		p = &page{}
-		s.pages[id.Sequence/pageSize] = p
-	}
+	p := s.getPage(id.Sequence / pageSize)
 	return message{summary: &p.summaries[id.Sequence%pageSize], id: id, stream: s, page: p}
 }
 

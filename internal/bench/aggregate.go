@@ -61,6 +61,11 @@ func (a *aggregator) fillMeasurements(m *Measurements, faults []Fault) {
 	for index, fault := range faults {
 		running.Go(func() { m.Faults[index] = a.measureFault(fault) })
 	}
+	a.visitSamples(a.warmup, func(s *sample) {
+		if s.fate == FateRefused {
+			m.RefusedAfterWarmup++
+		}
+	})
 	running.Wait()
 }
 
@@ -99,6 +104,9 @@ func (a *aggregator) measureTimeline(result map[int64]second) {
 	}
 	a.visitSamples(0, func(s *sample) {
 		getSecond(s.scheduledAt).Overhead.recordValue(float64(s.overhead))
+		if s.fate == FateRefused {
+			getSecond(s.scheduledAt).Refused++
+		}
 		if s.endedAt != neverEnded {
 			getSecond(s.endedAt).Ended++
 		}

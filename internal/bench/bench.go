@@ -16,6 +16,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/audit/history"
 	"github.com/fallowmere/hopgate/internal/audit/live"
+	"github.com/fallowmere/hopgate/internal/bench/breakdown"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -37,12 +38,14 @@ type run struct {
 	client   *client.Client
 	routes   *routeTable
 	workload workload
+	// equivalentRate bounds the workload's getEquivalentRate. It is 0 for a trace.
+	equivalentRate float64
 	// follower.Mutex also guards tracker.
-	follower  *live.Follower
-	tracker   *tracker
-	producers map[ir.LedgerID]*client.Producer
-	result    *Measurements
-	logMutex  sync.Mutex
+	follower *live.Follower
+	tracker  *tracker
+	senders  senderSet
+	result   *Measurements
+	logMutex sync.Mutex
 }
 
 // Run generates the load, waits for the drain and returns the measurements. If ctx ends after the
@@ -51,26 +54,30 @@ func Run(ctx context.Context, options Options) (*Measurements, error) {
 	if err := options.Validate(); err != nil {
 		return nil, ir.AsError(err, ir.CodeInvalidArgument)
 	}
-	networkClient, err := client.Open(string(options.Directory), client.Options{Name: options.Client})
+	senders, err := openSenders(&options)
+	defer senders.closeClients()
 	if err != nil {
 		return nil, err
 	}
-	defer networkClient.Close()
+	networkClient := senders[""].Client
 	current := networkClient.RefreshRegistry(ctx)
 	r := &run{
 		options: &options, id: rand.Uint64(), client: networkClient, routes: newRouteTable(current),
-		producers: map[ir.LedgerID]*client.Producer{}, result: newMeasurements(current.Network()),
+		senders: senders, result: newMeasurements(current.Network()),
 	}
 	isNeeded, err := r.loadWorkload()
 	if err != nil {
 		return nil, err
+	}
+	if options.OwnsRuntime && options.Trace == nil {
+		defer configureRuntime(r.equivalentRate)()
 	}
 	r.follower = live.NewFollower(networkClient, options.Directory, audit.Config{
 		IncludesStream: func(stream ir.Stream) bool { return options.Shard.hasLedger(stream.Source) },
 		ClockTolerance: ir.Duration(options.ClockTolerance.Milliseconds()),
 	})
 	defer r.follower.Stop()
-	r.tracker = newTracker(r.follower.Auditor)
+	r.tracker = newTracker(r.follower.Auditor, options.Shard)
 	r.follower.OnBlock = r.tracker.recordBlock
 	inboxes, err := r.followLedgers(ctx, isNeeded)
 	if err != nil {
@@ -90,11 +97,33 @@ func Run(ctx context.Context, options Options) (*Measurements, error) {
 			}
 		}()
 	}
-	if err := r.measure(ctx, inboxes); err != nil {
+	collector, err := r.startCollector(isNeeded)
+	if err != nil {
+		return nil, err
+	}
+	err = r.measure(ctx, inboxes)
+	spans := collector.Stop()
+	if err != nil {
 		return nil, err
 	}
 	r.finish(ctx)
+	r.result.Messages = newMessageLog(networkClient.Registry(), r.routes.routes, r.tracker, spans)
+	r.result.Stages = r.result.Messages.ComputeStages(func(m *Message) bool { return m.ScheduledAt >= options.Warmup })
 	return r.result, nil
+}
+
+func (r *run) startCollector(isNeeded func(ir.LedgerID) bool) (*breakdown.Collector, error) {
+	secrets, err := r.options.Directory.LoadClient(r.options.Client)
+	if err != nil {
+		return nil, err
+	}
+	var ledgers []ir.LedgerID
+	for _, ledger := range r.routes.registry.Records().Ledgers {
+		if isNeeded(ledger.ID) {
+			ledgers = append(ledgers, ledger.ID)
+		}
+	}
+	return breakdown.StartCollector(r.routes.registry, ledgers, secrets.Credentials.ClientConfig), nil
 }
 
 func (r *run) logf(format string, arguments ...any) {
@@ -123,6 +152,21 @@ func (r *run) loadWorkload() (isNeeded func(ir.LedgerID) bool, err error) {
 		r.workload = newTraceWorkload(r.options, r.routes)
 		return includesAll, nil
 	}
+	if r.options.Workload != "" {
+		load, err := GenerateLoad(r.routes.registry, r.options.Workload, r.options.Seed)
+		if err != nil {
+			return nil, err
+		}
+		load.Rate, load.Duration = r.options.Rate, r.options.Duration
+		r.options.Loads = []Load{load}
+	}
+	if r.options.Loads != nil {
+		for _, load := range r.options.Loads {
+			r.equivalentRate += load.getEquivalentRate()
+		}
+		r.workload, err = newMergedWorkload(r.options, r.routes, r.id)
+		return includesAll, err
+	}
 	var flows []flow
 	if r.options.Flows != nil {
 		flows, err = parseFlows(r.options.Flows, r.routes)
@@ -133,7 +177,7 @@ func (r *run) loadWorkload() (isNeeded func(ir.LedgerID) bool, err error) {
 		return nil, err
 	}
 	poisson := newPoissonWorkload(r.options, flows, r.id)
-	r.workload = poisson
+	r.workload, r.equivalentRate = poisson, getEquivalentRate(poisson.rate, *cmp.Or(r.options.PayloadBytes, new(0)))
 	if r.options.Shard.Count <= 1 {
 		return includesAll, nil
 	}
@@ -142,6 +186,10 @@ func (r *run) loadWorkload() (isNeeded func(ir.LedgerID) bool, err error) {
 		for _, hop := range f.route.hops {
 			onPath[hop.From.ID], onPath[hop.To.ID] = true, true
 		}
+	}
+	// The few other ledgers cost little, and let the audit follow a retry over any path.
+	if 2*len(onPath) >= len(r.routes.registry.Records().Ledgers) {
+		return includesAll, nil
 	}
 	return func(ledger ir.LedgerID) bool { return onPath[ledger] || r.options.Shard.hasLedger(ledger) }, nil
 }
@@ -199,6 +247,9 @@ func (r *run) measure(ctx context.Context, inboxes []string) error {
 	r.tracker.start = now.Add(now.Add(1100 * time.Millisecond).Truncate(time.Second).Sub(now))
 	r.follower.Mutex.Unlock()
 
+	if r.options.OnStart != nil {
+		r.options.OnStart(r.tracker.start)
+	}
 	background, stopBackground := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for index, name := range inboxes {
@@ -217,10 +268,7 @@ func (r *run) measure(ctx context.Context, inboxes []string) error {
 	}
 	r.result.Seconds = max(time.Since(r.tracker.start).Seconds(), 0)
 	stopBackground()
-	for _, producer := range r.producers {
-		// With an ended context, Close fails the unanswered sends at once. The tracker counts them.
-		_ = producer.Close(background)
-	}
+	r.senders.abortProducers()
 	running.Wait()
 	monitor.fillMeasurements(r.result)
 	return err
@@ -230,6 +278,8 @@ func (r *run) measure(ctx context.Context, inboxes []string) error {
 func (r *run) monitorRun(ctx context.Context, monitor *resourceMonitor, loadEnded <-chan struct{}) {
 	samples := time.NewTicker(sampleInterval)
 	progress := time.NewTicker(progressInterval)
+	warmup := time.NewTimer(time.Until(r.tracker.start.Add(r.options.Warmup)))
+	defer warmup.Stop()
 	defer samples.Stop()
 	defer progress.Stop()
 	for phase := "load"; loadEnded != nil || ctx.Err() == nil; {
@@ -239,7 +289,10 @@ func (r *run) monitorRun(ctx context.Context, monitor *resourceMonitor, loadEnde
 		}
 		select {
 		case <-done:
+		case <-warmup.C:
+			monitor.markWarmupEnd()
 		case <-loadEnded:
+			warmup.Stop()
 			monitor.markLoadEnd()
 			phase, loadEnded = "drain", nil
 		case <-samples.C:

@@ -13,14 +13,11 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
 	// minSleep bounds the generator's wake-ups. The lag that it causes counts as overhead.
-	minSleep = 500 * time.Microsecond
-	// producerBufferBytes lets a source be unreachable for a while before sends are refused locally.
-	producerBufferBytes = 256 << 20
+	minSleep = time.Millisecond
 	// minUniquePayloadSize leaves enough random bytes after payloadMarker to make a payload unique.
 	minUniquePayloadSize = len(payloadMarker) + 8
 )
@@ -54,24 +51,9 @@ func (r *run) generateLoad(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) getProducer(source *registry.Ledger) (producer *client.Producer, err error) {
-	producer = r.producers[source.ID]
-	if producer == nil {
-		producer, err = r.client.NewProducerWithOptions(source.Name, client.ProducerOptions{
-			ContinueAfterRefusal: true,
-			BufferBytes:          producerBufferBytes,
-			RefuseWhenFull:       true,
-			RefuseWhenOverloaded: r.options.RefuseWhenOverloaded,
-		})
-		if err == nil {
-			r.producers[source.ID] = producer
-		}
-	}
-	return producer, err
-}
-
 func (r *run) sendMessage(ctx context.Context, next arrival, order uint64, payload []byte) error {
-	producer, err := r.getProducer(next.route.source)
+	from := r.senders[next.client]
+	producer, err := from.getProducer(next.route.source, r.options)
 	if err != nil {
 		return err
 	}
@@ -79,7 +61,7 @@ func (r *run) sendMessage(ctx context.Context, next arrival, order uint64, paylo
 		ID:          ir.MessageID{Stream: next.route.getStream()},
 		Producer:    r.id,
 		Order:       order,
-		Sender:      r.client.Name(),
+		Sender:      from.Name(),
 		Channel:     next.channel,
 		Ordered:     next.ordered,
 		Timeout:     ir.Duration(next.timeout.Milliseconds()),
@@ -88,8 +70,8 @@ func (r *run) sendMessage(ctx context.Context, next arrival, order uint64, paylo
 		Ambiguous:   len(payload) < minUniquePayloadSize,
 	}
 	sent := inFlight{
-		scheduledAt: next.offset, floorEnd: next.offset + next.route.floor, routeIndex: next.route.index,
-		floor: next.route.floor,
+		scheduledAt: next.offset, floorEnd: next.offset + next.route.floor, floor: next.route.floor,
+		routeIndex: next.route.index, channelNumber: next.channelNumber, loadIndex: next.loadIndex,
 	}
 	done := func(id ir.MessageID, err error) {
 		r.tracker.queueResult(sendResult{send: send, message: sent, sequence: id.Sequence, err: err, reportedAt: time.Now()}, &r.follower.Mutex)

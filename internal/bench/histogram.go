@@ -68,6 +68,9 @@ func (h *histogram) UnmarshalJSON(text []byte) error {
 		h.infiniteCount = encoded.InfiniteCount
 		h.finite, err = hdrhistogram.Decode([]byte(encoded.Finite))
 	}
+	if h.getFiniteCount() == 0 {
+		h.finite = nil // Most shards of a large network send nothing, and an empty histogram is large.
+	}
 	return err
 }
 

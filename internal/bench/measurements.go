@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/bench/breakdown"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -61,6 +62,7 @@ type distribution struct {
 type second struct {
 	Overhead histogram `json:"overhead"`
 	Ended    int64     `json:"ended"`
+	Refused  int64     `json:"refused"`
 }
 
 type faultMeasurement struct {
@@ -81,13 +83,17 @@ type Measurements struct {
 	Interrupted     bool    `json:"interrupted"`
 	ChallengeWindow int64   `json:"challenge_window_ms"`
 
-	Counts Counts `json:"counts"`
+	Counts             Counts `json:"counts"`
+	RefusedAfterWarmup int64  `json:"refused_after_warmup"`
 	// Groups is keyed by the names that listGroups returns.
 	Groups   map[string]distribution   `json:"groups"`
 	Evidence [ir.MaxHops]evidenceTotal `json:"evidence"`
 	// Timeline is keyed by Unix time.
 	Timeline map[int64]second   `json:"timeline"`
 	Faults   []faultMeasurement `json:"faults"`
+	Stages   breakdown.Totals   `json:"stages"`
+	// Messages is set only by Run.
+	Messages *MessageLog `json:"-"`
 	// Processes is keyed by process name, and Machines by host name.
 	Processes map[string]processUsage `json:"processes"`
 	Machines  map[string]Machine      `json:"machines"`
@@ -152,6 +158,8 @@ func (m *Measurements) add(other *Measurements) {
 	m.Interrupted = m.Interrupted || other.Interrupted
 	m.ChallengeWindow = max(m.ChallengeWindow, other.ChallengeWindow)
 	m.Counts.add(other.Counts)
+	m.RefusedAfterWarmup += other.RefusedAfterWarmup
+	m.Stages.Add(other.Stages)
 	for name, part := range other.Groups {
 		group := m.Groups[name]
 		group.Overhead.add(part.Overhead)
@@ -165,6 +173,7 @@ func (m *Measurements) add(other *Measurements) {
 		total := m.Timeline[unixTime]
 		total.Overhead.add(part.Overhead)
 		total.Ended += part.Ended
+		total.Refused += part.Refused
 		m.Timeline[unixTime] = total
 	}
 	for _, part := range other.Faults {

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/netdir"
@@ -24,6 +25,10 @@ type Options struct {
 	Trace io.Reader
 	// Flows is a flows CSV, or nil for the default flows.
 	Flows io.Reader
+	// Workload, if set, is one of ListWorkloads, and replaces Flows.
+	Workload string
+	// Loads, if set, replaces Flows and Rate. It has at most 256 elements, which end within Duration.
+	Loads []Load
 	// Rate is the messages per second of all shards together.
 	Rate     float64
 	Duration time.Duration
@@ -44,6 +49,10 @@ type Options struct {
 	RefuseWhenOverloaded bool
 	Shard                Shard
 	ClockTolerance       time.Duration
+	// OnStart, if set, gets the time at which the load is going to start.
+	OnStart func(start time.Time)
+	// OwnsRuntime lets the run change the settings of the Go runtime. A trace, whose rate is unknown, does not.
+	OwnsRuntime bool
 	// Logf, if set, receives progress and warnings, one call at a time.
 	Logf func(format string, arguments ...any)
 }
@@ -51,10 +60,12 @@ type Options struct {
 // Validate checks the ranges of the options.
 func (o *Options) Validate() error {
 	switch {
-	case o.Trace == nil && !(o.Rate > 0 && o.Rate <= MaxRate):
+	case o.Trace == nil && o.Loads == nil && !(o.Rate > 0 && o.Rate <= MaxRate):
 		return fmt.Errorf("--rate is %v, expected above 0 and at most %d", o.Rate, MaxRate)
 	case o.Trace == nil && (o.Duration <= 0 || o.Duration > MaxDuration):
 		return fmt.Errorf("--duration is %v, expected above 0 and at most %v", o.Duration, MaxDuration)
+	case o.Workload != "" && generatedWorkloads[o.Workload] == nil:
+		return fmt.Errorf("--workload is %q, expected one of %s", o.Workload, strings.Join(ListWorkloads(), ", "))
 	case o.Warmup < 0 || o.Trace == nil && o.Warmup >= o.Duration:
 		return fmt.Errorf("--warmup is %v, expected at least 0 and less than --duration", o.Warmup)
 	case o.PayloadBytes != nil && (*o.PayloadBytes < 0 || *o.PayloadBytes > ir.MaxPayloadSize):
@@ -63,6 +74,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--timeout is %v, expected whole milliseconds from 0 to %v", o.Timeout, ir.MaxTimeout.Std())
 	case o.DrainTimeout < 0 || o.DrainTimeout > MaxDuration:
 		return fmt.Errorf("--drain-timeout is %v, expected 0 to %v", o.DrainTimeout, MaxDuration)
+	case o.Shard.SenderCount < 0 || o.Shard.SenderCount > o.Shard.Count:
+		return fmt.Errorf("--sending-shards is %d, expected 0 to the %d shards", o.Shard.SenderCount, o.Shard.Count)
 	case o.ClockTolerance < 0:
 		return fmt.Errorf("--clock-tolerance is %v, expected at least 0", o.ClockTolerance)
 	}

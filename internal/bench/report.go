@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/fallowmere/hopgate/internal/audit"
+	"github.com/fallowmere/hopgate/internal/bench/breakdown"
 )
 
 // maxTextTimelineRows bounds the timeline in the text report, whose rows then span several seconds.
@@ -25,7 +26,9 @@ type Usage struct {
 	Processes     int     `json:"processes"`
 	CPUPerMessage float64 `json:"cpu_us_per_message"`
 	// LoadCores is the mean number of busy cores before the drain.
-	LoadCores           float64 `json:"cores_during_load"`
+	LoadCores float64 `json:"cores_during_load"`
+	// LoadCPUPerMessage is the busy cores between the warm-up and the drain, divided by the rate of that interval.
+	LoadCPUPerMessage   float64 `json:"cpu_under_load_us_per_message"`
 	DiskBytesPerMessage float64 `json:"disk_bytes_per_message"`
 	// PeakRSS and MedianRSS are the largest and the median of the processes' peaks, and TotalRSS their sum.
 	PeakRSS   int64 `json:"peak_rss_bytes"`
@@ -57,6 +60,11 @@ type TimelineRow struct {
 	Ended    int64       `json:"ended"`
 	Backlog  int64       `json:"backlog"`
 	Overhead Percentiles `json:"overhead_ms"`
+	// Refused is a part of Sent, which AcceptedOverhead leaves out.
+	Refused          int64       `json:"refused"`
+	AcceptedOverhead Percentiles `json:"accepted_overhead_ms"`
+	// Cause is the largest one among the slowest messages.
+	Cause breakdown.Cause `json:"cause,omitzero"`
 }
 
 // Report is the result of a run. docs/benchmarking.md defines its figures.
@@ -76,11 +84,14 @@ type Report struct {
 	AchievedRate    float64  `json:"achieved_rate"`
 
 	Group
-	ByHops     map[string]Group `json:"by_hops"`
-	ByProtocol map[string]Group `json:"by_protocol"`
+	// AcceptedOverhead leaves out the refused messages.
+	AcceptedOverhead Percentiles      `json:"accepted_overhead_ms"`
+	ByHops           map[string]Group `json:"by_hops"`
+	ByProtocol       map[string]Group `json:"by_protocol"`
 	// ByWindow has the keys "with" and "without": whether the path has an optimistic link.
 	ByWindow map[string]Group `json:"by_challenge_window"`
 	Faults   []FaultReport    `json:"faults,omitempty"`
+	Stages   breakdown.Report `json:"stages"`
 
 	Usage
 	ByRole                 map[string]Usage   `json:"by_role"`
@@ -122,9 +133,11 @@ func (m *Measurements) BuildReport() *Report {
 		OfferedRate:         divide(m.Counts.Sent, m.LoadSeconds),
 		AchievedRate:        divide(m.Counts.Executed, m.LoadSeconds),
 		Group:               m.summariseGroups(groupAll)[""],
+		AcceptedOverhead:    getAcceptedPercentiles(m.Groups[groupAll].Overhead, m.RefusedAfterWarmup),
 		ByHops:              m.summariseGroups(groupHops),
 		ByProtocol:          m.summariseGroups(groupProtocol),
 		ByWindow:            m.summariseGroups(groupWindow),
+		Stages:              m.Stages.BuildReport(),
 		ByRole:              map[string]Usage{},
 		EvidenceBytesByHops: map[string]float64{},
 		Machines:            m.Machines,
@@ -176,6 +189,11 @@ func (m *Measurements) BuildReport() *Report {
 	return r
 }
 
+func getAcceptedPercentiles(overhead histogram, refusedCount int64) Percentiles {
+	overhead.infiniteCount -= refusedCount
+	return overhead.getPercentiles()
+}
+
 // summariseGroups returns the groups whose name starts with prefix, by the rest of their name.
 func (m *Measurements) summariseGroups(prefix string) map[string]Group {
 	groups := map[string]Group{}
@@ -200,16 +218,19 @@ func (m *Measurements) summariseUsage(processes []processUsage) Usage {
 	for _, process := range processes {
 		total.CPUSeconds += process.CPUSeconds
 		total.LoadCPUSeconds += process.LoadCPUSeconds
+		total.SteadyCores += process.SteadyCores
 		total.DiskBytes += process.DiskBytes
 		total.PeakRSS += process.PeakRSS
 		peaks = append(peaks, process.PeakRSS)
 	}
 	slices.Sort(peaks)
 	outcomes := m.Counts.Executed + m.Counts.Failed
+	afterWarmup := m.Groups[groupAll].Overhead
 	return Usage{
 		Processes:           len(processes),
 		CPUPerMessage:       divide(1e6*total.CPUSeconds, outcomes),
 		LoadCores:           divide(total.LoadCPUSeconds, m.LoadSeconds),
+		LoadCPUPerMessage:   divide(1e6*total.SteadyCores*(m.LoadSeconds-m.WarmupSeconds), float64(afterWarmup.getCount())),
 		DiskBytesPerMessage: divide(total.DiskBytes, outcomes),
 		PeakRSS:             peaks[len(peaks)-1],
 		MedianRSS:           peaks[len(peaks)/2],
@@ -225,10 +246,15 @@ func (m *Measurements) buildTimeline(width int64) (rows []TimelineRow) {
 		var overhead histogram
 		for ; index < len(times) && times[index]-times[0] < row.Second+width; index++ {
 			overhead.add(m.Timeline[times[index]].Overhead)
+			if cause := m.Stages.Seconds[times[index]]; cause.Milliseconds > row.Cause.Milliseconds {
+				row.Cause = cause
+			}
+			row.Refused += m.Timeline[times[index]].Refused
 			row.Ended += m.Timeline[times[index]].Ended
 		}
 		backlog += overhead.getCount() - row.Ended
 		row.Sent, row.Backlog, row.Overhead = overhead.getCount(), backlog, overhead.getPercentiles()
+		row.AcceptedOverhead = getAcceptedPercentiles(overhead, row.Refused)
 		rows = append(rows, row)
 	}
 	return rows

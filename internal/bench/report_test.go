@@ -31,7 +31,7 @@ func TestOverheadFollowsTheDefinitions(t *testing.T) {
 	// The floors are 1,300 and 800 ms.
 	slow, _ := routes.findRoute("alpha", "beta", []string{"alpha", "bypass", "beta"})
 	fast, _ := routes.findRoute("alpha", "beta", nil)
-	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}))
+	tracked := newTracker(audit.New(audit.Config{Registry: routes.registry}), Shard{})
 	tracked.start = testStart
 	answerSend := func(r *route, channel string, sequence uint64, err error) {
 		send := &audit.Send{ID: ir.MessageID{Stream: r.getStream()}, Channel: channel, Ordered: channel != "", Order: sequence}
@@ -96,11 +96,13 @@ func TestMergedReportSeparatesAffectedMessages(t *testing.T) {
 		var samples []sample
 		for i := uint32(1); i <= 1000; i++ {
 			floorEnd := 10*i + uint32(r.floor.Milliseconds())
-			samples = append(samples, sample{r.index, 10 * i, floorEnd, floorEnd + i, float32(1000 * i)})
+			samples = append(samples, sample{
+				routeIndex: r.index, scheduledAt: 10 * i, floorEnd: floorEnd, endedAt: floorEnd + i, overhead: float32(1000 * i),
+			})
 		}
 		samples[999].endedAt, samples[999].overhead = neverEnded, infiniteOverhead
 		part := newMeasurements(ir.Hash{})
-		part.Shards, part.Counts.Executed = []string{Shard{index + 1, 2}.String()}, 999
+		part.Shards, part.Counts.Executed = []string{Shard{Index: index + 1, Count: 2}.String()}, 999
 		part.Processes["hub-1"] = processUsage{Role: "replica", CPUSeconds: 0.999}
 		(&aggregator{testStart, 0, routes.routes, [][]sample{samples}}).fillMeasurements(part, faults)
 		encoded, err := json.Marshal(part)

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"maps"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -16,8 +18,10 @@ type processUsage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// LoadCPUSeconds is the part of CPUSeconds before the drain.
 	LoadCPUSeconds float64 `json:"load_cpu_seconds"`
-	DiskBytes      uint64  `json:"disk_bytes"`
-	PeakRSS        int64   `json:"peak_rss_bytes"`
+	// SteadyCores is the mean number of busy cores from the end of the warm-up to the end of the load.
+	SteadyCores float64 `json:"steady_cores"`
+	DiskBytes   uint64  `json:"disk_bytes"`
+	PeakRSS     int64   `json:"peak_rss_bytes"`
 }
 
 // Machine describes a load generator's machine.
@@ -28,6 +32,35 @@ type Machine struct {
 	Platform    string `json:"platform"`
 	// NetworkBytes is what all of its interfaces, loopback included, sent during the run.
 	NetworkBytes uint64 `json:"network_bytes"`
+	CPUShares
+}
+
+// CPUShares are percentages of a machine's CPU time from the end of the warm-up to the end of the load.
+type CPUShares struct {
+	Idle   float64 `json:"idle_percent"`
+	IOWait float64 `json:"io_wait_percent"`
+	Stolen float64 `json:"stolen_percent"`
+}
+
+func readCPUTimes() procfs.CPUStat {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal
+}
+
+func computeCPUShares(start, end procfs.CPUStat) CPUShares {
+	sumTimes := func(t procfs.CPUStat) float64 {
+		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal
+	}
+	onePercent := (sumTimes(end) - sumTimes(start)) / 100
+	return CPUShares{
+		Idle:   divide(end.Idle-start.Idle, onePercent),
+		IOWait: divide(end.Iowait-start.Iowait, onePercent),
+		Stolen: divide(end.Steal-start.Steal, onePercent),
+	}
 }
 
 // counters is one reading of a process.
@@ -49,6 +82,11 @@ type resourceMonitor struct {
 	first, atLoadEnd, latest counters
 	generatorPeakRSS         int64
 	firstNetworkBytes        uint64
+	// The readings at the end of the warm-up.
+	warmupEnd      time.Time
+	warmupUsage    map[string]processUsage
+	warmupCPUTimes procfs.CPUStat
+	cpuShares      CPUShares
 }
 
 func readCounters(pid int) (counters, bool) {
@@ -81,6 +119,7 @@ func startResourceMonitor(directory netdir.Directory, current *registry.Registry
 	m.takeSample()
 	clear(m.usage)
 	m.first, m.firstNetworkBytes = m.latest, readNetworkBytes()
+	m.warmupEnd, m.warmupCPUTimes = time.Now(), readCPUTimes()
 	return m
 }
 
@@ -111,12 +150,20 @@ func (m *resourceMonitor) takeSample() {
 	m.generatorPeakRSS = max(m.generatorPeakRSS, m.latest.rss)
 }
 
+// markWarmupEnd takes the sample that separates the warm-up from the rest of the load.
+func (m *resourceMonitor) markWarmupEnd() {
+	m.takeSample()
+	m.warmupEnd, m.warmupUsage, m.warmupCPUTimes = time.Now(), maps.Clone(m.usage), readCPUTimes()
+}
+
 // markLoadEnd takes the sample that separates the load from the drain.
 func (m *resourceMonitor) markLoadEnd() {
 	m.takeSample()
-	m.atLoadEnd = m.latest
+	m.atLoadEnd, m.cpuShares = m.latest, computeCPUShares(m.warmupCPUTimes, readCPUTimes())
+	steadySeconds := time.Since(m.warmupEnd).Seconds()
 	for name, usage := range m.usage {
 		usage.LoadCPUSeconds = usage.CPUSeconds
+		usage.SteadyCores = (usage.CPUSeconds - m.warmupUsage[name].CPUSeconds) / steadySeconds
 		m.usage[name] = usage
 	}
 }
@@ -129,6 +176,7 @@ func (m *resourceMonitor) fillMeasurements(result *Measurements) {
 	result.GeneratorCPUSeconds = m.latest.cpuSeconds - m.first.cpuSeconds
 	result.GeneratorPeakRSS = m.generatorPeakRSS
 	machine := Machine{
+		CPUShares:    m.cpuShares,
 		Cores:        runtime.NumCPU(),
 		Platform:     runtime.GOOS + "/" + runtime.GOARCH,
 		NetworkBytes: max(readNetworkBytes(), m.firstNetworkBytes) - m.firstNetworkBytes,

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fallowmere/hopgate/apps/inbox"
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/audit/history"
+	"github.com/fallowmere/hopgate/internal/bench/breakdown"
 	"github.com/fallowmere/hopgate/internal/routing"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -29,16 +31,23 @@ const (
 // interval may be known only afterwards. Times are milliseconds from the start of the load.
 type sample struct {
 	routeIndex, scheduledAt, floorEnd, endedAt uint32
+	// pathNumber is the value in tracker.pathNumbers of the decided attempt's path, or 0.
+	pathNumber uint32
 	// overhead is in microseconds.
-	overhead float32
+	overhead      float32
+	channelNumber uint16
+	loadIndex     uint8
+	fate          Fate
 }
 
 // inFlight is a sent message. Times are from the start of the load.
 type inFlight struct {
 	scheduledAt, floorEnd time.Duration
-	routeIndex            uint32
 	// floor is that of the route, in the registry at the start of the run.
-	floor time.Duration
+	floor                  time.Duration
+	routeIndex, pathNumber uint32
+	channelNumber          uint16
+	loadIndex              uint8
 }
 
 // decision is what the load generator saw of a Decided event.
@@ -50,24 +59,30 @@ type decision struct {
 	path          ir.Path
 }
 
+type channelKey struct{ sender, name string }
+
 type streamTracker struct {
 	unanswered atomic.Int64
 	saved      map[uint64]inFlight
 	// early holds the decisions that may belong to an unanswered send.
 	early map[uint64]decision
 	// floorEnds holds, per ordered channel, the end of its last saved message's floor.
-	floorEnds map[string]time.Duration
+	floorEnds map[channelKey]time.Duration
 	// hasFasterPath is set once a message has taken a path below its route's floor, after a registry change.
 	hasFasterPath bool
 }
 
 // tracker matches sends with decisions. Except for recordSent, it is guarded by its auditor's mutex.
 type tracker struct {
-	start     time.Time
-	auditor   *audit.Auditor
-	recorders []history.Recorder
-	streams   map[ir.Stream]*streamTracker
-	samples   [][]sample
+	start       time.Time
+	shard       Shard
+	auditor     *audit.Auditor
+	recorders   []history.Recorder
+	streams     map[ir.Stream]*streamTracker
+	samples     [][]sample
+	sampleCount int
+	pathNumbers map[ir.Path]uint32
+	journeys    *breakdown.Journeys
 	// results holds the answers that are not recorded yet. It needs no mutex.
 	results chan sendResult
 	// sent is copied to counts by finishSamples.
@@ -76,11 +91,15 @@ type tracker struct {
 	evidence [ir.MaxHops]evidenceTotal
 }
 
-func newTracker(auditor *audit.Auditor) *tracker {
+func newTracker(auditor *audit.Auditor, shard Shard) *tracker {
+	isOwn := func(stream *ir.Stream) bool {
+		return shard.hasLedger(stream.Source) && stream.Application == inbox.Name
+	}
 	return &tracker{
 		auditor: auditor, recorders: []history.Recorder{auditor}, streams: map[ir.Stream]*streamTracker{},
-		results: make(chan sendResult, maxQueuedResults),
-		counts:  Counts{RefusedByCode: map[ir.Code]uint64{}, FailedByReason: map[string]uint64{}},
+		results: make(chan sendResult, maxQueuedResults), journeys: breakdown.NewJourneys(isOwn),
+		pathNumbers: map[ir.Path]uint32{}, shard: shard,
+		counts: Counts{RefusedByCode: map[ir.Code]uint64{}, FailedByReason: map[string]uint64{}},
 	}
 }
 
@@ -89,7 +108,7 @@ func toLedgerTime(instant time.Time) ir.Time { return ir.Time(instant.UnixMilli(
 func (t *tracker) getStream(stream ir.Stream) *streamTracker {
 	s := t.streams[stream]
 	if s == nil {
-		s = &streamTracker{saved: map[uint64]inFlight{}, early: map[uint64]decision{}, floorEnds: map[string]time.Duration{}}
+		s = &streamTracker{saved: map[uint64]inFlight{}, early: map[uint64]decision{}, floorEnds: map[channelKey]time.Duration{}}
 		t.streams[stream] = s
 	}
 	return s
@@ -146,20 +165,21 @@ func (t *tracker) recordResult(send *audit.Send, message inFlight, sequence uint
 	case errors.Is(err, client.ErrUnknownFate):
 		send.Result = audit.SendUnknown
 		t.counts.UnknownFate++
-		t.addSample(message, neverEnded, infiniteOverhead)
+		t.addSample(message, FateUnfinished, neverEnded, infiniteOverhead)
 	default:
 		send.Result = audit.SendRefused
 		t.counts.Refused++
 		t.counts.RefusedByCode[ir.GetCode(err)]++
-		t.addSample(message, uint32(now.Sub(t.start).Milliseconds()), infiniteOverhead)
+		t.addSample(message, FateRefused, uint32(now.Sub(t.start).Milliseconds()), infiniteOverhead)
 	}
 	for _, recorder := range t.recorders {
 		recorder.RecordSend(send)
 	}
 	if err == nil {
 		if send.Ordered {
-			message.floorEnd = max(message.floorEnd, s.floorEnds[send.Channel])
-			s.floorEnds[send.Channel] = message.floorEnd
+			channel := channelKey{sender: send.Sender, name: send.Channel}
+			message.floorEnd = max(message.floorEnd, s.floorEnds[channel])
+			s.floorEnds[channel] = message.floorEnd
 		}
 		if decided, ok := s.early[sequence]; ok {
 			delete(s.early, sequence)
@@ -175,9 +195,10 @@ func (t *tracker) recordResult(send *audit.Send, message inFlight, sequence uint
 
 func (t *tracker) recordBlock(block *event.Block, seenAt time.Time) {
 	t.recordQueuedResults()
+	t.journeys.RecordBlock(block)
 	for index := range block.Events {
 		e := &block.Events[index]
-		if e.Kind != event.Decided {
+		if e.Kind != event.Decided || !t.shard.hasLedger(e.ID.Source) {
 			continue
 		}
 		s := t.streams[e.ID.Stream]
@@ -219,11 +240,16 @@ func (t *tracker) recordOutcome(id ir.MessageID, message inFlight, decided decis
 	if decided.verdict.IsExecuted() {
 		message.floorEnd = t.getFloorEnd(t.streams[id.Stream], message, decided.path)
 	}
-	overhead := infiniteOverhead
+	fate, overhead := FateFailed, infiniteOverhead
 	switch decided.verdict {
 	case ir.VerdictExecuted:
 		t.counts.Executed++
-		overhead = float32(max(endedAt-message.floorEnd, 0).Microseconds())
+		fate, overhead = FateExecuted, float32(max(endedAt-message.floorEnd, 0).Microseconds())
+		start := time.Duration(t.start.UnixNano())
+		t.journeys.RecordExecution(&id, breakdown.Execution{
+			ScheduledAt: start + message.scheduledAt, FloorEnd: start + message.floorEnd, SeenAt: start + endedAt,
+			Index: t.sampleCount,
+		})
 	case ir.VerdictApplicationError:
 		t.counts.Executed++
 		t.counts.ApplicationErrors++
@@ -237,20 +263,29 @@ func (t *tracker) recordOutcome(id ir.MessageID, message inFlight, decided decis
 	if decided.verdict.IsExecuted() && decided.hopCount >= 1 && decided.hopCount <= ir.MaxHops {
 		t.evidence[decided.hopCount-1].add(evidenceTotal{Messages: 1, Bytes: uint64(decided.evidenceBytes)})
 	}
-	t.addSample(message, uint32(endedAt.Milliseconds()), overhead)
+	if message.pathNumber = t.pathNumbers[decided.path]; message.pathNumber == 0 {
+		message.pathNumber = uint32(len(t.pathNumbers) + 1)
+		t.pathNumbers[decided.path] = message.pathNumber
+	}
+	t.addSample(message, fate, uint32(endedAt.Milliseconds()), overhead)
 }
 
-func (t *tracker) addSample(message inFlight, endedAt uint32, overhead float32) {
+func (t *tracker) addSample(message inFlight, fate Fate, endedAt uint32, overhead float32) {
+	t.sampleCount++
 	if len(t.samples) == 0 || len(t.samples[len(t.samples)-1]) == samplesPerChunk {
 		t.samples = append(t.samples, make([]sample, 0, samplesPerChunk))
 	}
 	last := &t.samples[len(t.samples)-1]
 	*last = append(*last, sample{
-		routeIndex:  message.routeIndex,
-		scheduledAt: uint32(message.scheduledAt.Milliseconds()),
-		floorEnd:    uint32(message.floorEnd.Milliseconds()),
-		endedAt:     endedAt,
-		overhead:    overhead,
+		routeIndex:    message.routeIndex,
+		pathNumber:    message.pathNumber,
+		scheduledAt:   uint32(message.scheduledAt.Milliseconds()),
+		floorEnd:      uint32(message.floorEnd.Milliseconds()),
+		endedAt:       endedAt,
+		overhead:      overhead,
+		channelNumber: message.channelNumber,
+		loadIndex:     message.loadIndex,
+		fate:          fate,
 	})
 }
 
@@ -265,7 +300,7 @@ func (t *tracker) finishSamples() {
 	t.counts.Sent, t.counts.Unfinished = t.sent.Load(), t.countUnfinished()
 	for _, s := range t.streams {
 		for _, message := range s.saved {
-			t.addSample(message, neverEnded, infiniteOverhead)
+			t.addSample(message, FateUnfinished, neverEnded, infiniteOverhead)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -28,6 +29,10 @@ type arrival struct {
 	ordered     bool
 	payloadSize int
 	timeout     time.Duration
+	// These are as in Load and Message.
+	client        string
+	channelNumber uint16
+	loadIndex     uint8
 }
 
 // workload yields arrivals in time order, and then io.EOF.
@@ -36,7 +41,11 @@ type workload interface {
 }
 
 // Shard is part Index of Count, from 1 on. The zero value is the whole load.
-type Shard struct{ Index, Count int }
+type Shard struct {
+	Index, Count int
+	// SenderCount, unless 0, is the number of shards that share the load. The later ones only measure their machines.
+	SenderCount int
+}
 
 // ParseShard parses "index/count".
 func ParseShard(text string) (shard Shard, err error) {
@@ -51,7 +60,7 @@ func ParseShard(text string) (shard Shard, err error) {
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", max(s.Index, 1), max(s.Count, 1)) }
 
 func (s Shard) hasLedger(ledger ir.LedgerID) bool {
-	return s.Count == 0 || (int(ledger)-1)%s.Count == s.Index-1
+	return s.Count == 0 || (int(ledger)-1)%cmp.Or(s.SenderCount, s.Count) == s.Index-1
 }
 
 // sampler draws indices in proportion to weights. It holds their running sums.
@@ -82,8 +91,10 @@ type poissonWorkload struct {
 	flowSampler, channelSampler, sizesSampler sampler
 }
 
-// newPoissonWorkload returns the load of the flows whose source is in options.Shard. Its channels
-// are named after runID, so that a channel closed in an earlier run does not affect this one.
+// formatChannel names a channel after runID, so that a channel closed in an earlier run does not affect this one.
+func formatChannel(runID uint64, index int) string { return fmt.Sprintf("%06x-%x", runID>>40, index) }
+
+// newPoissonWorkload returns the load of the flows whose source is in options.Shard.
 func newPoissonWorkload(options *Options, flows []flow, runID uint64) *poissonWorkload {
 	w := &poissonWorkload{
 		options:      options,
@@ -102,7 +113,7 @@ func newPoissonWorkload(options *Options, flows []flow, runID uint64) *poissonWo
 	}
 	for index := range channelsPerPair {
 		channelWeights = append(channelWeights, 1/float64(index+1))
-		w.channelNames = append(w.channelNames, fmt.Sprintf("%06x-%x", runID>>40, index))
+		w.channelNames = append(w.channelNames, formatChannel(runID, index))
 	}
 	w.rate, w.flowSampler, w.channelSampler = options.Rate*shardWeight/totalWeight, newSampler(flowWeights), newSampler(channelWeights)
 	return w
@@ -119,7 +130,8 @@ func (w *poissonWorkload) getNext() (arrival, error) {
 		payloadSize: payloadSizes[w.sizesSampler.drawIndex(w.random)], timeout: w.options.Timeout,
 	}
 	if f.ordered {
-		next.channel = w.channelNames[w.channelSampler.drawIndex(w.random)]
+		index := w.channelSampler.drawIndex(w.random)
+		next.channel, next.channelNumber = w.channelNames[index], uint16(index+1)
 	}
 	if w.options.PayloadBytes != nil {
 		next.payloadSize = *w.options.PayloadBytes

@@ -20,7 +20,12 @@ func buildRoutes(t testing.TB, presetName string) *routeTable {
 	if err != nil {
 		t.Fatal(err)
 	}
-	network, err := topology.Build(preset, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
+	return buildTopologyRoutes(t, preset)
+}
+
+func buildTopologyRoutes(t testing.TB, described *topology.Topology) *routeTable {
+	t.Helper()
+	network, err := topology.Build(described, topology.Options{Protocols: standard.NewSet(), Random: rand.NewChaCha8([32]byte{}), Applications: []string{"inbox"}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +51,7 @@ func TestShardsTogetherGenerateTheReferenceMix(t *testing.T) {
 	}
 	shares := map[string]float64{}
 	for index := 1; index <= 3; index++ {
-		options := &Options{Rate: 30_000, Duration: 5 * time.Second, Seed: 1, Shard: Shard{index, 3}}
+		options := &Options{Rate: 30_000, Duration: 5 * time.Second, Seed: 1, Shard: Shard{Index: index, Count: 3}}
 		arrivals, _ := readArrivals(newPoissonWorkload(options, flows, 1))
 		for _, next := range arrivals {
 			if !options.Shard.hasLedger(next.route.source.ID) {
@@ -113,7 +118,9 @@ func TestTrace(t *testing.T) {
 	if err != nil || len(arrivals) != 2 {
 		t.Fatalf("got %d arrivals and the error %v", len(arrivals), err)
 	}
-	expected := []arrival{{route: routes.routes[0]}, {time.Millisecond, routes.routes[1], "c", true, 9, time.Minute}}
+	expected := []arrival{{route: routes.routes[0]}, {
+		offset: time.Millisecond, route: routes.routes[1], channel: "c", ordered: true, payloadSize: 9, timeout: time.Minute,
+	}}
 	if !slices.Equal(arrivals, expected) || arrivals[0].route.floor != 800*time.Millisecond || arrivals[1].route.floor != 1300*time.Millisecond {
 		t.Errorf("got %+v, expected %+v", arrivals, expected)
 	}

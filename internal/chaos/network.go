@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -125,11 +126,24 @@ func (i *Injector) Partition(ctx context.Context, processes, peers []string, dir
 
 // ShiftClocks adds offset to the wall clocks of processes.
 func (i *Injector) ShiftClocks(ctx context.Context, processes []string, offset time.Duration) (*Fault, error) {
-	return i.startReversibleFault(ctx, i.describeFault("clock "+offset.String(), processes), processes, func(name string, isAdding bool) error {
+	return i.startFileFault(ctx, "clock", processes, i.directory.GetClockPath, offset.String())
+}
+
+// ThrottleDisks limits the bytes per second that each replica among processes writes.
+func (i *Injector) ThrottleDisks(ctx context.Context, processes []string, bytesPerSecond int) (*Fault, error) {
+	return i.startFileFault(ctx, "throttle", processes, i.directory.GetDiskRatePath, strconv.Itoa(bytesPerSecond))
+}
+
+// startFileFault writes value to one fault file of each process. Undo removes the files.
+func (i *Injector) startFileFault(
+	ctx context.Context, action string, processes []string, getPath func(name string) string, value string,
+) (*Fault, error) {
+	record := i.describeFault(action+" "+value, processes)
+	return i.startReversibleFault(ctx, record, processes, func(name string, isAdding bool) error {
 		if !isAdding {
-			return i.removeFaultFile(name, i.directory.GetClockPath(name))
+			return i.removeFaultFile(name, getPath(name))
 		}
-		return i.editFaultFile(name, i.directory.GetClockPath(name), func([]byte) ([]byte, error) { return []byte(offset.String()), nil })
+		return i.editFaultFile(name, getPath(name), func([]byte) ([]byte, error) { return []byte(value), nil })
 	})
 }
 
@@ -176,18 +190,18 @@ func (i *Injector) HaltLink(ctx context.Context, from, to string, isOneWay bool)
 	})
 }
 
-// Heal ends every partition, clock offset and link halt.
+// Heal ends every partition, clock offset, link halt and disk throttle.
 func (i *Injector) Heal() (err error) {
 	if err := os.MkdirAll(filepath.Dir(i.directory.GetBlockedPath("")), 0o700); err != nil {
 		return err
 	}
 	for _, name := range i.listProcesses() {
-		for _, path := range []string{i.directory.GetBlockedPath(name), i.directory.GetClockPath(name), i.directory.GetHaltedPath(name)} {
+		for _, path := range i.directory.ListFaultPaths(name) {
 			err = errors.Join(err, i.removeFaultFile(name, path))
 		}
 	}
 	return errors.Join(err, bench.EndFaults(i.directory, func(fault bench.Fault) bool {
 		action, _, _ := strings.Cut(fault.Name, " ")
-		return action == "partition" || action == "clock" || action == "halt"
+		return action == "partition" || action == "clock" || action == "halt" || action == "throttle"
 	}))
 }

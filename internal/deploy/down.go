@@ -37,7 +37,7 @@ func Down(ctx context.Context, directory netdir.Directory, selection Selection) 
 				stoppedCount.Add(1)
 			}
 			if err == nil && len(selection.Names) == 0 {
-				err = removeFiles(directory.GetBlockedPath(name), directory.GetClockPath(name), directory.GetHaltedPath(name))
+				err = removeFiles(directory.ListFaultPaths(name)...)
 			}
 			return err
 		})

@@ -50,6 +50,9 @@ type publication struct {
 	topics      []topicData
 	certificate ir.Quorum
 	hasEnded    bool
+	blockTime   ir.Time
+	// appliedAt is a monotonic time.
+	appliedAt time.Duration
 }
 
 type certifier struct {
@@ -248,14 +251,19 @@ func (r *Replica) certifyBlock(block *pendingBlock, result statemachine.Result) 
 		return
 	}
 	height := block.block.Height + result.HeightOffset
-	queued := &publication{height: height, statement: result.Statement, topics: r.collectTopics(result)}
+	queued := &publication{
+		height: height, statement: result.Statement, blockTime: block.block.Time, appliedAt: r.env.Elapsed(),
+		topics: r.collectTopics(result),
+	}
 	if len(queued.topics) == 0 {
 		return
 	}
 	started, err := r.newCollection(result.Statement, func(certificate ir.Quorum, _ *ir.Error) {
 		queued.certificate, queued.hasEnded = certificate, true
 		for len(state.publications) > 0 && state.publications[0].hasEnded {
-			r.publish(state.publications[0])
+			next := state.publications[0]
+			r.publish(next)
+			r.stages.RecordSigning(next.blockTime, r.env.Elapsed()-next.appliedAt)
 			state.publications[0], state.publications = nil, state.publications[1:]
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fallowmere/hopgate/internal/share"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -54,10 +55,11 @@ type proposal struct {
 type proposer struct {
 	// isActive is set on a leader that is current and has the quorum's time.
 	isActive bool
-	// transactions, size, work and waiters are the open block.
+	// transactions, size, work, waiters and admissions are the open block.
 	transactions [][]byte
 	size, work   int
 	waiters      []waiter
+	admissions   []stage.Admission
 	// deferredUntil is the monotonic time until which an open block of only deferrable transactions waits for others.
 	deferredUntil time.Duration
 
@@ -201,6 +203,11 @@ func (r *Replica) includeAdmission(
 	} else if len(p.transactions) == 0 {
 		p.deferredUntil = r.env.Elapsed() + maxDeferral
 	}
+	if r.config.FindOrigin != nil {
+		if origin, hasMessages := r.config.FindOrigin(admission.Include); hasMessages {
+			p.admissions = append(p.admissions, stage.Admission{Origin: origin, AdmittedAt: r.env.Elapsed()})
+		}
+	}
 	p.transactions = append(p.transactions, admission.Include)
 	p.size += size
 	p.work += admission.Work
@@ -311,6 +318,7 @@ func (r *Replica) closeBlock() {
 	block.PrecedesService = p.witnesses.isBlocking()
 	p.witnesses.announceMembers()
 	p.lastBlockTime = block.Time
+	r.stages.RecordClose(block.Time, r.env.Elapsed(), p.admissions)
 	p.heldEntries = append(p.heldEntries, &pb.Entry{Data: encodeBlock(block, r.clock.corrections, p.size)})
 	p.proposals = append(p.proposals, proposal{
 		finalAt:          toClockValue(p.lastBlockTime.Add(r.config.FinalityDelay)),
@@ -321,7 +329,7 @@ func (r *Replica) closeBlock() {
 	clear(p.transactions)
 	p.transactions = p.transactions[:0]
 	p.size, p.work = 0, 0
-	p.waiters = nil
+	p.waiters, p.admissions = nil, p.admissions[:0]
 	p.lastBlockAt = r.env.Elapsed()
 	p.nextBlockAt = p.lastBlockAt + r.getBlockInterval()
 	r.counters.BlocksProposed++

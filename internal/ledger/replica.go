@@ -10,6 +10,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/actor"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
@@ -31,6 +32,7 @@ type Replica struct {
 	watchers       []*func()
 	subscribers    []*subscriber
 	counters       Counters
+	stages         stage.Recorder
 	clock          quorumClock
 	recovery       recovery
 	// diskJobCount is the number of offloaded jobs that use the disk.
@@ -320,3 +322,6 @@ func (r *Replica) offloadDiskJob(slack time.Duration, work func() error, done fu
 		r.runEvent(func() { done(err) })
 	})
 }
+
+// GetStages returns the recorder of the stages of overhead. The caller must not keep it beyond the current event.
+func (r *Replica) GetStages() *stage.Recorder { return &r.stages }

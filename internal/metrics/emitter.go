@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fallowmere/hopgate/internal/stage"
 )
 
 const namePrefix = "hopgate_"
@@ -42,6 +44,19 @@ func (e emitter) emitGauge(name, help string, value float64) {
 
 func (e emitter) emitCounter(name, help string, value uint64) {
 	e.emitValue(name, help, prometheus.CounterValue, float64(value))
+}
+
+func (e emitter) emitHistogram(name, help string, histogram *stage.Histogram) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for bucket, bucketCount := range histogram.BucketCounts {
+		count += bucketCount
+		if bucket < len(stage.Bounds) {
+			buckets[stage.Bounds[bucket].Seconds()] = count
+		}
+	}
+	e.emitSeries(name, help, func(description *prometheus.Desc) (prometheus.Metric, error) {
+		return prometheus.NewConstHistogram(description, count, histogram.SumSeconds, buckets)
+	})
 }
 
 func (e emitter) emitFlag(name, help string, isSet bool) {

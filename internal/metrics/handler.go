@@ -1,4 +1,4 @@
-// Package metrics exports a replica's Prometheus metrics. All but the overhead histogram are
+// Package metrics exports a replica's Prometheus metrics. All but the histograms are
 // computed during a scrape. docs/monitoring.md lists them.
 package metrics
 
@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -55,6 +56,7 @@ func NewRecoveryHandler(config Config) http.Handler {
 // snapshot is what one scrape copies from the actor.
 type snapshot struct {
 	status ledger.Status
+	stages [stage.Count]stage.Histogram
 	// registry is nil while the replica recovers.
 	registry *registry.Registry
 	// state is nil unless the replica leads.
@@ -89,6 +91,7 @@ func (c collector) Collect(series chan<- prometheus.Metric) {
 	}
 	output := emitter{series: series}
 	output.emitReplica(taken.status)
+	output.emitStages(&taken.stages, taken.status.Leader)
 	output.emitTransport(c.GetStatistics())
 	output.emitCertificateExpiry(c.GetCertificateExpiry())
 	if taken.registry != nil {

@@ -31,7 +31,7 @@ type ledgerState struct {
 
 // takeSnapshot runs on the actor.
 func (c collector) takeSnapshot() snapshot {
-	taken := snapshot{status: c.Replica.GetStatus()}
+	taken := snapshot{status: c.Replica.GetStatus(), stages: c.Replica.GetStages().Histograms}
 	c.Replica.Inspect(func(machine statemachine.Machine) {
 		gateway, isOpen := machine.(inspect.Gateway)
 		if !isOpen {

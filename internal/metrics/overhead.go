@@ -6,21 +6,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fallowmere/hopgate/internal/routing"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
-// overheadBounds are the buckets' inclusive upper bounds.
-var overheadBounds = [...]ir.Duration{10, 25, 50, 75, 100, 150, 200, 250, 500, ir.Second, 2500, 10 * ir.Second, ir.Minute}
-
-type overheadHistogram struct {
-	// bucketCounts is not cumulative. Its last element is for values above every bound.
-	bucketCounts [len(overheadBounds) + 1]uint64
-	sum          ir.Duration
-}
-
 // overheadHistograms is indexed by hop count minus 1.
-type overheadHistograms [ir.MaxHops]overheadHistogram
+type overheadHistograms [ir.MaxHops]stage.Histogram
 
 // Overhead records how much later than their paths' floors messages execute. It belongs to the
 // replica's actor and is not replicated. The zero value is ready.
@@ -41,32 +33,14 @@ func (o *Overhead) ObserveHistory(current *registry.Registry, history *ir.Histor
 			path, floor = packet.Attempt.Path, routing.GetFloor(current, packet.Attempt.Path)
 		}
 		hops := decision.Packet.Hops()
-		o.histograms[len(hops)-1].observe(max(finalAt.Sub(hops[0].Checkpoint.Time)-floor, 0))
+		o.histograms[len(hops)-1].Observe(max(finalAt.Sub(hops[0].Checkpoint.Time)-floor, 0).Std())
 	}
-}
-
-func (h *overheadHistogram) observe(overhead ir.Duration) {
-	bucket := 0
-	for bucket < len(overheadBounds) && overhead > overheadBounds[bucket] {
-		bucket++
-	}
-	h.bucketCounts[bucket]++
-	h.sum += overhead
 }
 
 func (h *overheadHistograms) emit(output emitter) {
-	for index, histogram := range h {
-		buckets, count := map[float64]uint64{}, uint64(0)
-		for bucket, bucketCount := range histogram.bucketCounts {
-			count += bucketCount
-			if bucket < len(overheadBounds) {
-				buckets[float64(overheadBounds[bucket])/float64(ir.Second)] = count
-			}
-		}
-		output.withLabels(prometheus.Labels{"hops": strconv.Itoa(index + 1)}).emitSeries("overhead_seconds",
+	for index := range h {
+		output.withLabels(prometheus.Labels{"hops": strconv.Itoa(index + 1)}).emitHistogram("overhead_seconds",
 			"Time from an attempt's first checkpoint to its final execution, minus the path's finality delays and windows.",
-			func(description *prometheus.Desc) (prometheus.Metric, error) {
-				return prometheus.NewConstHistogram(description, count, float64(histogram.sum)/float64(ir.Second), buckets)
-			})
+			&h[index])
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/standard"
@@ -56,9 +57,9 @@ func TestOverheadExcludesDelaysAndWindows(t *testing.T) {
 		newDecision(ir.VerdictExpired, 9000, 6),
 		newDecision(ir.VerdictExecuted, 100+200+5000+70_000, 2, 4),
 	}})
-	expected := overheadHistograms{{sum: 26}, {sum: 70_025}}
-	expected[0].bucketCounts[0], expected[0].bucketCounts[2] = 1, 1
-	expected[1].bucketCounts[1], expected[1].bucketCounts[len(overheadBounds)] = 1, 1
+	expected := overheadHistograms{{SumSeconds: 0.026}, {SumSeconds: 70.025}}
+	expected[0].BucketCounts[0], expected[0].BucketCounts[4] = 1, 1
+	expected[1].BucketCounts[3], expected[1].BucketCounts[len(stage.Bounds)] = 1, 1
 	if overhead.histograms != expected {
 		t.Errorf("got %v, expected %v", overhead.histograms, expected)
 	}

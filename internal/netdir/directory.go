@@ -84,6 +84,14 @@ func (d Directory) GetClockPath(name string) string { return d.join("run", name+
 // batches. The replica reads it on SIGUSR2.
 func (d Directory) GetHaltedPath(name string) string { return d.join("run", name+".halted") }
 
+// GetDiskRatePath returns the path of the bytes per second that a replica may write. It reads it on SIGUSR2.
+func (d Directory) GetDiskRatePath(name string) string { return d.join("run", name+".disk-rate") }
+
+// ListFaultPaths returns the paths of all fault files of a process.
+func (d Directory) ListFaultPaths(name string) []string {
+	return []string{d.GetBlockedPath(name), d.GetClockPath(name), d.GetHaltedPath(name), d.GetDiskRatePath(name)}
+}
+
 // BlockedPeers is the JSON contents of the file at GetBlockedPath.
 type BlockedPeers struct {
 	Inbound  []string `json:"inbound"`

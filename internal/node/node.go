@@ -21,6 +21,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
+	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 	"github.com/fallowmere/hopgate/internal/transport"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -71,8 +72,9 @@ type node struct {
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
 	// clockOffset is a time.Duration.
-	clockOffset atomic.Int64
-	haltedLinks atomic.Pointer[[]ir.LinkID]
+	clockOffset  atomic.Int64
+	haltedLinks  atomic.Pointer[[]ir.LinkID]
+	diskThrottle diskfile.Throttle
 }
 
 // Run runs the process until ctx ends, which is a graceful stop, or until the process fails. It

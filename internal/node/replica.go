@@ -20,6 +20,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/stage"
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/ir"
@@ -106,6 +107,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 			n.observeRegistry(machine.GetRegistry())
 			return machine, nil
 		},
+		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
 			n.recordIncarnation(record.ID, machine.(inspect.Gateway))
@@ -147,6 +149,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		OnRefusal: n.reports.countRefusal,
 		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
 		Protocols: n.Protocols, NewResolutionChecker: n.newResolutionChecker,
+		OnStreamUpdate: func(delay time.Duration) { replica.GetStages().Histograms[stage.Reading].Observe(delay) },
 		RecoveryHandlers: map[string]http.Handler{
 			"GET " + api.MetricsPath: metrics.NewRecoveryHandler(metricsConfig),
 			"GET " + netdir.StatusPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
@@ -155,6 +158,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 		},
 		Handlers: map[string]http.Handler{
 			"GET " + api.MetricsPath:         metrics.NewHandler(metricsConfig),
+			"GET " + stage.Path:              metrics.NewStageHandler(metricsConfig),
 			"GET " + netdir.StatusPath:       serveStatus,
 			"POST " + netdir.ClockPath:       n.newClockHandler(replica),
 			"POST " + netdir.SkipWitnessPath: n.newSkipWitnessHandler(replica),

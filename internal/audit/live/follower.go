@@ -16,12 +16,15 @@ import (
 	"github.com/fallowmere/hopgate/event"
 	"github.com/fallowmere/hopgate/internal/audit"
 	"github.com/fallowmere/hopgate/internal/netdir"
+	"github.com/fallowmere/hopgate/internal/timeutil"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
 	pollInterval = 10 * time.Millisecond
+	// auditInterval is the pause once all records are audited. Groups need fewer wake-ups and cache misses.
+	auditInterval = 50 * time.Millisecond
 	// stallTimeout bounds the wait for the next block of a log that is known to have more.
 	stallTimeout = 20 * time.Second
 	// maxQueuedBytes and maxQueuedCount bound the records that have arrived and are not audited yet.
@@ -126,6 +129,9 @@ func (f *Follower) auditRecords() {
 		case record := <-f.records:
 			f.auditRecord(record, &block)
 			f.queuedBytes.Release(int64(len(record.encoded)))
+			if len(f.records) == 0 {
+				timeutil.Sleep(f.lifetime, auditInterval)
+			}
 		case <-f.lifetime.Done():
 			return
 		}

@@ -26,9 +26,9 @@ func NewCommands(c *command.Context) []*cobra.Command {
 func newBenchCommand(c *command.Context) *cobra.Command {
 	var options bench.Options
 	var flowsPath, tracePath, shard, measurementsPath string
-	var payloadBytes int
+	var payloadBytes, senderCount int
 	benchCommand := &cobra.Command{
-		Use:   "bench ([--flows FILE] --rate N --duration D | --trace FILE)",
+		Use:   "bench ([--flows FILE | --workload NAME] --rate N --duration D | --trace FILE)",
 		Short: "Generate open-loop load, audit it and report overhead and cost",
 		Long: "Generate open-loop load, audit it and report overhead and cost. Exits 1 on a violation.\n\n" +
 			"The load goes to the inbox application, and bench commits the inboxes as it runs, up to the\n" +
@@ -37,6 +37,7 @@ func newBenchCommand(c *command.Context) *cobra.Command {
 	}
 	flags := benchCommand.Flags()
 	flags.StringVar(&flowsPath, "flows", "", "CSV of source, destination, weight and ordered (default: the reference flows on the reference network, else all pairs)")
+	flags.StringVar(&options.Workload, "workload", "", "generate the flows from --seed: "+strings.Join(bench.ListWorkloads(), ", "))
 	flags.Float64Var(&options.Rate, "rate", 100, "messages per second, of all shards together")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the load")
 	flags.StringVar(&tracePath, "trace", "", "JSON Lines trace to replay; - is stdin")
@@ -50,10 +51,14 @@ func newBenchCommand(c *command.Context) *cobra.Command {
 	flags.BoolVar(&options.NoCommitInbox, "no-commit-inbox", false, "leave the messages in the inboxes")
 	flags.BoolVar(&options.RefuseWhenOverloaded, "refuse-when-overloaded", false, "do not buffer sends while their source is overloaded")
 	flags.StringVar(&shard, "shard", "1/1", "i/n: send from, and audit, part i of n of the sources")
+	flags.IntVar(&senderCount, "sending-shards", 0, "only this many shards send; the others measure their machines")
 	flags.StringVar(&measurementsPath, "measurements", "", "also write the histograms to this file, for bench merge")
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", 0, clockToleranceUsage)
 	for _, name := range []string{"flows", "rate", "duration", "seed", "payload-bytes"} {
 		benchCommand.MarkFlagsMutuallyExclusive("trace", name)
+	}
+	for _, name := range []string{"trace", "flows", "payload-bytes"} {
+		benchCommand.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	benchCommand.RunE = func(running *cobra.Command, _ []string) (err error) {
 		options.Directory = c.Directory
@@ -65,6 +70,7 @@ func newBenchCommand(c *command.Context) *cobra.Command {
 		if options.Shard, err = bench.ParseShard(shard); err != nil {
 			return command.UsageErrorf("%v", err)
 		}
+		options.Shard.SenderCount, options.OwnsRuntime = senderCount, true
 		for input, path := range map[*io.Reader]string{&options.Flows: flowsPath, &options.Trace: tracePath} {
 			if path != "" {
 				file, err := c.OpenInput(path)

@@ -3,6 +3,7 @@ package benchcmd_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -36,7 +37,8 @@ func TestBenchAndAuditOnRealProcesses(t *testing.T) {
 	}
 	merged := testnet.RunJSON[bench.Report](network, "bench", "merge", paths[0], paths[1])[0]
 	if merged.Sent < 300 || merged.Executed != merged.Sent || merged.Audit.GetVerdict() != audit.VerdictClean ||
-		merged.ByHops["2"].Messages == 0 || merged.Overhead.Max == bench.Infinite || merged.EvidenceBytes == 0 {
+		merged.ByHops["2"].Messages == 0 || merged.Overhead.Max == bench.Infinite || merged.EvidenceBytes == 0 ||
+		merged.Stages.All.Messages != merged.Messages {
 		t.Error(merged.FormatText())
 	}
 	if inbox := network.MustRun("inbox", "--ledger", "a", "--json"); !strings.Contains(inbox, `"b/a/inbox/1"`) {
@@ -74,9 +76,57 @@ func TestBenchAndAuditOnRealProcesses(t *testing.T) {
 	}
 }
 
+func TestStagesNameAHaltedLink(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Topology: lineTopology})
+	network.MustRun("chaos", "halt", "a", "b", "--one-way")
+	finished := make(chan testnet.Result)
+	go func() {
+		trace := `{"at_us":0,"source":"a","destination":"c","payload_bytes":64}`
+		finished <- network.RunWithInput(trace, "bench", "--trace", "-", "--no-wait-settled", "--json")
+	}()
+	for testnet.RunJSON[audit.Report](network, "audit")[0].Pending == 0 {
+		select {
+		case result := <-finished:
+			t.Fatalf("bench ended before its message was pending: %+v", result)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	time.Sleep(3 * time.Second)
+	network.MustRun("chaos", "heal")
+	var report bench.Report
+	if result := <-finished; json.Unmarshal([]byte(result.Stdout), &report) != nil || report.Executed != 1 {
+		t.Fatalf("got %+v, expected one execution", result)
+	}
+	// The histogram of the overhead has three significant digits.
+	slowest := report.Stages.Slowest
+	if cause := slowest.Causes[0]; cause.Stage != "relay" || cause.Location != "a->b" || cause.Milliseconds < 2000 ||
+		math.Abs(slowest.Mean/report.Overhead.Max-1) > 0.002 {
+		t.Error(report.FormatText())
+	}
+}
+
+func TestStagesNameAThrottledDisk(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{Topology: lineTopology})
+	// The log entry of this payload takes at least 2.8 s at 64 KiB/s, after the throttle's burst.
+	network.MustRun("chaos", "throttle", "--ledger", "b", "--disk-rate", "65536")
+	result := network.RunWithInput(`{"at_us":0,"source":"a","destination":"b","payload_bytes":250000}`,
+		"bench", "--trace", "-", "--no-wait-settled", "--json")
+	network.MustRun("chaos", "heal")
+	var report bench.Report
+	if json.Unmarshal([]byte(result.Stdout), &report) != nil || report.Executed != 1 {
+		t.Fatalf("got %+v, expected one execution", result)
+	}
+	if cause := report.Stages.All.Causes[0]; cause.Stage != "commit" || cause.Location != "b" || cause.Milliseconds < 2000 {
+		t.Error(report.FormatText())
+	}
+}
+
 func TestUsageErrors(t *testing.T) {
 	network := testnet.New(t, "")
-	for _, flags := range []string{"--rate 0", "--rate NaN", "--duration 0s", "--warmup 1h", "--shard 3/2", "--payload-bytes -1", "--trace - --rate 5"} {
+	for _, flags := range []string{
+		"--rate 0", "--rate NaN", "--duration 0s", "--warmup 1h", "--shard 3/2", "--payload-bytes -1", "--trace - --rate 5",
+		"--workload five-hops", "--workload four-hops --flows -", "--sending-shards 2",
+	} {
 		if result := network.Run(append([]string{"bench"}, strings.Fields(flags)...)...); result.ExitCode != 2 {
 			t.Errorf("%s gave %+v, expected exit status 2", flags, result)
 		}

@@ -72,14 +72,14 @@ func newNetworkCommands(c *command.Context) []*cobra.Command {
 		})
 	clock.Flags().DurationVar(&offset, "offset", time.Hour, "time to add, such as 10m or -5s")
 
-	heal := &cobra.Command{Use: "heal", Short: "End every partition, clock offset and link halt", Args: cobra.NoArgs}
+	heal := &cobra.Command{Use: "heal", Short: "End every partition, clock offset, link halt and disk throttle", Args: cobra.NoArgs}
 	return []*cobra.Command{
-		newPartitionCommand(c), clock, newHaltCommand(c),
+		newPartitionCommand(c), clock, newHaltCommand(c), newThrottleCommand(c),
 		runWithInjector(c, heal, func(_ context.Context, injector *chaos.Injector, _ []string) error {
 			if err := injector.Heal(); err != nil {
 				return err
 			}
-			return c.Print(map[string]bool{"healed": true}, "Ended every partition, clock offset and link halt.")
+			return c.Print(map[string]bool{"healed": true}, "Ended every partition, clock offset, link halt and disk throttle.")
 		}),
 	}
 }
@@ -101,6 +101,20 @@ func newPartitionCommand(c *command.Context) *cobra.Command {
 	partition.Flags().StringSliceVar(&peerNames, "peers", nil, "processes or ledgers on the other side (default: all other processes)")
 	partition.Flags().StringVar(&direction, "direction", string(chaos.DirectionBoth), "traffic to drop: both, or one-way as outbound or inbound")
 	return partition
+}
+
+func newThrottleCommand(c *command.Context) *cobra.Command {
+	const minRate = 64 << 10
+	var rate int
+	throttle := newFaultCommand(c, "throttle", "Limit the bandwidth of replicas' disk writes", undoByHeal,
+		func(injector *chaos.Injector, ctx context.Context, processes []string) (*chaos.Fault, error) {
+			if rate < minRate {
+				return nil, command.UsageErrorf("--disk-rate is %d, expected at least %d", rate, minRate)
+			}
+			return injector.ThrottleDisks(ctx, processes, rate)
+		})
+	throttle.Flags().IntVar(&rate, "disk-rate", 5<<20, "`bytes` per second of each replica")
+	return throttle
 }
 
 func newHaltCommand(c *command.Context) *cobra.Command {

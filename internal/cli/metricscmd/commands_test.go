@@ -129,6 +129,8 @@ func TestRunningNetworkExportsEveryNamedMetric(t *testing.T) {
 	s.waitForSums(map[string]float64{
 		"hopgate_replica_leader": 2, "hopgate_messages_saved_total": 1, "hopgate_messages_executed_total": 1, "hopgate_messages_settled_total": 1,
 		`hopgate_overhead_seconds_count{hops="1"}`: 1, "hopgate_link_backlog_batches" + link: 0, "hopgate_archive_lag_records": 1,
+		// The message and its acknowledgement are the only batches.
+		`hopgate_stage_seconds_count{stage="relay"}`: 2,
 	})
 
 	network.MustRun("link", "pause", "A", "B")
