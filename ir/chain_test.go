@@ -1,8 +1,10 @@
 package ir_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -13,13 +15,45 @@ func sealLinked(chain *ir.Chain, packets ...*ir.Packet) *ir.Delivery {
 	return deliveries[0]
 }
 
-func openPackets(t *testing.T, delivery *ir.Delivery) []*ir.Packet {
-	t.Helper()
+func openPackets(tb testing.TB, delivery *ir.Delivery) []*ir.Packet {
+	tb.Helper()
 	arrival, err := delivery.Open(network, 1)
 	if err != nil || arrival.BodyErr != nil {
-		t.Fatal(err, arrival.BodyErr)
+		tb.Fatal(err, arrival.BodyErr)
 	}
 	return arrival.Packets
+}
+
+// newLinkedBundle returns a bundle with gaps, and with a skipped hash that its packet does not need.
+func newLinkedBundle(tb testing.TB) []byte {
+	var chain ir.Chain
+	sealLinked(&chain, newPacket(1, 0, 2, 4, 6))
+	sealLinked(&chain, newPacket(2, 0, 2, 8))
+	bundle := ir.NewRawBundle(openPackets(tb, sealLinked(&chain, newPacket(3, 0, 2, 4, 6))))
+	bundle.Packets[0].Gaps = [ir.MaxHops]uint8{0, 1}
+	return bundle.Encode()
+}
+
+// hasGapsOrSkippedHashes reads a well-formed bundle.
+func hasGapsOrSkippedHashes(encoded []byte) bool {
+	const hashSize = len(ir.Hash{})
+	bundle, _ := ir.DecodeRawBundle(encoded)
+	return slices.ContainsFunc(bundle.Packets, func(p ir.RawPacket) bool { return p.Gaps != [ir.MaxHops]uint8{} }) ||
+		slices.ContainsFunc(bundle.Hops, func(hop ir.RawHop) bool {
+			reader := wire.NewReader(hop.Proof)
+			prefix := reader.Byte()
+			if prefix == 5 { // a cover path: body hashes, height and time
+				reader.Fixed(hashSize * int(reader.Uint()))
+				_, _, prefix = reader.Uint(), reader.Uint(), reader.Byte()
+			}
+			reader.Fixed(hashSize)
+			return prefix == 4 && reader.Uint() > 0
+		})
+}
+
+func haveEqualReceipts(packets []*ir.Packet, encoded []byte) bool {
+	decoded, _ := ir.DecodeBundle(network, encoded)
+	return slices.EqualFunc(packets, decoded, func(a, b *ir.Packet) bool { return a.LastReceipt == b.LastReceipt })
 }
 
 func TestAncestryIsCarriedOnlyWhereItBridgesAGap(t *testing.T) {

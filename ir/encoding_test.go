@@ -267,17 +267,29 @@ func FuzzDecodeProof(f *testing.F) {
 }
 
 func FuzzDecodeRawBundle(f *testing.F) {
-	fuzzCodec(f, newCodec(ir.DecodeRawBundle, func(b ir.RawBundle) []byte { return b.Encode() }), ir.EncodeBundle(newForwardedPackets(f)))
+	fuzzCodec(f, newCodec(ir.DecodeRawBundle, func(b ir.RawBundle) []byte { return b.Encode() }),
+		ir.EncodeBundle(newForwardedPackets(f)), newLinkedBundle(f))
 }
 
+// FuzzDecodeBundle checks that encoding is canonical. Only gaps and skipped hashes, which no receipt binds, may change.
 func FuzzDecodeBundle(f *testing.F) {
-	decode := func(encoded []byte) ([]*ir.Packet, error) { return ir.DecodeBundle(network, encoded) }
-	fuzzCodec(f, newCodec(decode, ir.EncodeBundle), ir.EncodeBundle(newForwardedPackets(f)))
+	fuzzCodec(f, func(encoded []byte) ([]byte, error) {
+		packets, err := ir.DecodeBundle(network, encoded)
+		if err != nil {
+			return nil, err
+		}
+		reencoded := ir.EncodeBundle(packets)
+		if hasGapsOrSkippedHashes(encoded) && haveEqualReceipts(packets, reencoded) {
+			return encoded, nil
+		}
+		return reencoded, nil
+	}, ir.EncodeBundle(newForwardedPackets(f)), newLinkedBundle(f))
 }
 
 // FuzzOpenDelivery checks that whatever an intermediate ledger accepts, it can also forward.
 func FuzzOpenDelivery(f *testing.F) {
 	f.Add(ir.EncodeBundle(newForwardedPackets(f)))
+	f.Add(newLinkedBundle(f))
 	f.Add(ir.EncodeBundle([]*ir.Packet{newPacket(1, 1, 2, 6, 9), newPacket(2, 1, 4, 6, 8)}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		packets, err := ir.DecodeBundle(network, body)
@@ -309,6 +321,9 @@ func FuzzDecodeHistory(f *testing.F) {
 		history.Decisions = append(history.Decisions, ir.Decision{Packet: packet, Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}})
 	}
 	f.Add(history.Encode())
+	history.Covers, history.CoverDistance = []*ir.Cover{{Anchor: ir.Checkpoint{Ledger: 1}}}, 1
+	f.Add(history.Encode())
+	f.Add(makeArrivedHistory(newCarrier(f), rand.New(rand.NewPCG(1, 0))).Encode())
 	f.Add(append([]byte{ir.Version}, make([]byte, 38)...))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := ir.DecodeHistory(network, encoded)

@@ -59,3 +59,16 @@ func TestHistoryWithDeliveriesHasTheSameJourneys(t *testing.T) {
 		t.Fatalf("the numbers of stored deliveries are %v, expected 0 to 3", isSeen)
 	}
 }
+
+// Earlier releases read versions 1 and 2 only, and a record's size counts against the history's limit.
+func TestHistoryHasTheLowestVersionThatEncodesIt(t *testing.T) {
+	decisions := []ir.Decision{{Packet: newForwardedPackets(t)[0], Outcome: ir.Outcome{Verdict: ir.VerdictExecuted}}}
+	for index, history := range []ir.History{{}, {RevisionDigest: ir.Hash{1}}, {CoverDistance: 1}} {
+		history.Checkpoint.Ledger, history.Decisions = 1, decisions
+		encoded := history.Encode()
+		decoded, err := ir.DecodeHistory(network, encoded)
+		if int(encoded[0]) != index+1 || err != nil || !bytes.Equal(decoded.Encode(), encoded) {
+			t.Errorf("the version is %d and the error %v, expected version %d", encoded[0], err, index+1)
+		}
+	}
+}

@@ -21,6 +21,12 @@ type Hop struct {
 	ReceivedAt Time
 	// Evidence authenticates SignedDigest under the link's protocol.
 	Evidence []byte
+
+	// The fields that a bundle encodes are adjacent, because they are read when the hop has left the CPU cache.
+	coverPath *coverPath
+	tree      merkle.Tree
+	ancestry  ancestry
+
 	// SignedDigest is Checkpoint.Hash, or that of a later checkpoint if the hop's proof extends to one.
 	SignedDigest Hash
 	// Cover is set by a verifier that has accepted the hop without verifying the signatures in Evidence.
@@ -30,9 +36,6 @@ type Hop struct {
 	// receiptDigest is what the receipts bind: Checkpoint.Hash with a Layout, and otherwise the evidence digest.
 	receiptDigest Hash
 	bodyHash      Hash
-	ancestry      ancestry
-	coverPath     *coverPath
-	tree          merkle.Tree
 	// anchorDistance is the number of steps from Checkpoint to the anchor of Cover.
 	anchorDistance uint8
 }

@@ -89,7 +89,7 @@ func (p *Packet) ComputeReceipts() []Hash {
 
 // AppendHopProof appends the checkpoint proof of the packet's leaf in the hop at hopIndex.
 func (p *Packet) AppendHopProof(buffer []byte, hopIndex int) []byte {
-	return p.hops[hopIndex].appendProof(buffer, p.leafIndices[hopIndex:hopIndex+1], 0)
+	return p.hops[hopIndex].appendProof(buffer, p.leafIndices[hopIndex:hopIndex+1], MaxGap)
 }
 
 // WithHop returns a copy of the packet in which hop, a result of Cover.Extend, replaces the one at hopIndex.

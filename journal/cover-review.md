@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The libraries of covers are in the product; see [the port](hash-linked-checkpoints.md#the-port-of-the-libraries). Sublinks and the code in the ledgers are only in commit e47890b.
 
 # Review of hash-linked checkpoints and sublinks
 

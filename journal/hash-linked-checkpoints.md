@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+The libraries are in the product, but no ledger links its checkpoints yet: see [the port](#the-port-of-the-libraries). The earlier sections describe commit e47890b.
 
 # Hash-linked checkpoints
 
@@ -80,3 +80,50 @@ The last two gain no measurable time.
 Of the 18.7 s, 6.9 are signatures, 5.0 SHA-256 and 2.6 allocation. The floor of the first is one certificate per sender, key set and entry, and a hub's entry lasts under 200 ms.
 Two changes of format could go further: a chain per committee instead of per ledger, and 64-byte hash inputs that a multi-buffer SHA-256 library can take.
 The leaders' checks at admission, one certificate at a time, are another 5% of the replicas' CPU.
+
+## The port of the libraries
+
+`merkle`, `ir`, both verifiers and `internal/forge` came from e47890b, without sublinks. Ledgers still compute exactly what 635ed7f does.
+
+| Problem | Options | Choice and reason |
+|---|---|---|
+| e47890b's `UnlinkedFormat` applied to the body only. A ledger would have accepted a linked delivery, and a longer `Proof` | Pass a format to each of four calls, or keep it in the decoded `Delivery` | Keep it. The gateway names the format once, so admission, `Prepare` and the refusal log cannot disagree |
+| e47890b added covers to history version 2, which released ledgers have stored | | Version 3, only for a record that needs it |
+| e47890b's forge linked every checkpoint, which rewrote all vectors | Keep the old vectors in a directory, or make links an option | An option. `proofs.json` only gained lines. The attacks on links have their own list, so simulator seeds and `chaos forge` are unchanged |
+| The JSON form dropped a hop's skipped hashes, and `FuzzDecodeBundle` required equal bytes after encoding | | JSON keeps them. e47890b's vector `skipped_checkpoints` had lost its skipped hashes in encoding, and now has 31. The fuzz target allows only gaps and skipped hashes to change, with equal receipts |
+
+60,000 mutated deliveries, of which 21,628 fail at an ancestry or a cover path, gave the same errors, receipts and encodings in `UnlinkedFormat` as in 635ed7f.
+
+Unlinked data, on a machine under other load. Ranges of alternating or simultaneous runs:
+
+| | Runs | Before | After |
+|---|---|---|---|
+| `BenchmarkReplay`, `Prepare`, µs per message | 5 | 49 to 58 | 50 to 58 |
+| `BenchmarkReplay`, `Apply`, µs per message | 5 | 35 to 45 | 34 to 47 |
+| `BenchmarkReplay`, allocated MB | 6 | 1,522 | 1,467 |
+| `BenchmarkVerifyProof`, 4 hops, µs | 3 | 449 to 545 | 464 to 544 |
+| `Delivery.Open`, 64 packets, µs | 3 | 147 to 163 | 137 to 151 |
+| Encode and seal 32 of them, µs | 3 | 21 to 25 | 18 to 21 |
+
+`Apply` was slower in 8 of 11 pairs, by 5% in the mean of the last five. Profiles of three pairs had equal totals (37.0 and 37.3 s), and 0.43 against 0.24 s in `convertPackets`. The guess is cache misses on the
+larger `Hop`. Its encoded fields were made adjacent before the last five pairs; the noise hides whether that helps.
+
+### What ledgers need in order to link
+
+Every item that changes a block depends on rules version 4. e47890b has most of the code.
+
+1. **Format.** `decodeTransaction` uses `LinkedFormat` if the registry of its batch has rules version 4 for the ledger.
+2. **Activation.** Below version 4, admission must refuse a delivery with a retryable error and no log entry if it decodes in `LinkedFormat` and `IsLinked`. Today that is a logged `malformed`; inside a block it must stay so.
+   A linked hop in an *unlinked* authentic batch consumes the batch and loses its packets, so a ledger that accepts links must link every batch, from the same block on.
+   Its links to a ledger below version 4 then stall until that one activates. That includes a ledger restored from before the activation, and the relayers and agents, which must all have the new decoder.
+3. **Sealing.** Keep an `ir.Chain` in the replicated state, omitted while empty. Set `Encoder.Chain`, and call `Chain.Seal` in place of `SealCheckpoint`. Set `GetGroupSpan` from the block schedule.
+4. **Groups.** `Prepare` makes one `verifier.Group` per log entry, and never of any other set of blocks, in replay too. After a revision within an entry it prepares the whole entry again. Call `AddForwardedHop` if a delivery has a
+   transit packet. The leader's admission must go on verifying each delivery's own evidence.
+5. **Forgery charge.** `hop_sample.go` verifies a sampled hop alone, while `countForgedSignatures` does not count a covered one. Decide whether invalid signatures under a cover are charged.
+6. **Stored packets.** Waiting and deferred messages use `AppendStoredPacket`, `DecodeStoredPacket` and `AddVerifiedPacket`. That encoding has no version, so mark it apart from the stored bundles of earlier rules.
+   Covers count against `early_bytes`; a higher default must also depend on version 4.
+7. **History.** Keep `StoredCovers` in the state, clear it at each entry's start, and call `AttachCovers`. Set `History.Arrivals`, which e47890b does for smaller references into the log. Both give history version 3,
+   which earlier archivers and SDKs (`client/failed.go`) cannot read.
+8. **Proofs.** The API and the archive call `ReplaceInvalidEvidence` with `History.ListCovers`. The API reads earlier records, and falls back to a status proof on `pruned`. The archive also searches earlier incarnations' directories.
+9. **Tests and docs.** Merge `ListLinkAttacks` into `ListAttacks`, and let `chaos forge` and the simulator honour `IsCoverable`. Port `sim/cover_attacks.go`, its planted bugs and `forgetest/covered.go`.
+   Limit `TestLedgerRefusesLinkedEvidenceAsRelease635ed7fDoes` to version 3. Rewrite the specification's two sentences that ledgers do not link, and say in the changelog that linked proofs need a new verifier.

@@ -222,3 +222,13 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestJSONKeepsTheSkippedHashesOfAHop(t *testing.T) {
+	n, cases := forgetest.New(t), forgetest.ListValidCases(t)
+	proof := cases[slices.IndexFunc(cases, func(c forgetest.Case) bool { return c.Name == "skipped_checkpoints" })].Proof
+	parsed, err := proofjson.Parse(n.Registry, encodeProof(n, proof))
+	n.Check(err)
+	if !bytes.Equal(parsed.Encode(), proof.Encode()) {
+		t.Errorf("the proof has %d bytes after parsing, expected %d", len(parsed.Encode()), len(proof.Encode()))
+	}
+}

@@ -20,6 +20,14 @@ func NewLinked(tb testing.TB) *Network {
 
 func newHashList(count int) ir.HashList { return bytes.Repeat([]byte{7}, count*sha256.Size) }
 
+// advanceRoot follows the specification, and does not use package ir's implementation.
+func advanceRoot(root ir.Hash, bodyHashes ir.HashList) ir.Hash {
+	for bodyHash := range slices.Chunk(bodyHashes, sha256.Size) {
+		root = sha256.Sum256(slices.Concat([]byte{0x0e}, root[:], bodyHash))
+	}
+	return root
+}
+
 // coverPlan replaces the evidence of one hop of a finished proof, and leaves every other signature as it is.
 type coverPlan struct {
 	hopIndex, successorCount int
@@ -29,16 +37,14 @@ type coverPlan struct {
 	signingLink ir.LinkID
 }
 
-// coverHop applies plan to proof. It computes the anchor's root by the specification, and not with ir.
+// coverHop applies plan to proof.
 func (n *Network) coverHop(proof *ir.Proof, plan coverPlan) *ir.Proof {
 	packets, err := ir.DecodeBundle(n.Registry.Network(), proof.Journey.Bundle)
 	n.Check(err)
 	bundle, covered := ir.NewRawBundle(packets), packets[0].Hops()[plan.hopIndex].Checkpoint
 	hop, anchor, successors := &bundle.Hops[plan.hopIndex], covered, newHashList(plan.successorCount)
 	anchor.Height += 100
-	for bodyHash := range slices.Chunk(successors, sha256.Size) {
-		anchor.Root = sha256.Sum256(slices.Concat([]byte{0x0e}, anchor.Root[:], bodyHash))
-	}
+	anchor.Root = advanceRoot(anchor.Root, successors)
 	if plan.editAnchor != nil {
 		plan.editAnchor(&anchor, covered)
 	}
@@ -54,9 +60,17 @@ func (n *Network) coverHop(proof *ir.Proof, plan coverPlan) *ir.Proof {
 
 // proveWithSkipped proves a hop whose ancestry has skippedCount body hashes.
 func (n *Network) proveWithSkipped(skippedCount int) *ir.Proof {
-	return n.provePlan(n.planJourney(2, 2), func(p *journeyPlan) {
-		p.hops[0].Proof = append(forge.EncodeAncestry(ir.Hash{1}, newHashList(skippedCount)), p.hops[0].Proof...)
+	proof := n.provePlan(n.planJourney(2, 2), func(p *journeyPlan) {
+		previousRoot := advanceRoot(ir.Hash{1}, newHashList(skippedCount))
+		p.hops[0].Proof = append(forge.EncodeAncestry(previousRoot, nil), p.hops[0].Proof...)
 	})
+	// A journey's bundle is encoded without skipped hashes, so they are added to the finished proof.
+	bundle, err := ir.DecodeRawBundle(proof.Journey.Bundle)
+	n.Check(err)
+	merkleProof := bundle.Hops[0].Proof[len(forge.EncodeAncestry(ir.Hash{}, nil)):]
+	bundle.Hops[0].Proof = append(forge.EncodeAncestry(ir.Hash{1}, newHashList(skippedCount)), merkleProof...)
+	proof.Journey.Bundle = bundle.Encode()
+	return proof
 }
 
 // proveUnderLinkedCheckpoint proves an outcome whose checkpoint also has a batch.
@@ -150,6 +164,7 @@ func listCoverCases(tb testing.TB) []Case {
 		newCase("L1", "cover_path_without_successor", ir.CodeMalformed, 1, proveWithPlan(coverPlan{})),
 		newCase("L1", "cover_path_too_long", ir.CodeMalformed, 1,
 			proveWithPlan(coverPlan{successorCount: ir.MaxCoverLength + 1})),
+		newCase("L1", "ancestry_too_long", ir.CodeMalformed, 1, n.proveWithSkipped(ir.MaxGap+1)),
 		newCase("L1", "cover_path_without_ancestry", ir.CodeMalformed, 1,
 			n.coverHop(n.provePlan(n.planJourney(2, 2)), coverPlan{successorCount: 1})),
 		newCase("L1", "cover_path_of_outcome", ir.CodeMalformed, 0,
