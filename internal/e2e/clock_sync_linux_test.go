@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,7 @@ func simulateReboot(t *testing.T, network *testnet.Network, version byte) {
 		})
 	}
 	network.MustRun("down")
+	time.Sleep(time.Second) // A ledger needs no measurement of up to 250 ms since its last block.
 	for _, path := range paths {
 		encoded, err := os.ReadFile(path)
 		requireNoError(t, err)

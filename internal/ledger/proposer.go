@@ -134,7 +134,7 @@ func (r *Replica) admitTransaction(transaction []byte, done func([]byte, *ir.Err
 		return ir.Errorf(ir.CodeOverloaded, "the new leader of ledger %d has %d more pending blocks to read; retry later",
 			r.config.Ledger, p.scan.endIndex-p.scan.index)
 	}
-	if err := r.checkTimeLag(transaction); err != nil {
+	if err := r.checkTimeLag(); err != nil {
 		return err
 	}
 	maxBytes := r.config.MaxUncommittedBytes
@@ -288,7 +288,10 @@ func (r *Replica) getProposalDeadline() time.Duration {
 func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	switch p := &r.proposer; {
 	case p.witnesses.isCheckingTime():
-	case r.clock.hasUnsavedStep || p.witnesses.hasUnannouncedMember() || p.witnesses.needsServiceBlock():
+	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock():
+		return p.nextBlockAt
+	case r.isTimeBehind() || r.awaitsWitnessTime():
+	case p.witnesses.hasUnannouncedMember():
 		return p.nextBlockAt
 	case p.witnesses.isWaiting():
 	case p.wake <= r.applied.time && r.applied.height > 0:

@@ -87,7 +87,7 @@ type Status struct {
 	// ClockOffset is the median of the members' wall clocks minus block time. It is 0 except on a leader
 	// that has refused that step as too large. AcceptClockOffset makes the step.
 	ClockOffset ir.Duration
-	// IsTimeBehind is set on a leader that refuses sends and calls, because a witness confirms ClockOffset.
+	// IsTimeBehind is set on a leader that refuses every transaction, because a witness confirms ClockOffset.
 	IsTimeBehind bool
 	// OwnClockOffset is this replica's wall clock minus block time, or 0 while QuorumTime is 0.
 	OwnClockOffset ir.Duration

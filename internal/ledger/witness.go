@@ -43,6 +43,8 @@ type witnessPoll struct {
 	restartTime ir.Time
 	roundCount  int
 	timer       deadline
+	// maxTimeOffset is the highest timeOffset with hasCheckedTime since the leader has refused a forward step, or 0.
+	maxTimeOffset time.Duration
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
@@ -332,6 +334,9 @@ func (p *witnessPoll) checkStatements(report *witnessReport) *ir.Error {
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
 	env := p.replica.env
 	witness.report, witness.timeOffset = report, report.time-env.Elapsed()
+	if witness.hasCheckedTime() && p.replica.hasRefusedForwardStep() {
+		p.maxTimeOffset = max(p.maxTimeOffset, witness.timeOffset)
+	}
 	if p.isChecked(witness) && p.isPollingDeliveries() && witness != p.witnesses[0] {
 		p.reportLostDelivery(witness)
 		return

@@ -22,9 +22,7 @@ func (p *witnessPoll) acceptsRevisions() bool {
 // checkOperatorTime refuses a restore's request if the ledger's unchecked time is ahead of operatorTime. That request
 // ends the comparison with a silent witness, so operatorTime replaces it unless a witness that serves has answered.
 func (p *witnessPoll) checkOperatorTime(operatorTime ir.Time) *ir.Error {
-	if !p.isCheckingTime() || slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool {
-		return w.report != nil && w.report.time > 0 && w.report.progress[w.Ledger].stage == stageServing
-	}) {
+	if !p.isCheckingTime() || slices.ContainsFunc(p.witnesses, (*polledWitness).hasCheckedTime) {
 		return nil
 	}
 	if lead := p.replica.getLedgerTime() - toClockValue(operatorTime); lead > maxWitnessTimeLead {

@@ -168,7 +168,9 @@ func (p *witnessPoll) listStageBlockers(stage waitStage) []Blocker {
 
 func (p *witnessPoll) newReport() *witnessReport {
 	r := p.replica
-	report := &witnessReport{time: r.getLedgerTime(), isStopped: p.machine.IsStopped(), progress: progressTable{}}
+	report := &witnessReport{
+		time: r.getLedgerTime() + r.getTimeLag(), isStopped: p.machine.IsStopped(), progress: progressTable{},
+	}
 	own := waitProgress{stage: stageServing}
 	if p.wait != nil {
 		maps.Copy(report.progress, p.wait.progress)

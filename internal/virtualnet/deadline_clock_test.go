@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 )
@@ -36,12 +37,14 @@ func TestSourceThatIsBehindRefusesSendsUntilItsClocksAreAccepted(t *testing.T) {
 	if err := n.submitTransaction(alpha, send).Err; err == nil || !strings.Contains(err.Detail, "accept-clock") {
 		t.Fatalf("the send has the error %v, expected one that names accept-clock", err)
 	}
-	n.waitForExecution(n.saveMessage(beta, "to the ledger that is behind"))
+	inbound := n.saveMessage(beta, "to the ledger that is behind")
 
 	n.World.PowerOff(n.GetLeader(alpha))
-	n.waitForLeader(alpha)
-	n.World.RunFor(time.Second)
-	n.requireCode(ir.CodeOverloaded, alpha, send)
+	for range 2000 { // A client repeats its send while the new leader asks its witness.
+		if n.World.RunFor(time.Millisecond); n.GetLeader(alpha) != "" {
+			n.requireCode(ir.CodeOverloaded, alpha, send)
+		}
+	}
 
 	name := n.GetLeader(alpha)
 	n.World.Post(name, func() {
@@ -51,6 +54,89 @@ func TestSourceThatIsBehindRefusesSendsUntilItsClocksAreAccepted(t *testing.T) {
 		}
 	})
 	n.waitForExecution(n.submitTransaction(alpha, send).Results[0].Sent[0])
+	n.waitForExecution(inbound)
+}
+
+// startLaggingAlpha returns a network in which alpha is behind, with a message that alpha has deferred and one whose
+// callback on alpha sends.
+func startLaggingAlpha(t *testing.T) (n *pair, deferred, first ir.MessageID) {
+	n = startPair(t, "light_client")
+	deferred = n.saveMessage(beta, "deferred")
+	n.World.RunFor(2 * time.Second)
+	n.powerOff(n.listRelayers())
+	first = n.saveMessage(alpha, "first")
+	n.setClocks(beta, time.Minute)
+	n.setAlphaClocks(time.Minute)
+	n.acceptClocks(beta, time.Minute)
+	n.startAll(n.listRelayers())
+	return n, deferred, first
+}
+
+// A leader must close one block to serve reads, and that block runs the handlers that are due.
+func TestKnownIssueNewLeaderThatIsBehindRunsDueHandlers(t *testing.T) {
+	n, _, _ := startLaggingAlpha(t)
+	n.World.RunFor(time.Minute)
+	n.World.PowerOff(n.GetLeader(alpha))
+	n.World.RunFor(5 * time.Second)
+	knownissue.Expect(t, n.getOverview(alpha).Totals.Executed > 0, "a handler runs while its ledger is behind")
+}
+
+func TestLedgerStaysBehindWhileItsWitnessRestarts(t *testing.T) {
+	n, _, _ := startLaggingAlpha(t)
+	n.powerOff(n.listReplicas(beta))
+	n.setClocks(beta, time.Hour)
+	n.startAll(n.listReplicas(beta))
+	n.World.RunFor(5 * time.Second)
+	if name, _ := n.findWaitingLeader(beta); name == "" {
+		t.Fatal("beta serves, expected it to wait for the time of alpha")
+	}
+	n.requireCode(ir.CodeOverloaded, alpha, n.signSend(alpha, "early"))
+}
+
+func TestLedgerThatIsBehindRunsNoHandlerUntilItsClocksAreAccepted(t *testing.T) {
+	n, deferred, first := startLaggingAlpha(t)
+	leader := n.GetLeader(alpha)
+	n.Start(slices.DeleteFunc(slices.Clone(n.listReplicas(alpha)), func(name string) bool { return name == leader })[0])
+	height := n.getOverview(alpha).Height
+	n.World.RunFor(time.Minute)
+	if overview := n.getOverview(alpha); overview.Height != height {
+		t.Fatalf("alpha has gone from height %d to %d with the totals %+v, expected no block", height, overview.Height, overview.Totals)
+	}
+	n.acceptAlphaClocks(time.Minute)
+	n.waitForExecution(deferred)
+	n.waitForExecution(first)
+	n.waitForExecution(ir.MessageID{Stream: first.Stream, Sequence: first.Sequence + 1})
+}
+
+func TestSourceRefusesSendsOnceADistantLedgerAcceptsTheirCommonStep(t *testing.T) {
+	n := startChain(t, 200, 200)
+	n.exchangeMessages()
+	setAllClocks := func(offset time.Duration) {
+		for _, id := range []ir.LedgerID{alpha, beta, gamma} {
+			n.setClocks(id, offset)
+		}
+		n.World.RunFor(2 * time.Second)
+	}
+	setAllClocks(time.Minute)
+	n.acceptClocks(gamma, time.Minute)
+	n.requireCode(ir.CodeOverloaded, alpha, n.signSend(alpha, "after the step"))
+	setAllClocks(0)
+	n.exchangeMessages()
+}
+
+// The rebooted ledger reports the time of its clocks, which nothing has confirmed.
+func TestUncheckedTimeOfARebootedNeighbourRefusesNoSend(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.exchangeMessages()
+	n.setAlphaClocks(time.Hour)
+	n.powerOff(n.listReplicas(beta))
+	n.setClocks(beta, time.Hour)
+	n.startAll(n.listReplicas(beta))
+	n.World.RunFor(10 * time.Second)
+	n.saveMessage(alpha, "at the right time")
+	if _, blockers := n.findWaitingLeader(beta); len(blockers) != 1 || blockers[0].Reason != ledger.BlockClock {
+		t.Fatalf("the blockers of beta are %+v, expected the time of alpha", blockers)
+	}
 }
 
 func TestLedgerRefusesSendsOnceItsNeighbourAcceptsTheirCommonStep(t *testing.T) {

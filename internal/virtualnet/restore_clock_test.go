@@ -17,8 +17,13 @@ func (n *pair) setAlphaClocks(offset time.Duration) {
 
 func (n *pair) acceptAlphaClocks(step time.Duration) {
 	n.t.Helper()
-	n.waitForLeader(alpha)
-	leader := n.GetLeader(alpha)
+	n.acceptClocks(alpha, step)
+}
+
+func (n *pair) acceptClocks(id ir.LedgerID, step time.Duration) {
+	n.t.Helper()
+	n.waitForLeader(id)
+	leader := n.GetLeader(id)
 	n.World.Post(leader, func() {
 		if err := n.GetReplica(leader).AcceptClockOffset(step); err != nil {
 			n.t.Errorf("AcceptClockOffset(%s) returned %v", step, err)
