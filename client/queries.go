@@ -66,14 +66,22 @@ func (c *Client) GetOverview(ctx context.Context, ledgerName string) (*Overview,
 	return readByName(ctx, c, ledgerName, service.GetOverview, &hopgatev1.GetOverviewRequest{})
 }
 
+// channelPageLength is the number of channels of one kind from which an overview may lack some.
+const channelPageLength = 1000
+
 // CompleteChannels appends the stalled and closed channels that overview lacks. After an error, overview has those
-// that were read, and still has a NextChannelToken.
+// that were read.
 func (c *Client) CompleteChannels(ctx context.Context, overview *Overview) error {
-	for len(overview.GetNextChannelToken()) > 0 {
+	// A replica without ListChannels truncates its overview and sets no token, so a full page is read again.
+	mayLackToken := max(len(overview.GetStalledChannels()), len(overview.GetClosedChannels())) >= channelPageLength
+	for ; mayLackToken || len(overview.GetNextChannelToken()) > 0; mayLackToken = false {
 		request := &hopgatev1.ListChannelsRequest{PageToken: overview.NextChannelToken}
 		page, err := readByName(ctx, c, overview.Ledger, service.ListChannels, request)
 		if err != nil {
 			return err
+		}
+		if len(request.PageToken) == 0 {
+			overview.StalledChannels, overview.ClosedChannels = nil, nil
 		}
 		overview.StalledChannels = append(overview.StalledChannels, page.StalledChannels...)
 		overview.ClosedChannels = append(overview.ClosedChannels, page.ClosedChannels...)

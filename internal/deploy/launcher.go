@@ -45,6 +45,8 @@ type Options struct {
 	AwaitRestore bool
 	// OnProgress, unless nil, is called from any goroutine when another process is done.
 	OnProgress func(doneCount, totalCount int)
+	// OnWait, unless nil, is called from any goroutine with the reason for a wait of Up that may end by itself.
+	OnWait func(reason string)
 }
 
 // launcher starts the selected processes of one directory.

@@ -39,18 +39,20 @@ type Replica struct {
 	State        string `json:"state,omitempty"`
 	Height       uint64 `json:"height,omitempty"`
 	RulesVersion uint32 `json:"rules_version,omitempty"`
-	// AwaitsRestore is that of netdir.ReplicaStatus.
+	// AwaitsRestore and IsDiverged are those of netdir.ReplicaStatus.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	IsDiverged    bool `json:"diverged,omitempty"`
 }
 
 // List returns every process of the network, in the registry's order. A process that does not run
-// from directory counts as running if it belongs to another machine and answers there.
-func List(ctx context.Context, directory netdir.Directory) ([]*Process, error) {
+// from directory counts as running if it belongs to another machine and answers there. logf is that of
+// LoadRegistryForList.
+func List(ctx context.Context, directory netdir.Directory, logf func(format string, arguments ...any)) ([]*Process, error) {
 	absolute, err := filepath.Abs(string(directory))
 	if err != nil {
 		return nil, err
 	}
-	current, err := LoadNewestRegistry(ctx, directory)
+	current, err := LoadRegistryForList(ctx, directory, logf)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (p *prober) updateProcess(ctx context.Context, record *registry.Process, pr
 		var status netdir.ReplicaStatus
 		status, err = p.getStatus(ctx, record)
 		process.Leader, process.State, process.AwaitsRestore = status.Leader, status.State, status.AwaitsRestore
-		process.Height, process.RulesVersion = status.Height, status.RulesVersion
+		process.Height, process.RulesVersion, process.IsDiverged = status.Height, status.RulesVersion, status.IsDiverged
 	}
 	response, hasResponse := errors.AsType[*responseError](err)
 	switch {

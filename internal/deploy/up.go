@@ -42,6 +42,9 @@ type UpResult struct {
 	// WaitingForClocks counts those of UnsynchronizedLedgers, which wait for a time service after a reboot.
 	WaitingForClocks      int      `json:"waiting_for_clocks,omitempty"`
 	UnsynchronizedLedgers []string `json:"unsynchronized_ledgers,omitempty"`
+	// Diverged counts those of DivergedLedgers, in which no state has a majority.
+	Diverged        int      `json:"diverged,omitempty"`
+	DivergedLedgers []string `json:"diverged_ledgers,omitempty"`
 }
 
 // Up starts the selected processes that are not running, detached from the caller. It returns when
@@ -141,7 +144,7 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	if !isPartial {
-		go func() { abort(l.waitForCopiedLedgers(ctx)) }()
+		go func() { abort(l.watchLedgers(ctx)) }()
 	}
 	quorumCtx, cancel := context.WithTimeout(ctx, partialTimeout)
 	defer cancel()
@@ -171,7 +174,7 @@ func (l *launcher) startAll(ctx context.Context, stopped []registry.Process) (in
 		waitingCount.Add(1)
 		return cmp.Or(checkRunning(), l.checkCertificateWithPeers(ctx, process.Name, ledger))
 	})
-	if cause := context.Cause(ctx); ir.GetCode(cause) == ir.CodeRolledBack {
+	if cause := context.Cause(ctx); ir.GetCode(cause) == ir.CodeRolledBack || errors.Is(cause, errDiverged) {
 		return 0, cause
 	}
 	if ir.GetCode(err) == ir.CodeUnauthorized {
@@ -217,7 +220,8 @@ func (l *launcher) mapReplicaStatuses(ctx context.Context) map[string][]netdir.R
 // explainWaits sets the fields of result that say what its waiting replicas wait for.
 func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
 	statuses, ledgers := l.mapReplicaStatuses(ctx), netdir.MapReplicasToLedgers(l.current)
-	result.CopiedLedgers = listCopiedLedgers(statuses)
+	result.CopiedLedgers, result.DivergedLedgers = listLedgers(statuses, awaitsRestore), listLedgers(statuses, isDiverged)
+	result.UnsynchronizedLedgers = listLedgers(statuses, awaitsClockSync)
 	var witnesses []string
 	for _, process := range l.processes {
 		ledger := ledgers[process.Name]
@@ -226,16 +230,17 @@ func (l *launcher) explainWaits(ctx context.Context, result *UpResult) {
 		}
 		replicas := statuses[ledger.Name]
 		index := slices.IndexFunc(replicas, func(s netdir.ReplicaStatus) bool { return s.AwaitedWitness != "" })
-		if slices.Contains(result.CopiedLedgers, ledger.Name) {
+		switch {
+		case awaitsRestore(replicas):
 			result.WaitingForRestore++
-		} else if index >= 0 && replicas[index].AwaitsClockSync {
+		case isDiverged(replicas):
+			result.Diverged++
+		case awaitsClockSync(replicas):
 			result.WaitingForClocks++
-			result.UnsynchronizedLedgers = append(result.UnsynchronizedLedgers, ledger.Name)
-		} else if index >= 0 {
+		case index >= 0:
 			witnesses = append(witnesses, replicas[index].AwaitedWitness)
 		}
 	}
-	result.UnsynchronizedLedgers = slices.Compact(slices.Sorted(slices.Values(result.UnsynchronizedLedgers)))
 	slices.Sort(witnesses)
 	result.WaitingForWitness, result.Witnesses = len(witnesses), strings.Join(slices.Compact(witnesses), ", ")
 }

@@ -54,8 +54,8 @@ func TestRebootWaitsOnlyForATimeServiceThatRanBefore(t *testing.T) {
 
 	simulateReboot(t, network, 2)
 	const remedy = "ledger skip-witness alpha --ledger alpha --clock-only"
-	if result := network.Run("up", "--timeout", "8s"); result.ExitCode == 0 || !strings.Contains(result.Stderr, remedy) {
-		t.Fatalf("up gave %+v, expected the remedy %q", result, remedy)
+	if result := network.Run("up", "--timeout", "12s"); result.ExitCode == 0 || strings.Count(result.Stderr, remedy) != 2 {
+		t.Fatalf("up gave %+v, expected the remedy %q during the wait and in the error", result, remedy)
 	}
 	if output := network.Run("health").Stdout; !strings.Contains(output, remedy) {
 		t.Fatalf("health lacks the remedy %q:\n%s", remedy, output)

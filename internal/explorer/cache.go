@@ -110,7 +110,7 @@ type ledgerCaches struct {
 	replicas   cache[[]replicaView]
 	unsettled  cache[[]*client.Status]
 	executions cache[executionLog]
-	refusals   cache[[]client.Refusal]
+	refusals   cache[refusalLog]
 }
 
 // getCaches requires the name of a registered ledger, which bounds the number of caches.
@@ -121,8 +121,8 @@ func (s *server) getCaches(ledgerName string) *ledgerCaches {
 		created := &ledgerCaches{}
 		created.overview.fetch, created.replicas.fetch, created.unsettled.fetch = reader.fetchOverview, reader.fetchReplicas, reader.fetchUnsettled
 		created.executions.fetch = reader.fetchExecutions
-		created.refusals.fetch = func(ctx context.Context, _ []client.Refusal) ([]client.Refusal, error) {
-			return s.observer.ReadRefusals(ctx, ledgerName)
+		created.refusals.fetch = func(ctx context.Context, _ refusalLog) (refusalLog, error) {
+			return s.fetchRefusals(ctx, ledgerName)
 		}
 		entry, _ = s.caches.LoadOrStore(ledgerName, created)
 	}

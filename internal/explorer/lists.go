@@ -2,6 +2,7 @@ package explorer
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -32,12 +33,21 @@ type listView[T any] struct {
 	IsLoading bool `json:"loading,omitempty"`
 	// IsPruned is set if older rows may have existed.
 	IsPruned bool `json:"pruned,omitempty"`
+	// Warnings says how else the rows differ from what the request has asked for.
+	Warnings []string `json:"warnings,omitempty"`
 	// Counts has the number of rows for each value of the list's main filter. A refusal counts with its repeats.
 	Counts map[string]int `json:"counts"`
 }
 
 func newList[T any]() listView[T] {
 	return listView[T]{Rows: []T{}, Missing: []string{}, Counts: map[string]int{}}
+}
+
+// addWarning ignores an empty warning.
+func (l *listView[T]) addWarning(warning string) {
+	if warning != "" {
+		l.Warnings = append(l.Warnings, warning)
+	}
 }
 
 // setPage takes the page at offset from rows, which are at least the first offset + pageLength of Total.
@@ -135,18 +145,34 @@ type refusalView struct {
 	IsForgery bool   `json:"forgery,omitempty"`
 }
 
+// refusalLog is a ledger's refusals, with the result of health.DescribeUnlistedRefusals.
+type refusalLog struct {
+	entries []client.Refusal
+	warning string
+}
+
+// fetchRefusals reads the counters first, so that a refusal in between does not count as unlisted.
+func (s *server) fetchRefusals(ctx context.Context, ledgerName string) (refusalLog, error) {
+	overview, err := s.network.GetOverview(ctx, ledgerName)
+	if err != nil {
+		return refusalLog{}, err
+	}
+	entries, err := s.observer.ReadRefusals(ctx, ledgerName)
+	return refusalLog{entries: entries, warning: health.DescribeUnlistedRefusals(overview, entries)}, err
+}
+
 func (s *server) listRefusals(r *http.Request) (any, error) {
 	request, err := s.parseListRequest(r)
 	if err != nil {
 		return nil, err
 	}
-	results := loadAll(s, func(caches *ledgerCaches) *cache[[]client.Refusal] { return &caches.refusals })
+	results := loadAll(s, func(caches *ledgerCaches) *cache[refusalLog] { return &caches.refusals })
 	return buildRefusalList(results, request, r.URL.Query().Get("code")), nil
 }
 
 // buildRefusalList lists the newest refusals first. A code other than "" selects refusals.
 func buildRefusalList(
-	results map[string]result[[]client.Refusal],
+	results map[string]result[refusalLog],
 	request listRequest,
 	code string,
 ) listView[refusalView] {
@@ -159,10 +185,11 @@ func buildRefusalList(
 		if polled.IsLoading || polled.Error != "" {
 			list.Missing = append(list.Missing, name)
 		}
-		list.IsPruned = list.IsPruned || len(polled.Value) > 0 && polled.Value[0].Index > 1
+		list.IsPruned = list.IsPruned || len(polled.Value.entries) > 0 && polled.Value.entries[0].Index > 1
+		list.addWarning(polled.Value.warning)
 		rowLimit := len(rows) + request.offset + pageLength
-		for index := range slices.Backward(polled.Value) {
-			row := refusalView{Refusal: &polled.Value[index], Ledger: name}
+		for index := range slices.Backward(polled.Value.entries) {
+			row := refusalView{Refusal: &polled.Value.entries[index], Ledger: name}
 			displayedCode := strings.ReplaceAll(string(row.Code), "_", " ")
 			if !request.matchText(row.ID, row.Detail, string(row.Code), displayedCode) {
 				continue
@@ -180,6 +207,7 @@ func buildRefusalList(
 		}
 	}
 	slices.Sort(list.Missing)
+	slices.Sort(list.Warnings)
 	slices.SortFunc(rows, func(a, b refusalView) int {
 		return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(b.Index, a.Index))
 	})

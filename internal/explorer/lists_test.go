@@ -19,7 +19,7 @@ import (
 )
 
 func TestRepeatsDoNotHideForgeries(t *testing.T) {
-	results := map[string]result[[]client.Refusal]{"silent": {Error: "no answer"}}
+	results := map[string]result[refusalLog]{"silent": {Error: "no answer"}}
 	for offset, name := range []string{"A", "B"} {
 		refusals := make([]client.Refusal, 1000)
 		for index := range refusals {
@@ -33,7 +33,7 @@ func TestRepeatsDoNotHideForgeries(t *testing.T) {
 			}
 		}
 		refusals[0].Code = ir.CodeInvalidSignature
-		results[name] = result[[]client.Refusal]{Value: refusals}
+		results[name] = result[refusalLog]{Value: refusalLog{entries: refusals}}
 	}
 	forgeries := buildRefusalList(results, listRequest{}, codeForgeries)
 	if len(forgeries.Rows) != 2 || forgeries.Total != 2 || forgeries.Next != "" ||
@@ -60,7 +60,7 @@ func TestRepeatsDoNotHideForgeries(t *testing.T) {
 
 func TestRefusalsAreFoundByCodeAndCountedWithTheirRepeats(t *testing.T) {
 	refusal := client.Refusal{Code: ir.CodeInvalidSignature, Link: &client.Link{}, Count: 7}
-	results := map[string]result[[]client.Refusal]{"A": {Value: []client.Refusal{refusal, refusal}}}
+	results := map[string]result[refusalLog]{"A": {Value: refusalLog{entries: []client.Refusal{refusal, refusal}}}}
 	for _, text := range []textFilter{"", "invalid_signature", "invalid signature"} {
 		list := buildRefusalList(results, listRequest{textFilter: text}, "")
 		if list.Total != 2 || list.Counts[codeForgeries] != 14 || list.Counts[string(refusal.Code)] != 14 {
@@ -161,7 +161,7 @@ links: [{between: [A, B], protocol: light_client}]
 
 func TestRefusalListSaysThatOlderEntriesArePruned(t *testing.T) {
 	for firstIndex, expected := range map[uint64]bool{1: false, 2: true} {
-		results := map[string]result[[]client.Refusal]{"a": {Value: []client.Refusal{{Index: firstIndex}}}}
+		results := map[string]result[refusalLog]{"a": {Value: refusalLog{entries: []client.Refusal{{Index: firstIndex}}}}}
 		if list := buildRefusalList(results, listRequest{}, ""); list.IsPruned != expected {
 			t.Errorf("IsPruned is %t for the first index %d, expected %t", list.IsPruned, firstIndex, expected)
 		}

@@ -123,6 +123,7 @@ func (s *server) listFailed(r *http.Request) (any, error) {
 	failures, isComplete, err := s.network.ListFailed(r.Context(), filter, false)
 	list := newList[client.FailedMessage]()
 	list.Total, list.IsPruned = uint64(len(failures)), !isComplete
+	list.addWarning(health.DescribeUnknownSenders(filter, failures))
 	list.setPage(failures, request.offset)
 	return list, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -26,7 +27,8 @@ func (d *diagnosis) isDiverged(name string) bool {
 	})
 }
 
-// listStateGroups returns the disputed replicas of record by their states, the largest group first.
+// listStateGroups returns the disputed replicas of record by their states. The group with the longest-running replica
+// is first, because a replica that has restarted may have replayed blocks whose first result a majority had confirmed.
 func (d *diagnosis) listStateGroups(record *registry.Ledger) (groups [][]string) {
 	for _, name := range d.listMembers(record) {
 		digests := d.Processes[name].Replica.Digests
@@ -34,7 +36,15 @@ func (d *diagnosis) listStateGroups(record *registry.Ledger) (groups [][]string)
 			groups = append(groups, slices.Sorted(slices.Values(append([]string{name}, digests.AgreeingPeers...))))
 		}
 	}
-	slices.SortStableFunc(groups, func(a, b []string) int { return cmp.Compare(len(b), len(a)) })
+	getMaxUptime := func(group []string) (uptime time.Duration) {
+		for _, name := range group {
+			uptime = max(uptime, d.Processes[name].Uptime)
+		}
+		return uptime
+	}
+	slices.SortStableFunc(groups, func(a, b []string) int {
+		return cmp.Or(cmp.Compare(getMaxUptime(b), getMaxUptime(a)), cmp.Compare(len(b), len(a)))
+	})
 	return groups
 }
 
@@ -65,7 +75,8 @@ func (d *diagnosis) diagnoseDivergence(record *registry.Ledger) *Problem {
 			"is lost; then repeat this command", strings.Join(append([]string{"up"}, silent...), " "))
 	}
 	d.setReplacementRemedy(problem, record, replaced)
-	problem.Remedy = "decide which state is right. To keep that of " + formatNames(kept) + ", " + problem.Remedy
+	problem.Remedy = "decide which state is right; a replica that has restarted may have changed confirmed results. To " +
+		"keep that of " + formatNames(kept) + ", with the longest uptime, " + problem.Remedy
 	return problem
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
 	"github.com/fallowmere/hopgate/internal/ledger"
@@ -51,4 +52,16 @@ func TestReplicaThatExitedAgainstAMajorityIsReplaced(t *testing.T) {
 	o.checkProblem(t, "B-r4", health.CauseFailed, "[[up B-r4]]")
 	o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Digests.DifferingPeers = []string{"B-r4"} })
 	o.checkProblem(t, "B-r4", health.CauseStateDiverged, "[[down B-r4] [up B-r4]]")
+}
+
+// A replica that has restarted has replayed its last blocks, whose first result may be confirmed and certified.
+func TestDivergenceKeepsTheStateOfTheLongestRunningReplica(t *testing.T) {
+	o := newPairObservation(t)
+	for _, name := range []string{"B-r1", "B-r2", "B-r3"} {
+		o.editProcess(name, func(p *health.ProcessObservation) { p.Uptime = time.Minute })
+	}
+	o.splitStates([]string{"B-r1", "B-r2"}, []string{"B-r3", "B-r4"})
+	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r1 B-r2] [up B-r1 B-r2]]")
+	o.splitStates([]string{"B-r1", "B-r2"}, []string{"B-r3"}, []string{"B-r4"})
+	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r1 B-r2 B-r3] [up --force-recovery B-r1 B-r2 B-r3]]")
 }

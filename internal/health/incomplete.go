@@ -1,6 +1,9 @@
 package health
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/registry"
 )
@@ -13,7 +16,7 @@ func (d *diagnosis) diagnoseIncompleteLists(ledger *registry.Ledger) (findings [
 			problem := newProblem(CauseListIncomplete, "the list of the %s of %s is incomplete: %v", listName, ledger.Name, err)
 			findings = append(findings, Finding{
 				Kind: kind, Name: ledger.Name, Condition: Unknown, Ledgers: []string{ledger.Name},
-				Problem: *problem.setRemedy("repeat the command"),
+				Problem: *problem.setRemedy("finish any upgrade of its replicas, and repeat the command"),
 			})
 		}
 	}
@@ -32,4 +35,22 @@ func CountUnlistedRefusals(overview *client.Overview, refusals []client.Refusal)
 		count -= min(count, refusal.Count)
 	}
 	return count
+}
+
+// DescribeUnlistedRefusals returns the warning for a CountUnlistedRefusals above 0, or "".
+func DescribeUnlistedRefusals(overview *client.Overview, refusals []client.Refusal) string {
+	if count := CountUnlistedRefusals(overview, refusals); count > 0 {
+		return fmt.Sprintf("the list lacks %d refusals; %s keeps only its newest entries, and a sample of those that "+
+			"a client can repeat at will", count, overview.Ledger)
+	}
+	return ""
+}
+
+// DescribeUnknownSenders returns a warning if failures may have messages of another client than that of filter, or "".
+func DescribeUnknownSenders(filter client.MessageFilter, failures []client.FailedMessage) string {
+	if filter.Sender != "" && slices.ContainsFunc(failures, func(f client.FailedMessage) bool { return f.Sender == "" }) {
+		return fmt.Sprintf("the list includes messages whose client is not recorded, which may not be those of %s: "+
+			"an application sent them, or their sends are pruned", filter.Sender)
+	}
+	return ""
 }

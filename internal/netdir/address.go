@@ -38,6 +38,8 @@ type ReplicaStatus struct {
 	AwaitsClockSync bool `json:"awaits_clock_sync,omitempty"`
 	// AwaitsRestore is set while the ledger does not serve because it has too few original disks.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// IsDiverged is set while the replica does not serve because no majority has its state.
+	IsDiverged bool `json:"diverged,omitempty"`
 }
 
 // IsLoopback reports whether address is a loopback IP address with a port.

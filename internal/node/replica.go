@@ -143,6 +143,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
+			IsDiverged: status.Digests.DisputedHeight > 0,
 		})
 	})
 	return api.NewServer(api.Config{

@@ -21,7 +21,7 @@ func (n *Network) LoadRegistry() *registry.Registry {
 // ListProcesses returns what ps shows.
 func (n *Network) ListProcesses() []*deploy.Process {
 	n.t.Helper()
-	processes, err := deploy.List(context.Background(), n.Directory)
+	processes, err := deploy.List(context.Background(), n.Directory, func(string, ...any) {})
 	n.RequireNoError(err)
 	return processes
 }

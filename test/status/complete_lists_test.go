@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/api"
@@ -86,6 +87,7 @@ func TestSenderFilterHasTheMessagesOfCalls(t *testing.T) {
 	const failedList = "messages --failed --ledger a --to b --sender alice"
 	f.waitForOutput(failedList, "a/b/lending/2")
 	f.expectOutput(failedList, 0, "whose client is not recorded")
+	f.waitForExplorer("/api/failed?ledger=a&to=b&sender=alice", "whose client is not recorded")
 }
 
 func TestRegistryListSaysThatNoLedgerHasAnswered(t *testing.T) {
@@ -97,6 +99,7 @@ func TestRegistryListSaysThatNoLedgerHasAnswered(t *testing.T) {
 	}
 	f.runCommand("down")
 	f.expectOutput("ledger list --dir "+bundle, 0, warning)
+	f.expectOutput("ps --dir "+bundle, 0, warning)
 	if result := f.Run("application", "list", "--timeout", "1s"); strings.Count(result.Stderr, "does not answer") != 3 {
 		t.Errorf("the result is %+v, expected the errors of 3 ledgers", result)
 	}
@@ -119,4 +122,23 @@ func TestFilterWithAnUnknownNameIsRefused(t *testing.T) {
 			t.Errorf("the response to %s is %s, expected %q", path, body, expected)
 		}
 	}
+}
+
+// The log has the first 1,024 of one client's duplicate_message refusals, and then a sample.
+func TestRefusalListsSayThatTheyLackRepeatedRefusals(t *testing.T) {
+	const messageCount, warning = 1200, "the list lacks"
+	f := startFixture(t, triangleTopology)
+	f.runCommand("chaos halt b a --one-way")
+	f.sendOnChannels(messageCount, `"path":["a","b"]`)
+	var group sync.WaitGroup
+	for index := range messageCount {
+		group.Go(func() {
+			if err := f.sdk.Retry(t.Context(), fmt.Sprint("a/b/inbox/", index+1)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	f.waitForExplorer("/api/refusals?ledger=b", warning)
+	f.expectOutput("refusals --ledger b", 0, warning)
 }

@@ -97,9 +97,8 @@ func newRefusalsCommand(c *command.Context) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if unlistedCount := health.CountUnlistedRefusals(overview, refusals); *after == 0 && unlistedCount > 0 {
-			c.Logf("warning: the list lacks %d refusals; %s keeps only its newest entries, and a sample of those that "+
-				"a client can repeat at will", unlistedCount, *ledger)
+		if warning := health.DescribeUnlistedRefusals(overview, refusals); *after == 0 && warning != "" {
+			c.Logf("warning: %s", warning)
 		}
 		return command.PrintList(c, refusals, []string{"INDEX", "TIME", "CODE", "LINK", "CLAIMED ID", "HOP", "COUNT", "DETAIL"}, func(refusal client.Refusal) []any {
 			link, hop := "-", any("-")

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 
@@ -141,10 +140,8 @@ func printFailed(
 		}
 		return gapErr
 	}
-	lacksSender := func(failure client.FailedMessage) bool { return failure.Sender == "" }
-	if filter.Sender != "" && slices.ContainsFunc(failures, lacksSender) {
-		c.Logf("warning: the list includes messages whose client is not recorded, which may not be those of %s: "+
-			"an application sent them, or their sends are pruned", filter.Sender)
+	if warning := health.DescribeUnknownSenders(filter, failures); warning != "" {
+		c.Logf("warning: %s", warning)
 	}
 	header := []string{"ID", "CHANNEL", "FAILED AT", "REASON"}
 	return command.PrintList(c, failures, header, func(status client.FailedMessage) []any {

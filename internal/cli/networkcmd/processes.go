@@ -65,6 +65,7 @@ func newUpCommand(c *command.Context) *cobra.Command {
 	up.MarkFlagsMutuallyExclusive("force-recovery", "await-restore")
 	up.RunE = func(running *cobra.Command, names []string) error {
 		options.Names = names
+		options.OnWait = func(reason string) { c.Logf("Still waiting: %s.", reason) }
 		if err := ensureNetwork(c, flags, options.Selection); err != nil {
 			return err
 		}
@@ -77,7 +78,7 @@ func newUpCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		c.ShowProgress("")
-		explainedCount := result.WaitingForWitness + result.WaitingForRestore + result.WaitingForClocks
+		explainedCount := result.WaitingForWitness + result.WaitingForRestore + result.WaitingForClocks + result.Diverged
 		if count := result.Waiting - explainedCount; count > 0 {
 			c.Logf("%d replicas are waiting for other replicas of their ledgers.", count)
 		}
@@ -91,6 +92,9 @@ func newUpCommand(c *command.Context) *cobra.Command {
 		}
 		if result.WaitingForClocks > 0 {
 			c.Logf("%d replicas are waiting: %s.", result.WaitingForClocks, deploy.DescribeClockWait(result.UnsynchronizedLedgers))
+		}
+		if result.Diverged > 0 {
+			c.Logf("%d replicas are waiting: %s.", result.Diverged, deploy.DescribeDivergence(result.DivergedLedgers))
 		}
 		return c.Print(result, "Started %d processes; %d were already running.", result.Started, result.AlreadyRunning)
 	}
@@ -143,7 +147,7 @@ func newListCommand(c *command.Context) *cobra.Command {
 		Short: "List the processes",
 		Args:  cobra.NoArgs,
 		RunE: func(running *cobra.Command, _ []string) error {
-			processes, err := deploy.List(running.Context(), c.Directory)
+			processes, err := deploy.List(running.Context(), c.Directory, c.Logf)
 			if err != nil {
 				return err
 			}
@@ -170,6 +174,8 @@ func getProcessCells(process *deploy.Process) []any {
 		state = "stopped"
 	case process.Replica != nil && process.AwaitsRestore:
 		state = "awaits restore"
+	case process.Replica != nil && process.IsDiverged:
+		state = "diverged"
 	}
 	return []any{process.Name, process.Role, ledger, process.Host, pid, state}
 }

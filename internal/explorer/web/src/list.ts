@@ -97,6 +97,7 @@ export function showList<T>(page: Page, definition: ListDefinition<T>): void {
       list.missing.length > 0 &&
         renderNotice("warning", "The list may be incomplete", `No answer from ${list.missing.join(", ")}.`),
       list.pruned && renderNotice("warning", "The list may be incomplete", "The ledger has pruned its older records."),
+      ...(list.warnings ?? []).map((warning) => renderNotice("warning", "The list is not exact", warning)),
     ),
     renderCard(
       parameters.ledger ? `At ${parameters.ledger}` : "All ledgers",

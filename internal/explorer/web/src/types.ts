@@ -149,6 +149,7 @@ export interface List<T> {
   next?: string;
   loading?: boolean;
   pruned?: boolean;
+  warnings?: string[];
   counts: Record<string, number>;
   missing: string[];
 }
