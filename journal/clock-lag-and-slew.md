@@ -73,3 +73,24 @@ A witness whose time is checked ends the wait, so one ledger that measured the o
 clocks that booted 30 s behind left a refused step, which with the rule above can refuse sends. The time now follows both ways while no block has it.
 
 The kernel's state is `maxerror` below 16 s, as in `timedatectl`. On real processes the reboot was simulated by editing `TIME`; no real time service was started.
+
+## A ledger that is behind closes no block
+
+A model tester found four ways around the refusal of sends and calls.
+
+| Case | Evidence | Change |
+|---|---|---|
+| The ledger that is ahead is not a neighbour | Real processes: after a step of all clocks and `accept-clock` on `rollup`, a message of `alpha` with a timeout of 90 s expired in 3.7 s | A ledger that is behind adds its lag to the time in its reports. The frame is unchanged |
+| Handlers send | Virtual time | The leader admits nothing, and requests no block |
+| A new leader admits a repeated send before its witness answers | Virtual time | It waits for the first answers, at most 1 s, if it refuses a step |
+| A rebooted neighbour reports the time of its unchecked clocks | Virtual time: a ledger with the right time refused sends | Only a witness that serves counts. The lag is then kept until the step ends, or that witness's restart would hide it |
+
+| Option for handlers | Why not |
+|---|---|
+| Add `Block.ClockLag` to their deadlines | No witness confirms that value, so a wrong step would make deadlines late |
+| Fail their `Send` | It changes what a block computes, and turns a delay into a final `application_error` |
+| Refuse only deliveries | Deferred handlers and requested blocks still run |
+| Mark the blocks `PrecedesService` | The gateway records a restart for those |
+
+The cost is that such a ledger also stops its transit and its registry changes. `accept-clock` and a correction of the clocks need no block.
+A new leader still closes the block that proves the earlier terms: `TestKnownIssueNewLeaderThatIsBehindRunsDueHandlers`. A flag in the block could postpone its handlers, under a new rules version.

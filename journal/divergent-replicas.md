@@ -37,3 +37,9 @@ On real processes, one run each, with the commands that `health` printed:
 | Four different ones, from a handler that adds its process ID | 3.4 s, with `--force-recovery` | The same |
 
 A wrong guess: the metric was first only in the full scrape, which a replica that is not current does not give to a client. The first real run showed no series at all.
+
+## Which state the remedy keeps
+
+`health` first proposed the largest group, and then the first by name. A model tester killed two replicas after a confirmed call, and started them with an edited handler.
+They replayed the block, and the printed commands replaced the confirmed 100 by 99 on all four. It now proposes the group with the longest uptime, which has not replayed.
+After a restart of every replica, uptime says nothing. A stored height up to which a majority has agreed would, but a follower hears only its leader's digest. Not built.

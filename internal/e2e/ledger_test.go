@@ -111,7 +111,7 @@ func TestFaultFilesNeedFaultHooksOnSeveralMachines(t *testing.T) {
 		network.MustRun("up", "--dir", string(bundle))
 		if flag != "--fault-hooks" {
 			testnet.WaitUntil(t, "beta-r1 hears its peers", func() bool {
-				processes, err := deploy.List(t.Context(), bundle)
+				processes, err := deploy.List(t.Context(), bundle, t.Logf)
 				requireNoError(t, err)
 				return slices.ContainsFunc(processes, func(process *deploy.Process) bool {
 					return process.Name == "beta-r1" && (process.State == "follower" || process.Leader)

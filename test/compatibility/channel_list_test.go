@@ -16,7 +16,7 @@ func TestHealthSaysThatTheChannelsOfAnEarlierReleaseAreIncomplete(t *testing.T) 
 	network, current := startEarlierPair(t, previous)
 	var lines strings.Builder
 	for index := range channelCount {
-		fmt.Fprintf(&lines, `{"source":"a","destination":"b","payload":"x","channel":"c%d","ordered":true,"timeout":"3s"}`+"\n", index)
+		fmt.Fprintf(&lines, `{"source":"a","destination":"b","payload":"x","channel":"c%d","ordered":true,"timeout_ms":3000}`+"\n", index)
 	}
 	network.MustRun("chaos", "halt", "a", "b")
 	network.MustRun("send", "--batch", testnet.WriteFile(t, "batch.jsonl", lines.String()))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
 )
 
 // sendOnChannels sends a message from a to b with the JSON fields on each of channelCount ordered channels.
@@ -131,9 +132,10 @@ func TestRefusalListsSayThatTheyLackRepeatedRefusals(t *testing.T) {
 	f.runCommand("chaos halt b a --one-way")
 	f.sendOnChannels(messageCount, `"path":["a","b"]`)
 	var group sync.WaitGroup
-	for index := range messageCount {
+	for index := range uint64(messageCount) {
 		group.Go(func() {
-			if err := f.sdk.Retry(t.Context(), fmt.Sprint("a/b/inbox/", index+1)); err != nil {
+			id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: index + 1}
+			if err := f.sdk.Retry(t.Context(), id, nil); err != nil {
 				t.Error(err)
 			}
 		})
