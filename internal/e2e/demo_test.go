@@ -43,7 +43,7 @@ func startDemo(t *testing.T) *demoRun {
 	}
 	paths, err := filepath.Glob(filepath.Join(run.temporaryDirectory, "*"))
 	requireNoError(t, err)
-	run.processes, err = deploy.List(t.Context(), netdir.Directory(paths[0]))
+	run.processes, err = deploy.List(t.Context(), netdir.Directory(paths[0]), t.Logf)
 	requireNoError(t, err)
 	return run
 }
