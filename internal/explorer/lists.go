@@ -151,6 +151,10 @@ type refusalLog struct {
 	warning string
 }
 
+func newRefusalLog(overview *client.Overview, entries []client.Refusal) refusalLog {
+	return refusalLog{entries: entries, warning: health.DescribeUnlistedRefusals(overview, entries)}
+}
+
 // fetchRefusals reads the counters first, so that a refusal in between does not count as unlisted.
 func (s *server) fetchRefusals(ctx context.Context, ledgerName string) (refusalLog, error) {
 	overview, err := s.network.GetOverview(ctx, ledgerName)
@@ -158,7 +162,7 @@ func (s *server) fetchRefusals(ctx context.Context, ledgerName string) (refusalL
 		return refusalLog{}, err
 	}
 	entries, err := s.observer.ReadRefusals(ctx, ledgerName)
-	return refusalLog{entries: entries, warning: health.DescribeUnlistedRefusals(overview, entries)}, err
+	return newRefusalLog(overview, entries), err
 }
 
 func (s *server) listRefusals(r *http.Request) (any, error) {

@@ -167,3 +167,15 @@ func TestRefusalListSaysThatOlderEntriesArePruned(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalListSaysHowManyEntriesTheLogLacks(t *testing.T) {
+	entries := []client.Refusal{{Index: 1, Count: 2}}
+	for refusalCount, expected := range map[uint64]int{2: 0, 9: 1} {
+		overview := &client.Overview{Ledger: "a", Refusals: map[string]uint64{"backlog_full": refusalCount}}
+		results := map[string]result[refusalLog]{"a": {Value: newRefusalLog(overview, entries)}}
+		warnings := buildRefusalList(results, listRequest{}, "").Warnings
+		if len(warnings) != expected || expected > 0 && !strings.Contains(warnings[0], "lacks 7 refusals; a keeps") {
+			t.Errorf("the warnings for 2 of %d refusals are %q, expected %d", refusalCount, warnings, expected)
+		}
+	}
+}

@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/testnet"
-	"github.com/fallowmere/hopgate/ir"
 )
 
 // sendOnChannels sends a message from a to b with the JSON fields on each of channelCount ordered channels.
@@ -123,24 +121,4 @@ func TestFilterWithAnUnknownNameIsRefused(t *testing.T) {
 			t.Errorf("the response to %s is %s, expected %q", path, body, expected)
 		}
 	}
-}
-
-// The log has the first 1,024 of one client's duplicate_message refusals, and then a sample.
-func TestRefusalListsSayThatTheyLackRepeatedRefusals(t *testing.T) {
-	const messageCount, warning = 1200, "the list lacks"
-	f := startFixture(t, triangleTopology)
-	f.runCommand("chaos halt b a --one-way")
-	f.sendOnChannels(messageCount, `"path":["a","b"]`)
-	var group sync.WaitGroup
-	for index := range uint64(messageCount) {
-		group.Go(func() {
-			id := ir.MessageID{Stream: ir.Stream{Source: 1, Destination: 2, Application: "inbox"}, Sequence: index + 1}
-			if err := f.sdk.Retry(t.Context(), id, nil); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	group.Wait()
-	f.waitForExplorer("/api/refusals?ledger=b", warning)
-	f.expectOutput("refusals --ledger b", 0, warning)
 }
