@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fallowmere/hopgate/client"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/testnet"
 )
 
@@ -133,23 +132,20 @@ func TestAdviceForAnOrderedMessageWorks(t *testing.T) {
 	f.runCommand(send + " --wait")
 }
 
-func TestKnownIssueCancellationWithoutAnAttemptRelabelsTheDelivery(t *testing.T) {
+func TestCancellationWithoutAnAttemptDoesNotRelabelTheDelivery(t *testing.T) {
 	f := startFixture(t, triangleTopology)
 	f.runCommand("chaos halt a b")
 	id := f.runCommand("send --from a --to c --payload x --path a,b,c")
 	f.runCommand("retry " + id)
 	f.runCommand("ledger set b --transit=false")
 	f.runCommand("cancel " + id)
-	isRelabelled := false
 	for name, status := range f.readStatuses(id) {
-		if len(status.Attempts) != 2 || !status.Cancelling {
-			t.Fatalf("%s has %+v, expected two attempts and a requested cancellation", name, status)
+		if len(status.Attempts) != 2 || status.Attempts[1].Kind != "deliver" || !status.Cancelling {
+			t.Fatalf("%s has %+v, expected two deliveries and a requested cancellation", name, status)
 		}
-		isRelabelled = isRelabelled || status.Attempts[1].Kind != "deliver"
 	}
 	f.runCommand("ledger set b --transit=true")
 	testnet.WaitUntil(t, "the latest attempt is a cancel attempt", func() bool {
 		return f.readMessage(id).Attempts[1].Kind == "cancel"
 	})
-	knownissue.Expect(t, isRelabelled, "a delivery before the cancellation has the kind cancel")
 }

@@ -29,6 +29,26 @@ func (s *SavedStream) GetAttemptKind(sequence uint64, path ir.Path) ir.AttemptKi
 	return ir.KindDeliver
 }
 
+// MarkCancelled makes a message's later attempts cancel attempts, and reports whether they were not already.
+func (s *SavedStream) MarkCancelled(sequence uint64) (isNew bool) {
+	if isNew = s.Cancelled.CheckedAdd(sequence); isNew && s.block.HasRulesV4() {
+		s.block.Store.Set(persist.GetMessageKey(persist.PrefixCancellation, s.Stream, sequence), wire.AppendUint(nil, s.LastAttemptNumber))
+	}
+	return isNew
+}
+
+// GetPastAttemptKind returns the kind with which an unsettled message made attempt, which may precede its cancellation.
+func (s *SavedStream) GetPastAttemptKind(sequence uint64, attempt inspect.AttemptStatus) ir.AttemptKind {
+	kind := s.GetAttemptKind(sequence, attempt.Path)
+	if kind == ir.KindCancel {
+		record := s.block.Store.Get(persist.GetMessageKey(persist.PrefixCancellation, s.Stream, sequence))
+		if record != nil && attempt.Number <= wire.NewReader(record).Uint() {
+			return ir.KindDeliver
+		}
+	}
+	return kind
+}
+
 // cancelAfterFailure allows only cancel attempts of a message whose predecessor has failed. The
 // destination may have executed another message under that ID, and may have released its digest.
 // A deliver attempt whose watermark covers its predecessor therefore proves that the predecessor executed.

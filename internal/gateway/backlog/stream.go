@@ -65,7 +65,9 @@ func (s *SavedStream) AppendMessage(message *Message, floor ir.Duration, buffer 
 // Settle records the verdict of an unsettled message. ReleaseSettled frees its record.
 func (s *SavedStream) Settle(sequence uint64, verdict ir.Verdict) {
 	s.Settled.Add(sequence, verdict)
-	s.Cancelled.Remove(sequence)
+	if s.Cancelled.CheckedRemove(sequence) && s.block.HasRulesV4() {
+		s.block.Store.Delete(persist.GetMessageKey(persist.PrefixCancellation, s.Stream, sequence))
+	}
 	if s.Requested.CheckedRemove(sequence) {
 		s.block.Store.Delete(persist.GetMessageKey(persist.PrefixLastAttempt, s.Stream, sequence))
 	}

@@ -37,6 +37,7 @@ const (
 
 	PrefixBlockRequest        = 'T' // time: an application has requested a block at or after it
 	PrefixProducerIncarnation = 'I' // sender, producer: the incarnation in which it started, unless 0
+	PrefixCancellation        = 'C' // message: its stream's LastAttemptNumber when a client cancelled it
 )
 
 // AppendOrdered appends value so that byte order is numeric order.

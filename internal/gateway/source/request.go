@@ -59,7 +59,7 @@ func (s *Source) allowsCallerCancel(stream *outStream, sequence uint64) bool {
 // CancelMessage turns the next and every later attempt of a message into a cancel attempt.
 func (s *Source) CancelMessage(client *registry.Client, id ir.MessageID) *ir.Error {
 	stream, group, err := s.findOwnMessage(client, id)
-	if err == nil && stream.Cancelled.CheckedAdd(id.Sequence) && group.NoPath == nil {
+	if err == nil && stream.MarkCancelled(id.Sequence) && group.NoPath == nil {
 		_ = s.retry.RequestAttempt(&stream.GroupedStream, group, id.Sequence, ir.Path{}) // the group's timers repeat a refused attempt
 	}
 	return err

@@ -46,7 +46,7 @@ func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, s
 		last = requested
 	}
 	if last.Number > 1 {
-		last.Kind = stream.GetAttemptKind(sequence, last.Path)
+		last.Kind = stream.GetPastAttemptKind(sequence, last)
 		status.Attempts = append(status.Attempts, last)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(s.block.Registry, last.Path))
