@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
@@ -94,18 +95,18 @@ func (g *Gateway) ResetAdmission(pending []statemachine.Block) {
 // ExtendAdmission implements statemachine.Machine.
 func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 	for _, block := range pending {
-		batch := g.newBatch(g.block.Registry, block.Time) // never verified: a leader admitted these transactions
+		batch := g.decoder.NewBatch(g.block.Registry, block.Time) // never verified: a leader admitted these transactions
 		for _, encoded := range block.Transactions {
-			prepared := g.decodeTransaction(batch, encoded)
-			switch transaction := prepared.decoded.(type) {
+			prepared := g.decoder.DecodeTransaction(batch, encoded)
+			switch transaction := prepared.Decoded.(type) {
 			case *ir.ClientTransaction:
 				// A refusal here only means that Apply will refuse it too.
-				_ = g.admitClientTransaction(transaction, prepared.estimatedWork, block.Time, true)
+				_ = g.admitClientTransaction(transaction, prepared.EstimatedWork, block.Time, true)
 			case *ir.Delivery:
 				g.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
-				prepared.checkpoint, _ = transaction.ComputeCheckpoint()
+				prepared.Checkpoint, _ = transaction.ComputeCheckpoint()
 			case *ir.ProtocolTransaction:
-				g.getLinkAdmission(transaction.Link).addChange(prepared.linkChange, block.Time)
+				g.getLinkAdmission(transaction.Link).addChange(prepared.LinkChange, block.Time)
 			case *ir.RevisionTransaction:
 				_ = g.admitRevision(transaction.Revision, true)
 			case *ir.FenceTransaction:
@@ -113,8 +114,8 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 			case *ir.CheckpointTransaction:
 				g.witness.AddPendingCheckpoint(transaction)
 			}
-			if err := prepared.check.Err; err == nil {
-				g.witness.AdmitStatement(prepared.getEvidence(), block.Time)
+			if err := prepared.Check.Err; err == nil {
+				g.witness.AdmitStatement(prepared.GetEvidence(), block.Time)
 			} else if err.Code == ir.CodeUnknownLink || err.Code == ir.CodeUnknownEpoch {
 				g.witness.MarkUndecoded(block.Height)
 			}
@@ -125,14 +126,14 @@ func (g *Gateway) ExtendAdmission(pending []statemachine.Block) {
 // Admit implements statemachine.Machine.
 func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	g.admission.now = now
-	batch := g.newBatch(g.block.Registry, now)
-	prepared := g.decodeTransaction(batch, encoded)
+	batch := g.decoder.NewBatch(g.block.Registry, now)
+	prepared := g.decoder.DecodeTransaction(batch, encoded)
 	batch.Verify()
-	err := cmp.Or(g.witness.CheckStopped(prepared.decoded), prepared.check.Err)
+	err := cmp.Or(g.witness.CheckStopped(prepared.Decoded), prepared.Check.Err)
 	var dueAt ir.Time
-	work := prepared.estimatedWork
+	work := prepared.EstimatedWork
 	if err == nil {
-		switch transaction := prepared.decoded.(type) {
+		switch transaction := prepared.Decoded.(type) {
 		case *ir.ClientTransaction:
 			if err = g.checkClientLoad(transaction.Sender, now); err == nil {
 				err = g.admitClientTransaction(transaction, work, now, false)
@@ -146,7 +147,7 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		case *ir.SkipTransaction:
 			err = cmp.Or(g.links.CheckOutboxStart(transaction.Start, now), g.checkPause(transaction.Start.Link))
 		case *ir.ProtocolTransaction:
-			err = g.admitLinkChange(transaction.Link, prepared.linkChange, now)
+			err = g.admitLinkChange(transaction.Link, prepared.LinkChange, now)
 		case *ir.CheckpointTransaction:
 			if err = g.witness.AdmitCheckpoint(transaction); err == nil {
 				isOwn := transaction.Checkpoint.Ledger == g.block.LedgerID
@@ -169,11 +170,11 @@ func (g *Gateway) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 		}
 	}
 	if err == nil {
-		g.witness.AdmitStatement(prepared.getEvidence(), now)
+		g.witness.AdmitStatement(prepared.GetEvidence(), now)
 		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
 	}
-	report := g.reportRefusal(prepared.decoded, err, now)
-	isReportPending := report == nil && isLogged(prepared.decoded, err)
+	report := g.reportRefusal(prepared.Decoded, err, now)
+	isReportPending := report == nil && prepare.IsLogged(prepared.Decoded, err)
 	return statemachine.Admission{Include: report, Err: err, IsReportPending: isReportPending}
 }
 
@@ -203,7 +204,7 @@ func (g *Gateway) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir
 // checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
 // It sets prepared.checkpoint.
 func (g *Gateway) checkDelivery(
-	batch *verifier.Batch, prepared *preparedTransaction, delivery *ir.Delivery, now ir.Time,
+	batch *verifier.Batch, prepared *prepare.Transaction, delivery *ir.Delivery, now ir.Time,
 ) *ir.Error {
 	link := g.getLinkAdmission(delivery.Link)
 	record := g.block.Registry.GetProfile(delivery.Link).Link
@@ -221,7 +222,7 @@ func (g *Gateway) checkDelivery(
 	if err != nil {
 		return ir.AsError(err, ir.CodeMalformed)
 	}
-	prepared.checkpoint = checkpoint
+	prepared.Checkpoint = checkpoint
 	result := batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
 	batch.Verify()
 	if result.Err != nil {
@@ -317,10 +318,10 @@ func (a *admission) finishClientTransaction(transaction *ir.ClientTransaction, w
 
 // reportRefusal returns the transaction that logs a refusal at admission, or nil.
 func (g *Gateway) reportRefusal(transaction ir.Transaction, err *ir.Error, now ir.Time) []byte {
-	if !isLogged(transaction, err) {
+	if !prepare.IsLogged(transaction, err) {
 		return nil
 	}
-	key := reportKey{link: getLink(transaction), code: err.Code}
+	key := reportKey{link: prepare.GetLink(transaction), code: err.Code}
 	if g.block.Registry.GetProfile(key.link) == nil || key.link.IsSettlement() {
 		key.link = 0 // keeps the number of keys bounded
 	}
@@ -330,7 +331,7 @@ func (g *Gateway) reportRefusal(transaction ir.Transaction, err *ir.Error, now i
 		g.admission.reports[key] = limit
 	}
 	if limit.count++; limit.count == 1 {
-		limit.first = describeRefusal(transaction, err)
+		limit.first = prepare.DescribeRefusal(transaction, err)
 	}
 	return g.takeReport(limit, now)
 }

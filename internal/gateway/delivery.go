@@ -1,30 +1,31 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // applyDelivery accepts a batch, advances the cursor, and forwards or receives each packet, all in
 // one state transition. A packet that is refused does not block the link.
-func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *preparedTransaction) *ir.Error {
-	if err := g.links.AcceptDelivery(delivery, prepared.arrival.Hop.Checkpoint, len(prepared.packets)); err != nil {
+func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *prepare.Transaction) *ir.Error {
+	if err := g.links.AcceptDelivery(delivery, prepared.Arrival.Hop.Checkpoint, len(prepared.Packets)); err != nil {
 		return err
 	}
-	if err := prepared.arrival.BodyErr; err != nil {
-		g.block.LogRefusal(describeRefusal(delivery, err))
+	if err := prepared.Arrival.BodyErr; err != nil {
+		g.block.LogRefusal(prepare.DescribeRefusal(delivery, err))
 	}
 	transitOwner := quota.LedgerOwnerPrefix + g.block.Registry.GetProfile(delivery.Link).From.Name
-	for index, packet := range prepared.arrival.Packets {
-		checked := &prepared.packets[index]
-		err := checked.err
-		if !checked.isTerminal {
-			err = g.links.ForwardPacket(packet, checked.header.ID, transitOwner)
+	for index, packet := range prepared.Arrival.Packets {
+		checked := &prepared.Packets[index]
+		err := checked.Err
+		if !checked.IsTerminal {
+			err = g.links.ForwardPacket(packet, checked.Header.ID, transitOwner)
 		} else if err == nil {
-			err = g.receivePacket(packet, &checked.header)
+			err = g.receivePacket(packet, &checked.Header)
 		}
 		if err != nil {
-			g.block.RefusePacket(packet, &checked.header, err)
+			g.block.RefusePacket(packet, &checked.Header, err)
 		}
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/history"
 	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
@@ -27,7 +28,6 @@ import (
 	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
 	"github.com/fallowmere/hopgate/signature"
-	"github.com/fallowmere/hopgate/verifier"
 )
 
 // Config is what a gateway needs besides its state. It must be the same on all of a ledger's replicas.
@@ -56,6 +56,7 @@ type Gateway struct {
 	// state holds the parts' states for Save. Only a part changes its own.
 	state state
 
+	decoder     *prepare.Decoder
 	block       *block.Context
 	restore     *restore.Tracker
 	links       *links.Table
@@ -99,6 +100,9 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	chain := witness.Chain{History: g.history, Links: g.links, Source: g.source}
 	g.witness = witness.NewEvidence(g.block, g.restore, chain, config.Genesis, &g.state.witnessState)
 	g.Witnessed = g.witness
+	g.decoder = &prepare.Decoder{
+		Ledger: config.Ledger, Network: g.block.Network, Protocols: config.Protocols, Signatures: config.Signatures,
+	}
 	if err := g.loadRegistry(); err != nil {
 		return nil, err
 	}
@@ -124,10 +128,6 @@ func (g *Gateway) loadState() error {
 			s.Version, s.Ledger, s.Network, block.StateVersion, g.block.LedgerID, g.block.Network)
 	}
 	return nil
-}
-
-func (g *Gateway) newBatch(current *registry.Registry, now ir.Time) *verifier.Batch {
-	return verifier.Verifier{Registry: current, Protocols: g.block.Protocols, Signatures: g.config.Signatures}.NewBatch(now)
 }
 
 // Save implements statemachine.Machine.

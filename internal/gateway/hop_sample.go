@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/verifier"
 )
@@ -15,8 +16,6 @@ type hopSampler struct {
 	// estimates maps the sequence of a pending batch to the number of signatures that its link was charged.
 	estimates map[uint64]int
 }
-
-func countSignatures(evidence []byte) int { return len(evidence) / len(ir.Signature{}) }
 
 func (g *Gateway) drawSampleInterval() int {
 	if g.config.DrawSample == nil {
@@ -34,7 +33,7 @@ func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBu
 		*sampler = hopSampler{remainingCount: g.drawSampleInterval(), estimates: map[uint64]int{}}
 	}
 	for index := range bundle.Hops {
-		signatureCount += countSignatures(bundle.Hops[index].Evidence)
+		signatureCount += prepare.CountSignatures(bundle.Hops[index].Evidence)
 	}
 	if signatureCount < sampler.remainingCount {
 		sampler.remainingCount -= signatureCount
@@ -44,20 +43,20 @@ func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBu
 	}
 }
 
-// estimateForgeries returns an unbiased estimate of the delivery's preparedTransaction.forgedSignatureCount.
+// estimateForgeries returns an unbiased estimate of the delivery's prepare.Transaction.ForgedSignatureCount.
 func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
-	unverified := g.newBatch(g.block.Registry, now)
-	prepared := preparedTransaction{check: &verifier.Result{}}
-	g.openDelivery(unverified, &prepared, delivery, now)
-	isNeeded := unverified.FindNeededHops(prepared.listTerminalPackets())
-	isCounted := map[*ir.Hop]bool{prepared.arrival.Hop: true}
-	for _, packet := range prepared.arrival.Packets {
+	unverified := g.decoder.NewBatch(g.block.Registry, now)
+	prepared := prepare.Transaction{Check: &verifier.Result{}}
+	g.decoder.OpenDelivery(unverified, &prepared, delivery, now)
+	isNeeded := unverified.FindNeededHops(prepared.ListTerminalPackets())
+	isCounted := map[*ir.Hop]bool{prepared.Arrival.Hop: true}
+	for _, packet := range prepared.Arrival.Packets {
 		for _, hop := range packet.Hops() {
 			if isCounted[hop] {
 				continue
 			}
 			isCounted[hop] = true
-			sampler.remainingCount -= countSignatures(hop.Evidence)
+			sampler.remainingCount -= prepare.CountSignatures(hop.Evidence)
 			for ; sampler.remainingCount <= 0; sampler.remainingCount += g.drawSampleInterval() {
 				if isNeeded[hop] && g.isHopForged(hop, now) {
 					estimate += meanSampleInterval
@@ -69,7 +68,7 @@ func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, 
 }
 
 func (g *Gateway) isHopForged(hop *ir.Hop, now ir.Time) bool {
-	batch := g.newBatch(g.block.Registry, now)
+	batch := g.decoder.NewBatch(g.block.Registry, now)
 	result := batch.AddHop(hop)
 	batch.Verify()
 	return result.Err != nil && result.Err.Code == ir.CodeInvalidSignature

@@ -4,16 +4,17 @@ import (
 	"errors"
 
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
 
 // applyForClient runs the operations of a verified transaction, or returns the response of its first application.
-func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *preparedTransaction) ([]byte, *ir.Error) {
+func (g *Gateway) applyForClient(transaction *ir.ClientTransaction, prepared *prepare.Transaction) ([]byte, *ir.Error) {
 	client, isResending := g.block.Registry.GetClient(transaction.Sender), transaction.Producer.IsResending()
-	return g.producers.ApplyTransaction(transaction, prepared.operationsHash, prepared.estimatedWork, func(index int) ir.OperationResult {
-		return g.applyOperation(client, transaction.Operations[index], prepared.payloadHashes[index], isResending)
+	return g.producers.ApplyTransaction(transaction, prepared.OperationsHash, prepared.EstimatedWork, func(index int) ir.OperationResult {
+		return g.applyOperation(client, transaction.Operations[index], prepared.PayloadHashes[index], isResending)
 	})
 }
 

@@ -1,13 +1,13 @@
-package gateway
+package prepare
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/streamrules"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// isLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
+// IsLogged reports whether the refusal of a transaction concerns evidence or authority. Delays,
 // a client's mistakes and the harmless repeats of racing agents only go to the submitter.
-func isLogged(transaction ir.Transaction, err *ir.Error) bool {
+func IsLogged(transaction ir.Transaction, err *ir.Error) bool {
 	if err.Code == ir.CodeRolledBack {
 		return false
 	}
@@ -20,8 +20,8 @@ func isLogged(transaction ir.Transaction, err *ir.Error) bool {
 	return err.Code != ir.CodeDuplicateBatch && err.Code != ir.CodePaused
 }
 
-// getLink returns the link that a transaction names, or 0.
-func getLink(transaction ir.Transaction) ir.LinkID {
+// GetLink returns the link that a transaction names, or 0.
+func GetLink(transaction ir.Transaction) ir.LinkID {
 	switch transaction := transaction.(type) {
 	case *ir.Delivery:
 		return transaction.Link
@@ -35,10 +35,10 @@ func getLink(transaction ir.Transaction) ir.LinkID {
 	return 0
 }
 
-// describeRefusal returns the log entry for a refused transaction. A delivery is described by the
+// DescribeRefusal returns the log entry for a refused transaction. A delivery is described by the
 // identity that its first packet claims.
-func describeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
-	refusal := ir.Refusal{Err: *err, Link: getLink(transaction), Count: 1}
+func DescribeRefusal(transaction ir.Transaction, err *ir.Error) ir.Refusal {
+	refusal := ir.Refusal{Err: *err, Link: GetLink(transaction), Count: 1}
 	if delivery, ok := transaction.(*ir.Delivery); ok {
 		if bundle, decodeErr := delivery.DecodeRawBody(); decodeErr == nil && len(bundle.Packets) > 0 {
 			first := &bundle.Packets[0]
