@@ -20,6 +20,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/revisions"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/source"
 	"github.com/fallowmere/hopgate/internal/gateway/witness"
@@ -66,8 +67,8 @@ type Gateway struct {
 	destination *destination.Destination
 	source      *source.Source
 	witness     *witness.Evidence
+	revisions   *revisions.Log
 
-	revisions statemachine.Queue
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
 	current        blockState
@@ -79,7 +80,7 @@ type Gateway struct {
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
 // config.Genesis that has the ledger, so replicas that know different later revisions still agree.
 func Open(config Config, store statemachine.Store) (*Gateway, error) {
-	g := &Gateway{config: config, revisions: store.Queue("revisions")}
+	g := &Gateway{config: config}
 	g.block = block.NewContext(block.Config{
 		LedgerID: config.Ledger, Network: config.Genesis.Network(), Protocols: config.Protocols, Store: store,
 	}, &g.state.contextState, &g.state.Shares.Refusals, g.state.Restore.AddLogOffset(store.Queue("refusals")))
@@ -103,9 +104,12 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.decoder = &prepare.Decoder{
 		Ledger: config.Ledger, Network: g.block.Network, Protocols: config.Protocols, Signatures: config.Signatures,
 	}
-	if err := g.loadRegistry(); err != nil {
+	g.revisions = revisions.Open(g.block, g.host, config.Genesis, &g.state.revisionsState)
+	current, err := g.revisions.LoadRegistry()
+	if err != nil {
 		return nil, err
 	}
+	g.setRegistry(current)
 	g.ResetAdmission(nil)
 	return g, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // GetRefusalBounds implements inspect.Gateway.
@@ -85,4 +86,9 @@ func (g *Gateway) ListUnsettled(
 // CheckRollback implements inspect.Gateway and linkquery.Server.
 func (g *Gateway) CheckRollback() *ir.Error {
 	return g.witness.CheckRollback()
+}
+
+// GetFenceTerm implements inspect.Gateway.
+func (g *Gateway) GetFenceTerm() registry.Term {
+	return g.revisions.GetFenceTerm()
 }

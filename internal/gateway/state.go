@@ -9,11 +9,11 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/revisions"
 	"github.com/fallowmere/hopgate/internal/gateway/routegroup"
 	"github.com/fallowmere/hopgate/internal/gateway/source"
 	"github.com/fallowmere/hopgate/internal/gateway/witness"
 	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 // state is the part of the replicated state that lives in memory. Its size depends on the number
@@ -29,6 +29,7 @@ type state struct {
 	routeGroupState
 	sourceState
 	witnessState
+	revisionsState
 	Restore  restore.State
 	Restarts []restore.Restart `json:",omitzero"`
 	Shares   shares            `json:",omitzero"`
@@ -40,8 +41,6 @@ type state struct {
 	PrunedAt ir.Time
 	// PublishedAt is the time of the last published checkpoint.
 	PublishedAt ir.Time
-	// FenceTerm is the lowest term of the sequencer whose revisions the ledger takes.
-	FenceTerm registry.Term `json:",omitzero"`
 }
 
 // Each part has a pointer to its own State. These aliases embed them in state, so their fields are stored side by
@@ -56,6 +55,7 @@ type (
 	routeGroupState  = routegroup.State
 	sourceState      = source.State
 	witnessState     = witness.State
+	revisionsState   = revisions.State
 )
 
 // shares is each owner's part of the ledger's limits.

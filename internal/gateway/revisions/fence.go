@@ -1,4 +1,4 @@
-package gateway
+package revisions
 
 import (
 	"bytes"
@@ -11,14 +11,14 @@ import (
 // term. A ledger that has a revision which the move omits stops. The operator sends a fence only to ledgers whose
 // replicas all implement rules version 4, and the move activates that version, so no log of earlier rules has one.
 
-// GetFenceTerm implements inspect.Gateway.
-func (g *Gateway) GetFenceTerm() registry.Term { return g.state.FenceTerm }
+// GetFenceTerm is that of inspect.Gateway.
+func (l *Log) GetFenceTerm() registry.Term { return l.state.FenceTerm }
 
-// checkUnfenced refuses next, whose last revision is signed, if that is of an ended term. The registry that the
+// CheckUnfenced refuses next, whose last revision is signed, if that is of an ended term. The registry that the
 // process started with replaces a fence that the disks have lost, and proves which revisions precede a move. So only
 // admission makes this check.
-func (g *Gateway) checkUnfenced(next *registry.Registry, signed []byte) *ir.Error {
-	started, minTerm := g.config.Genesis, max(g.state.FenceTerm, g.admission.fenceTerm)
+func (l *Log) CheckUnfenced(next *registry.Registry, signed []byte, admittedTerm registry.Term) *ir.Error {
+	started, minTerm := l.started, max(l.state.FenceTerm, admittedTerm)
 	if next.Revision() <= started.Revision() && started.GetTerm() >= minTerm {
 		if bytes.Equal(started.Revisions()[next.Revision()-1], signed) {
 			return nil
@@ -27,48 +27,37 @@ func (g *Gateway) checkUnfenced(next *registry.Registry, signed []byte) *ir.Erro
 	}
 	if next.GetTerm() < minTerm {
 		return ir.Errorf(ir.CodeInvalidRevision, "revision %d has the sequencer's term %d, and %s is fenced at term %d",
-			next.Revision(), next.GetTerm(), g.block.Ledger.Name, minTerm)
+			next.Revision(), next.GetTerm(), l.block.Ledger.Name, minTerm)
 	}
 	return nil
 }
 
-// extendByFence returns current after the revisions of fence, unless minTerm has replaced that fence.
-func (g *Gateway) extendByFence(
+// ExtendByFence returns current after the revisions of fence, unless minTerm or the ledger's term has replaced that fence.
+func (l *Log) ExtendByFence(
 	current *registry.Registry, fence *ir.FenceTransaction, minTerm registry.Term,
 ) (*registry.Registry, *ir.Error) {
-	if minTerm = max(minTerm, current.GetTerm()); registry.Term(fence.Term) < minTerm {
+	if minTerm = max(minTerm, l.state.FenceTerm, current.GetTerm()); registry.Term(fence.Term) < minTerm {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "the fence has term %d, and %s is at term %d",
-			fence.Term, g.block.Ledger.Name, minTerm)
+			fence.Term, l.block.Ledger.Name, minTerm)
 	}
 	for _, signed := range fence.Revisions {
 		if err := current.AuthenticateRevision(signed); err != nil {
 			return nil, ir.AsError(err, ir.CodeInvalidRevision)
 		}
-		if next, err := extendRegistry(current, signed); err == nil {
+		if next, err := ExtendRegistry(current, signed); err == nil {
 			current = next
 		} else if err.Code != ir.CodeDuplicateBatch {
 			return nil, err
 		}
 	}
-	return current, current.CheckFence(g.block.LedgerID, fence)
+	return current, current.CheckFence(l.block.LedgerID, fence)
 }
 
-func (g *Gateway) admitFence(fence *ir.FenceTransaction) *ir.Error {
-	next, err := g.extendByFence(g.getAdmittedRegistry(), fence, max(g.state.FenceTerm, g.admission.fenceTerm))
+// AcceptFence raises the fence's term to that of fence, and returns current after its revisions.
+func (l *Log) AcceptFence(current *registry.Registry, fence *ir.FenceTransaction) (*registry.Registry, *ir.Error) {
+	next, err := l.ExtendByFence(current, fence, 0)
 	if err == nil {
-		err = g.checkSupport(next)
+		l.state.FenceTerm = registry.Term(fence.Term)
 	}
-	if err == nil {
-		g.admission.registry, g.admission.fenceTerm = next, registry.Term(fence.Term)
-	}
-	return err
-}
-
-func (g *Gateway) applyFence(fence *ir.FenceTransaction) *ir.Error {
-	next, err := g.extendByFence(g.current.nextRegistry, fence, g.state.FenceTerm)
-	if err == nil {
-		g.state.FenceTerm = registry.Term(fence.Term)
-		g.installRegistry(next)
-	}
-	return err
+	return next, err
 }
