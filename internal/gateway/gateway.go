@@ -1,5 +1,5 @@
-// Package gateway is the deterministic state machine that every ledger runs. It decodes, verifies and admits
-// transactions, dispatches them to its parts, installs revisions and seals each block.
+// Package gateway is the deterministic state machine that every ledger runs. It dispatches transactions and
+// queries to its parts, puts revisions in force and seals each block.
 //
 // Each part is a subpackage that owns its state, and can reach only the parts that its constructor takes.
 // docs/architecture.md lists them.
@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fallowmere/hopgate/app"
+	"github.com/fallowmere/hopgate/internal/gateway/admission"
 	"github.com/fallowmere/hopgate/internal/gateway/apphost"
 	"github.com/fallowmere/hopgate/internal/gateway/block"
 	"github.com/fallowmere/hopgate/internal/gateway/destination"
@@ -68,13 +69,13 @@ type Gateway struct {
 	source      *source.Source
 	witness     *witness.Evidence
 	revisions   *revisions.Log
+	admission   *admission.Controller
 
 	// sharedRegistry is block.Registry for Prepare, which runs on other goroutines.
 	sharedRegistry atomic.Pointer[registry.Registry]
 	current        blockState
 	// unobservedCount is the number of blocks, since Open, after the last one that is observed. Apply never reads it.
 	unobservedCount uint64
-	admission       admission
 }
 
 // Open returns the gateway whose state is in store. A new ledger starts at the first revision of
@@ -110,7 +111,10 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 		return nil, err
 	}
 	g.setRegistry(current)
-	g.ResetAdmission(nil)
+	g.admission = admission.NewController(admission.Parts{
+		Block: g.block, Decoder: g.decoder, Restore: g.restore, Links: g.links, Producers: g.producers,
+		Revisions: g.revisions, Witness: g.witness,
+	}, config.DrawSample)
 	return g, nil
 }
 

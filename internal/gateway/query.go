@@ -1,32 +1,12 @@
 package gateway
 
 import (
-	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/linkquery"
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // Query implements statemachine.Machine.
 func (g *Gateway) Query(request []byte) ([]byte, *ir.Error) { return linkquery.Serve(g, request) }
-
-// GetInbound implements linkquery.Server.
-func (g *Gateway) GetInbound(link ir.LinkID) linkquery.Inbound {
-	cursor := g.links.GetCursor(link)
-	inbound := linkquery.Inbound{Final: cursor, Admitted: cursor}
-	if admitted := g.admission.links[link]; admitted != nil {
-		inbound.Admitted = max(cursor, admitted.cursor)
-	}
-	return inbound
-}
-
-// QueryProtocol implements linkquery.Server.
-func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
-	profile, err := links.GetInboundProfile(g.block.Registry, g.block.LedgerID, link)
-	if err != nil {
-		return nil, err
-	}
-	return g.block.Protocols[profile.Link.Protocol].Query(g.speculate(link, max(g.block.Time, g.admission.now)), request)
-}
 
 // ListPendingSources implements linkquery.Server.
 func (g *Gateway) ListPendingSources() []ir.LedgerID {
@@ -71,4 +51,14 @@ func (g *Gateway) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 // ListWitnessedCheckpoints implements linkquery.Server.
 func (g *Gateway) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
 	return g.witness.ListWitnessedCheckpoints(id)
+}
+
+// GetInbound implements linkquery.Server.
+func (g *Gateway) GetInbound(link ir.LinkID) linkquery.Inbound {
+	return g.admission.GetInbound(link)
+}
+
+// QueryProtocol implements linkquery.Server.
+func (g *Gateway) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
+	return g.admission.QueryProtocol(link, request)
 }

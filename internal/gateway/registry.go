@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/gateway/revisions"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
@@ -49,9 +48,7 @@ func (g *Gateway) activateRegistry() {
 		// No attempt replaces a forged or lost message, so it would keep its sender's share of the quota for good.
 		g.destination.RecheckWaiting()
 	}
-	for _, link := range g.admission.links {
-		link.forgeryBudget = quota.TokenBucket{} // the revision may have revoked the forger's keys
-	}
+	g.admission.ResetForgeryBudgets()
 	g.links.ReleaseRemovedLinks()
 	g.source.RefreshRoutes()
 }

@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import "github.com/fallowmere/hopgate/ir"
 
@@ -9,8 +9,8 @@ const overheadBudget, hopReserve, maxRecoverableDelay ir.Duration = 145, 25, 100
 
 // getBatchDueTime returns the earliest block time at which a message of the batch exceeds its budget, or 0.
 // The bundle is not verified, which is safe because the result only moves the end of a block.
-func (g *Gateway) getBatchDueTime(delivery *ir.Delivery, bundle *ir.RawBundle, now ir.Time) (dueAt ir.Time) {
-	arrival := g.getEarliestArrival(delivery.Link, delivery.Checkpoint)
+func (c *Controller) getBatchDueTime(delivery *ir.Delivery, bundle *ir.RawBundle, now ir.Time) (dueAt ir.Time) {
+	arrival := c.getEarliestArrival(delivery.Link, delivery.Checkpoint)
 	for index := range bundle.Packets {
 		packet := &bundle.Packets[index]
 		if packet.Attempt.Kind != ir.KindDeliver {
@@ -20,7 +20,7 @@ func (g *Gateway) getBatchDueTime(delivery *ir.Delivery, bundle *ir.RawBundle, n
 		for _, hopIndex := range packet.HopIndices {
 			if hopIndex < len(bundle.Hops) {
 				hop := &bundle.Hops[hopIndex]
-				slack -= hop.ReceivedAt.Sub(g.getEarliestArrival(hop.Link, hop.Checkpoint))
+				slack -= hop.ReceivedAt.Sub(c.getEarliestArrival(hop.Link, hop.Checkpoint))
 			}
 		}
 		if due := arrival.Add(slack); now.Sub(due) <= maxRecoverableDelay && (dueAt == 0 || due < dueAt) {
@@ -31,8 +31,8 @@ func (g *Gateway) getBatchDueTime(delivery *ir.Delivery, bundle *ir.RawBundle, n
 }
 
 // getEarliestArrival returns the time at which a batch of checkpoint would pass link without overhead.
-func (g *Gateway) getEarliestArrival(link ir.LinkID, checkpoint ir.Checkpoint) ir.Time {
-	profile := g.block.Registry.GetProfile(link)
+func (c *Controller) getEarliestArrival(link ir.LinkID, checkpoint ir.Checkpoint) ir.Time {
+	profile := c.parts.Block.Registry.GetProfile(link)
 	if profile == nil {
 		return checkpoint.Time
 	}

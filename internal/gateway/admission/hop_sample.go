@@ -1,4 +1,4 @@
-package gateway
+package admission
 
 import (
 	"github.com/fallowmere/hopgate/internal/gateway/prepare"
@@ -17,37 +17,37 @@ type hopSampler struct {
 	estimates map[uint64]int
 }
 
-func (g *Gateway) drawSampleInterval() int {
-	if g.config.DrawSample == nil {
+func (c *Controller) drawSampleInterval() int {
+	if c.drawSample == nil {
 		return meanSampleInterval
 	}
-	return 1 + g.config.DrawSample(2*meanSampleInterval-1)
+	return 1 + c.drawSample(2*meanSampleInterval-1)
 }
 
 // chargeSampledForgeries charges the link of an admitted delivery for an estimate of its forged signatures, which
-// chargeForgeries corrects. A batch without any is never charged.
-func (g *Gateway) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBundle, now ir.Time) {
-	link, signatureCount := g.getLinkAdmission(delivery.Link), 0
+// ChargeForgeries corrects. A batch without any is never charged.
+func (c *Controller) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.RawBundle, now ir.Time) {
+	link, signatureCount := c.getLinkAdmission(delivery.Link), 0
 	sampler := &link.sampler
 	if sampler.remainingCount == 0 {
-		*sampler = hopSampler{remainingCount: g.drawSampleInterval(), estimates: map[uint64]int{}}
+		*sampler = hopSampler{remainingCount: c.drawSampleInterval(), estimates: map[uint64]int{}}
 	}
 	for index := range bundle.Hops {
 		signatureCount += prepare.CountSignatures(bundle.Hops[index].Evidence)
 	}
 	if signatureCount < sampler.remainingCount {
 		sampler.remainingCount -= signatureCount
-	} else if estimate := g.estimateForgeries(sampler, delivery, now); estimate > 0 {
+	} else if estimate := c.estimateForgeries(sampler, delivery, now); estimate > 0 {
 		sampler.estimates[delivery.Sequence] += estimate
 		link.forgeryBudget.Add(-int64(estimate))
 	}
 }
 
 // estimateForgeries returns an unbiased estimate of the delivery's prepare.Transaction.ForgedSignatureCount.
-func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
-	unverified := g.decoder.NewBatch(g.block.Registry, now)
+func (c *Controller) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
+	unverified := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)
 	prepared := prepare.Transaction{Check: &verifier.Result{}}
-	g.decoder.OpenDelivery(unverified, &prepared, delivery, now)
+	c.parts.Decoder.OpenDelivery(unverified, &prepared, delivery, now)
 	isNeeded := unverified.FindNeededHops(prepared.ListTerminalPackets())
 	isCounted := map[*ir.Hop]bool{prepared.Arrival.Hop: true}
 	for _, packet := range prepared.Arrival.Packets {
@@ -57,8 +57,8 @@ func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, 
 			}
 			isCounted[hop] = true
 			sampler.remainingCount -= prepare.CountSignatures(hop.Evidence)
-			for ; sampler.remainingCount <= 0; sampler.remainingCount += g.drawSampleInterval() {
-				if isNeeded[hop] && g.isHopForged(hop, now) {
+			for ; sampler.remainingCount <= 0; sampler.remainingCount += c.drawSampleInterval() {
+				if isNeeded[hop] && c.isHopForged(hop, now) {
 					estimate += meanSampleInterval
 				}
 			}
@@ -67,8 +67,8 @@ func (g *Gateway) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, 
 	return estimate
 }
 
-func (g *Gateway) isHopForged(hop *ir.Hop, now ir.Time) bool {
-	batch := g.decoder.NewBatch(g.block.Registry, now)
+func (c *Controller) isHopForged(hop *ir.Hop, now ir.Time) bool {
+	batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)
 	result := batch.AddHop(hop)
 	batch.Verify()
 	return result.Err != nil && result.Err.Code == ir.CodeInvalidSignature

@@ -1,6 +1,7 @@
-package gateway
+package admission
 
 import (
+	"github.com/fallowmere/hopgate/internal/gateway/links"
 	"github.com/fallowmere/hopgate/internal/gateway/persist"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -35,8 +36,8 @@ func (s *speculation) addChange(transaction protocol.Transaction, time ir.Time) 
 }
 
 // speculate returns the leader's view of a known link's state. Writes to it are not stored.
-func (g *Gateway) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
-	link, view := g.getLinkAdmission(id), g.links.NewLinkState(id)
+func (c *Controller) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
+	link, view := c.getLinkAdmission(id), c.parts.Links.NewLinkState(id)
 	view.Report, view.LogClaim = func(*ir.Error) {}, func(ir.Checkpoint) {}
 	if link.overlay == nil || link.isStale && (len(link.pendingChanges) == 0 || now.Sub(link.builtAt) > speculationLifetime) {
 		link.overlay = &persist.OverlayStore{Base: view.Store}
@@ -54,19 +55,29 @@ func (g *Gateway) speculate(id ir.LinkID, now ir.Time) *protocol.Link {
 	return view
 }
 
-func (g *Gateway) admitLinkChange(id ir.LinkID, change protocol.Transaction, now ir.Time) *ir.Error {
-	view := g.speculate(id, now)
-	view.Now = now.Add(speculationMargin + g.block.Ledger.BlockInterval)
+func (c *Controller) admitLinkChange(id ir.LinkID, change protocol.Transaction, now ir.Time) *ir.Error {
+	view := c.speculate(id, now)
+	view.Now = now.Add(speculationMargin + c.parts.Block.Ledger.BlockInterval)
 	if err := change.Execute(view); err != nil {
 		return err
 	}
-	g.getLinkAdmission(id).addChange(change, view.Now)
+	c.getLinkAdmission(id).addChange(change, view.Now)
 	return nil
 }
 
-func (a *admission) finishProtocolTransaction(id ir.LinkID) {
-	if link := a.links[id]; link != nil && len(link.pendingChanges) > 0 {
+// FinishProtocolTransaction removes the oldest protocol transaction of the link with id from the view.
+func (c *Controller) FinishProtocolTransaction(id ir.LinkID) {
+	if link := c.view.links[id]; link != nil && len(link.pendingChanges) > 0 {
 		link.pendingChanges = link.pendingChanges[1:]
 		link.isStale = true
 	}
+}
+
+// QueryProtocol is that of linkquery.Server.
+func (c *Controller) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
+	profile, err := links.GetInboundProfile(c.parts.Block.Registry, c.parts.Block.LedgerID, link)
+	if err != nil {
+		return nil, err
+	}
+	return c.parts.Block.Protocols[profile.Link.Protocol].Query(c.speculate(link, max(c.parts.Block.Time, c.view.now)), request)
 }

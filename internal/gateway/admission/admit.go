@@ -1,0 +1,156 @@
+// Package admission decides, on a leader, which transactions enter a block. Its state is not replicated: Apply tells
+// it what has been applied, and never reads it.
+package admission
+
+import (
+	"cmp"
+
+	"github.com/fallowmere/hopgate/internal/gateway/block"
+	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/gateway/restore"
+	"github.com/fallowmere/hopgate/internal/gateway/revisions"
+	"github.com/fallowmere/hopgate/internal/gateway/witness"
+	"github.com/fallowmere/hopgate/internal/statemachine"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
+)
+
+// Parts is the parts against which a Controller checks transactions. It changes none of their replicated state.
+type Parts struct {
+	Block     *block.Context
+	Decoder   *prepare.Decoder
+	Restore   *restore.Tracker
+	Links     *links.Table
+	Producers *producers.Table
+	Revisions *revisions.Log
+	Witness   *witness.Evidence
+}
+
+// Controller decides which transactions enter a leader's blocks.
+type Controller struct {
+	parts Parts
+	// drawSample is as gateway.Config.DrawSample.
+	drawSample func(limit int) int
+	view       pendingView
+}
+
+// NewController returns a Controller without pending transactions.
+func NewController(parts Parts, drawSample func(limit int) int) *Controller {
+	c := &Controller{parts: parts, drawSample: drawSample}
+	c.ResetAdmission(nil)
+	return c
+}
+
+// pendingView is the leader's view of the transactions that are in its log but not applied. It only
+// decides what enters a block. Apply checks everything again and never reads it.
+type pendingView struct {
+	// now is the time of the last admission.
+	now   ir.Time
+	links map[ir.LinkID]*linkAdmission
+	// producers maps a producer's key to its last admitted sequence.
+	producers map[string]uint64
+	clients   clientAdmission
+	// registry has the admitted revisions, or is nil. fenceTerm is that of the last admitted fence.
+	registry     *registry.Registry
+	fenceTerm    registry.Term
+	reports      map[reportKey]*reportLimit
+	reportBudget quota.TokenBucket
+}
+
+// ResetAdmission is that of statemachine.Machine.
+func (c *Controller) ResetAdmission(pending []statemachine.Block) {
+	c.view = pendingView{
+		links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{},
+	}
+	c.parts.Witness.ClearAdmitted()
+	c.ExtendAdmission(pending)
+}
+
+// ExtendAdmission is that of statemachine.Machine.
+func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
+	for _, block := range pending {
+		batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, block.Time) // never verified: a leader admitted these transactions
+		for _, encoded := range block.Transactions {
+			prepared := c.parts.Decoder.DecodeTransaction(batch, encoded)
+			switch transaction := prepared.Decoded.(type) {
+			case *ir.ClientTransaction:
+				// A refusal here only means that Apply will refuse it too.
+				_ = c.admitClientTransaction(transaction, prepared.EstimatedWork, block.Time, true)
+			case *ir.Delivery:
+				c.getLinkAdmission(transaction.Link).addBatch(transaction.Sequence)
+				prepared.Checkpoint, _ = transaction.ComputeCheckpoint()
+			case *ir.ProtocolTransaction:
+				c.getLinkAdmission(transaction.Link).addChange(prepared.LinkChange, block.Time)
+			case *ir.RevisionTransaction:
+				_ = c.admitRevision(transaction.Revision, true)
+			case *ir.FenceTransaction:
+				_ = c.admitFence(transaction)
+			case *ir.CheckpointTransaction:
+				c.parts.Witness.AddPendingCheckpoint(transaction)
+			}
+			if err := prepared.Check.Err; err == nil {
+				c.parts.Witness.AdmitStatement(prepared.GetEvidence(), block.Time)
+			} else if err.Code == ir.CodeUnknownLink || err.Code == ir.CodeUnknownEpoch {
+				c.parts.Witness.MarkUndecoded(block.Height)
+			}
+		}
+	}
+}
+
+// Admit is that of statemachine.Machine.
+func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
+	c.view.now = now
+	batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)
+	prepared := c.parts.Decoder.DecodeTransaction(batch, encoded)
+	batch.Verify()
+	err := cmp.Or(c.parts.Witness.CheckStopped(prepared.Decoded), prepared.Check.Err)
+	var dueAt ir.Time
+	work := prepared.EstimatedWork
+	if err == nil {
+		switch transaction := prepared.Decoded.(type) {
+		case *ir.ClientTransaction:
+			if err = c.checkClientLoad(transaction.Sender, now); err == nil {
+				err = c.admitClientTransaction(transaction, work, now, false)
+			}
+		case *ir.Delivery:
+			if err = c.checkDelivery(batch, &prepared, transaction, now); err == nil {
+				dueAt, work = c.admitDelivery(transaction, now)
+			}
+		case *ir.CursorTransaction:
+			err = c.parts.Links.CheckCursor(transaction.Cursor, now)
+		case *ir.SkipTransaction:
+			err = cmp.Or(c.parts.Links.CheckOutboxStart(transaction.Start, now), c.checkPause(transaction.Start.Link))
+		case *ir.ProtocolTransaction:
+			err = c.admitLinkChange(transaction.Link, prepared.LinkChange, now)
+		case *ir.CheckpointTransaction:
+			if err = c.parts.Witness.AdmitCheckpoint(transaction); err == nil {
+				isOwn := transaction.Checkpoint.Ledger == c.parts.Block.LedgerID
+				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
+			}
+		case *ir.StreamEndsTransaction:
+			err = c.parts.Restore.CheckStreamEnds(&transaction.StreamEnds)
+		case *ir.RevisionTransaction:
+			if err = c.admitRevision(transaction.Revision, false); err == nil {
+				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: c.getAdmittedRestore()}
+			}
+		case *ir.FenceTransaction:
+			if err = c.admitFence(transaction); err == nil {
+				return statemachine.Admission{Include: encoded, EndsBlock: true, Incarnation: c.getAdmittedRestore()}
+			}
+		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader reports or dismisses a lost delivery")
+		case *ir.RefusalReport:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
+		}
+	}
+	if err == nil {
+		c.parts.Witness.AdmitStatement(prepared.GetEvidence(), now)
+		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
+	}
+	report := c.reportRefusal(prepared.Decoded, err, now)
+	isReportPending := report == nil && prepare.IsLogged(prepared.Decoded, err)
+	return statemachine.Admission{Include: report, Err: err, IsReportPending: isReportPending}
+}

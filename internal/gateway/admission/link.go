@@ -1,0 +1,158 @@
+package admission
+
+import (
+	"github.com/fallowmere/hopgate/internal/gateway/links"
+	"github.com/fallowmere/hopgate/internal/gateway/prepare"
+	"github.com/fallowmere/hopgate/internal/gateway/producers"
+	"github.com/fallowmere/hopgate/internal/gateway/quota"
+	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// A link's budget of signatures in forged upstream hops, which admission estimates and their block counts.
+// Beyond it the link's batches wait, so that they cannot take the CPU from the other links.
+const forgedSignaturesPerSecond, forgedSignatureBurst = 2000, 8000
+
+type linkAdmission struct {
+	// cursor is the link's cursor once the pending batches are applied.
+	cursor         uint64
+	pendingBatches []uint64
+	packetBudget   quota.TokenBucket
+	forgeryBudget  quota.TokenBucket
+	sampler        hopSampler
+	// delayErr is why the batch with delayedSequence had to wait at its last submission, or nil.
+	delayErr        *ir.Error
+	delayedSequence uint64
+	speculation
+}
+
+func (c *Controller) getLinkAdmission(id ir.LinkID) *linkAdmission {
+	link := c.view.links[id]
+	if link == nil {
+		link = &linkAdmission{}
+		c.view.links[id] = link
+	}
+	link.cursor = max(link.cursor, c.parts.Links.GetCursor(id))
+	return link
+}
+
+func (l *linkAdmission) addBatch(sequence uint64) {
+	l.pendingBatches = append(l.pendingBatches, sequence)
+	if sequence == l.cursor+1 {
+		l.cursor++
+	}
+}
+
+func (c *Controller) checkPause(link ir.LinkID) *ir.Error {
+	if c.parts.Block.Registry.GetProfile(link).Link.Paused || c.parts.Block.Ledger.Paused && !link.IsSettlement() {
+		return ir.Errorf(ir.CodePaused, "%s or its receiver is paused", c.parts.Block.Registry.FormatLink(link))
+	}
+	return nil
+}
+
+// checkDelay says whether the next batch of the link with id must wait.
+func (c *Controller) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir.Error {
+	if err := c.checkPause(id); err != nil {
+		return err
+	}
+	limit := int64(c.parts.Block.Registry.GetProfile(id).Link.RateLimit)
+	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", c.parts.Block.Registry.FormatLink(id), limit)
+	}
+	if link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
+		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
+			c.parts.Block.Registry.FormatLink(id), forgedSignaturesPerSecond)
+	}
+	return nil
+}
+
+// checkDelivery drops a repeat by an integer comparison, before any hashing or signature check.
+// It sets prepared.checkpoint.
+func (c *Controller) checkDelivery(
+	batch *verifier.Batch, prepared *prepare.Transaction, delivery *ir.Delivery, now ir.Time,
+) *ir.Error {
+	link := c.getLinkAdmission(delivery.Link)
+	record := c.parts.Block.Registry.GetProfile(delivery.Link).Link
+	if link.delayErr != nil && link.delayedSequence == link.cursor+1 && delivery.Sequence > link.delayedSequence {
+		return link.delayErr // The relayer has pipelined this batch behind the delayed one, so it is no gap to log.
+	}
+	if err := links.CheckSequence(delivery, link.cursor); err != nil {
+		return err
+	}
+	if link.delayErr = c.checkDelay(delivery.Link, link, now); link.delayErr != nil {
+		link.delayedSequence = delivery.Sequence
+		return link.delayErr
+	}
+	checkpoint, err := delivery.ComputeCheckpoint()
+	if err != nil {
+		return ir.AsError(err, ir.CodeMalformed)
+	}
+	prepared.Checkpoint = checkpoint
+	result := batch.AddEvidence(delivery.Link, checkpoint, delivery.Evidence)
+	batch.Verify()
+	if result.Err != nil {
+		return result.Err
+	}
+	return c.parts.Block.Protocols[record.Protocol].CheckDelivery(c.speculate(delivery.Link, now), checkpoint)
+}
+
+// admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
+func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
+	link := c.getLinkAdmission(delivery.Link)
+	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
+	if c.parts.Block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
+		link.packetBudget.Add(-int64(max(len(bundle.Packets), 1)))
+	}
+	c.chargeSampledForgeries(delivery, &bundle, now)
+	link.addBatch(delivery.Sequence)
+	return c.getBatchDueTime(delivery, &bundle, now), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
+}
+
+// ChargeForgeries replaces the estimate of an applied delivery's forged signatures with signatureCount.
+func (c *Controller) ChargeForgeries(delivery *ir.Delivery, signatureCount int, now ir.Time) {
+	link := c.view.links[delivery.Link]
+	if link == nil {
+		return
+	}
+	signatureCount -= link.sampler.estimates[delivery.Sequence]
+	delete(link.sampler.estimates, delivery.Sequence)
+	if signatureCount != 0 {
+		link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst)
+		link.forgeryBudget.Add(-int64(signatureCount))
+	}
+}
+
+// FinishDelivery removes an applied delivery from the view. After a refusal, the view's cursor
+// falls back to what the remaining pending batches will reach from cursor.
+func (c *Controller) FinishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) {
+	link := c.view.links[id]
+	if link == nil || len(link.pendingBatches) == 0 {
+		return
+	}
+	pending := link.pendingBatches[1:]
+	link.pendingBatches, link.isStale = pending, true
+	if err != nil {
+		link.cursor, link.pendingBatches = cursor, nil
+		for _, sequence := range pending {
+			link.addBatch(sequence)
+		}
+	}
+}
+
+// GetInbound is that of linkquery.Server.
+func (c *Controller) GetInbound(link ir.LinkID) linkquery.Inbound {
+	cursor := c.parts.Links.GetCursor(link)
+	inbound := linkquery.Inbound{Final: cursor, Admitted: cursor}
+	if admitted := c.view.links[link]; admitted != nil {
+		inbound.Admitted = max(cursor, admitted.cursor)
+	}
+	return inbound
+}
+
+// ResetForgeryBudgets follows a revision, which may have revoked a forger's keys.
+func (c *Controller) ResetForgeryBudgets() {
+	for _, link := range c.view.links {
+		link.forgeryBudget = quota.TokenBucket{}
+	}
+}
