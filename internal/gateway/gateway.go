@@ -93,7 +93,8 @@ func Open(config Config, store statemachine.Store) (*Gateway, error) {
 	g.history = history.Open(g.block, g.restore, g.links, &g.state.historyState)
 	g.producers = producers.Open(g.block, g.restore, &g.state.producersState, &g.state.Shares.ClientShares)
 	var err error
-	if g.host, err = apphost.Open(g.block, g.restore, &g.state.hostState, config.Applications, config.ObservePanic); err != nil {
+	if g.host, err = apphost.Open(g.block, g.restore, &g.state.hostState, config.Applications,
+		config.ObservePanic); err != nil {
 		return nil, err
 	}
 	g.destination = destination.Open(g.block, g.restore, g.links, g.history, g.host, &g.state.destinationState)

@@ -18,7 +18,8 @@ func (g *Gateway) isWitnessDue() bool {
 	return g.isBlockObserved() && g.block.Time.Sub(g.state.PublishedAt) >= witnessInterval
 }
 
-// countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint for isClaimRefuted.
+// countUnobservedBlock treats a revocation as observed, so that the witnesses get a checkpoint that refutes
+// the claims of the revoked keys.
 func (g *Gateway) countUnobservedBlock(hasBatch bool) {
 	next := g.current.nextRegistry
 	hasRevocation := next != g.block.Registry && countRevokedEpochs(next) > countRevokedEpochs(g.block.Registry)

@@ -60,7 +60,7 @@ type pendingView struct {
 	reportBudget quota.TokenBucket
 }
 
-// ResetAdmission is that of statemachine.Machine.
+// ResetAdmission implements the method of statemachine.Machine.
 func (c *Controller) ResetAdmission(pending []statemachine.Block) {
 	c.view = pendingView{
 		links: map[ir.LinkID]*linkAdmission{}, producers: map[string]uint64{}, reports: map[reportKey]*reportLimit{},
@@ -69,7 +69,7 @@ func (c *Controller) ResetAdmission(pending []statemachine.Block) {
 	c.ExtendAdmission(pending)
 }
 
-// ExtendAdmission is that of statemachine.Machine.
+// ExtendAdmission implements the method of statemachine.Machine.
 func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
 	for _, block := range pending {
 		batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, block.Time) // never verified: a leader admitted these transactions
@@ -100,7 +100,7 @@ func (c *Controller) ExtendAdmission(pending []statemachine.Block) {
 	}
 }
 
-// Admit is that of statemachine.Machine.
+// Admit implements the method of statemachine.Machine.
 func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	c.view.now = now
 	batch := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)

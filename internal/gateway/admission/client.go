@@ -69,7 +69,8 @@ func (c *Controller) FinishClientTransaction(transaction *ir.ClientTransaction, 
 	}
 	// A gap is the consequence of an earlier refusal, which has reset the producer already. A refused
 	// repeat has no effect on the sequences that are pending behind it.
-	isReset := err != nil && err.Code != ir.CodeSequenceGap && err.Code != ir.CodePruned && err.Code != ir.CodeIdempotencyConflict
+	isReset := err != nil && err.Code != ir.CodeSequenceGap && err.Code != ir.CodePruned &&
+		err.Code != ir.CodeIdempotencyConflict
 	key := string(producers.EncodeKey(transaction))
 	if last, ok := c.view.producers[key]; ok && (last <= transaction.Sequence || isReset) {
 		delete(c.view.producers, key)

@@ -58,10 +58,12 @@ func (c *Controller) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) 
 	}
 	limit := int64(c.parts.Block.Registry.GetProfile(id).Link.RateLimit)
 	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
-		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", c.parts.Block.Registry.FormatLink(id), limit)
+		return ir.Errorf(ir.CodeRateLimited, "%s accepts %d packets per second", c.parts.Block.Registry.FormatLink(id),
+			limit)
 	}
 	if link.forgeryBudget.Refill(now, forgedSignaturesPerSecond, forgedSignatureBurst) <= 0 {
-		return ir.Errorf(ir.CodeRateLimited, "%s has carried more than %d forged signatures per second; see the refusal log",
+		return ir.Errorf(ir.CodeRateLimited,
+			"%s has carried more than %d forged signatures per second; see the refusal log",
 			c.parts.Block.Registry.FormatLink(id), forgedSignaturesPerSecond)
 	}
 	return nil
@@ -140,7 +142,7 @@ func (c *Controller) FinishDelivery(id ir.LinkID, cursor uint64, err *ir.Error) 
 	}
 }
 
-// GetInbound is that of linkquery.Server.
+// GetInbound implements the method of linkquery.Server.
 func (c *Controller) GetInbound(link ir.LinkID) linkquery.Inbound {
 	cursor := c.parts.Links.GetCursor(link)
 	inbound := linkquery.Inbound{Final: cursor, Admitted: cursor}

@@ -49,7 +49,7 @@ func (c *Controller) reportRefusal(transaction ir.Transaction, err *ir.Error, no
 	return c.takeReport(limit, now)
 }
 
-// FlushReports is that of statemachine.Machine.
+// FlushReports implements the method of statemachine.Machine.
 func (c *Controller) FlushReports(now ir.Time) (reports [][]byte, hasMore bool) {
 	for _, key := range slices.SortedFunc(maps.Keys(c.view.reports), func(a, b reportKey) int {
 		return cmp.Or(cmp.Compare(a.link, b.link), cmp.Compare(a.code, b.code))

@@ -73,11 +73,12 @@ func (c *Controller) FinishProtocolTransaction(id ir.LinkID) {
 	}
 }
 
-// QueryProtocol is that of linkquery.Server.
+// QueryProtocol implements the method of linkquery.Server.
 func (c *Controller) QueryProtocol(link ir.LinkID, request []byte) ([]byte, *ir.Error) {
 	profile, err := links.GetInboundProfile(c.parts.Block.Registry, c.parts.Block.LedgerID, link)
 	if err != nil {
 		return nil, err
 	}
-	return c.parts.Block.Protocols[profile.Link.Protocol].Query(c.speculate(link, max(c.parts.Block.Time, c.view.now)), request)
+	return c.parts.Block.Protocols[profile.Link.Protocol].Query(c.speculate(link, max(c.parts.Block.Time, c.view.now)),
+		request)
 }

@@ -123,7 +123,8 @@ func (h *Host) runCallbackPass(application *Application, queue statemachine.Queu
 func (h *Host) CheckCallbackQuota(application *Application, owner string) *ir.Error {
 	quota, limit := &application.state.Deferrals.CallbackBytes, h.block.Limits.DeferredBytes
 	// No callback is ever refused, so other owners can hold more than the whole limit. A sixteenth is guaranteed.
-	if quota.Used[owner] <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks || quota.Allows(owner, 1, limit) {
+	if quota.Used[owner] <= limit/16 || h.block.Work.GetClass() == block.WorkCallbacks ||
+		quota.Allows(owner, 1, limit) {
 		return nil
 	}
 	return ir.Errorf(ir.CodeBacklogFull,

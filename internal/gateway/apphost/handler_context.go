@@ -152,7 +152,8 @@ func (h *Host) nameMessage(id ir.MessageID) app.MessageID {
 // newMessage copies payload, whose bytes the gateway still has to store and hash.
 func (h *Host) newMessage(header *ir.Header, payload []byte) app.Message {
 	return app.Message{
-		ID: h.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel, Ordered: header.ChannelSequence > 0,
+		ID: h.nameMessage(header.ID), Sender: header.Sender, Channel: header.Channel,
+		Ordered:  header.ChannelSequence > 0,
 		Deadline: header.Deadline.Std().UTC(), Payload: bytes.Clone(payload), Version: header.GetApplicationVersion(),
 	}
 }

@@ -7,7 +7,9 @@ import (
 )
 
 // RunCall runs OnCall of application for client, and returns its output and the messages that it sent.
-func (h *Host) RunCall(application *Application, client *registry.Client, input []byte) ([]byte, []ir.MessageID, error) {
+func (h *Host) RunCall(
+	application *Application, client *registry.Client, input []byte,
+) ([]byte, []ir.MessageID, error) {
 	handler := func(ctx app.Context) ([]byte, error) {
 		return application.handlers.OnCall(ctx, app.Call{Sender: client.Name, Administrator: client.Administrator, Input: input})
 	}

@@ -24,7 +24,7 @@ type applicationQuery struct {
 	result inspect.QueryResult
 }
 
-// OpenQuery is that of inspect.Gateway.
+// OpenQuery implements the method of inspect.Gateway.
 func (h *Host) OpenQuery(name string, request []byte) (inspect.Query, *ir.Error) {
 	application, err := h.GetApplication(name)
 	if err != nil {
@@ -33,7 +33,7 @@ func (h *Host) OpenQuery(name string, request []byte) (inspect.Query, *ir.Error)
 	return &applicationQuery{host: h, application: application, request: request}, nil
 }
 
-// QueryApplication is that of inspect.Gateway.
+// QueryApplication implements the method of inspect.Gateway.
 func (h *Host) QueryApplication(name string, request []byte) ([]byte, *ir.Error) {
 	query, err := h.OpenQuery(name, request)
 	if err != nil {

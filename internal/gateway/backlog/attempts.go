@@ -79,7 +79,9 @@ func (s *SavedStream) RepeatMessage(owner string, message *Message, attempt insp
 }
 
 // EnqueueAttempt puts an attempt of message on its first link, at the cost of owner.
-func (s *SavedStream) EnqueueAttempt(owner string, message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus) *ir.Packet {
+func (s *SavedStream) EnqueueAttempt(
+	owner string, message *Message, payloadHash ir.Hash, attempt inspect.AttemptStatus,
+) *ir.Packet {
 	packet := ir.NewHashedPacket(s.block.Network, message.Header, message.Payload, payloadHash, ir.Attempt{
 		Number:  attempt.Number,
 		Kind:    attempt.Kind,

@@ -41,7 +41,7 @@ const (
 	WorkAcknowledgements
 	// WorkCleanup is the deletion of stored data.
 	WorkCleanup
-	// WorkSpill is the moving of old unsettled messages; see releaseSettled.
+	// WorkSpill is the moving of old unsettled messages; see package backlog.
 	WorkSpill
 	workClassCount
 )

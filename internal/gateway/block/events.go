@@ -20,7 +20,8 @@ func DescribeAttempt(packet *ir.Packet) event.Attempt {
 // DescribeMessage returns the message of packet for an event.
 func DescribeMessage(header *ir.Header, packet *ir.Packet) event.Message {
 	return event.Message{
-		Sender: header.Sender, Channel: header.Channel, ChannelSequence: header.ChannelSequence, Deadline: header.Deadline,
+		Sender: header.Sender, Channel: header.Channel, ChannelSequence: header.ChannelSequence,
+		Deadline:    header.Deadline,
 		PayloadSize: uint32(len(packet.Payload)), Payload: event.NewFingerprint(packet.PayloadHash),
 	}
 }

@@ -58,12 +58,12 @@ func (c *Context) LogRefusal(refusal ir.Refusal) {
 	c.countRefusal(&refusal)
 }
 
-// GetRefusalBounds is that of inspect.Gateway.
+// GetRefusalBounds implements the method of inspect.Gateway.
 func (c *Context) GetRefusalBounds() (first, next uint64) {
 	return c.refusals.First(), c.refusals.Next()
 }
 
-// ListRefusals is that of inspect.Gateway.
+// ListRefusals implements the method of inspect.Gateway.
 func (c *Context) ListRefusals(after uint64, limit int) (refusals []inspect.Refusal) {
 	for index := max(min(after, c.refusals.Next())+1, c.refusals.First()); index < c.refusals.Next() && len(refusals) < limit; index++ {
 		reader := wire.NewReader(c.refusals.Read(index))

@@ -73,8 +73,9 @@ func (d *Destination) scheduleAcknowledgement(stream *inStream, attempt *ir.Atte
 	if index < 0 {
 		index = len(stream.Pending)
 		stream.Pending = append(stream.Pending, &pendingAcknowledgement{
-			Path:  attempt.Path,
-			DueAt: block.RoundUp(d.block.Time, streamrules.GetAcknowledgementInterval(d.block.Registry, attempt.Path), d.block.GetPhase()),
+			Path: attempt.Path,
+			DueAt: block.RoundUp(d.block.Time, streamrules.GetAcknowledgementInterval(d.block.Registry, attempt.Path),
+				d.block.GetPhase()),
 		})
 	}
 	pending := stream.Pending[index]
@@ -177,7 +178,9 @@ func (d *Destination) takeOutcomeGroup(stream *inStream, pending *pendingAcknowl
 	return ir.OutcomeGroup{Commitment: digest, Ranges: appendOutcome(nil, sequence, outcome)}
 }
 
-func (d *Destination) loadOutcomeGroup(stream *inStream, decisions *decisionGroup) (_ ir.OutcomeGroup, hasAllResults bool) {
+func (d *Destination) loadOutcomeGroup(
+	stream *inStream, decisions *decisionGroup,
+) (_ ir.OutcomeGroup, hasAllResults bool) {
 	group, resultCount := ir.OutcomeGroup{Commitment: decisions.Commitment}, 0
 	for _, run := range decisions.Runs {
 		for sequence := run[0]; sequence <= run[1]; sequence++ {

@@ -31,7 +31,8 @@ func (d *Destination) loadBoundOutcome(stream *inStream, sequence uint64) (ir.Ou
 // mayLackUnboundResult reports whether a decision under rules version 1 may have had a result that is released and
 // that its source still needs. Nothing records which of them had one, and a restored source may have settled any.
 func (d *Destination) mayLackUnboundResult(stream *inStream, verdict ir.Verdict) bool {
-	return d.block.HasRulesV3() && verdict.IsExecuted() && d.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
+	return d.block.HasRulesV3() && verdict.IsExecuted() &&
+		d.block.Registry.GetLedger(stream.Stream.Source).Incarnation > 0
 }
 
 // PruneDigests releases the digests of messages that settled long ago.

@@ -29,12 +29,14 @@ type channelV1 struct {
 
 func (d *Destination) loadChannel(name []byte) *channelV1 {
 	c := &channelV1{name: name, next: 1}
-	c.isStored = persist.DecodeFields(d.block.Store.Get(persist.AddPrefix(persist.PrefixInChannel, name)), &c.next, &c.closedAt, &c.waiting, &c.stalledSince)
+	c.isStored = persist.DecodeFields(d.block.Store.Get(persist.AddPrefix(persist.PrefixInChannel, name)), &c.next,
+		&c.closedAt, &c.waiting, &c.stalledSince)
 	return c
 }
 
 func (d *Destination) saveChannel(c *channelV1) {
-	d.block.Store.Set(persist.AddPrefix(persist.PrefixInChannel, c.name), persist.EncodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
+	d.block.Store.Set(persist.AddPrefix(persist.PrefixInChannel, c.name),
+		persist.EncodeFields(c.next, c.closedAt, c.waiting, c.stalledSince))
 }
 
 func (c *channelV1) isClosedFor(channelSequence uint64) bool {
@@ -54,7 +56,8 @@ func (d *Destination) receiveOrderedV1(stream *inStream, packet *ir.Packet, head
 			verdict := cmp.Or(d.findFailure(packet, header), ir.VerdictPolicyRefused)
 			d.decide(stream, packet, header, ir.Outcome{Verdict: verdict})
 			return 0, ir.Errorf(ir.CodeBacklogFull,
-				"the source has opened %d ordered channels, which is the limit; use an existing channel", streamrules.MaxChannelsV1)
+				"the source has opened %d ordered channels, which is the limit; use an existing channel",
+				streamrules.MaxChannelsV1)
 		}
 		stream.ChannelCount++
 	}
@@ -119,11 +122,13 @@ func (d *Destination) storeEarly(stream *inStream, c *channelV1, packet *ir.Pack
 		}
 	}
 	if used+uint64(len(bundle)) > d.block.Limits.EarlyBytes {
-		return ir.Errorf(ir.CodeBacklogFull, "%d bytes from this source wait for a predecessor, the limit is %d; the source will resend the message",
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%d bytes from this source wait for a predecessor, the limit is %d; the source will resend the message",
 			used, d.block.Limits.EarlyBytes)
 	}
 	d.block.Store.Set(key, bundle)
-	d.block.Store.Set(c.getEarlyKey(header.ChannelSequence), persist.EncodeFields(header.ID.Sequence, uint64(len(bundle))))
+	d.block.Store.Set(c.getEarlyKey(header.ChannelSequence),
+		persist.EncodeFields(header.ID.Sequence, uint64(len(bundle))))
 	stream.EarlyBytes += uint64(len(bundle))
 	c.waiting++
 	if c.waiting == 1 {

@@ -35,7 +35,8 @@ func (d *Destination) IndexDecisions(historyIndex uint64) {
 		if span := stream.span; span.high > 0 {
 			stream.HighestDecided = max(stream.HighestDecided, span.high)
 			stream.span = decisionSpan{}
-			stream.index.Append(persist.EncodeFields(historyIndex, span.low, span.high, stream.HighestDecided, span.watermark))
+			stream.index.Append(persist.EncodeFields(historyIndex, span.low, span.high, stream.HighestDecided,
+				span.watermark))
 		}
 	}
 }

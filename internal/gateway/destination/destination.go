@@ -47,7 +47,8 @@ type Destination struct {
 
 // Open returns the Destination of state.
 func Open(
-	context *block.Context, tracker *restore.Tracker, table *links.Table, log *history.Log, host *apphost.Host, state *State,
+	context *block.Context, tracker *restore.Tracker, table *links.Table, log *history.Log, host *apphost.Host,
+	state *State,
 ) *Destination {
 	d := &Destination{
 		block: context, restore: tracker, links: table, history: log, host: host, state: state,

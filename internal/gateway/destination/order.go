@@ -32,7 +32,7 @@ func (s *inStream) getPredecessorState(header *ir.Header, attempt *ir.Attempt) p
 		return predecessorFailed
 	}
 	// The verdict may belong to a forged or rolled-back message with the same ID. Without a digest to
-	// compare, the attempt vouches for a settled predecessor: see cancelAfterFailure.
+	// compare, the attempt vouches for a settled predecessor: see cancelAfterFailure in package backlog.
 	switch digest, isRetained := s.Digests.Get(predecessor); {
 	case isRetained && digest != header.Extension.PredecessorDigest:
 		return predecessorFailed

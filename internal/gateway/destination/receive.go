@@ -136,7 +136,8 @@ func (d *Destination) ReceiveAttempt(packet *ir.Packet, header *ir.Header) *ir.E
 				"attempt %d has an id_conflict: the ID was decided for the digest %s",
 				attempt.Number, digest)
 		}
-		return ir.Errorf(ir.CodeDuplicateMessage, "attempt %d repeats a message that is %s already; the outcome is reported again",
+		return ir.Errorf(ir.CodeDuplicateMessage,
+			"attempt %d repeats a message that is %s already; the outcome is reported again",
 			attempt.Number, verdict)
 	}
 	if attempt.Kind == ir.KindExpire && d.block.Time <= header.Deadline {
@@ -158,7 +159,8 @@ func (d *Destination) findFailure(packet *ir.Packet, header *ir.Header) ir.Verdi
 	}
 	record := d.block.Registry.GetApplication(header.ID.Application)
 	if len(record.AllowedSources) > 0 && !slices.Contains(record.AllowedSources, header.ID.Source) ||
-		len(record.AllowedSenders) > 0 && header.Sender != "" && !slices.Contains(record.AllowedSenders, header.Sender) {
+		len(record.AllowedSenders) > 0 && header.Sender != "" &&
+			!slices.Contains(record.AllowedSenders, header.Sender) {
 		return ir.VerdictPolicyRefused
 	}
 	return 0
@@ -179,7 +181,8 @@ func (d *Destination) decide(stream *inStream, packet *ir.Packet, header *ir.Hea
 		stream.Results.Add(sequence)
 		size := streamrules.ResultOverhead + uint64(len(outcome.Result))
 		if !d.block.HasRulesV1() {
-			stream.ResultShares.Add(d.block.GetInboundOwner(header), size, stream.ResultBytes, d.block.Limits.BacklogBytes)
+			stream.ResultShares.Add(d.block.GetInboundOwner(header), size, stream.ResultBytes,
+				d.block.Limits.BacklogBytes)
 		}
 		stream.ResultBytes += size
 		d.block.Work.AddWork(block.KeyWork + len(outcome.Result))

@@ -14,7 +14,8 @@ import (
 func (d *Destination) checkResultQuota(stream *inStream, header *ir.Header) *ir.Error {
 	sequence, limit := header.ID.Sequence, d.block.Limits.BacklogBytes
 	hasRoom := stream.ResultBytes < limit && (stream.ResultShares.Charges.Total == 0 ||
-		stream.ResultShares.Allows(d.block.GetInboundOwner(header), streamrules.ResultOverhead, stream.ResultBytes, limit))
+		stream.ResultShares.Allows(d.block.GetInboundOwner(header), streamrules.ResultOverhead, stream.ResultBytes,
+			limit))
 	if hasRoom || sequence == stream.Decided.Watermark+1 && stream.Results.Rank(sequence) == 0 {
 		return nil
 	}

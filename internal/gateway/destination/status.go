@@ -6,7 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// LocateDecision is that of inspect.Gateway.
+// LocateDecision implements the method of inspect.Gateway.
 func (d *Destination) LocateDecision(id ir.MessageID, position uint64) inspect.Candidate {
 	candidate := inspect.Candidate{ID: id, Registry: d.block.Registry}
 	stream, status := d.inStreams[id.Stream], &candidate.Status
@@ -45,12 +45,12 @@ func (d *Destination) findDecision(id ir.MessageID) *inspect.Decision {
 	return &decision
 }
 
-// GetDestinationStatus is that of inspect.Gateway.
+// GetDestinationStatus implements the method of inspect.Gateway.
 func (d *Destination) GetDestinationStatus(id ir.MessageID) inspect.DestinationStatus {
 	return d.findDecision(id).Status
 }
 
-// BuildProof is that of inspect.Gateway.
+// BuildProof implements the method of inspect.Gateway.
 func (d *Destination) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
 	return d.findDecision(id).BuildProof(ir.Hash{})
 }

@@ -165,7 +165,8 @@ func (d *Destination) checkStoredPacket(packet *ir.Packet, header *ir.Header) *i
 	if err != nil {
 		return err
 	}
-	return cmp.Or(d.restore.CheckSourceRestored(header.ID.Source), d.restore.CheckAttemptIncarnation(packet, header.ID.Source))
+	return cmp.Or(d.restore.CheckSourceRestored(header.ID.Source),
+		d.restore.CheckAttemptIncarnation(packet, header.ID.Source))
 }
 
 // resumeWaiting examines a waiting message again, and reports whether its reason to wait has ended.
@@ -225,7 +226,8 @@ func (d *Destination) describeWaiting(stream *inStream, sequence uint64, status 
 	case waitPredecessor:
 		status.BlockerSequence, status.WaitsFor = d.getStalledChannel(&message.header).findGap()
 	case waitApplication:
-		status.DeferralReason = string(d.block.Store.Get(persist.GetMessageKey(persist.PrefixDeferralReason, stream.Stream, sequence)))
+		status.DeferralReason = string(d.block.Store.Get(persist.GetMessageKey(persist.PrefixDeferralReason,
+			stream.Stream, sequence)))
 	case waitBudget:
 		status.DeferralReason = "earlier messages have used the block's work budget"
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// GetCheckpoint is that of linkquery.Server.
+// GetCheckpoint implements the method of linkquery.Server.
 func (l *Log) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	if height > l.block.Height {
 		return ir.Checkpoint{}, ir.Errorf(ir.CodeUnavailable, "height %d is above the last final height, %d", height, l.block.Height)
@@ -35,7 +35,7 @@ func (l *Log) GetCheckpoint(height uint64) (ir.Checkpoint, *ir.Error) {
 	return found, nil
 }
 
-// NeedsHistorySearch is that of linkquery.Server.
+// NeedsHistorySearch implements the method of linkquery.Server.
 func (l *Log) NeedsHistorySearch(height uint64) bool {
 	if _, isCopied := l.links.FindCheckpointCopy(height); isCopied {
 		return false
@@ -50,7 +50,7 @@ func (l *Log) getPrunedCheckpointIndex() uint64 {
 	return next - min(next, l.records.Next()-l.records.First()+1)
 }
 
-// GetPrunedCheckpoint is that of inspect.Gateway.
+// GetPrunedCheckpoint implements the method of inspect.Gateway.
 func (l *Log) GetPrunedCheckpoint() ir.Checkpoint {
 	if encoded := l.recordCheckpoints.Read(l.getPrunedCheckpointIndex()); encoded != nil {
 		return persist.DecodeCheckpoint(encoded)

@@ -75,7 +75,7 @@ func (l *Log) getLogQueue(log inspect.Log) statemachine.Queue {
 	return l.restore.AddLogOffset(l.events)
 }
 
-// LocateLog is that of inspect.Gateway.
+// LocateLog implements the method of inspect.Gateway.
 func (l *Log) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
 	queue := l.getLogQueue(log)
 	page := inspect.Page{First: max(min(after, queue.Next()-1)+1, queue.First()), Next: queue.Next()}
@@ -93,7 +93,7 @@ func (l *Log) LocateLog(log inspect.Log, after uint64, maxBytes int) inspect.Pag
 	return page
 }
 
-// ReadLog is that of inspect.Gateway.
+// ReadLog implements the method of inspect.Gateway.
 func (l *Log) ReadLog(log inspect.Log, after uint64, maxBytes int) inspect.Page {
 	queue, page := l.getLogQueue(log), l.LocateLog(log, after, maxBytes)
 	for _, located := range page.Ranges {

@@ -12,7 +12,8 @@ const sequencesPerMillisecond = 1 << 10
 // checkSkipTarget refuses a sequence above the bound at the time now.
 func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
 	if sequence/sequencesPerMillisecond > uint64(now) {
-		return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d times the block time %d; revoke the keys that certified it",
+		return ir.Errorf(ir.CodeSequenceGap,
+			"sequence %d exceeds %d times the block time %d; revoke the keys that certified it",
 			sequence, sequencesPerMillisecond, now)
 	}
 	return nil
@@ -22,7 +23,8 @@ func checkSkipTarget(sequence uint64, now ir.Time) *ir.Error {
 func (t *Table) CheckCursor(cursor ir.Cursor, now ir.Time) *ir.Error {
 	switch link := t.outbound[cursor.Link]; {
 	case link == nil:
-		return ir.Errorf(ir.CodeSequenceGap, "%s has no batch for cursor %d", t.block.Registry.FormatLink(cursor.Link), cursor.Sequence)
+		return ir.Errorf(ir.CodeSequenceGap, "%s has no batch for cursor %d", t.block.Registry.FormatLink(cursor.Link),
+			cursor.Sequence)
 	case cursor.Sequence < link.batches.First():
 		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is released already", cursor.Sequence)
 	}
@@ -56,7 +58,8 @@ func (t *Table) ApplyCursor(cursor ir.Cursor) *ir.Error {
 // CheckOutboxStart refuses a start that would skip nothing.
 func (t *Table) CheckOutboxStart(start ir.OutboxStart, now ir.Time) *ir.Error {
 	if next := t.GetCursor(start.Link) + 1; start.Sequence <= next {
-		return ir.Errorf(ir.CodeDuplicateBatch, "the outbox starts at batch %d, and the next batch is %d", start.Sequence, next)
+		return ir.Errorf(ir.CodeDuplicateBatch, "the outbox starts at batch %d, and the next batch is %d",
+			start.Sequence, next)
 	}
 	return checkSkipTarget(start.Sequence, now)
 }
@@ -74,7 +77,8 @@ func (t *Table) ApplyOutboxStart(start ir.OutboxStart) *ir.Error {
 		return nil // lost blocks have consumed those batches
 	}
 	t.block.LogRefusal(ir.Refusal{Link: start.Link, Count: 1, Err: *ir.Errorf(ir.CodeSequenceGap,
-		"the sender has released batches %d to %d, which never arrived; revoke both ledgers' validator keys", next, start.Sequence-1)})
+		"the sender has released batches %d to %d, which never arrived; revoke both ledgers' validator keys", next,
+		start.Sequence-1)})
 	return nil
 }
 

@@ -16,7 +16,8 @@ func (t *Table) ForwardPacket(packet *ir.Packet, id ir.MessageID, owner string) 
 	switch {
 	case arrivedOn != packet.Attempt.Path[hopIndex]:
 		return ir.Errorf(ir.CodeBrokenChain, "the packet arrived on %s, its path has %s",
-			t.block.Registry.FormatLink(arrivedOn), t.block.Registry.FormatLink(packet.Attempt.Path[hopIndex])).AtHop(hopIndex)
+			t.block.Registry.FormatLink(arrivedOn),
+			t.block.Registry.FormatLink(packet.Attempt.Path[hopIndex])).AtHop(hopIndex)
 	case arrivedOn.IsSettlement() || next.IsSettlement():
 		return ir.Errorf(ir.CodePolicyViolation, "a settlement link is not a part of a longer path").AtHop(hopIndex)
 	case t.block.Ledger.NoTransit && !isAcknowledgement:
@@ -59,7 +60,8 @@ func (t *Table) forwardAcknowledgement(packet *ir.Packet, owner string) *ir.Erro
 	case !t.block.Ledger.NoTransit && t.CheckOutboundShare(id, owner, size) == nil:
 		t.EnqueueOwnedPacket(packet, owner)
 	default:
-		return ir.Errorf(ir.CodeBacklogFull, "%d more bytes of acknowledgements exceed the share of %q in the outbox of %s",
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%d more bytes of acknowledgements exceed the share of %q in the outbox of %s",
 			size, owner, t.block.Registry.FormatLink(id))
 	}
 	return nil

@@ -36,9 +36,11 @@ func (t *Table) GetCursor(link ir.LinkID) uint64 {
 func GetInboundProfile(current *registry.Registry, ledger ir.LedgerID, link ir.LinkID) (*registry.Profile, *ir.Error) {
 	switch profile := current.GetProfile(link); {
 	case profile == nil:
-		return nil, ir.Errorf(ir.CodeUnknownLink, "link %d is unknown at registry revision %d", link, current.Revision())
+		return nil, ir.Errorf(ir.CodeUnknownLink, "link %d is unknown at registry revision %d", link,
+			current.Revision())
 	case profile.To.ID != ledger:
-		return nil, ir.Errorf(ir.CodeWrongEndpoint, "%s does not end at %s", current.FormatLink(link), current.GetLedgerName(ledger))
+		return nil, ir.Errorf(ir.CodeWrongEndpoint, "%s does not end at %s", current.FormatLink(link),
+			current.GetLedgerName(ledger))
 	case profile.Link.Removed:
 		return nil, ir.Errorf(ir.CodeInactiveProfile, "%s is removed", current.FormatLink(link))
 	default:
@@ -50,7 +52,8 @@ func GetInboundProfile(current *registry.Registry, ledger ir.LedgerID, link ir.L
 func CheckSequence(delivery *ir.Delivery, cursor uint64) *ir.Error {
 	switch {
 	case delivery.Sequence <= cursor:
-		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is a repeat; the next batch is %d", delivery.Sequence, cursor+1)
+		return ir.Errorf(ir.CodeDuplicateBatch, "batch %d is a repeat; the next batch is %d", delivery.Sequence,
+			cursor+1)
 	case delivery.Sequence > cursor+1:
 		return ir.Errorf(ir.CodeSequenceGap, "batch %d is ahead; the next batch is %d", delivery.Sequence, cursor+1)
 	}

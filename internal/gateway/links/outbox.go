@@ -40,7 +40,8 @@ type outboundLink struct {
 // CheckOutbound says whether a packet of kind can be put on link now.
 func (t *Table) CheckOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
 	if _, err := GetInboundProfile(t.block.Registry, t.block.LedgerID, link.Reverse()); err != nil {
-		return ir.Errorf(err.Code, "%s is not a usable link out of %s", t.block.Registry.FormatLink(link), t.block.Ledger.Name)
+		return ir.Errorf(err.Code, "%s is not a usable link out of %s", t.block.Registry.FormatLink(link),
+			t.block.Ledger.Name)
 	}
 	outbound, quota := t.outbound[link], t.block.Limits.OutboxBytes
 	if outbound == nil {
@@ -52,7 +53,8 @@ func (t *Table) CheckOutbound(link ir.LinkID, kind ir.AttemptKind) *ir.Error {
 		quota += outbound.Acknowledgements.Total
 	}
 	if outbound.batches.Size() >= quota {
-		return ir.Errorf(ir.CodeBacklogFull, "the outbox of %s holds %d bytes, its limit is %d; retry when the link has drained",
+		return ir.Errorf(ir.CodeBacklogFull,
+			"the outbox of %s holds %d bytes, its limit is %d; retry when the link has drained",
 			t.block.Registry.FormatLink(link), outbound.batches.Size(), quota)
 	}
 	return nil
@@ -128,7 +130,7 @@ func (l *outboundLink) readTimestamp(sequence uint64) (uint64, ir.Time) {
 	return height, ir.Time(time)
 }
 
-// ListOutboxes is that of linkquery.Server.
+// ListOutboxes implements the method of linkquery.Server.
 func (t *Table) ListOutboxes() (outboxes []linkquery.Outbox) {
 	for _, link := range t.state.Outbound {
 		if first, next := link.batches.First(), link.batches.Next(); first < next {
@@ -138,7 +140,7 @@ func (t *Table) ListOutboxes() (outboxes []linkquery.Outbox) {
 	return outboxes
 }
 
-// ReadBatch is that of linkquery.Server.
+// ReadBatch implements the method of linkquery.Server.
 func (t *Table) ReadBatch(link ir.LinkID, sequence uint64) []byte {
 	if outbound := t.outbound[link]; outbound != nil {
 		return outbound.batches.Read(sequence)
@@ -146,13 +148,13 @@ func (t *Table) ReadBatch(link ir.LinkID, sequence uint64) []byte {
 	return nil
 }
 
-// IsBatchCold is that of linkquery.Server.
+// IsBatchCold implements the method of linkquery.Server.
 func (t *Table) IsBatchCold(link ir.LinkID, sequence uint64) bool {
 	outbound := t.outbound[link]
 	return outbound != nil && outbound.batches.NeedsLogRead(sequence)
 }
 
-// PrefetchBatches is that of linkquery.Server.
+// PrefetchBatches implements the method of linkquery.Server.
 func (t *Table) PrefetchBatches(link ir.LinkID, first, count uint64) {
 	if outbound := t.outbound[link]; outbound != nil {
 		outbound.batches.Prefetch(first, count)

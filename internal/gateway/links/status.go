@@ -14,9 +14,11 @@ const releaseSlack = 15 * ir.Second
 // ListOutbound returns the state of the outboxes at now.
 func (t *Table) ListOutbound(now ir.Time) (described []inspect.OutboundLink) {
 	for _, link := range t.state.Outbound {
-		releaseDelay := routing.GetFloor(t.block.Registry, ir.NewPath(link.Link)) + t.block.Ledger.FinalityDelay + releaseSlack
+		releaseDelay := routing.GetFloor(t.block.Registry,
+			ir.NewPath(link.Link)) + t.block.Ledger.FinalityDelay + releaseSlack
 		described = append(described, inspect.OutboundLink{
-			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(), Packets: link.Packets,
+			Link: link.Link, First: link.batches.First(), Next: link.batches.Next(), Bytes: link.batches.Size(),
+			Packets:    link.Packets,
 			OldestTime: link.OldestTime, Stalled: link.OldestTime != 0 && now.Sub(link.OldestTime) > releaseDelay,
 		})
 	}
@@ -54,11 +56,12 @@ func (l *inboundLink) loadArrival(index uint64) (batch inspect.AcceptedBatch) {
 	return batch
 }
 
-// FindArrival is that of inspect.Gateway.
+// FindArrival implements the method of inspect.Gateway.
 func (t *Table) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
 	if link := t.inbound[id]; link != nil {
 		isReached := func(index uint64) bool { return link.loadArrival(index).SenderHeight >= senderHeight }
-		if index := persist.SearchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(), isReached); index < link.arrivals.Next() {
+		if index := persist.SearchQueueFromEnd(link.arrivals.First(), link.arrivals.Next(),
+			isReached); index < link.arrivals.Next() {
 			batch := link.loadArrival(index)
 			if batch.SenderHeight > senderHeight {
 				return inspect.Arrival{Accepted: true}
@@ -70,7 +73,7 @@ func (t *Table) FindArrival(id ir.LinkID, senderHeight uint64) inspect.Arrival {
 	return inspect.Arrival{Blocked: status.Blocked, WindowEnd: status.WindowEnd}
 }
 
-// ListArrivals is that of inspect.Gateway.
+// ListArrivals implements the method of inspect.Gateway.
 func (t *Table) ListArrivals(id ir.LinkID, limit int) inspect.ArrivalList {
 	status := t.getInboundStatus(id)
 	list := inspect.ArrivalList{Blocked: status.Blocked, WindowEnd: status.WindowEnd}

@@ -52,7 +52,8 @@ func (t *Table) attachOutbound(link *outboundLink) {
 }
 
 func (t *Table) attachInbound(link *inboundLink) {
-	link.arrivals, t.inbound[link.Link] = t.block.Store.Queue("arrivals/"+strconv.FormatUint(uint64(link.Link), 10)), link
+	link.arrivals, t.inbound[link.Link] = t.block.Store.Queue("arrivals/"+strconv.FormatUint(uint64(link.Link),
+		10)), link
 }
 
 func (t *Table) openOutbound(id ir.LinkID) *outboundLink {

@@ -25,12 +25,12 @@ const (
 	PrefixStalled     = 'g' // channel: it has waiting messages
 	PrefixEarlyIndex  = 'e' // channel, channel sequence: the waiting message's sequence
 	PrefixEarly       = 'w' // message: the waiting packet
-	PrefixDigest      = 'd' // message: a digestRecord that fits in no queue
+	PrefixDigest      = 'd' // message: a seqset.DigestRecord that fits in no queue
 	PrefixResult      = 'r' // message: a result that the source may not have yet
 
 	PrefixKeyspace       = 'A' // keyspace, name, the application's key after a migration
-	PrefixClosedChannel  = 'O' // channel: its outChannel is closed
-	PrefixWaiting        = 'W' // message: a waitingMessage
+	PrefixClosedChannel  = 'O' // channel: its source has closed it
+	PrefixWaiting        = 'W' // message: an attempt that waits at its destination
 	PrefixDeferralReason = 'Y' // message: why its application has deferred it
 	PrefixStall          = 'G' // channel: the number of its early messages, and since when it has had any
 	PrefixSuccessor      = 'E' // channel, predecessor: the early message's sequence, the awaited channel sequence

@@ -32,7 +32,7 @@ func (s PrefixedStore) getLimit(end []byte) []byte {
 	return slices.Concat(s.Prefix, end)
 }
 
-// Prefetch is that of statemachine.Store.
+// Prefetch implements the method of statemachine.Store.
 func (s PrefixedStore) Prefetch(start, end []byte, count int) {
 	protocol.PrefetchPairs(s.Store, slices.Concat(s.Prefix, start), s.getLimit(end), count)
 }

@@ -109,7 +109,8 @@ func (d *Decoder) checkChains(prepared *Block) {
 		transaction := &prepared.Transactions[index]
 		for packetIndex := range transaction.Packets {
 			if packet := &transaction.Packets[packetIndex]; packet.IsTerminal {
-				packet.Header, packet.Err = prepared.Batch.CheckChain(transaction.Arrival.Packets[packetIndex], d.Ledger)
+				packet.Header, packet.Err = prepared.Batch.CheckChain(transaction.Arrival.Packets[packetIndex],
+					d.Ledger)
 			}
 		}
 		transaction.countForgedSignatures(prepared.Batch)
@@ -153,7 +154,8 @@ func (d *Decoder) DecodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		client := batch.Registry.GetClient(transaction.Sender)
 		switch {
 		case transaction.Ledger != d.Ledger:
-			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s", batch.Registry.GetLedgerName(transaction.Ledger))
+			err = ir.Errorf(ir.CodeWrongEndpoint, "the transaction is for ledger %s",
+				batch.Registry.GetLedgerName(transaction.Ledger))
 		case transaction.IsScoped && !batch.Registry.GetLedger(d.Ledger).HasRulesV4():
 			err = ir.Errorf(ir.CodeMalformed, "a scoped transaction needs rules version 4, which is not active")
 		case client == nil || client.Revoked:
@@ -169,15 +171,18 @@ func (d *Decoder) DecodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 		_, err = links.GetInboundProfile(batch.Registry, d.Ledger, transaction.Link)
 	case *ir.CursorTransaction:
 		// The reverse of an outbound link is inbound, and its sender holds the cursor.
-		if reverse, linkErr := links.GetInboundProfile(batch.Registry, d.Ledger, transaction.Cursor.Link.Reverse()); linkErr != nil {
+		if reverse, linkErr := links.GetInboundProfile(batch.Registry, d.Ledger,
+			transaction.Cursor.Link.Reverse()); linkErr != nil {
 			err = linkErr
 		} else {
-			prepared.Check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, reverse.From.ID, transaction.Cursor, transaction.Certificate))
+			prepared.Check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, reverse.From.ID,
+				transaction.Cursor, transaction.Certificate))
 		}
 	case *ir.SkipTransaction:
 		profile, linkErr := links.GetInboundProfile(batch.Registry, d.Ledger, transaction.Start.Link)
 		if err = linkErr; err == nil {
-			prepared.Check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID, transaction.Start, transaction.Certificate))
+			prepared.Check = batch.AddAttestations(verifier.NewCertificate(batch.Registry, profile.From.ID,
+				transaction.Start, transaction.Certificate))
 		}
 	case *ir.CheckpointTransaction:
 		prepared.Check = batch.AddAttestations(verifier.NewCertificate(
@@ -188,7 +193,8 @@ func (d *Decoder) DecodeTransaction(batch *verifier.Batch, encoded []byte) (prep
 	case *ir.ProtocolTransaction:
 		profile, linkErr := links.GetInboundProfile(batch.Registry, d.Ledger, transaction.Link)
 		if err = linkErr; err == nil {
-			prepared.LinkChange, err = d.Protocols[profile.Link.Protocol].DecodeTransaction(d.Network, profile, transaction.Body)
+			prepared.LinkChange, err = d.Protocols[profile.Link.Protocol].DecodeTransaction(d.Network, profile,
+				transaction.Body)
 		}
 		if err == nil {
 			prepared.Check = batch.AddAttestations(prepared.LinkChange.Attestations()...)
@@ -208,7 +214,8 @@ func (d *Decoder) OpenDelivery(batch *verifier.Batch, prepared *Transaction, del
 		return
 	}
 	prepared.Checkpoint = arrival.Hop.Checkpoint
-	prepared.Arrival, prepared.Check, prepared.Packets = arrival, batch.AddHop(arrival.Hop), make([]Packet, len(arrival.Packets))
+	prepared.Arrival, prepared.Check, prepared.Packets = arrival, batch.AddHop(arrival.Hop), make([]Packet,
+		len(arrival.Packets))
 	for index, packet := range arrival.Packets {
 		checked := &prepared.Packets[index]
 		checked.IsTerminal = packet.GetNextLink() == 0

@@ -8,7 +8,8 @@ import (
 
 func (t *Table) recordProducerIncarnation(key []byte) {
 	if t.block.Ledger.Incarnation > 0 {
-		t.block.Store.Set(persist.AddPrefix(persist.PrefixProducerIncarnation, key), persist.EncodeFields(uint64(t.block.Ledger.Incarnation)))
+		t.block.Store.Set(persist.AddPrefix(persist.PrefixProducerIncarnation, key),
+			persist.EncodeFields(uint64(t.block.Ledger.Incarnation)))
 	}
 }
 

@@ -27,7 +27,7 @@ type producer struct {
 	// isShared is set if the producer counts against its sender's shares, from its first transaction
 	// after rules version 1.
 	isKnown, isShared bool
-	// fences is empty below rules version 3.
+	// A fence lasts until a transaction acknowledges its sequence.
 	fences channelFences
 }
 
@@ -63,25 +63,31 @@ func (t *Table) saveProducer(p *producer) {
 // CheckTransaction checks a transaction of a producer whose last sequence is last.
 func CheckTransaction(transaction *ir.ClientTransaction, last uint64, now ir.Time) *ir.Error {
 	switch {
-	case transaction.Sequence <= transaction.Acknowledged || transaction.Sequence-transaction.Acknowledged > ir.MaxUnacknowledged:
+	case transaction.Sequence <= transaction.Acknowledged ||
+		transaction.Sequence-transaction.Acknowledged > ir.MaxUnacknowledged:
 		return ir.Errorf(ir.CodeInvalidArgument, "sequence %d must be 1 to %d above acknowledged %d",
 			transaction.Sequence, ir.MaxUnacknowledged, transaction.Acknowledged)
 	case transaction.Sequence <= last:
 		return nil
 	case transaction.ValidUntil < now:
-		return ir.Errorf(ir.CodeTransactionExpired, "the transaction was valid until %d, and the ledger's time is %d; check the client's clock",
+		return ir.Errorf(ir.CodeTransactionExpired,
+			"the transaction was valid until %d, and the ledger's time is %d; check the client's clock",
 			transaction.ValidUntil, now)
 	case transaction.ValidUntil > now.Add(ir.MaxValidity):
-		return ir.Errorf(ir.CodeInvalidArgument, "valid_until %d is more than %d ms after the ledger's time %d; check the client's clock",
+		return ir.Errorf(ir.CodeInvalidArgument,
+			"valid_until %d is more than %d ms after the ledger's time %d; check the client's clock",
 			transaction.ValidUntil, ir.MaxValidity, now)
 	case transaction.Sequence > last+1:
-		return ir.Errorf(ir.CodeSequenceGap, "producer sequence %d is ahead; the next is %d", transaction.Sequence, last+1)
+		return ir.Errorf(ir.CodeSequenceGap, "producer sequence %d is ahead; the next is %d", transaction.Sequence,
+			last+1)
 	}
 	return nil
 }
 
 // applyClientTransaction runs a transaction's operations once, and answers a repeat from the store.
-func (t *Table) applyClientTransaction(transaction *ir.ClientTransaction, operationsHash ir.Hash, run RunOperation) ([]byte, *ir.Error) {
+func (t *Table) applyClientTransaction(
+	transaction *ir.ClientTransaction, operationsHash ir.Hash, run RunOperation,
+) ([]byte, *ir.Error) {
 	key := EncodeKey(transaction)
 	p := t.loadProducer(key, transaction)
 	if err := CheckTransaction(transaction, p.last, t.block.Time); err != nil {

@@ -30,8 +30,9 @@ func CheckKeyTime(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
 func (t *Tracker) checkTransactionDate(transaction *ir.ClientTransaction, now ir.Time) *ir.Error {
 	err := t.checkFirstTransaction(transaction, now)
 	if err != nil && t.isBeforeRestoreWallTime() {
-		return ir.Errorf(ir.CodeRateLimited, "%s was restored with a block time that is behind its clocks; correct them "+
-			"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", t.block.Ledger.Name)
+		return ir.Errorf(ir.CodeRateLimited,
+			"%s was restored with a block time that is behind its clocks; correct them "+
+				"or, if they are right, run the `hopgate ledger accept-clock` that `hopgate health` prints", t.block.Ledger.Name)
 	}
 	return err
 }
@@ -50,8 +51,9 @@ func (t *Tracker) checkFirstTransaction(transaction *ir.ClientTransaction, now i
 		return keyErr
 	}
 	if validity == ir.MaxValidity {
-		return ir.Errorf(ir.CodeRolledBack, "the transaction has no creation time, so it may precede the restore of %s; "+
-			"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
+		return ir.Errorf(ir.CodeRolledBack,
+			"the transaction has no creation time, so it may precede the restore of %s; "+
+				"use an SDK that signs one, or run this release's `hopgate ledger reconcile %s --keys --sender %s`",
 			t.block.Ledger.Name, t.block.Ledger.Name, transaction.Sender)
 	}
 	return t.checkValidUntil(transaction, limit)

@@ -30,8 +30,10 @@ func (t *Tracker) CheckLostTransaction(transaction *ir.ClientTransaction, now ir
 	case p.IsKnown && transaction.Sequence <= p.LastSequence:
 		return nil
 	case transaction.IsScoped && transaction.Incarnation < current:
-		return ir.Errorf(ir.CodeRolledBack, "the write is for incarnation %d of %s, which was restored since, and a lost "+
-			"block may have applied it; reconcile it and use a new producer or key", transaction.Incarnation, t.block.Ledger.Name)
+		return ir.Errorf(ir.CodeRolledBack,
+			"the write is for incarnation %d of %s, which was restored since, and a lost "+
+				"block may have applied it; reconcile it and use a new producer or key", transaction.Incarnation,
+			t.block.Ledger.Name)
 	case p.IsKnown:
 		if p.StartedIn == current {
 			return nil

@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// ListPendingSources is that of linkquery.Server.
+// ListPendingSources implements the method of linkquery.Server.
 func (t *Tracker) ListPendingSources() []ir.LedgerID {
 	return slices.Clone(t.state.PendingSources)
 }
@@ -29,7 +29,8 @@ func (t *Tracker) CheckStreamEnds(ends *ir.StreamEnds) *ir.Error {
 				end.Application, t.block.Registry.Revision())
 		}
 		if end.Next > streamrules.MaxAdvancedSequence { // no source could advance its stream past it
-			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next, uint64(streamrules.MaxAdvancedSequence))
+			return ir.Errorf(ir.CodeSequenceGap, "sequence %d exceeds %d", end.Next,
+				uint64(streamrules.MaxAdvancedSequence))
 		}
 	}
 	return nil

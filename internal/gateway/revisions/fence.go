@@ -11,7 +11,7 @@ import (
 // term. A ledger that has a revision which the move omits stops. The operator sends a fence only to ledgers whose
 // replicas all implement rules version 4, and the move activates that version, so no log of earlier rules has one.
 
-// GetFenceTerm is that of inspect.Gateway.
+// GetFenceTerm implements the method of inspect.Gateway.
 func (l *Log) GetFenceTerm() registry.Term { return l.state.FenceTerm }
 
 // CheckUnfenced refuses next, whose last revision is signed, if that is of an ended term. The registry that the

@@ -51,7 +51,8 @@ func (l *Log) LoadRegistry() (*registry.Registry, error) {
 	for current.Revision() < l.queue.Next()-1 || current.GetLedger(l.block.LedgerID) == nil {
 		if current.Revision() == l.queue.Next()-1 {
 			if current.Revision() >= uint64(len(known)) {
-				return nil, fmt.Errorf("ledger %d is not in the registry at revision %d", l.block.LedgerID, current.Revision())
+				return nil, fmt.Errorf("ledger %d is not in the registry at revision %d", l.block.LedgerID,
+					current.Revision())
 			}
 			l.queue.Append(known[current.Revision()])
 		}
@@ -70,7 +71,8 @@ func (l *Log) LoadRegistry() (*registry.Registry, error) {
 // CheckSupport fails if this binary cannot follow the rules of current.
 func (l *Log) CheckSupport(current *registry.Registry) *ir.Error {
 	if version := current.GetLedger(l.block.LedgerID).RulesVersion; version > registry.RulesVersion {
-		return ir.Errorf(ir.CodeInvalidRevision, "the registry activates rules version %d, and this binary implements %d; upgrade it",
+		return ir.Errorf(ir.CodeInvalidRevision,
+			"the registry activates rules version %d, and this binary implements %d; upgrade it",
 			version, registry.RulesVersion)
 	}
 	for _, record := range current.Records().Applications {

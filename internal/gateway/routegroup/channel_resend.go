@@ -108,7 +108,8 @@ func (s *Scheduler) resendPredecessor(stream *GroupedStream, group *Group, messa
 	}
 	path := group.Retry.Resend.Attempt.Path
 	s.resumeResend(stream, other, path, predecessor)
-	if other.Retry.Resend == nil || other.Retry.Resend.Attempt.Path != path || predecessor > other.Retry.getResendEnd() {
+	if other.Retry.Resend == nil || other.Retry.Resend.Attempt.Path != path ||
+		predecessor > other.Retry.getResendEnd() {
 		return true
 	}
 	return s.resendThrough(stream, other, predecessor) && s.canRetry(stream, group.Owner)

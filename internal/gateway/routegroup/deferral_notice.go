@@ -26,7 +26,9 @@ func (group *Group) AcceptsDeferral() bool {
 }
 
 // ApplyDeferralNotice moves message from origin to the deferred group with the same send options.
-func (s *Scheduler) ApplyDeferralNotice(stream *GroupedStream, origin *Group, message *backlog.Message, deadline ir.Time) {
+func (s *Scheduler) ApplyDeferralNotice(
+	stream *GroupedStream, origin *Group, message *backlog.Message, deadline ir.Time,
+) {
 	if !origin.AcceptsDeferral() || stream.Cancelled.Contains(message.Sequence) {
 		return
 	}
@@ -43,7 +45,9 @@ func (s *Scheduler) ApplyDeferralNotice(stream *GroupedStream, origin *Group, me
 }
 
 // moveMessage moves message from origin to group, which has the same send options.
-func (s *Scheduler) moveMessage(stream *GroupedStream, origin, group *Group, message *backlog.Message, deadline ir.Time) {
+func (s *Scheduler) moveMessage(
+	stream *GroupedStream, origin, group *Group, message *backlog.Message, deadline ir.Time,
+) {
 	// AddToGroup assumes a new message. This one has the timeout of origin, and a running sweep may be past it.
 	expiry := &group.Expiry
 	minTimeout := min(expiry.MinTimeout, origin.Expiry.MinTimeout)

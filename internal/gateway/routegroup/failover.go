@@ -108,7 +108,9 @@ func (s *Scheduler) newPenalty(failures []pathFailure) func(routing.Route) int {
 // avoidPath records that an attempt over failed timed out, and returns the group's next route. A slower
 // path is allowed once the stall has lasted as long as its extra floor, or if the earliest
 // deadline leaves no time for another try.
-func (s *Scheduler) avoidPath(stream *GroupedStream, group *Group, failed ir.Path, oldest *backlog.Message) routing.Route {
+func (s *Scheduler) avoidPath(
+	stream *GroupedStream, group *Group, failed ir.Path, oldest *backlog.Message,
+) routing.Route {
 	failover, now := &group.Failover, s.block.Time
 	failover.recordFailure(failed, now)
 	untilNextTry := s.GetRoundTrip(stream, group.Route.Path) + group.getBackoff(group.Route.Path)
@@ -165,7 +167,8 @@ func (s *Scheduler) AvoidExpiredPath(stream *GroupedStream, origin *Group, messa
 	for _, group := range stream.Groups {
 		s.block.Work.AddWork(block.StepWork)
 		failover := &group.Failover
-		if group.Route.Path != failed || !group.hasSameOwner(&origin.Key) || group.TimeoutClass != GetTimeoutClass(timeout) ||
+		if group.Route.Path != failed || !group.hasSameOwner(&origin.Key) ||
+			group.TimeoutClass != GetTimeoutClass(timeout) ||
 			!group.AcceptsDeferral() || group.IsRouteStale || failover.isTestingCandidate(s.block.Time) ||
 			message.First.Time <= failover.ExpiredAt || group.Retry.HighestAcknowledged > message.Sequence {
 			continue

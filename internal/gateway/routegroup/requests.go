@@ -26,7 +26,8 @@ func (s *Scheduler) RequestAttempt(stream *GroupedStream, group *Group, sequence
 	if s.block.HasRulesV1() {
 		return stream.MakeRequestedAttempt(group.Owner, sequence, cmp.Or(path, group.Route.Path))
 	}
-	if err := s.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner, links.PacketOverhead); err != nil {
+	if err := s.links.CheckOutboundShare(cmp.Or(path, group.Route.Path)[0], group.Owner,
+		links.PacketOverhead); err != nil {
 		return err
 	}
 	index := slices.IndexFunc(group.Requests, func(request *attemptRequest) bool { return request.Path == path })

@@ -72,7 +72,8 @@ func (r *retryState) isResending(now ir.Time) bool {
 func (s *Scheduler) GetRoundTrip(stream *GroupedStream, path ir.Path) ir.Duration {
 	floor := routing.GetFloor(s.block.Registry, path)
 	ends := s.block.Ledger.FinalityDelay + s.block.Registry.GetLedger(stream.Stream.Destination).FinalityDelay
-	return 2*(floor+s.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + getOverdueSlack(path, floor)
+	return 2*(floor+s.sumBlockIntervals(path)) - ends + streamrules.AcknowledgementInterval + getOverdueSlack(path,
+		floor)
 }
 
 // getOverdueSlack returns the part of the round trip that follows the expected time of the acknowledgement.
@@ -160,7 +161,8 @@ func (s *Scheduler) checkGroup(stream *GroupedStream, group *Group) {
 	}
 	due := s.getDueTime(stream, group, attempt)
 	if retry.FailureCount == 0 && retry.HighestAcknowledged < oldest.Sequence {
-		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry, attempt.Path)+OverdueSlack), due.Add(maxCongestionDelay)))
+		due = max(due, min(retry.AcknowledgedAt.Add(streamrules.GetAcknowledgementInterval(s.block.Registry,
+			attempt.Path)+OverdueSlack), due.Add(maxCongestionDelay)))
 	}
 	if due > now {
 		group.CheckAt = s.scheduleCheck(stream, group, due)
@@ -213,7 +215,9 @@ func (s *Scheduler) checkGroup(stream *GroupedStream, group *Group) {
 }
 
 // canWaitForProbe reports whether every message of the group still arrives in time if its resend follows a probe.
-func (s *Scheduler) canWaitForProbe(stream *GroupedStream, group *Group, route routing.Route, oldest *backlog.Message) bool {
+func (s *Scheduler) canWaitForProbe(
+	stream *GroupedStream, group *Group, route routing.Route, oldest *backlog.Message,
+) bool {
 	needed := s.GetRoundTrip(stream, route.Path) + route.Floor + OverdueSlack
 	if s.isMuchSlower(stream, route, group.Preferred) {
 		needed += group.estimateResendTime(oldest)

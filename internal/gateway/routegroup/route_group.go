@@ -162,7 +162,8 @@ func (s *Scheduler) dropIdleGroups(stream *GroupedStream) {
 // each limit, to leave room for those without which a send is refused. Further channels share one.
 func (s *Scheduler) OpenChannelGroup(stream *GroupedStream, shared *Group, channel string) *Group {
 	if s.block.HasRulesV3() {
-		shared.RetainedUntil = s.block.Time.Add(2 * (s.GetRoundTrip(stream, shared.Preferred.Path) + maxCongestionDelay))
+		shared.RetainedUntil = s.block.Time.Add(2 * (s.GetRoundTrip(stream,
+			shared.Preferred.Path) + maxCongestionDelay))
 	}
 	key := shared.Key
 	key.Channel = channel

@@ -19,7 +19,7 @@ func (s *Source) skipTo(stream *outStream, next uint64) {
 	}
 }
 
-// getAdvanceLimit returns the highest next sequence for which checkStreamLimits passes at the destination, at the
+// getAdvanceLimit returns the highest next sequence that the destination accepts, at the
 // latest when that has decided the stream's earlier messages. It is far below the next incarnation's sequences.
 func (s *Source) getAdvanceLimit(stream *outStream) uint64 {
 	offset, next := s.block.Ledger.Incarnation.GetOffset(), stream.GetNextSequence()

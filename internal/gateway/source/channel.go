@@ -49,7 +49,7 @@ func (s *Source) loadOutChannel(stream ir.Stream, sender, channel string) outCha
 		persist.CheckStored(reader.Finish())
 	}
 	// Lost blocks may have continued a client's channel, and its next message would skip theirs. An application's
-	// state was rolled back with its channel. unreconciledOwners covers those, and channels without a record.
+	// state was rolled back with its channel. HasUnreconciledChannels covers those, and unrecorded ones.
 	if sender != "" && !c.isClosed() && c.last > 0 && c.last <= s.block.Ledger.Incarnation.GetOffset() {
 		if isIdleV1 := !c.isCounted && s.outStreams[stream].FindGroup(c.last) == nil; !isIdleV1 || !s.block.HasRulesV3() {
 			c.next, c.last = 0, 0

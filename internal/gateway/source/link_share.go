@@ -31,7 +31,8 @@ func (s *Source) checkLinkShares(stream *outStream, route routing.Route, owner s
 			!rate.HasTokens(owner, s.block.Time, s.getLinkRate(link)) {
 			return ir.Errorf(ir.CodeRateLimited,
 				ir.LinkSharePrefix+"%s accepts %d packets per second, and %q has used its share of the next %d ms",
-				s.block.Registry.FormatLink(link), s.block.Registry.GetProfile(link).Link.RateLimit, owner, maxLinkBacklog)
+				s.block.Registry.FormatLink(link), s.block.Registry.GetProfile(link).Link.RateLimit, owner,
+				maxLinkBacklog)
 		}
 	}
 	return nil

@@ -101,17 +101,21 @@ func (s *Source) planSend(plan *sendPlan, sender string, send *ir.Send, payloadH
 func (s *Source) checkSendLimits(plan *sendPlan, send *ir.Send, timeout ir.Duration, planBytes uint64) *ir.Error {
 	switch {
 	case s.block.Registry.GetLedger(send.Destination) == nil:
-		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination, s.block.Registry.Revision())
+		return ir.Errorf(ir.CodeUnknownLedger, "ledger %d is unknown at registry revision %d", send.Destination,
+			s.block.Registry.Revision())
 	case uint64(len(send.Payload)) > s.block.Limits.PayloadBytes:
-		return ir.Errorf(ir.CodeTooLarge, "the payload has %d bytes, the limit is %d", len(send.Payload), s.block.Limits.PayloadBytes)
+		return ir.Errorf(ir.CodeTooLarge, "the payload has %d bytes, the limit is %d", len(send.Payload),
+			s.block.Limits.PayloadBytes)
 	case timeout < 0 || timeout > ir.MaxTimeout:
-		return ir.Errorf(ir.CodeInvalidArgument, "the timeout of %d ms is outside 0 to %d ms (30 days)", timeout, ir.MaxTimeout)
+		return ir.Errorf(ir.CodeInvalidArgument, "the timeout of %d ms is outside 0 to %d ms (30 days)", timeout,
+			ir.MaxTimeout)
 	case len(plan.sends) >= ir.MaxOperations:
 		return ir.Errorf(ir.CodeTooLarge, "one handler sends at most %d messages", ir.MaxOperations)
 	case s.block.Ledger.Paused:
 		return ir.Errorf(ir.CodePaused, "%s is paused; `hopgate ledger resume` lifts that", s.block.Ledger.Name)
 	case s.state.BacklogBytes+planBytes > s.block.Limits.BacklogBytes:
-		return ir.Errorf(ir.CodeBacklogFull, "%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
+		return ir.Errorf(ir.CodeBacklogFull,
+			"%s holds %d bytes of unsettled messages, its limit is %d; retry when they have settled",
 			s.block.Ledger.Name, s.state.BacklogBytes, s.block.Limits.BacklogBytes)
 	case !s.block.HasRulesV1():
 		backlog, total, limit := &s.shares.Backlog, s.state.BacklogBytes, s.block.Limits.BacklogBytes
@@ -156,7 +160,8 @@ func (s *Source) saveMessage(send *plannedSend) {
 		s.commitOrderedSend(send)
 	}
 	s.block.Emit(&event.Event{
-		Kind: event.Saved, ID: header.ID, Attempt: block.DescribeAttempt(packet), Message: block.DescribeMessage(header, packet),
+		Kind: event.Saved, ID: header.ID, Attempt: block.DescribeAttempt(packet),
+		Message:  block.DescribeMessage(header, packet),
 		IsPinned: len(group.Via) > 0 && s.block.HasRulesV3(),
 	})
 	s.retry.AddToGroup(&stream.GroupedStream, group, message, header.Deadline)
@@ -178,7 +183,9 @@ func (h *handlerSender) PlanSend(send ir.Send, payloadHash ir.Hash) (ir.MessageI
 func (h *handlerSender) CommitPlan() []ir.MessageID { return h.source.commitSends(&h.plan) }
 
 // SendForClient saves the message of send. isResending is ir.ProducerID.IsResending for the client's producer.
-func (s *Source) SendForClient(client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool) ([]ir.MessageID, *ir.Error) {
+func (s *Source) SendForClient(
+	client *registry.Client, send *ir.Send, payloadHash ir.Hash, isResending bool,
+) ([]ir.MessageID, *ir.Error) {
 	application, err := s.host.GetApplication(send.Application)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,8 @@ const maxDeferredAcknowledgementBytes = 64 << 20
 // getDeferredQueue returns the verified acknowledgements that wait for a block's budget. They keep their
 // order, because the acknowledgement of a probe implies that all before it have been applied.
 func (s *Source) getDeferredQueue(stream *outStream) statemachine.Queue {
-	return s.block.Store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination, stream.Stream.Application))
+	return s.block.Store.Queue(fmt.Sprintf("acknowledgements/%d/%s", stream.Stream.Destination,
+		stream.Stream.Application))
 }
 
 // ReceiveAcknowledgement applies a verified acknowledgement, and defers what exceeds the block's budget.

@@ -57,7 +57,8 @@ type Source struct {
 
 // Open returns the Source of state, and makes it the sender of host. retry must have no stream yet.
 func Open(
-	context *block.Context, tracker *restore.Tracker, table *links.Table, host *apphost.Host, retry *routegroup.Scheduler,
+	context *block.Context, tracker *restore.Tracker, table *links.Table, host *apphost.Host,
+	retry *routegroup.Scheduler,
 	state *State, shares *SendShares,
 ) *Source {
 	s := &Source{

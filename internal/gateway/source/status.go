@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// GetSourceStatus is that of inspect.Gateway.
+// GetSourceStatus implements the method of inspect.Gateway.
 func (s *Source) GetSourceStatus(id ir.MessageID) (inspect.SourceStatus, *ir.Error) {
 	stream, err := s.findOutStream(id)
 	if err != nil {
@@ -33,7 +33,7 @@ func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, s
 	if header := &status.Header; header.ChannelSequence > 1 {
 		channel := s.loadOutChannel(stream.Stream, header.Sender, header.Channel)
 		if channel.isClosed() && 0 < channel.last && channel.last < sequence {
-			// The source cancels such a message by itself: see cancelAfterFailure.
+			// The source cancels such a message by itself: see cancelAfterFailure in package backlog.
 			status.ChannelClosedBy, status.Cancelling = channel.last, false
 		}
 	}
@@ -50,8 +50,10 @@ func (s *Source) describeUnsettled(stream *outStream, group *routegroup.Group, s
 		status.Attempts = append(status.Attempts, last)
 	}
 	status.ExpectedBy = last.Time.Add(routing.GetFloor(s.block.Registry, last.Path))
-	status.SettleBy = last.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream, last.Path) + s.block.Ledger.FinalityDelay)
-	status.OverdueAt = message.First.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream, message.First.Path) + s.block.Ledger.FinalityDelay)
+	status.SettleBy = last.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream,
+		last.Path) + s.block.Ledger.FinalityDelay)
+	status.OverdueAt = message.First.Time.Add(s.retry.GetRoundTrip(&stream.GroupedStream,
+		message.First.Path) + s.block.Ledger.FinalityDelay)
 	if group.NoPath != nil {
 		status.NoPath = group.NoPath.Detail
 	}

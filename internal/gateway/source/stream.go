@@ -51,7 +51,8 @@ func (s *Source) findOutStream(id ir.MessageID) (*outStream, *ir.Error) {
 	stream := s.outStreams[id.Stream]
 	if stream == nil || id.Sequence == 0 || id.Sequence >= stream.GetNextSequence() ||
 		stream.Settled.FindUnknown(id.Sequence) != nil {
-		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", s.block.Ledger.Name, s.block.Registry.FormatMessageID(id))
+		return nil, ir.Errorf(ir.CodeUnknownMessage, "%s has saved no message %s", s.block.Ledger.Name,
+			s.block.Registry.FormatMessageID(id))
 	}
 	return stream, nil
 }

@@ -41,7 +41,7 @@ func (s *Source) recordStreamEnds(destination ir.LedgerID, incarnation ir.Incarn
 	s.state.StreamEnds[destination] = recorded
 }
 
-// GetStreamEnds is that of linkquery.Server.
+// GetStreamEnds implements the method of linkquery.Server.
 func (s *Source) GetStreamEnds(destination ir.LedgerID) ir.StreamEnds {
 	return s.state.StreamEnds[destination]
 }

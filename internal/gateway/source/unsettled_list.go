@@ -84,7 +84,7 @@ func (s *Source) startScan(
 	return scan, getSequence(rank)
 }
 
-// ReadUnsettledPage is that of inspect.Gateway. It merges one scan per stream.
+// ReadUnsettledPage implements the method of inspect.Gateway. It merges one scan per stream.
 func (s *Source) ReadUnsettledPage(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (page inspect.UnsettledPage) {
@@ -139,7 +139,7 @@ func (s *Source) ReadUnsettledPage(
 	return inspect.UnsettledPage{Statuses: page.Statuses}
 }
 
-// ListUnsettled is that of inspect.Gateway.
+// ListUnsettled implements the method of inspect.Gateway.
 func (s *Source) ListUnsettled(
 	after inspect.UnsettledCursor, limit int, filter inspect.UnsettledFilter, now ir.Time,
 ) (statuses []inspect.SourceStatus) {

@@ -13,11 +13,11 @@ import (
 )
 
 // AcknowledgementInterval is the least time between a stream's acknowledgements. Those of later
-// attempts follow within timerInterval, because the source waits for them. Each acknowledgement costs
+// attempts follow at the next timer, because the source waits for them. Each acknowledgement costs
 // signature checks on its whole path, and a longer interval delays outcome callbacks (journal/scheduling.md).
 const AcknowledgementInterval = 2 * ir.Second
 
-// GetAcknowledgementInterval adds at most a fortieth of the floor, which getRoundTrip allows for.
+// GetAcknowledgementInterval adds at most a fortieth of the floor, which the source's round trip allows for.
 // On a slow path, that saves acknowledgements at a small relative delay.
 func GetAcknowledgementInterval(current *registry.Registry, path ir.Path) ir.Duration {
 	return AcknowledgementInterval * (1 + routing.GetFloor(current, path)/(40*AcknowledgementInterval))
@@ -28,7 +28,8 @@ var DropNotice = ir.Outcome{Verdict: ir.VerdictDeferred, Result: []byte{1}}
 
 // IsDropNotice reports whether outcome is DropNotice under the rules of the current block.
 func IsDropNotice(context *block.Context, outcome ir.Outcome) bool {
-	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) && context.HasRulesV3()
+	return outcome.Verdict == DropNotice.Verdict && bytes.Equal(outcome.Result, DropNotice.Result) &&
+		context.HasRulesV3()
 }
 
 // MaxSequenceLead bounds a sequence by its stream's number of verdicts, which keeps the bitmaps dense.

@@ -9,7 +9,7 @@ import (
 	"github.com/fallowmere/hopgate/protocol"
 )
 
-// Relayers give a witness one checkpoint per witnessInterval. For the blocks after it, the witness retains the
+// Relayers give a witness one checkpoint per second. For the blocks after it, the witness retains the
 // statements that came with the other ledger's link transactions. One proposer can forge a claim, so a statement only
 // keeps a restarted ledger waiting: it never stops one that serves. lost_delivery.go has the exception.
 
@@ -183,19 +183,22 @@ func (e *Evidence) describeMissingBlock(statement ir.Statement) string {
 	case ir.Checkpoint:
 		// The height and the time identify a block, so another root for them is a forgery and no loss.
 		own, _ := e.chain.History.GetCheckpoint(stated.Height)
-		if stated.GetIncarnation() >= e.block.Ledger.Incarnation && own.Time != stated.Time && e.contradictsChain(stated) {
+		if stated.GetIncarnation() >= e.block.Ledger.Incarnation && own.Time != stated.Time &&
+			e.contradictsChain(stated) {
 			return fmt.Sprintf("at height %d, which the signers of a link have stated", stated.Height)
 		}
 	case ir.Cursor:
 		// Until a restored ledger accepts a batch, the cursor may be a late one of its previous incarnation.
 		acceptedAt := e.chain.Links.GetAcceptedAt(stated.Link)
 		if stated.Sequence > e.chain.Links.GetCursor(stated.Link) && acceptedAt >= e.restore.GetTime() {
-			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence, e.block.Registry.FormatLink(stated.Link))
+			return fmt.Sprintf("that consumed batch %d of %s", stated.Sequence,
+				e.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.OutboxStart:
 		firstSequence, _ := e.chain.Links.GetOutboxStart(stated.Link)
 		if stated.Sequence > firstSequence {
-			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1, e.block.Registry.FormatLink(stated.Link))
+			return fmt.Sprintf("that released batch %d of %s", stated.Sequence-1,
+				e.block.Registry.FormatLink(stated.Link))
 		}
 	case ir.StreamEnds:
 		for _, end := range stated.Ends {

@@ -53,7 +53,9 @@ type Evidence struct {
 }
 
 // NewEvidence returns the Evidence of state, in a process that started with the registry started.
-func NewEvidence(context *block.Context, tracker *restore.Tracker, chain Chain, started *registry.Registry, state *State) *Evidence {
+func NewEvidence(
+	context *block.Context, tracker *restore.Tracker, chain Chain, started *registry.Registry, state *State,
+) *Evidence {
 	return &Evidence{block: context, restore: tracker, chain: chain, started: started, state: state}
 }
 

@@ -64,7 +64,8 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 		class := &earlier.BeforeLongOutages[min(bits.Len64(uint64(gap/(4*minGapDuration))), longOutageClassCount-1)]
 		*class = collections.AppendBounded(*class, s.encodeDelivery(), maxEarlierDeliveryCount)
 	case gap >= minGapDuration:
-		earlier.BeforeOutages = collections.AppendBounded(earlier.BeforeOutages, s.encodeDelivery(), maxEarlierDeliveryCount)
+		earlier.BeforeOutages = collections.AppendBounded(earlier.BeforeOutages, s.encodeDelivery(),
+			maxEarlierDeliveryCount)
 	case next.Time.Sub(s.Time) >= minRestartGap:
 		earlier.BeforeGaps = collections.AppendBounded(earlier.BeforeGaps, s.encodeDelivery(), maxEarlierDeliveryCount)
 	}

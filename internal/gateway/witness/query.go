@@ -162,7 +162,7 @@ func (e *Evidence) AnswerWitnessQuery(encoded []byte) (transactions [][]byte) {
 	return append(transactions, e.ListWitnessedCheckpoints(query.ledger)...)
 }
 
-// ListWitnessedCheckpoints is that of linkquery.Server.
+// ListWitnessedCheckpoints implements the method of linkquery.Server.
 func (e *Evidence) ListWitnessedCheckpoints(id ir.LedgerID) [][]byte {
 	if id == e.block.LedgerID {
 		return nil
@@ -186,7 +186,8 @@ func (e *Evidence) CheckWitnessAnswer(transactions [][]byte) *ir.Error {
 		case *ir.RevisionTransaction:
 			isInstalled := func(known []byte) bool { return bytes.Equal(known, transaction.Revision) }
 			if !slices.ContainsFunc(e.block.Registry.Revisions(), isInstalled) {
-				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet", e.block.Registry.Revision())
+				return ir.Errorf(ir.CodeUnavailable, "the revisions after %d are not final yet",
+					e.block.Registry.Revision())
 			}
 		case *ir.CheckpointTransaction:
 			epoch := transaction.Certificate.Epoch

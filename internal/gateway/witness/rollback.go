@@ -75,7 +75,7 @@ func (e *Evidence) IsStopped() bool {
 	return len(e.state.Rollbacks) > 0 || e.state.IsSuperseded || e.block.IsIncarnationEnded
 }
 
-// CheckRollback is that of inspect.Gateway.
+// CheckRollback implements the method of inspect.Gateway.
 func (e *Evidence) CheckRollback() *ir.Error {
 	switch {
 	case e.state.IsSuperseded:
@@ -84,7 +84,8 @@ func (e *Evidence) CheckRollback() *ir.Error {
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d, of which %[3]s "+
 			"accepted a batch; run `hopgate ledger restore %[1]s` or, only if %[1]s has its current disks, "+
 			"`hopgate ledger skip-witness %[3]s --ledger %[1]s`",
-			e.block.Ledger.Name, e.state.Rollbacks[0].Checkpoint.Height, e.block.Registry.GetLedgerName(e.GetStoppingWitness()))
+			e.block.Ledger.Name, e.state.Rollbacks[0].Checkpoint.Height,
+			e.block.Registry.GetLedgerName(e.GetStoppingWitness()))
 	case len(e.state.Rollbacks) > 0:
 		evidence := e.state.Rollbacks[0]
 		return ir.Errorf(ir.CodeRolledBack, "%[1]s is stopped: it lacks the block at height %[2]d that its validators "+
