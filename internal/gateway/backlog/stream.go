@@ -51,15 +51,14 @@ func (s *SavedStream) CountSavedAbove(offset uint64) uint64 {
 	return s.messages.getIndex(s.messages.Next()) - s.messages.getIndex(offset+1)
 }
 
-// AppendMessage saves message, which has the next sequence and a path with floor. It returns buffer for reuse.
-func (s *SavedStream) AppendMessage(message *Message, floor ir.Duration, buffer []byte) []byte {
-	record := message.appendRecord(buffer[:0])
+// AppendMessage saves message, which has the next sequence and a path with floor.
+func (s *SavedStream) AppendMessage(message *Message, floor ir.Duration) {
+	s.block.Record = message.appendRecord(s.block.Record[:0])
 	if 2*floor < statemachine.MaxDerivedAge {
-		new(persist.PayloadAppender).AppendRecord(s.messages.records, record, message.Payload)
+		new(persist.PayloadAppender).AppendRecord(s.messages.records, s.block.Record, message.Payload)
 	} else {
-		s.messages.Append(record)
+		s.messages.Append(s.block.Record)
 	}
-	return record
 }
 
 // Settle records the verdict of an unsettled message. ReleaseSettled frees its record.

@@ -29,9 +29,6 @@ type Log struct {
 	checkpoints, events, records statemachine.Queue
 	// recordCheckpoints ends with the checkpoint of the last history record, and retains one more than records.
 	recordCheckpoints statemachine.Queue
-	// record and encoder are reused to encode what a queue copies at once.
-	record  []byte
-	encoder ir.Encoder
 }
 
 // Open returns the Log in the store of context.
@@ -59,9 +56,9 @@ func (l *Log) GetFirstRecordIndex() uint64 { return l.records.First() }
 
 // AppendRecord stores the decisions of the current block, and returns their stored index.
 func (l *Log) AppendRecord(history *ir.History) uint64 {
-	l.record = l.encoder.AppendHistory(l.record[:0], history)
-	historyIndex := l.records.AppendDerived(l.record, statemachine.Derivation{Sources: l.encoder.GetSources()})
-	l.encoder.Reset()
+	l.block.Record = l.block.Encoder.AppendHistory(l.block.Record[:0], history)
+	historyIndex := l.records.AppendDerived(l.block.Record, statemachine.Derivation{Sources: l.block.Encoder.GetSources()})
+	l.block.Encoder.Reset()
 	if l.block.HasRulesV4() {
 		l.recordCheckpoints.Append(history.Checkpoint.Encode())
 	}

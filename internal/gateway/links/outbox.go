@@ -66,11 +66,12 @@ func (t *Table) EnqueuePacket(packet *ir.Packet) {
 	link.packets = append(link.packets, packet)
 }
 
-// MakeBatches turns the block's packets into deliveries, which the caller seals and passes to StoreBatches.
+// MakeBatches turns the block's packets into deliveries, which the caller seals and passes to StoreBatches. Their
+// bodies are in the block's Encoder until then.
 func (t *Table) MakeBatches() (deliveries []*ir.Delivery) {
 	for _, link := range t.state.Outbound {
 		if len(link.packets) > 0 {
-			deliveries = t.encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
+			deliveries = t.block.Encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)
 			link.Packets += uint64(len(link.packets))
 			link.packets = collections.ResetSlice(link.packets)
 		}
@@ -83,12 +84,12 @@ func (t *Table) StoreBatches(deliveries []*ir.Delivery) {
 	for _, delivery := range deliveries {
 		t.appendBatch(delivery, t.block.Registry.GetProfile(delivery.Link).Link.ChallengeWindow)
 	}
-	t.encoder.Reset()
+	t.block.Encoder.Reset()
 }
 
 // appendBatch stores delivery, and points its Body to the stored copy, which outlives the block.
 func (t *Table) appendBatch(delivery *ir.Delivery, age ir.Duration) {
-	t.record = delivery.Append(t.record[:0])
+	t.block.Record = delivery.Append(t.block.Record[:0])
 	l := t.outbound[delivery.Link]
 	l.timestamps.Append(persist.EncodeFields(delivery.Checkpoint.Height, uint64(delivery.Checkpoint.Time)))
 	var index uint64
@@ -96,9 +97,9 @@ func (t *Table) appendBatch(delivery *ir.Delivery, age ir.Duration) {
 		age = max(age, delivery.Checkpoint.Time.Sub(l.OldestTime))
 	}
 	if age < statemachine.MaxDerivedAge {
-		index = l.batches.AppendDerived(t.record, statemachine.Derivation{Sources: delivery.GetSources()})
+		index = l.batches.AppendDerived(t.block.Record, statemachine.Derivation{Sources: delivery.GetSources()})
 	} else {
-		index = l.batches.Append(t.record)
+		index = l.batches.Append(t.block.Record)
 	}
 	if index == l.batches.First() {
 		l.OldestHeight = delivery.Checkpoint.Height

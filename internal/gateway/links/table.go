@@ -25,9 +25,6 @@ type Table struct {
 	// outbound and inbound index state.
 	outbound map[ir.LinkID]*outboundLink
 	inbound  map[ir.LinkID]*inboundLink
-	// record and encoder are reused to encode what a queue copies at once.
-	record  []byte
-	encoder ir.Encoder
 }
 
 // Open returns the Table of state.

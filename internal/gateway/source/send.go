@@ -147,7 +147,7 @@ func (s *Source) saveMessage(send *plannedSend) {
 		},
 	}
 	s.markRestart(stream)
-	s.record = stream.AppendMessage(message, group.Route.Floor, s.record)
+	stream.AppendMessage(message, group.Route.Floor)
 	if !s.block.HasRulesV3() {
 		s.chargeSendRate(group.Owner)
 	}

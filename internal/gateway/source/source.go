@@ -48,8 +48,6 @@ type Source struct {
 	// outStreams indexes state.
 	outStreams map[ir.Stream]*outStream
 
-	// record is reused to encode what a queue copies at once.
-	record []byte
 	// clientSends is the memory of the plan of a client's send.
 	clientSends [1]plannedSend
 	bottlenecks bottleneckCache
