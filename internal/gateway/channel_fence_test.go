@@ -135,3 +135,26 @@ func TestOrderedSendInFlightDoesNotSkipOneThatARestoreRefused(t *testing.T) {
 		expectCode(t, results[index].Err, expected)
 	}
 }
+
+func TestPermanentRefusalFencesItsChannelFromRulesVersion4(t *testing.T) {
+	t.Parallel()
+	for rulesVersion, expected := range map[uint32]ir.Code{3: "", 4: ir.CodePaused} {
+		t.Run(strconv.Itoa(int(rulesVersion)), func(t *testing.T) {
+			f := newFixtureWithRules(t, rulesVersion)
+			valid, invalid, other := newSend(hub), newSend(hub), newSend(hub)
+			valid.Ordered, invalid.Ordered, invalid.Timeout, other.Ordered, other.Channel = true, true, 1, true, "other"
+			results := f.submitHeavy(ir.ClientTransaction{
+				Sequence: 1, Operations: []ir.Operation{valid, invalid, other, newSend(hub)},
+			}).Results
+			for index, code := range []ir.Code{"", ir.CodeDeadlineTooShort, "", ""} {
+				expectCode(t, results[index].Err, code)
+			}
+			// Sequence 3 acknowledges the permanent refusal, but not the transient one of sequence 2.
+			for acknowledged, code := range []ir.Code{expected, expected, ""} {
+				expectCode(t, f.submitHeavy(ir.ClientTransaction{
+					Sequence: 2 + uint64(acknowledged), Acknowledged: uint64(acknowledged), Operations: []ir.Operation{valid},
+				}).Results[0].Err, code)
+			}
+		})
+	}
+}

@@ -20,11 +20,15 @@ const (
 // sends, so that the producer's repeats get their IDs in the original order.
 const linkShareFenceCode ir.Code = "link_share"
 
+// permanentFenceCode marks the fence of a permanent refusal until it has refused a send. That send may be valid, so
+// it gets a transient refusal, which the fence then stands for: a producer may ignore a permanent one.
+const permanentFenceCode ir.Code = "permanent"
+
 var errLinkShareFence = ir.Errorf(ir.CodeRateLimited,
 	ir.LinkSharePrefix+"an earlier message was refused; send that one again first")
 
-// channelFence keeps a producer's ordered messages from skipping one that got a transient refusal. It refuses those
-// that were signed before the producer had that refusal: it lasts until a transaction acknowledges sequence.
+// channelFence keeps a producer's ordered messages from skipping a refused one. It refuses those that were signed
+// before the producer had that refusal: it lasts until a transaction acknowledges sequence.
 type channelFence struct {
 	// channel is the result of encodeFencedChannel or encodeFencedStream, or empty for all channels.
 	channel  string
@@ -49,19 +53,22 @@ func (f *channelFences) removeAcknowledged(acknowledged uint64) {
 	*f = slices.DeleteFunc(*f, func(fence channelFence) bool { return fence.sequence <= acknowledged })
 }
 
-// checkOperation refuses a send that a fence covers, with the code of the first refusal.
-func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
+// checkOperation refuses a send, of the transaction with sequence, with the code of the first fence that covers it.
+func (f *channelFences) checkOperation(operation ir.Operation, sequence uint64) *ir.Error {
 	send, isSend := operation.(*ir.Send)
 	if len(*f) == 0 || !isSend {
 		return nil
 	}
 	channel, stream := encodeFencedChannel(send), encodeFencedStream(send)
-	for _, fence := range *f {
-		switch {
+	for index := range *f {
+		switch fence := &(*f)[index]; {
 		case fence.channel != channel && fence.channel != stream && fence.channel != "":
 		case fence.code == linkShareFenceCode:
 			return errLinkShareFence
 		case send.Ordered:
+			if fence.code == permanentFenceCode {
+				fence.code, fence.sequence = ir.CodePaused, sequence
+			}
 			return ir.Errorf(fence.code,
 				ir.NotRunPrefix+"an earlier ordered message was refused; send that one again first")
 		}
@@ -69,16 +76,18 @@ func (f *channelFences) checkOperation(operation ir.Operation) *ir.Error {
 	return nil
 }
 
-// recordRefusal adds a fence if operation, of the transaction with sequence, is ordered and refusal stops its
-// channel, or if a link's share refused it.
+// recordRefusal adds a fence if operation, of the transaction with sequence, is an ordered send, or if a link's
+// share refused it.
 func (f *channelFences) recordRefusal(operation ir.Operation, sequence uint64, refusal *ir.Error) {
 	send, isSend := operation.(*ir.Send)
-	if !isSend || !refusal.StopsOrderedChannel() || !send.Ordered && !refusal.IsLinkShareRefusal() {
+	if !isSend || !send.Ordered && !refusal.IsLinkShareRefusal() {
 		return
 	}
 	fence := channelFence{sequence: sequence, code: refusal.Code}
 	if refusal.IsLinkShareRefusal() {
 		fence.code = linkShareFenceCode
+	} else if !refusal.StopsOrderedChannel() {
+		fence.code = permanentFenceCode
 	}
 	if len(*f) < maxChannelFences && fence.code != linkShareFenceCode {
 		fence.channel = encodeFencedChannel(send)

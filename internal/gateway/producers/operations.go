@@ -27,7 +27,7 @@ func (t *Table) applyOperations(
 	t.block.Work.TransactionLimit = t.block.Work.GetUsed() + maxTransactionWork
 	for index, operation := range operations {
 		result := &results[index]
-		switch result.Err = fences.checkOperation(operation); {
+		switch result.Err = fences.checkOperation(operation, transaction.Sequence); {
 		case result.Err != nil:
 			t.block.Work.AddWork(operationWork)
 			continue
@@ -40,7 +40,7 @@ func (t *Table) applyOperations(
 			*result = run(index)
 			size += getResultSize(result)
 		}
-		if result.Err != nil && t.block.HasRulesV3() {
+		if result.Err != nil && (t.block.HasRulesV4() || t.block.HasRulesV3() && result.Err.StopsOrderedChannel()) {
 			fences.recordRefusal(operation, transaction.Sequence, result.Err)
 		}
 	}
