@@ -138,7 +138,7 @@ func (b *batch) sendLine(ctx context.Context, text []byte, line *pendingLine) er
 		if last := b.lastUnkeyedLines[source]; last != nil && message.IdempotencyKey != "" {
 			<-last.finished // The line must not overtake earlier ones without a key. An interruption finishes them.
 		}
-		if err := b.stops.checkChannel(channel, message.IdempotencyKey != ""); err != nil {
+		if err := b.stops.checkChannel(channel); err != nil {
 			return err
 		}
 	}

@@ -24,15 +24,11 @@ type channelStops struct {
 	unattributed error
 }
 
-// checkChannel returns the error of an ordered line of channel, or nil. A line whose channel is unknown stops only
-// the lines with a key, which a repeat of the corrected file would otherwise save out of order.
-func (s *channelStops) checkChannel(channel channelKey, hasKey bool) error {
+// checkChannel returns the error of an ordered line of channel, or nil.
+func (s *channelStops) checkChannel(channel channelKey) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.first[channel]; err != nil || !hasKey {
-		return err
-	}
-	return s.unattributed
+	return cmp.Or(s.first[channel], s.unattributed)
 }
 
 // recordFailure stops each ordered channel to which text, the line with number and err, may

@@ -92,18 +92,18 @@ func checkJourney(t *testing.T, network *testnet.Network) {
 
 func checkBatch(t *testing.T, network *testnet.Network) {
 	const validCount = 2500
-	input := "\ufeff" + `{"source":"B","destination":"A","payload":"x","chanel":"c"}` + "\r\n\r\n" + `{"source":"Z","destination":"A","payload":"x"}` + "\r\n"
+	input := "\ufeff" + `{"source":"B","destination":"A","payload":"x","timeout_ms":1}` + "\r\n\r\n" + `{"source":"Z","destination":"A","payload":"x"}` + "\r\n"
 	for index := range validCount {
 		input += fmt.Sprintf(`{"source":"B","destination":"A","payload":"%d","ordered":true,"channel":"c","path":["B","X","A"]}`+"\r\n", index)
 	}
-	result := network.RunWithInput(input+`{"source":"B","destination":"A","payload":"x","timeout_ms":1}`, "send", "--batch", "-", "--json")
+	result := network.RunWithInput(input+`{"source":"B","destination":"A","payload":"x","chanel":"c"}`, "send", "--batch", "-", "--json")
 	lines := strings.Split(strings.TrimSpace(result.Stdout), "\n")
 	if expectFailure(t, result, 1, "3 of 2503"); len(lines) != validCount+3 {
 		t.Fatalf("the batch printed %d lines", len(lines))
 	}
-	expectText(t, lines[0], `line 1: invalid_argument: unknown field \"chanel\"`)
+	expectText(t, lines[0], "line 1: deadline_too_short")
 	expectText(t, lines[1], "line 3: unknown_ledger")
-	expectText(t, lines[validCount+2], "deadline_too_short")
+	expectText(t, lines[validCount+2], `line 2504: invalid_argument: unknown field \"chanel\"`)
 	follower := network.NewCommand(t.Context(), "inbox", "--ledger", "A", "--follow", "--json")
 	output, err := follower.StdoutPipe()
 	if err != nil || follower.Start() != nil {

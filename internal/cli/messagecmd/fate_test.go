@@ -65,10 +65,16 @@ func checkBadKeyedLines(t *testing.T, network *testnet.Network) {
 		}
 	}
 	const unkeyed = `{"source":"X","destination":"B","ordered":%t,"channel":"unkeyed","payload":"x","timeout_ms":%d}` + "\n"
-	input := fmt.Sprintf(unkeyed, true, 5184000000) + fmt.Sprintf(unkeyed, true, 60000) + fmt.Sprintf(unkeyed, false, 60000)
-	output := network.RunWithInput(input, "send", "--batch", "-").Stdout
-	if !strings.Contains(output, "line 2: invalid_argument: not sent, because line 1") || strings.Count(output, "X/B/inbox/") != 1 {
-		t.Errorf("without keys the output is %q, expected only the unordered line to be saved", output)
+	for badLine, expectedText := range map[string]string{
+		fmt.Sprintf(unkeyed, true, 5184000000):                         "line 2: invalid_argument: not sent, because line 1",
+		strings.Replace(fmt.Sprintf(unkeyed, true, 60000), "}", "", 1): "line 2: invalid_argument: not sent, because line 1",
+		fmt.Sprintf(unkeyed, true, 1):                                  "line 2: deadline_too_short: not sent, because",
+	} {
+		input := badLine + fmt.Sprintf(unkeyed, true, 60000) + fmt.Sprintf(unkeyed, false, 60000)
+		output := network.RunWithInput(input, "send", "--batch", "-").Stdout
+		if !strings.Contains(output, expectedText) || strings.Count(output, "X/B/inbox/") != 1 {
+			t.Errorf("after %q the output is %q, expected only the unordered line to be saved", badLine, output)
+		}
 	}
 }
 
