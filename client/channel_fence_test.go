@@ -21,7 +21,7 @@ type stoppedProducer struct {
 
 // startStoppedProducer makes the ledger refuse m1 with code while m2 is in flight. The transaction of m2 gets
 // secondFault, but only after the producer has abandoned it.
-func startStoppedProducer(t *testing.T, code ir.Code, secondFault fault) stoppedProducer {
+func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secondFault fault) stoppedProducer {
 	var original ir.ProducerID
 	var isAbandoned atomic.Bool
 	hasSecond, transmitted := false, make(chan struct{})
@@ -41,6 +41,7 @@ func startStoppedProducer(t *testing.T, code ir.Code, secondFault fault) stopped
 		hasSecond = true
 		return fault{disconnect: true, drop: true}
 	})
+	ledger.rulesVersion.Store(rulesVersion)
 	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
 	first := startOrderedSend(t, producer, "m1")
 	<-transmitted
@@ -66,7 +67,7 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
-			s := startStoppedProducer(t, code, fault{operationRefusal: code})
+			s := startStoppedProducer(t, 3, code, fault{operationRefusal: code})
 			expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
 			if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
 				t.Fatalf("the error of m3 is %v, expected one without an effect", err)
@@ -77,12 +78,44 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	}
 }
 
+func TestPermanentRefusalExcludesTheMessagesInFlightFromRulesVersion4(t *testing.T) {
+	t.Parallel()
+	s := startStoppedProducer(t, 4, ir.CodeNoPath, fault{operationRefusal: ir.CodePaused})
+	expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
+	s.savePayloads(t, "m1", "m2")
+	expectPayloads(t, s.ledger, "m1", "m2")
+}
+
+func TestMessageInFlightBehindAPermanentRefusalHasAnUnknownFateUnderRulesVersion3(t *testing.T) {
+	t.Parallel()
+	expectUnknownFate(t, startStoppedProducer(t, 3, ir.CodeNoPath, fault{}).secondErr)
+}
+
+// The ledger answers no transaction. Its heartbeats have the revision of the client, with rules version 3 or later.
+func TestReplicaThatReportsNoRulesVersionGetsSeveralMessagesInFlight(t *testing.T) {
+	hasSecond, signalSecond := context.WithTimeout(t.Context(), time.Minute)
+	defer signalSecond()
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if transaction.Sequence > 1 || len(transaction.Operations) > 1 {
+			signalSecond()
+		}
+		return fault{omitsAnswer: true}
+	})
+	ledger.omitsRulesVersion.Store(true)
+	producer := newProducer(t, sdk, client.ProducerOptions{})
+	startOrderedSend(t, producer, "m1")
+	startOrderedSend(t, producer, "m2")
+	if <-hasSecond.Done(); !errors.Is(hasSecond.Err(), context.Canceled) {
+		t.Error("m2 was not transmitted before the answer to m1")
+	}
+}
+
 func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
 	t.Parallel()
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
-			s := startStoppedProducer(t, ir.CodePaused, fault{refusal: code})
+			s := startStoppedProducer(t, 3, ir.CodePaused, fault{refusal: code})
 			s.savePayloads(t, "m1", "m2")
 			expectPayloads(t, s.ledger, "m1", "m2")
 		})

@@ -6,13 +6,25 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // This file connects the operations of a producer with keepsChannelOrder to the state machines of their channels.
 // The methods of Producer need its mutex.
 
-// minRulesVersionWithFences is the first in which a ledger refuses a producer's messages behind a refused one.
+// minRulesVersionWithFences is the first in which a ledger refuses a producer's messages behind one with a transient
+// refusal. The next version does so after any refusal.
 const minRulesVersionWithFences = 3
+
+// hasLedgerFences reports whether heartbeat proves minRulesVersionWithFences. A replica of an earlier release reports
+// only its revision, and the client's registry can be ahead of that.
+func (p *Producer) hasLedgerFences(heartbeat *hopgatev1.SubmitStreamResponse) bool {
+	if heartbeat.RulesVersion > 0 {
+		return heartbeat.RulesVersion >= minRulesVersionWithFences
+	}
+	current := p.client.Registry()
+	return heartbeat.Revision >= current.Revision() && current.GetLedger(p.ledger).HasRulesV3()
+}
 
 // acceptInOrder adds accepted, the next operation, to its ordered channel, or returns that channel's error.
 func (p *Producer) acceptInOrder(accepted *operation) error {
@@ -45,6 +57,7 @@ func (p *Producer) admitOperation(queued *operation) bool {
 	p.withChannel(queued, func() {
 		if isAdmitted, _ = queued.message.Admit(); isAdmitted {
 			queued.message.Transmit(p.hasFences)
+			queued.hasRulesV4 = p.ledgerScope.isSet
 		} else {
 			queued.channel.expediteResend()
 		}
@@ -71,13 +84,19 @@ func (p *Producer) getChannelError(queued *operation) (err *ir.Error) {
 	return err
 }
 
-// finishOperation sets the arguments of the callback of final. An error without an effect stops its channel, unless it
-// is the ledger's permanent refusal of that message.
+// finishOperation sets the arguments of the callback of final. An error without an effect stops its channel.
 func (p *Producer) finishOperation(final *operation, result ir.OperationResult, err error) {
 	final.result, final.err, final.isFinal = result, err, true
-	if err != nil && !errors.Is(err, ErrUnknownFate) && (result.Err == nil || result.Err.StopsOrderedChannel()) {
-		p.withChannel(final, func() { final.message.Fail(ir.AsError(err, ir.CodeInternal)) })
+	if err == nil || errors.Is(err, ErrUnknownFate) {
+		return
 	}
+	p.withChannel(final, func() {
+		if result.Err != nil && final.message.IsFenced() {
+			final.err = final.message.GetStopError() // The refusal of a fence does not name its cause.
+		}
+		excludesSuccessors := final.hasRulesV4 || result.Err == nil || result.Err.StopsOrderedChannel()
+		final.message.Fail(ir.AsError(err, ir.CodeInternal), excludesSuccessors)
+	})
 }
 
 // recordAnswer finishes the operations of answered, except those that a rate limit makes the producer send again.
@@ -92,7 +111,7 @@ func (p *Producer) recordAnswer(answered *transaction) {
 		case ir.GetCode(err) == ir.CodeRateLimited && (isOrdered || t.hasLinkShareRefusal):
 			t.addRefused(key, final, result.Err)
 			continue
-		case isOrdered && result.Err.StopsOrderedChannel():
+		case isOrdered && err != nil:
 			t.isDraining = !p.options.ContinueAfterRefusal
 		case isOrdered && err == nil && t.channels[key]:
 			// Only with ContinueAfterRefusal and without fences. A repeat of the refused messages would reverse the order.

@@ -31,10 +31,12 @@ func TestNoPayloadResumesAStoppedChannel(t *testing.T) {
 	}
 }
 
-func TestPermanentRefusalOfAMessageStopsNoChannel(t *testing.T) {
+func TestPermanentRefusalOfAMessageStopsItsChannel(t *testing.T) {
 	ledger, sdk := startLedgerWithFirstFault(t, fault{operationRefusal: ir.CodeTooLarge})
 	producer := newProducer(t, sdk, client.ProducerOptions{})
 	expectNoEffect(t, <-startOrderedSend(t, producer, "large"), ir.CodeTooLarge)
+	expectNoEffect(t, <-startOrderedSend(t, producer, "early"), ir.CodeTooLarge)
+	mustSucceed(t, producer.Flush(t.Context()))
 	mustSucceed(t, <-startOrderedSend(t, producer, "small"))
 	expectPayloads(t, ledger, "small")
 }

@@ -53,6 +53,8 @@ type fakeLedger struct {
 	timeMs atomic.Uint64
 	// incarnation and rulesVersion are in every heartbeat. The default of rulesVersion is 3.
 	incarnation, rulesVersion atomic.Uint32
+	// omitsRulesVersion makes the heartbeats those of a replica of 635ed7f.
+	omitsRulesVersion atomic.Bool
 	// omitsHeartbeats limits new streams to their first heartbeat.
 	omitsHeartbeats atomic.Bool
 	streamCount     atomic.Int64
@@ -131,6 +133,9 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 	}
 	sendResponse := func(response *hopgatev1.SubmitStreamResponse) error {
 		response.Incarnation, response.RulesVersion = l.incarnation.Load(), cmp.Or(l.rulesVersion.Load(), 3)
+		if l.omitsRulesVersion.Load() {
+			response.RulesVersion = 0
+		}
 		return stream.Send(response)
 	}
 	for response := (&hopgatev1.SubmitStreamResponse{TimeMs: l.timeMs.Load()}); sendResponse(response) == nil; {

@@ -28,8 +28,8 @@ type ProducerOptions struct {
 	// ir.CodeRateLimited while the ledger refuses this producer's transactions. It bounds the backlog
 	// of an open-loop sender. It is off because buffering hides a short overload (journal/overload.md).
 	RefuseWhenOverloaded bool
-	// ContinueAfterRefusal lets an ordered channel continue past a message that failed with a transient
-	// refusal. It suits a sender whose messages supersede each other. It is off because the gap cannot be
+	// ContinueAfterRefusal lets an ordered channel continue past a message that failed without an
+	// effect. It suits a sender whose messages supersede each other. It is off because the gap cannot be
 	// repaired (journal/link-rate-limit-skips-ordered-messages.md).
 	ContinueAfterRefusal bool
 	// StallTimeout, plus the ledger's finality delay, is how long the producer tries a ledger that
@@ -56,6 +56,8 @@ type operation struct {
 	// channel and message are set for an ordered message of a producer with keepsChannelOrder.
 	channel *channelEntry
 	message ordering.Message
+	// hasRulesV4 is set if the ledger had reported that version before the last transaction with message.
+	hasRulesV4 bool
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
 	pendingGroup *sync.WaitGroup
 	// result and err are the arguments of done once isFinal is set.
@@ -155,8 +157,8 @@ func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options Produ
 // they must not wait for this producer. ctx bounds only the wait for buffer space.
 //
 // A rate limit delays an ordered message. If one fails without an effect, for example with ir.CodeBacklogFull,
-// ir.CodePaused or ir.CodeRolledBack, the later messages of its channel fail with the same code until the caller calls
-// Flush. Only the ledger's permanent refusal of the message itself, such as ir.CodeNoPath, stops no channel.
+// ir.CodePaused or ir.CodeNoPath, the later messages of its channel fail with the same code until the caller calls
+// Flush. Below rules version 4, those in flight behind a permanent refusal can still be saved.
 func (p *Producer) Send(ctx context.Context, message Message, done func(ir.MessageID, error)) error {
 	if message.IdempotencyKey != "" {
 		return ir.Errorf(ir.CodeInvalidArgument, "a Producer does not accept a message with an IdempotencyKey; use Client.Send")

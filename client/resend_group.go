@@ -93,7 +93,8 @@ func (c *Client) runResendGroup(ledger ir.LedgerID, group *resendGroup) {
 	builder := c.newProducer(ledger, newProducerID(), ProducerOptions{}) // It does not run.
 	backoff := maxResendDelay
 	for running := c.resends.takeAdded(ledger, group, nil); len(running) > 0; {
-		builder.queue = nil
+		sample := c.getIncarnationSample(ledger) // builder receives no heartbeat.
+		builder.queue, builder.ledgerScope = nil, scope{isSet: sample.acceptsScopes, incarnation: sample.incarnation}
 		for _, resend := range running {
 			builder.queue = append(builder.queue, resend.messages[:resend.batchLength]...)
 			c.channels.updateChannel(resend.key, func(entry *channelEntry) { resend.attempt = entry.BeginAttempt() })

@@ -189,3 +189,28 @@ func TestProducerDoesNotStallBehindAResendThatSavesMessages(t *testing.T) {
 	mustSucceed(t, <-startOrderedSend(t, producer, "m2"))
 	expectPayloads(t, ledger, append(slices.Repeat([]string{"m1"}, messageCount), "m2")...)
 }
+
+// A ledger that was restored under rules version 4 refuses each new producer without a scope.
+func TestResendOfAnUnknownFateSignsTheIncarnation(t *testing.T) {
+	t.Parallel()
+	var original ir.ProducerID
+	var isHealed atomic.Bool
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		switch original = cmp.Or(original, transaction.Producer); {
+		case !isHealed.Load():
+			return fault{disconnect: true, drop: true}
+		case transaction.Producer == original:
+			return fault{operationRefusal: ir.CodeRateLimited}
+		case !transaction.IsScoped || transaction.Incarnation != 1:
+			return fault{refusal: ir.CodeRolledBack}
+		}
+		return fault{}
+	})
+	ledger.rulesVersion.Store(4)
+	ledger.incarnation.Store(1)
+	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
+	expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))
+	isHealed.Store(true)
+	sdk.WaitForRecoveries()
+	expectPayloads(t, ledger, "m1")
+}

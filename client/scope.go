@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
+	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // maxReportAge is how long a report gives the incarnation of new keys. A restore takes longer.
@@ -25,14 +26,17 @@ type ledgerReport interface {
 
 // incarnationSample is the incarnation that a ledger reported.
 type incarnationSample struct {
-	incarnation ir.Incarnation
-	receivedAt  time.Time
+	incarnation   ir.Incarnation
+	acceptsScopes bool
+	receivedAt    time.Time
 }
+
+func acceptsScopes(report ledgerReport) bool { return report.GetRulesVersion() >= 4 }
 
 func (c *Client) recordReport(ledger ir.LedgerID, report ledgerReport) {
 	c.clocks.recordTime(ledger, report.GetTimeMs())
 	if report.GetRulesVersion() > 0 { // A replica of an earlier release reports no incarnation.
-		c.incarnations.Store(ledger, incarnationSample{ir.Incarnation(report.GetIncarnation()), time.Now()})
+		c.incarnations.Store(ledger, incarnationSample{ir.Incarnation(report.GetIncarnation()), acceptsScopes(report), time.Now()})
 	}
 }
 
@@ -43,14 +47,14 @@ func (c *Client) getIncarnationSample(ledger ir.LedgerID) incarnationSample {
 }
 
 // recordHeartbeat handles the time, the incarnation and the rules version of a heartbeat.
-func (p *Producer) recordHeartbeat(heartbeat ledgerReport) {
+func (p *Producer) recordHeartbeat(heartbeat *hopgatev1.SubmitStreamResponse) {
 	p.client.recordReport(p.ledger, heartbeat)
 	// A replica of an earlier release reports no incarnation.
 	incarnation := max(ir.Incarnation(heartbeat.GetIncarnation()), p.client.Registry().GetLedger(p.ledger).Incarnation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasFences = p.hasFences || heartbeat.GetRulesVersion() >= minRulesVersionWithFences
-	p.ledgerScope = scope{isSet: heartbeat.GetRulesVersion() >= 4, incarnation: incarnation}
+	p.hasFences = p.hasFences || p.hasLedgerFences(heartbeat)
+	p.ledgerScope = scope{isSet: acceptsScopes(heartbeat), incarnation: incarnation}
 }
 
 // fetchIncarnation returns the incarnation for a new key: the current one if the ledger answers, or else the last known.

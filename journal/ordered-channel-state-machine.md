@@ -42,6 +42,8 @@ The bit alone is not enough: m1 may be applied before the upgrade and answered a
 
 ## Options not taken
 
+The last two were [taken later](permanent-refusals-fence-a-channel.md), and so was the inference from revisions, for replicas that report no version.
+
 - **Make every refused unknown fate a gap.** That deletes the resends, about 250 lines. But each outage that ends in `paused` or `rate_limited` would need a person, and programs rely on the documented resend.
 - **Stop a channel for all senders.** The messages in flight of a second producer are not fenced, so the client could not tell their fate, and two producers would resume each other's channels.
 - **Stop at a permanent refusal.** The ledger adds no fence for one, so the messages in flight are saved anyway. It needs a new ledger rule, under which producers of earlier SDKs would lose valid messages behind an invalid one.

@@ -87,12 +87,17 @@ func (m Message) Transmit(hasFences bool) {
 	}
 }
 
-// Fail stops the channel behind m, which had no effect because of cause and may succeed later.
-func (m Message) Fail(cause *ir.Error) {
+// Fail stops the channel behind m, which had no effect because of cause. Unless excludesSuccessors is set, the ledger
+// may still save the messages that are in flight behind m.
+func (m Message) Fail(cause *ir.Error, excludesSuccessors bool) {
 	if m.state.stop == nil {
 		cause = newStopError(cause)
 	}
-	m.state.stopAt(m.index, cause)
+	if excludesSuccessors {
+		m.state.stopAt(m.index, cause)
+	} else {
+		m.state.stopAt(m.state.lastTransmitted, cause)
+	}
 }
 
 func newStopError(cause *ir.Error) *ir.Error {
@@ -102,6 +107,9 @@ func newStopError(cause *ir.Error) *ir.Error {
 
 // IsFenced reports whether the ledger cannot save m, which is in a transaction, because an earlier message has failed.
 func (m Message) IsFenced() bool { return m.state.stop != nil && m.state.stopIndex < m.index }
+
+// GetStopError returns the error of the messages behind the first failed one, or nil.
+func (m Message) GetStopError() *ir.Error { return m.state.stop }
 
 // Report records that the sender gets the result of m.
 func (m Message) Report() {
