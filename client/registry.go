@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"sync"
@@ -71,20 +70,24 @@ func (c *Client) applyRevisionPages(fetchPage revisionPageFetcher) error {
 	for {
 		after := c.Registry().Revision()
 		response, err := fetchPage(&hopgatev1.ListRevisionsRequest{After: after})
-		if err != nil || len(response.Revisions) == 0 {
+		if err != nil {
 			return err
 		}
 		if c.applyRevisions(after, response.Revisions) != nil {
 			return c.reloadRevisions(fetchPage)
 		}
-		if c.Registry().Revision() >= response.Revision {
-			return nil
+		if len(response.Revisions) > 0 && c.Registry().Revision() < response.Revision {
+			continue
 		}
+		if registry.Term(response.FenceTerm) > c.Registry().GetTerm() {
+			return c.reloadRevisions(fetchPage) // The move may have a number that the client has.
+		}
+		return nil
 	}
 }
 
-// reloadRevisions reads a ledger's revisions from number 1 on, which do not extend the client's. It takes them if a
-// move of the sequencer has omitted one that the client has.
+// reloadRevisions reads a ledger's revisions from number 1 on. It takes them if a move of the sequencer has omitted
+// one that the client has, and fails if they differ otherwise.
 func (c *Client) reloadRevisions(fetchPage revisionPageFetcher) error {
 	next := c.Registry().Genesis()
 	for isComplete := false; !isComplete; {
@@ -102,8 +105,7 @@ func (c *Client) reloadRevisions(fetchPage revisionPageFetcher) error {
 	if next.Supersedes(c.Registry()) {
 		c.installRegistry(next)
 	}
-	_, move := next.GetLastMove()
-	if _, installedMove := c.Registry().GetLastMove(); move == nil || !bytes.Equal(move, installedMove) {
+	if current := c.Registry(); !current.Extends(next) && !next.Extends(current) {
 		return ir.Errorf(ir.CodeInvalidRevision, "the ledger's revisions differ from the client's")
 	}
 	return nil

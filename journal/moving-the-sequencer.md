@@ -60,3 +60,30 @@ activation does, and activates the rules itself. No log of earlier rules has a f
 
 A restore declares its ledgers lost, and does not fence them. Two directories that restore disjoint survivors, or every
 ledger, share no ledger, so nothing orders them. Such a restore must run in one directory.
+
+Two online restores have different coordinators, and so different terms. Once the survivors meet, the higher term
+omits the other restore, and that one's survivor stops. A required majority of survivors would prevent the fork, but
+then neither one of two ledgers nor two of three could be restored.
+
+## What a second test found
+
+Each ran on real processes, with a control that passed.
+
+| Find | Cause | Change |
+|---|---|---|
+| After a restore of the first ledger, a program of 635ed7f could reach no ledger | The move was a JSON key, and its decoders refuse unknown keys | The move is a prefix of `description`, which is signed too and which every release accepts |
+| A replica of 635ed7f diverged at the fence | The binaries of a sequencer's stopped replicas were not checked, although a sequencer that answers is fenced | Under earlier rules, every replica of a fenced ledger must answer |
+| After further moves, the holder of an omitted revision neither stopped nor dropped it | Only the last move was offered, and its number was too high to show a conflict | Every move is offered |
+| The archiver exited for good | Its directory had the omitted revision | It keeps both branches, because the proofs of each depend on their revisions |
+
+A client now also reloads the revisions when a ledger's fence has a higher term than its registry, so it no longer
+waits for a revision with a higher number.
+
+An omitted handover still stops no ledger. To the old sequencer, that move equals one that a replaced key has forged.
+
+| Option | Why not |
+|---|---|
+| Accept the previous operators' move | A replaced key could stop any ledger, and force a restore from before the handover |
+| Make each handover a move | It could never be omitted, but a stolen key could not be replaced while any ledger is down |
+| Accept it until the operator confirms that a second ledger has the handover | An interrupted command leaves the replaced key that power indefinitely |
+| Let another ledger's validators certify the move | Sound, and not built: no checkpoint binds a revision today |

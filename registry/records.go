@@ -32,8 +32,8 @@ type Manifest struct {
 type Records struct {
 	// Operators sign revisions. It is required in a manifest.
 	Operators *Epoch `json:"operators,omitempty"`
-	// Sequencer is set only by a revision that moves it.
-	Sequencer    *Sequencer    `json:"sequencer,omitempty"`
+	// Sequencer is set only by a revision that moves it, whose signed description starts with it.
+	Sequencer    *Sequencer    `json:"-"`
 	Ledgers      []Ledger      `json:"ledgers,omitempty"`
 	Links        []Link        `json:"links,omitempty"`
 	KeySets      []KeySet      `json:"key_sets,omitempty"`

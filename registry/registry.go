@@ -43,8 +43,8 @@ type Registry struct {
 	revisions [][]byte
 	headers   []*revisionHeader // one per element of revisions
 	genesis   *Registry         // nil at revision 0
-	// lastMoveNumber is the number of the last revision with a Sequencer, or 0.
-	lastMoveNumber uint64
+	// moveNumbers are the numbers of the revisions with a Sequencer, in ascending order.
+	moveNumbers []uint64
 	// A partial registry has these two without revisions and headers.
 	revisionNumber uint64
 	revisionDigest ir.Hash

@@ -44,7 +44,7 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 	revision := &Revision{
 		Number:      r.Revision() + 1,
 		Previous:    r.hashLastRevision(),
-		Description: description,
+		Description: changes.Sequencer.formatPrefix() + description,
 		Records:     changes,
 	}
 	body, err := json.Marshal(revision)
@@ -85,15 +85,15 @@ func decodeSigned(network ir.Hash, signed []byte) (_ *Revision, _ *revisionHeade
 // decodeSignedFields sets only the fields that checkSuccessor and IsSupersededBy need, and builds no value for the others.
 func decodeSignedFields(body []byte, revision *Revision) error {
 	var fields struct {
-		Number    uint64
-		Previous  ir.Hash
-		Operators json.RawMessage
-		Sequencer *Sequencer
+		Number      uint64
+		Previous    ir.Hash
+		Description string
+		Operators   json.RawMessage
 	}
 	if err := json.Unmarshal(body, &fields); err != nil {
 		return err
 	}
-	revision.Number, revision.Previous, revision.Sequencer = fields.Number, fields.Previous, fields.Sequencer
+	revision.Number, revision.Previous, revision.Description = fields.Number, fields.Previous, fields.Description
 	switch size := len(fields.Operators); {
 	case size == 0:
 		return nil
@@ -120,6 +120,7 @@ func splitSigned(
 	if err != nil {
 		return nil, nil, root, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
 	}
+	revision.Sequencer, revision.Description = cutSequencer(revision.Description)
 	header := newRevisionHeader(revision, body)
 	header.quorum = quorum
 	if hasRoot {
@@ -179,8 +180,8 @@ func (r *Registry) Apply(signed []byte) (*Registry, error) {
 			revision.Number)
 	}
 	next.genesis, next.revisionNumber, next.revisionDigest = r.Genesis(), header.number, header.digest
-	if next.lastMoveNumber = r.lastMoveNumber; revision.Sequencer != nil {
-		next.lastMoveNumber = revision.Number
+	if next.moveNumbers = slices.Clip(r.moveNumbers); revision.Sequencer != nil {
+		next.moveNumbers = append(next.moveNumbers, revision.Number)
 	}
 	next.revisions, next.headers = append(r.Revisions(), signed), append(slices.Clip(r.headers), header)
 	return next, nil
@@ -199,6 +200,12 @@ func (r *Registry) buildNext(revision *Revision) (next *Registry, err error) {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "revision %d: %v", revision.Number, err)
 	}
 	return next, nil
+}
+
+// Extends reports whether r has every revision of other.
+func (r *Registry) Extends(other *Registry) bool {
+	count := len(other.revisions) // Each revision binds its predecessors by hash.
+	return count == 0 || count <= len(r.revisions) && bytes.Equal(r.revisions[count-1], other.revisions[count-1])
 }
 
 // ApplyAll applies signed revisions in order.

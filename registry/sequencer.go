@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
@@ -30,8 +31,31 @@ func (t Term) GetCoordinator() ir.LedgerID { return ir.LedgerID(t) }
 // Sequencer names the ledger that orders the following revisions. A revision that has one is a move, and needs a
 // higher term than the previous move.
 type Sequencer struct {
-	Ledger ir.LedgerID `json:"ledger"`
-	Term   Term        `json:"term"`
+	Ledger ir.LedgerID
+	Term   Term
+}
+
+// movePrefixFormat starts the signed description of a move. A JSON key would make the revision invalid for every
+// verifier that lacks it, although a move affects no proof.
+const movePrefixFormat = "sequencer %d, term %d: "
+
+// formatPrefix returns "" if s is nil.
+func (s *Sequencer) formatPrefix() string {
+	if s == nil {
+		return ""
+	}
+	return fmt.Sprintf(movePrefixFormat, s.Ledger, s.Term)
+}
+
+// cutSequencer splits a signed description into its move, or nil, and the remaining text.
+func cutSequencer(description string) (*Sequencer, string) {
+	moved := &Sequencer{}
+	// A failed or inexact scan gives another prefix.
+	_, _ = fmt.Sscanf(description, movePrefixFormat, &moved.Ledger, &moved.Term)
+	if text, isMove := strings.CutPrefix(description, moved.formatPrefix()); isMove {
+		return moved, text
+	}
+	return nil, description
 }
 
 // GetSequencer returns the ledger that orders the next revision. It is the manifest's first until a move.
@@ -50,12 +74,15 @@ func (r *Registry) GetTerm() Term {
 	return 0
 }
 
-// GetLastMove returns the number and the signed form of the last revision that moved the sequencer, or 0 and nil.
-func (r *Registry) GetLastMove() (number uint64, signed []byte) {
-	if r.lastMoveNumber == 0 {
-		return 0, nil
+// ListMoves returns the signed moves of the sequencer up to revision maxNumber. The holder of an omitted revision needs
+// all, because only the move that omits it is sure to have a number and operators that the holder can check.
+func (r *Registry) ListMoves(maxNumber uint64) (moves [][]byte) {
+	for _, number := range r.moveNumbers {
+		if number <= maxNumber {
+			moves = append(moves, r.revisions[number-1])
+		}
 	}
-	return r.lastMoveNumber, r.revisions[r.lastMoveNumber-1]
+	return moves
 }
 
 func (r *Registry) checkMove(moved *Sequencer, next *Registry) error {
@@ -78,10 +105,9 @@ func (r *Registry) IsSupersededBy(signed []byte) bool {
 	return isConflicting && header.isRootSigned() && header.checkSignatures(r.records.Operators) == nil
 }
 
-// Supersedes reports whether the last move of r omits a revision of other.
+// Supersedes reports whether a move of r omits a revision of other.
 func (r *Registry) Supersedes(other *Registry) bool {
-	_, move := r.GetLastMove()
-	return r.GetTerm() > other.GetTerm() && other.IsSupersededBy(move)
+	return r.GetTerm() > other.GetTerm() && slices.ContainsFunc(r.ListMoves(r.Revision()), other.IsSupersededBy)
 }
 
 // IsNewerThan reports whether a holder of other must replace it with r.

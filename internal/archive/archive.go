@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,8 +29,9 @@ type Archive struct {
 	// messageCount is the number of messages copied since Open.
 	messageCount atomic.Uint64
 
-	mutex         sync.Mutex
-	savedRevision uint64
+	mutex sync.Mutex
+	// savedRegistries have their revisions in the directory. None extends another.
+	savedRegistries []*registry.Registry
 	// ownedLedgers has the IDs of the ledgers whose cursors any Run has moved.
 	ownedLedgers sync.Map
 }
@@ -75,22 +77,26 @@ func (a *Archive) saveManifest(manifest *registry.Manifest) error {
 	return err
 }
 
+// saveRevisions also keeps the revisions that a move of the sequencer omits, because proofs may depend on them.
 func (a *Archive) saveRevisions(current *registry.Registry) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for ; a.savedRevision < current.Revision(); a.savedRevision++ {
-		signed := current.Revisions()[a.savedRevision]
-		err := a.directory.SaveRevision(signed)
-		if ir.GetCode(err) == ir.CodeInvalidRevision {
-			if err = a.directory.SetAsideDamagedRevisions(current); err == nil {
-				err = a.directory.SaveRevision(signed)
-			}
-		}
-		if err != nil {
-			return err
+	if slices.ContainsFunc(a.savedRegistries, func(saved *registry.Registry) bool { return saved.Extends(current) }) {
+		return nil
+	}
+	err := a.directory.SaveRevisions(current)
+	if err != nil && a.directory.SetAsideDamagedRevisions(current) == nil {
+		err = a.directory.SaveRevisions(current)
+	}
+	if ir.GetCode(err) == ir.CodeInvalidRevision {
+		if saved, loadErr := a.directory.LoadRegistry(); loadErr == nil && saved.Supersedes(current) {
+			err = a.directory.SaveSupersededRevisions(saved, current)
 		}
 	}
-	return nil
+	if err == nil {
+		a.savedRegistries = append(slices.DeleteFunc(a.savedRegistries, current.Extends), current)
+	}
+	return err
 }
 
 func getLedgersDirectory(directory string) string { return filepath.Join(directory, "ledgers") }

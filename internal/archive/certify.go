@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -38,7 +39,8 @@ func (c *copier) loadRegistry(revisions [][]byte) (*registry.Registry, error) {
 	c.registryMutex.Lock()
 	defer c.registryMutex.Unlock()
 	current := c.registry
-	if current.Revision() > uint64(len(revisions)) {
+	if count := current.Revision(); count > uint64(len(revisions)) ||
+		count > 0 && !bytes.Equal(current.Revisions()[count-1], revisions[count-1]) {
 		current = current.Genesis()
 	}
 	current, err := current.ApplyAll(revisions[current.Revision():])

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -72,30 +73,45 @@ func (r *Reader) salvageProof(ledger *registry.Ledger, id ir.MessageID, protocol
 	return nil
 }
 
-// buildRecordProof returns the verified proof of id from found, which lists id.
+// buildRecordProof returns the verified proof of id from found, which lists id. Its ledger may have decided it under a
+// revision that a move of the sequencer has omitted.
 func (r *Reader) buildRecordProof(found *record, id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
-	name, destination := r.Registry.FormatMessageID(id), r.Registry.GetLedger(id.Destination)
-	if found.revisionCount > r.Registry.Revision() {
-		return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof of %s needs revision %d, and the archive has %d; run `hopgate archive` again",
-			name, found.revisionCount, r.Registry.Revision())
+	proof, err := buildProofUnderRegistry(r.Registry, found, id, protocols)
+	if err == nil || r.Registry.GetTerm() == 0 {
+		return proof, err
 	}
-	history, err := ir.DecodeHistory(r.Registry.Network(), found.history)
+	registries, loadErr := netdir.Directory(r.directory).LoadSupersededRegistries(r.Registry)
+	for _, superseded := range registries {
+		if proof, err := buildProofUnderRegistry(superseded, found, id, protocols); err == nil {
+			return proof, nil
+		}
+	}
+	return nil, errors.Join(err, loadErr)
+}
+
+func buildProofUnderRegistry(current *registry.Registry, found *record, id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
+	name, destination := current.FormatMessageID(id), current.GetLedgerName(id.Destination)
+	if found.revisionCount > current.Revision() {
+		return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof of %s needs revision %d, and the archive has %d; run `hopgate archive` again",
+			name, found.revisionCount, current.Revision())
+	}
+	history, err := ir.DecodeHistory(current.Network(), found.history)
 	if err != nil {
-		return nil, fmt.Errorf("record %d of ledger %s: %w", found.index, destination.Name, err)
+		return nil, fmt.Errorf("record %d of ledger %s: %w", found.index, destination, err)
 	}
 	position := history.Find(id)
 	if position < 0 {
-		return nil, ir.Errorf(ir.CodeMalformed, "record %d of ledger %s lists %s but does not hold it", found.index, destination.Name, name)
+		return nil, ir.Errorf(ir.CodeMalformed, "record %d of ledger %s lists %s but does not hold it", found.index, destination, name)
 	}
 	proof := &ir.Proof{Certificate: found.certificate}
 	if proof.Journey, err = history.BuildJourney(position); err == nil {
-		err = verifier.AttachRegistry(r.Registry, protocols, proof)
+		err = verifier.AttachRegistry(current, protocols, proof)
 	}
 	if err == nil {
-		_, err = verifier.VerifyProof(r.Registry.Genesis(), protocols, proof)
+		_, err = verifier.VerifyProof(current.Genesis(), protocols, proof)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("record %d of ledger %s gives an invalid proof: %w", found.index, destination.Name, err)
+		return nil, fmt.Errorf("record %d of ledger %s gives an invalid proof: %w", found.index, destination, err)
 	}
 	return proof, nil
 }

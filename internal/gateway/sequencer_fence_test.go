@@ -114,3 +114,23 @@ func TestRestoredLedgerFollowsTheRegistryOfItsStart(t *testing.T) {
 		expectCode(t, restored.Admit(move, f.Now).Err, "")
 	}
 }
+
+func TestWitnessStopsALedgerAfterLaterMoves(t *testing.T) {
+	f := newFixture(t)
+	_, omitted := f.extendRegistry(t, f.Registry, registry.Records{})
+	expectCode(t, f.alpha.Submit(omitted, nil), "")
+	witness, current := f.GetLedger("beta"), f.Registry
+	for _, moved := range []*registry.Sequencer{
+		{Ledger: beta, Term: firstTerm}, nil, {Ledger: beta, Term: registry.NextTerm(firstTerm+1, beta)},
+	} {
+		var transaction []byte
+		current, transaction = f.extendRegistry(t, current, registry.Records{Sequencer: moved})
+		expectCode(t, witness.Submit(transaction, nil), "")
+		f.Run(5 * ir.Second)
+	}
+	for _, transaction := range witness.AnswerWitnessQuery(f.alpha.EncodeWitnessQuery()) {
+		_ = f.alpha.Submit(transaction, nil) // The later revisions do not follow its revision.
+	}
+	f.Run(5 * ir.Second)
+	expectCode(t, f.alpha.CheckRollback(), ir.CodeRolledBack)
+}

@@ -61,7 +61,7 @@ func findField(structure reflect.Type, key string) reflect.Type {
 			if found := findField(field.Type, key); found != nil {
 				return found
 			}
-		} else if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name == key {
+		} else if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name == key && name != "-" {
 			return field.Type
 		}
 	}

@@ -69,11 +69,11 @@ func (d Directory) SaveRevision(signed []byte) error {
 	return err
 }
 
-// SaveRevisions saves every revision of current, in place of those that its last move of the sequencer omits.
+// SaveRevisions saves every revision of current, in place of those that its moves of the sequencer omit.
 func (d Directory) SaveRevisions(current *registry.Registry) error {
 	err := d.saveMissingRevisions(current)
-	if _, move := current.GetLastMove(); move != nil && ir.GetCode(err) == ir.CodeInvalidRevision {
-		if _, err = d.ReplaceSupersededRevisions(move); err == nil {
+	if ir.GetCode(err) == ir.CodeInvalidRevision {
+		if _, err = d.ReplaceSupersededRevisions(current.ListMoves(current.Revision())...); err == nil {
 			err = d.saveMissingRevisions(current)
 		}
 	}

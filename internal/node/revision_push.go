@@ -57,8 +57,12 @@ func hasSameMoves(known, current *registry.Registry) bool {
 
 // pushRevisions offers agent the revisions of current that it lacks, and reports whether it then has all.
 func (n *node) pushRevisions(ctx context.Context, current *registry.Registry, agent *registry.Process) bool {
+	for _, move := range current.ListMoves(current.Revision()) {
+		if _, err := probe.FetchStatus(ctx, n.credentials, agent, probe.StatusRequest{OfferedRevision: move}); err != nil {
+			return false
+		}
+	}
 	var request probe.StatusRequest
-	_, request.OfferedRevision = current.GetLastMove()
 	for minRevision := uint64(0); ; {
 		status, err := probe.FetchStatus(ctx, n.credentials, agent, request)
 		if err != nil || status.Revision < minRevision {

@@ -8,7 +8,7 @@ import (
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// moveInterval is the time between two submissions of the last move of the sequencer to one leader.
+// moveInterval is the time between two submissions of the moves of the sequencer to one leader.
 const moveInterval = 5 * time.Second
 
 // receiver polls one ledger's progress on all links into it, with one request at a time.
@@ -20,7 +20,7 @@ type receiver struct {
 	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.
 	submittedRevision uint64
 	submittedAt       time.Duration
-	// moveDueAt is the monotonic time of the next submission of the last move of the sequencer.
+	// moveDueAt is the monotonic time of the next submission of the moves of the sequencer.
 	moveDueAt time.Duration
 }
 
@@ -61,11 +61,14 @@ func (r *receiver) submitRevisions() {
 	}
 }
 
-// submitLastMove stops the ledger if it has a revision that the last move of the sequencer has omitted. Its revision
-// number does not show that.
-func (r *receiver) submitLastMove() {
-	number, move := r.host.Registry().GetLastMove()
-	if now := r.host.Env.Elapsed(); move != nil && r.ledger.Revision+1 >= number && now >= r.moveDueAt {
+// submitMoves stops the ledger if it has a revision that a move of the sequencer has omitted. Its revision number does
+// not show that.
+func (r *receiver) submitMoves() {
+	now := r.host.Env.Elapsed()
+	if now < r.moveDueAt {
+		return
+	}
+	for _, move := range r.host.Registry().ListMoves(r.ledger.Revision + 1) {
 		r.ledger.Submit(&ir.RevisionTransaction{Revision: move}, nil)
 		r.moveDueAt = now + moveInterval
 	}
@@ -82,7 +85,7 @@ func (r *receiver) handleNewLeader() {
 }
 
 func (r *receiver) handleTick() {
-	r.submitLastMove()
+	r.submitMoves()
 	for _, served := range r.links {
 		served.isReadDelayed = false
 		served.isPollDue = served.isPollDue || served.needsPolling()

@@ -43,10 +43,13 @@ func (o *Operator) needsMove() bool {
 // beginMove runs steps 1 and 2, and sets o.move unless another command has finished a move meanwhile.
 func (o *Operator) beginMove(ctx context.Context) error {
 	sequencer := o.current.GetSequencer()
-	if err := o.prepareMove(ctx, sequencer); err != nil {
+	if err := o.prepareMove(sequencer); err != nil {
 		return err
 	}
 	for { // A revision that step 2 finds may add a voter.
+		if err := o.checkFenceSupport(ctx, sequencer); err != nil {
+			return err
+		}
 		if err := o.fenceLedgers(ctx, sequencer); err != nil {
 			return err
 		}
@@ -64,7 +67,7 @@ func (o *Operator) beginMove(ctx context.Context) error {
 }
 
 // prepareMove sets o.move. It fails before any fence if the move could not finish.
-func (o *Operator) prepareMove(ctx context.Context, sequencer *registry.Ledger) error {
+func (o *Operator) prepareMove(sequencer *registry.Ledger) error {
 	if _, err := o.current.ResolveLedgers(o.RestoredLedgers); err != nil {
 		return err
 	}
@@ -93,12 +96,23 @@ func (o *Operator) prepareMove(ctx context.Context, sequencer *registry.Ledger) 
 		}
 		move.Ledger = coordinator.ID
 	}
-	if len(listRulesChanges(o.current, fenceRulesVersion).Ledgers) > 0 {
-		if err := o.checkRulesSupport(ctx, fenceRulesVersion, append([]string{sequencer.Name}, o.RestoredLedgers...)); err != nil {
-			return fmt.Errorf("a move or a restore of the sequencer activates rules version %d: %w", fenceRulesVersion, err)
-		}
-	}
 	o.move = move
+	return nil
+}
+
+// checkFenceSupport fails unless every replica of the ledgers that fenceLedgers fences can decode a fence. One that
+// cannot would skip it, and diverge from its group.
+func (o *Operator) checkFenceSupport(ctx context.Context, sequencer *registry.Ledger) error {
+	if len(listRulesChanges(o.current, fenceRulesVersion).Ledgers) == 0 {
+		return nil
+	}
+	unfenced := slices.Clip(o.RestoredLedgers)
+	if !o.states[sequencer.ID].isReachable() {
+		unfenced = append(unfenced, sequencer.Name)
+	}
+	if err := o.checkRulesSupport(ctx, fenceRulesVersion, unfenced); err != nil {
+		return fmt.Errorf("a move or a restore of the sequencer activates rules version %d: %w", fenceRulesVersion, err)
+	}
 	return nil
 }
 

@@ -213,8 +213,18 @@ func TestMoveKeepsEveryRevisionThatItCanReach(t *testing.T) {
 }
 
 func TestDirectoryDropsARevisionThatAMoveOmits(t *testing.T) {
+	for _, restoreCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(restoreCount, " restores"), func(t *testing.T) { checkOmittedRevisionIsDropped(t, restoreCount) })
+	}
+}
+
+// checkOmittedRevisionIsDropped restores the sequencer restoreCount times before its move. Each restore is a move too.
+func checkOmittedRevisionIsDropped(t *testing.T, restoreCount int) {
 	n := newFakeNetwork(t, 0, "c")
 	other := n.commitOnSequencerAlone()
+	for range restoreCount {
+		requireNoError(t, n.restoreLedgers("a"))
+	}
 	requireNoError(t, n.moveSequencer(n.directory, n, "b"))
 	n.isDown = nil
 	var lines []string

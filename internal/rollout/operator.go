@@ -224,8 +224,10 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 // after the last catchUp.
 func (o *Operator) install(ctx context.Context) error {
 	err := forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
-		if _, move := o.current.GetLastMove(); state.isSuperseded {
-			_ = o.Ledgers.SubmitRevision(ctx, o.current, state.Ledger, move) // The move stops it, unless it has stopped.
+		if state.isSuperseded {
+			for _, move := range o.current.ListMoves(state.Revision + 1) {
+				_ = o.Ledgers.SubmitRevision(ctx, o.current, state.Ledger, move) // One stops it, unless it has stopped.
+			}
 		}
 		if !state.isReachable() {
 			return nil

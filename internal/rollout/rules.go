@@ -48,7 +48,7 @@ func (o *Operator) ActivateRulesForRestore(ctx context.Context) error {
 	switch {
 	case o.isOffline:
 		err = errors.New("no replica runs")
-	case o.move != nil: // prepareMove has checked the binaries. The restore follows, so its sequencer must answer.
+	case o.move != nil: // beginMove has checked the binaries. The restore follows, so its sequencer must answer.
 		o.move.Ledger = o.move.Term.GetCoordinator()
 		description += ", and move the sequencer to " + o.current.GetLedgerName(o.move.Ledger)
 	default:

@@ -105,14 +105,12 @@ func (o *Operator) saveSurvey(current *registry.Registry, states []*LedgerState)
 			}
 		}
 	}
-	if _, move := current.GetLastMove(); move != nil {
-		omitted, err := o.Directory.ReplaceSupersededRevisions(move)
-		if err != nil {
-			return err
-		}
-		for _, revision := range omitted {
-			o.Logf("Warning: the move of the sequencer has omitted the change %q. Repeat it.", revision.Description)
-		}
+	omitted, err := o.Directory.ReplaceSupersededRevisions(current.ListMoves(current.Revision())...)
+	if err != nil {
+		return err
+	}
+	for _, revision := range omitted {
+		o.Logf("Warning: the move of the sequencer has omitted the change %q. Repeat it.", revision.Description)
 	}
 	return o.Directory.SaveRevisions(current)
 }

@@ -73,3 +73,37 @@ func TestRestoreFromABackupOfRulesV3ActivatesTheNewestRules(t *testing.T) {
 		})
 	}
 }
+
+// The replica may return with its earlier binary, which would skip the fence.
+func TestSequencerIsNotFencedBesideAStoppedReplicaOfRulesV3(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.Executable = current
+	network.MustRun("restart", "--rolling")
+	network.MustRun("down", "a-r4")
+	if result := network.Run("registry", "move-sequencer", "b"); !strings.Contains(result.Stderr, "3 of 4 replicas answer") {
+		t.Fatalf("the move gives %+v, expected a refusal", result)
+	}
+	network.MustRun("client", "add", "shop") // No ledger is fenced.
+}
+
+func TestProgramOfRulesV3FollowsARestoreAndAMoveOfTheSequencer(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.Executable = current
+	network.MustRun("restart", "--rolling")
+	network.MustRun("down", "a")
+	network.MustRun("ledger", "restore", "a", "--timeout", "3s")
+	network.MustRun("up")
+	network.MustRun("registry", "move-sequencer", "a")
+	testnet.WaitUntil(t, "a knows its losses", func() bool {
+		result := network.Run("ledger", "losses", "a")
+		return result.ExitCode == 0 && !strings.Contains(result.Stderr, "not known yet")
+	})
+	network.Executable = previous
+	defer func() { network.Executable = current }()
+	network.MustRun("send", "--from", "b", "--to", "a", "--payload", "x", "--wait")
+	network.MustRun("verify", testnet.WriteFile(t, "proof.json", network.Run("proof", "b/a/inbox/1").Stdout))
+}

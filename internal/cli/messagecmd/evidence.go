@@ -67,7 +67,7 @@ func printArchivedProof(c *command.Context, format, directory, idText string, di
 		return ir.Errorf(ir.CodeUnknownMessage, "the archive's message %s has the digest %s, expected %s",
 			idText, archived, digest)
 	}
-	return printProof(c, format, reader.Registry, proof)
+	return printProof(c, format, reader.Registry.Genesis(), proof) // A move may have omitted the proof's revision.
 }
 
 func printProof(c *command.Context, format string, current *registry.Registry, proof *ir.Proof) (err error) {

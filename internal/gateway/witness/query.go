@@ -222,12 +222,9 @@ func (e *Evidence) checkStartRegistry() *ir.Error {
 
 var _ statemachine.Witnessed = (*Evidence)(nil)
 
-// listMissingRevisions returns the revisions of current that a ledger at installedNumber needs. They include the last
-// move, which stops that ledger if its own revisions differ.
+// listMissingRevisions returns the revisions of current that a ledger at installedNumber needs. They start with the
+// moves, which stop that ledger if its own revisions differ.
 func listMissingRevisions(current *registry.Registry, installedNumber uint64) [][]byte {
 	missing := current.Revisions()[min(installedNumber, current.Revision()):]
-	if number, move := current.GetLastMove(); move != nil && number <= installedNumber {
-		return slices.Concat([][]byte{move}, missing)
-	}
-	return missing
+	return slices.Concat(current.ListMoves(installedNumber), missing)
 }

@@ -28,6 +28,7 @@ import {
   type Pending,
   type Responses,
 } from "./responses.js";
+import { extendRegistry, fetchRegistry } from "./revision-pages.js";
 import { LedgerScopes, MAX_REPORT_AGE_MS } from "./scope.js";
 import {
   createProducer,
@@ -200,7 +201,7 @@ export class Client {
     await this.#fetchRevisions(ledgerName, (request) => this.#read(ledgerName, "ListRevisions", request));
   }
 
-  /** Applies the revisions of `fetchPage`, and closes the connection to each replica whose certificate they revoke. */
+  /** Applies the revisions of `fetchPage`, in place of those that a move of the sequencer has omitted. */
   async #fetchRevisions(ledgerName: string, fetchPage: (request: object) => Promise<unknown>): Promise<void> {
     for (;;) {
       const after = this.#registry.revision;
@@ -208,13 +209,25 @@ export class Client {
       const [{ revisions = [], timeMs }, { id }] = [page, this.#registry.resolveLedger(ledgerName)];
       this.#clocks.recordTime(id, timeMs);
       this.#scopes.recordReport(id, page);
-      if (revisions.length === 0) return;
-      const before = this.#registry;
-      this.#registry = revisions.slice(before.revision - after).reduce((registry, signed) => registry.applyRevision(decodeBytes(signed)), before);
-      for (const endpoint of this.#endpoints.values()) {
-        if (getGeneration(this.#registry, endpoint.name) > getGeneration(before, endpoint.name)) endpoint.close();
+      // A move can have a number that the client has.
+      if (revisions.length === 0 && BigInt(page.fenceTerm ?? 0) <= this.#registry.term) return;
+      const next = revisions.length > 0 && extendRegistry(this.#registry, revisions, after);
+      if (!next) {
+        const reloaded = await fetchRegistry(this.#registry.genesis, fetchPage);
+        if (reloaded.supersedes(this.#registry)) this.#installRegistry(reloaded);
+        checkRule(reloaded.findConflict(this.#registry) < 0, "invalid_revision", `the revisions of ${ledgerName} differ from the client's`);
+        return;
       }
+      this.#installRegistry(next);
     }
+  }
+
+  /** Also closes the connection to each replica whose certificate `next` revokes. */
+  #installRegistry(next: Registry): void {
+    for (const endpoint of this.#endpoints.values()) {
+      if (getGeneration(next, endpoint.name) > getGeneration(this.#registry, endpoint.name)) endpoint.close();
+    }
+    this.#registry = next;
   }
 
   /** Runs `lookUp`. If it meets an unknown ledger, it runs again after a refresh from `ledgerName`, or else from any ledger. */

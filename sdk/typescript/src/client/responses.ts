@@ -71,7 +71,7 @@ export interface Responses {
   GetProof: { proof?: string };
   Query: { response?: string };
   FollowInbox: { entries?: RawInboxEntry[] };
-  ListRevisions: { revisions?: string[]; timeMs?: string; incarnation?: number; rulesVersion?: number };
+  ListRevisions: { revisions?: string[]; timeMs?: string; incarnation?: number; rulesVersion?: number; fenceTerm?: string };
 }
 
 /** What a successful call did. `sent` has the IDs of the messages that it saved. */

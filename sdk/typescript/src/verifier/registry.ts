@@ -16,6 +16,7 @@ import { RegistryView } from "./view.js";
 import { decodeExactly, encodeText, type Reader } from "./wire.js";
 
 const MAX_REVISION_BODY_SIZE = 2 ** 20 - 4096;
+const MOVE_PREFIX = /^sequencer [1-9]\d*, term ([1-9]\d*): /;
 
 const asManifest = asSparseObject({ version: asNumber(), network: asHex, authority: asText, operators: asEpoch, ...RECORD_LISTS });
 const asRevisionBody = asSparseObject({
@@ -23,7 +24,6 @@ const asRevisionBody = asSparseObject({
   previous: asHex,
   description: asText,
   operators: asNullable(asOptional(asEpoch)),
-  sequencer: asNullable(asOptional(asSparseObject({ ledger: asUint, term: asUint }))),
   ...RECORD_LISTS,
 });
 
@@ -34,6 +34,8 @@ export interface AppliedRevision {
   /** The revision digest. Format version 1 has none. */
   digest: Uint8Array | undefined;
   isHandover: boolean;
+  /** The term of the last move of the sequencer up to this revision, or 0. */
+  term: bigint;
 }
 
 function readSignedRevision(reader: Reader) {
@@ -82,6 +84,22 @@ export class Registry extends RegistryView {
     return this.history.map(({ hash }) => hash);
   }
 
+  /** The term of the last move of the sequencer, or 0. */
+  get term(): bigint {
+    return this.history.at(-1)?.term ?? 0n;
+  }
+
+  /** Returns the index of the first revision in which `other` differs, or -1 if one registry extends the other. */
+  findConflict(other: Registry): number {
+    return this.history.slice(0, other.revision).findIndex(({ hash }, index) => hash !== other.history[index]?.hash);
+  }
+
+  /** Reports whether a move of the sequencer omits a revision of `other`. Replaced operators cannot omit their handover. */
+  supersedes(other: Registry): boolean {
+    const index = this.findConflict(other);
+    return index >= 0 && this.term > other.term && !other.history.slice(index).some(({ isHandover }) => isHandover);
+  }
+
   /** Verifies the next signed revision (rules R1 to R7) and returns the resulting registry. */
   applyRevision(signed: Uint8Array): Registry {
     const { bodyHash, root, quorum, changes } = relabelErrors({ code: "invalid_revision" }, () => decodeExactly(signed, readSignedRevision));
@@ -99,7 +117,8 @@ export class Registry extends RegistryView {
     const tree = this.#extendTree(records, changes);
     checkRule(!root || equalBytes(root, getRoot(tree)), "invalid_revision", `root of revision ${number} differs from that of its records`);
     checkRule(root ?? !this.revisionDigest, "invalid_revision", `revision ${number} has format version 1 after a revision of version 2`);
-    const history = [...this.history, { hash: bytesToHex(sha256(signed)), digest, isHandover: changes.operators !== undefined }];
+    const term = BigInt(MOVE_PREFIX.exec(changes.description)?.[1] ?? this.term);
+    const history = [...this.history, { hash: bytesToHex(sha256(signed)), digest, isHandover: changes.operators !== undefined, term }];
     return new Registry(this.network, this.authority, records, this.manifestEntries, history, tree, this.genesis);
   }
 

@@ -1,0 +1,116 @@
+package operator_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/internal/knownissue"
+	"github.com/fallowmere/hopgate/internal/testnet"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// The move has the number of the omitted revision, so the ledger has no revision after those of the client.
+func TestClientDropsARevisionThatAMoveOmits(t *testing.T) {
+	t.Parallel()
+	first, second := startWithUnsharedRevision(t)
+	second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
+	connection, err := client.Open(string(first.Directory), client.Options{})
+	first.RequireNoError(err)
+	defer connection.Close()
+	if current := connection.RefreshRegistry(t.Context()); current.GetClient("first") != nil {
+		t.Errorf("the client has revision %d with the omitted change, expected the move", current.Revision())
+	}
+}
+
+func TestArchiveKeepsProofsUnderARevisionThatAMoveOmits(t *testing.T) {
+	t.Parallel()
+	for name, isMoveArchivedFirst := range map[string]bool{"omitted revision first": false, "move first": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first := testnet.Init(t, testnet.Options{Topology: pairTopology})
+			second, output := copyNetwork(t, first), t.TempDir()
+			moveSequencer := func() {
+				startWithoutWitness(t, second, "b", "a")
+				second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
+				second.MustRun("archive", "--ledger", "b", "--output", output)
+				second.MustRun("down")
+			}
+			if isMoveArchivedFirst {
+				moveSequencer()
+			}
+			first.MustRun("up") // Its disks of b are not those of second.
+			first.MustRun("client", "add", "first")
+			first.MustRun("send", "--from", "b", "--to", "a", "--payload", "x", "--wait")
+			first.MustRun("archive", "--ledger", "a", "--output", output)
+			first.MustRun("down")
+			if !isMoveArchivedFirst {
+				moveSequencer()
+			}
+			proofPath := testnet.WriteFile(t, "proof.json", second.MustRun("proof", "b/a/inbox/1", "--archive", output))
+			second.MustRun("verify", proofPath, "--manifest", second.Directory.GetManifestPath())
+		})
+	}
+}
+
+// restoreWithDisjointSurvivors restores the sequencer a from two directories, each of which reaches another survivor.
+// It leaves b running, whose move has the lower term.
+func restoreWithDisjointSurvivors(t *testing.T) (first, second *testnet.Network) {
+	t.Helper()
+	first = testnet.Init(t, testnet.Options{Topology: `
+ledgers:
+- {name: a, replicas: 4, finality_delay_ms: 50}
+- {name: b, replicas: 4, finality_delay_ms: 50}
+- {name: c, replicas: 4, finality_delay_ms: 50}
+links: [{between: [a, b], protocol: light_client}, {between: [a, c], protocol: light_client}]`})
+	second = copyNetwork(t, first)
+	startWithoutWitness(t, first, "c", "a")
+	first.MustRun("ledger", "restore", "a", "b", "--timeout", "2s")
+	first.MustRun("down")
+	startWithoutWitness(t, second, "b", "a")
+	second.MustRun("ledger", "restore", "a", "c", "--timeout", "2s")
+	return first, second
+}
+
+func TestKnownIssueRestoresWithDisjointSurvivorsForkTheRegistry(t *testing.T) {
+	t.Parallel()
+	first, second := restoreWithDisjointSurvivors(t)
+	isForked := !bytes.Equal(first.LoadRegistry().Revisions()[0], second.LoadRegistry().Revisions()[0])
+	knownissue.Expect(t, isForked, "two ledgers commit different revisions with one number")
+}
+
+func TestHigherTermEndsTheForkOfRestoresWithDisjointSurvivors(t *testing.T) {
+	t.Parallel()
+	first, second := restoreWithDisjointSurvivors(t)
+	startWithoutWitness(t, first, "c", "a")
+	second.Run("registry", "resume", "--timeout", "2s") // It exits 1, because a is down.
+	if !second.LoadRegistry().Extends(first.LoadRegistry()) {
+		t.Error("the second directory has its own restore, expected that of the first")
+	}
+	requireFailure(t, second.Run("send", "--from", "b", "--to", "a", "--payload", "x"), "the sequencer moved")
+}
+
+func TestKnownIssueSequencerWithAnOmittedHandoverKeepsServing(t *testing.T) {
+	t.Parallel()
+	first := testnet.Init(t, testnet.Options{Topology: pairTopology})
+	second := copyNetwork(t, first)
+	startWithoutWitness(t, first, "a", "b")
+	first.MustRun("registry", "rotate-operator", "--timeout", "5s")
+	first.MustRun("down")
+	startWithoutWitness(t, second, "b", "a")
+	second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
+	second.MustRun("down")
+	startWithoutWitness(t, first, "a", "b")
+	connection, err := client.Open(string(first.Directory), client.Options{})
+	first.RequireNoError(err)
+	defer connection.Close()
+	move := &ir.RevisionTransaction{Revision: second.LoadRegistry().Revisions()[0]}
+	_, err = connection.SubmitTransaction(t.Context(), "a", move.Encode())
+	t.Log("the result of the move:", err)
+	if report := second.Run("health").Stdout; !strings.Contains(report, "the registry has forked") {
+		t.Errorf("health prints %q, expected the fork", report)
+	}
+	isServing := first.Run("send", "--from", "a", "--to", "b", "--payload", "x").ExitCode == 0
+	knownissue.Expect(t, isServing, "a ledger serves after it has received a move that omits its revisions")
+}
