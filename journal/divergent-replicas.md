@@ -43,3 +43,6 @@ A wrong guess: the metric was first only in the full scrape, which a replica tha
 `health` first proposed the largest group, and then the first by name. A model tester killed two replicas after a confirmed call, and started them with an edited handler.
 They replayed the block, and the printed commands replaced the confirmed 100 by 99 on all four. It now proposes the group with the longest uptime, which has not replayed.
 After a restart of every replica, uptime says nothing. A stored height up to which a majority has agreed would, but a follower hears only its leader's digest. Not built.
+
+In a mixed group the kept state included a replica of 635ed7f. It became the leader, the emptied replicas replayed the block, and two rounds of the remedy failed (one run).
+The remedy now replaces that replica too, which recovered 3 of 3 runs. If such a replica already leads and serves, the remedy still keeps it.

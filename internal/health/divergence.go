@@ -60,7 +60,8 @@ func (d *diagnosis) diagnoseDivergence(record *registry.Ledger) *Problem {
 	}
 	problem := newProblem(CauseStateDiverged, "the replicas computed different states from the same blocks, as after "+
 		"a handler's change without a new version, and no state has a majority: %s", strings.Join(described, " "))
-	kept := groups[0]
+	// Only a replica with a dispute sends a snapshot to an empty one. One of an earlier release would cause a replay.
+	kept := slices.DeleteFunc(groups[0], func(name string) bool { return d.Processes[name].Replica.Digests.DisputedHeight == 0 })
 	var replaced, silent []string
 	for _, name := range d.listMembers(record) {
 		isDiffering := slices.Contains(d.Processes[kept[0]].Replica.Digests.DifferingPeers, name)

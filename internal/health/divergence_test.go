@@ -65,3 +65,11 @@ func TestDivergenceKeepsTheStateOfTheLongestRunningReplica(t *testing.T) {
 	o.splitStates([]string{"B-r1", "B-r2"}, []string{"B-r3"}, []string{"B-r4"})
 	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r1 B-r2 B-r3] [up --force-recovery B-r1 B-r2 B-r3]]")
 }
+
+// As a leader, a replica that reports no dispute would make the emptied ones replay the block.
+func TestDivergenceReplacesAnAgreeingReplicaOfAnEarlierRelease(t *testing.T) {
+	o := newPairObservation(t)
+	o.splitStates([]string{"B-r1", "B-r3"}, []string{"B-r2", "B-r4"})
+	o.editProcess("B-r3", func(p *health.ProcessObservation) { p.Replica.Digests = ledger.DigestStatus{} })
+	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r2 B-r3 B-r4] [up --force-recovery B-r2 B-r3 B-r4]]")
+}
