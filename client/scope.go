@@ -15,6 +15,8 @@ const maxReportAge = time.Second
 type scope struct {
 	isSet       bool
 	incarnation ir.Incarnation
+	// hasEarlierKey is set if an earlier incarnation may have applied the idempotency key.
+	hasEarlierKey bool
 }
 
 // ledgerReport is a heartbeat or the answer to a poll.
@@ -84,16 +86,17 @@ func (p *Producer) selectScope() scope {
 		return scope{isSet: true, incarnation: p.window.incarnation}
 	case key.generated != nil:
 		return scope{isSet: true, incarnation: key.generated.incarnation}
-	case key.dateScope.incarnation >= p.ledgerScope.incarnation:
+	case key.dateScope.isSet && key.dateScope.incarnation >= p.window.incarnation:
 		return key.dateScope
 	}
-	return scope{} // The ledger refuses an earlier scope for good, and no scope only until the client is reconciled.
+	return scope{isSet: true, incarnation: p.window.incarnation, hasEarlierKey: true}
 }
 
 // dateTransaction sets the scope, ValidUntil and KeyCreatedAt of the producer's next transaction. It needs the mutex.
 func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.Time) {
 	selected := p.selectScope()
 	transaction.IsScoped, transaction.Incarnation = selected.isSet, selected.incarnation
+	transaction.HasEarlierKey = selected.hasEarlierKey
 	localTime, signedAt := ir.Time(now.UnixMilli()), p.client.clocks.getLedgerTime(p.ledger, now)
 	if !p.ledgerScope.isSet {
 		signedAt = min(signedAt, localTime)

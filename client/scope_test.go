@@ -40,7 +40,7 @@ func (l *scopedLedger) sendMessage(key string, createdAt time.Time) error {
 	return err
 }
 
-// expectScope sends a message, whose scope must be expected: an incarnation or "none".
+// expectScope sends a message, whose scope must be expected: "none", an incarnation, or one with an earlier key.
 func (l *scopedLedger) expectScope(expected, key string, createdAt time.Time) {
 	l.t.Helper()
 	if err := l.sendMessage(key, createdAt); err != nil {
@@ -48,7 +48,9 @@ func (l *scopedLedger) expectScope(expected, key string, createdAt time.Time) {
 	}
 	actual := "none"
 	if last := l.last.Load(); last.IsScoped {
-		actual = fmt.Sprint(last.Incarnation)
+		if actual = fmt.Sprint(last.Incarnation); last.HasEarlierKey {
+			actual += ", earlier key"
+		}
 	}
 	if actual != expected {
 		l.t.Errorf("the write with the key %q has the scope %s, expected %s", key, actual, expected)
@@ -69,13 +71,13 @@ func TestKeysKeepTheScopeOfTheirCreation(t *testing.T) {
 	l.expectScope("2", "", time.Time{})
 	l.expectScope("2", generated, time.Time{})
 	l.expectScope("2", "dated", keyTime)
-	l.expectScope("none", "stored date", keyTime.Round(0))
-	l.expectScope("none", "local date", time.Now())
-	l.expectScope("none", "undated", time.Time{})
+	l.expectScope("2, earlier key", "stored date", keyTime.Round(0))
+	l.expectScope("2, earlier key", "local date", time.Now())
+	l.expectScope("2, earlier key", "undated", time.Time{})
 
 	l.incarnation.Store(3)
 	l.expectScope("2", generated, time.Time{})
-	l.expectScope("none", "dated", keyTime)
+	l.expectScope("3, earlier key", "dated", keyTime)
 	l.expectScope("2", "", time.Time{})
 }
 
@@ -93,7 +95,7 @@ func TestProducerFromBeforeTheActivationKeepsItsIncarnation(t *testing.T) {
 
 func TestKeyOfAnIdleClientHasTheIncarnationOfARecentRestore(t *testing.T) {
 	l := startScopedLedger(t, 0)
-	l.expectScope("none", "undated", time.Time{})
+	l.expectScope("2, earlier key", "undated", time.Time{})
 	time.Sleep(1100 * time.Millisecond)
 	l.incarnation.Store(3)
 	if key, err := l.sdk.NewIdempotencyKey(t.Context(), "A"); !strings.HasPrefix(key, "hk1.3.") {

@@ -65,8 +65,10 @@ type ClientTransaction struct {
 	// was lost before that incarnation has it.
 	IsScoped    bool
 	Incarnation Incarnation
-	Operations  []Operation
-	Signature   Signature
+	// HasEarlierKey needs IsScoped. Producer is then derived from a key that an earlier incarnation may have applied.
+	HasEarlierKey bool
+	Operations    []Operation
+	Signature     Signature
 
 	encodedOperations []byte // set by decoding
 }
@@ -86,7 +88,7 @@ func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
 	buffer = append(wire.AppendBytes(wire.AppendUint(buffer, t.Ledger), t.Sender), t.Producer[:]...)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
 	if t.IsScoped {
-		buffer = wire.AppendUint(append(buffer, 0), t.Incarnation)
+		buffer = wire.AppendBool(wire.AppendUint(append(buffer, 0), t.Incarnation), t.HasEarlierKey)
 	} else if t.KeyCreatedAt != 0 {
 		buffer = wire.AppendUint(buffer, t.KeyCreatedAt)
 	}
@@ -140,7 +142,7 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 	}
 	if t.IsScoped = kind == transactionScopedClient; t.IsScoped {
 		reader.Bounded(0)
-		t.Incarnation = Incarnation(reader.Bounded(uint64(MaxIncarnation)))
+		t.Incarnation, t.HasEarlierKey = Incarnation(reader.Bounded(uint64(MaxIncarnation))), reader.Bool()
 	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))

@@ -65,12 +65,12 @@ func TestKeyCreationTimeIsEncodedAndSigned(t *testing.T) {
 
 func TestScopeIsEncodedAndSigned(t *testing.T) {
 	digests := map[ir.Hash]bool{}
-	transactions := []ir.ClientTransaction{{}, {KeyCreatedAt: 1}, {IsScoped: true}, {IsScoped: true, Incarnation: 1}}
+	transactions := []ir.ClientTransaction{{}, {KeyCreatedAt: 1}, {IsScoped: true}, {IsScoped: true, Incarnation: 1}, {IsScoped: true, HasEarlierKey: true}}
 	for _, expected := range transactions {
 		expected.Ledger, expected.Sender = 1, "admin"
 		decoded, err := ir.DecodeTransaction(expected.Encode())
 		actual, _ := decoded.(*ir.ClientTransaction)
-		if err != nil || actual.IsScoped != expected.IsScoped || actual.Incarnation != expected.Incarnation ||
+		if err != nil || actual.IsScoped != expected.IsScoped || actual.Incarnation != expected.Incarnation || actual.HasEarlierKey != expected.HasEarlierKey ||
 			ir.ReadClaimedSender(expected.Encode()) != expected.Sender {
 			t.Fatalf("the decoded transaction is %+v (%v), expected %+v", decoded, err, expected)
 		}

@@ -40,6 +40,11 @@ the reconciliation: `valid_until` must be more than an SDK's validity after the 
 earlier SDK whose clock is behind waits for that offset, as before. The time of the reconciliation would also cover a ledger whose clocks were behind at the restore, but needs a
 record per client, and would refuse a write that is signed just after it.
 
+That check is a date again, and slow clocks at the restore defeat it. So the SDKs now scope free-text keys too, and set `earlier_key`: the ledger then requires both the current
+incarnation and the reconciliation. Under rules version 4 they send no unscoped transaction. For an earlier SDK there is no such fix. Its resend and its new write have
+the same fields, and differ only in `valid_until`, which a lost block's time may have set to any value. Refusing those SDKs for good after a restore would be sound, but an operator
+could then not bring an old program back during an incident, so that case is a limit.
+
 The dated rules stay in `key_time.go`, for logs and restores of rules version 3. Free text after 24 hours has no fix.
 
 ## Tests

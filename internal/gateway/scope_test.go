@@ -58,6 +58,24 @@ func TestRestoredLedgerOnlyRepeatsTheAnswersOfAKnownProducer(t *testing.T) {
 	expectEqual(t, "the saved count", f.alpha.GetOverview(f.Now).Totals.Saved, 1)
 }
 
+func TestEarlierKeyNeedsAReconciliationAndTheCurrentIncarnation(t *testing.T) {
+	for _, rulesVersion := range []uint32{3, 4} {
+		t.Run(fmt.Sprintf("restored under rules %d", rulesVersion), func(t *testing.T) {
+			f, call := newFixtureWithRules(t, rulesVersion), &ir.Call{Application: "script"}
+			f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.Incarnation++ })
+			f.Run(ir.Second)
+			f.reviseLedger(alpha, func(ledger *registry.Ledger) { ledger.RulesVersion = 4 })
+			f.Run(ir.Second)
+			lost, repeated := newScopedTransaction(0), newScopedTransaction(1)
+			lost.HasEarlierKey, repeated.HasEarlierKey = true, true
+			expectCode(t, f.submitFirstTransaction(repeated, call), ir.CodeRolledBack)
+			f.alpha.Execute(&ir.Reconcile{Sender: "user", Keys: true})
+			expectCode(t, f.submitFirstTransaction(lost, call), ir.CodeRolledBack)
+			expectEqual(t, "the refusal after the reconciliation", f.submitFirstTransaction(repeated, call), nil)
+		})
+	}
+}
+
 func TestUnscopedTransactionIsRefusedUntilItsSenderIsReconciled(t *testing.T) {
 	f, call := newFixture(t), &ir.Call{Application: "script"}
 	f.restoreAlpha()

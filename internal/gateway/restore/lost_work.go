@@ -38,7 +38,7 @@ func (t *Tracker) CheckLostTransaction(transaction *ir.ClientTransaction, now ir
 		if p.StartedIn == current {
 			return nil
 		}
-	case transaction.IsScoped:
+	case transaction.IsScoped && !(transaction.HasEarlierKey && t.refusesUnknownKeys(transaction.Sender, now)):
 		return nil
 	case isDated:
 		if transaction.Acknowledged == 0 {
@@ -57,6 +57,11 @@ func (t *Tracker) CheckLostTransaction(transaction *ir.ClientTransaction, now ir
 	return ir.Errorf(ir.CodeRolledBack,
 		"the producer started before %s was restored, and lost blocks may have applied "+
 			"its transactions; reconcile them and use a new producer", t.block.Ledger.Name)
+}
+
+// refusesUnknownKeys reports whether a lost block may have applied a key of sender, who has not reconciled them.
+func (t *Tracker) refusesUnknownKeys(sender string, now ir.Time) bool {
+	return t.state.Unreconciled.Keys[sender] && (t.state.IsScoped || t.state.isRecent(now))
 }
 
 // checkValidUntil refuses a transaction that expires no later than one that was signed at the restore, at limit.

@@ -363,8 +363,9 @@ export class Client {
       if (idempotencyKey === undefined) idle.length = 0;
       // The last poll may precede the restore, or a forward step that moved its date.
       await this.#pollReplicas(ledger);
-      if (idempotencyKey !== undefined) throw error;
-      return submitAs(createProducer(this.credentials.name));
+      // Only a free-text key that was signed for an outdated incarnation can pass with another signature.
+      if (generated || (idempotencyKey !== undefined && firstProducer.incarnation === this.#scopes.getIncarnation(getRecord()))) throw error;
+      return submitAs(createProducer(this.credentials.name, idempotencyKey, keyCreatedAt));
     });
     for (const { sent = [], digests = [] } of results) {
       for (const [index, id] of sent.entries()) this.#sentDigests.addMessage(id, digests[index]);

@@ -1,7 +1,7 @@
 // From rules version 4 on, a transaction signs the only incarnation that may apply it: its scope.
 import type { Ledger } from "../verifier/records.js";
 import type { Responses } from "./responses.js";
-import type { Producer } from "./transaction.js";
+import type { Producer, Scope } from "./transaction.js";
 
 const FENCE_RULES_VERSION = 3;
 const SCOPE_RULES_VERSION = 4;
@@ -42,16 +42,14 @@ export class LedgerScopes {
   }
 
   /** Returns the scope of the next transaction of `producer`, or undefined for none. */
-  selectScope(ledger: Ledger, producer: Producer): number | undefined {
+  selectScope(ledger: Ledger, producer: Producer): Scope | undefined {
     // A producer keeps the incarnation in which it started, so that a restored ledger refuses it.
     producer.incarnation ??= this.getIncarnation(ledger);
     if (!this.acceptsScopes(ledger)) return undefined;
     const { key } = producer;
-    if (!key) return producer.incarnation;
-    if (key.generated) return key.generated.incarnation;
+    if (!key || key.generated) return { incarnation: key?.generated?.incarnation ?? producer.incarnation, hasEarlierKey: false };
     const origin = key.createdAt && this.#keyTimes.get(key.createdAt);
-    if (origin?.ledger !== ledger.id || origin.timeMs !== key.createdAtMs) return undefined;
-    // The ledger refuses an earlier scope for good, and no scope only until the client is reconciled.
-    return origin.incarnation >= this.getIncarnation(ledger) ? origin.incarnation : undefined;
+    const isNew = origin?.ledger === ledger.id && origin.timeMs === key.createdAtMs && origin.incarnation >= producer.incarnation;
+    return { incarnation: isNew ? origin.incarnation : producer.incarnation, hasEarlierKey: !isNew };
   }
 }

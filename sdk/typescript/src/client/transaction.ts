@@ -53,6 +53,13 @@ export interface Producer {
   incarnation?: number;
 }
 
+/** The only incarnation that may apply a transaction. */
+export interface Scope {
+  incarnation: number;
+  /** Whether an earlier incarnation may have applied the idempotency key. */
+  hasEarlierKey: boolean;
+}
+
 function hashParts(...parts: (Uint8Array | string)[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
 }
@@ -144,7 +151,7 @@ export function encodeReconcile(sender: string, reconciliation: Reconciliation):
   return writer.writeRaw(Uint8Array.of(channels ? 1 : 0, keys ? 1 : 0)).finish();
 }
 
-function getValidUntil({ key, incarnation = 0 }: Producer, signedAtMs: number, scope: number | undefined): number {
+function getValidUntil({ key, incarnation = 0 }: Producer, signedAtMs: number, scope: Scope | undefined): number {
   if (!key?.generated) return signedAtMs + VALIDITY_MS;
   // Like an earlier scope, an expired transaction gets the stored response or a refusal.
   return scope === undefined && key.generated.incarnation < incarnation ? 0 : clampValidUntil(key.generated, signedAtMs + VALIDITY_MS);
@@ -158,7 +165,7 @@ export function signTransaction(
   producer: Producer,
   operations: Uint8Array[],
   signedAtMs: number,
-  scope: number | undefined,
+  scope: Scope | undefined,
 ): Uint8Array {
   const body = Buffer.concat([new Writer().writeUint(operations.length).finish(), ...operations]);
   checkRule(
@@ -172,7 +179,9 @@ export function signTransaction(
     .writeUint(producer.sequence - 1n)
     .writeUint(getValidUntil(producer, signedAtMs, scope));
   // A restored ledger needs the scope, or below rules version 4 the time, to tell a new producer from one of its lost blocks.
-  const prefix = (scope === undefined ? writer.writeUint(producer.key?.createdAtMs ?? signedAtMs) : writer.writeByte(0).writeUint(scope)).finish();
+  if (scope) writer.writeByte(0).writeUint(scope.incarnation).writeByte(Number(scope.hasEarlierKey));
+  else writer.writeUint(producer.key?.createdAtMs ?? signedAtMs);
+  const prefix = writer.finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
   return Buffer.concat([Uint8Array.of(0x01, scope === undefined ? 0x0a : 0x0d), prefix, body, sign(null, digest, credentials.signingKey)]);
 }
