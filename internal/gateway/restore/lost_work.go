@@ -38,7 +38,7 @@ func (t *Tracker) CheckLostTransaction(transaction *ir.ClientTransaction, now ir
 		if p.StartedIn == current {
 			return nil
 		}
-	case transaction.IsScoped && !(transaction.HasEarlierKey && t.refusesUnknownKeys(transaction.Sender, now)):
+	case transaction.IsScoped && (!transaction.HasEarlierKey || !t.refusesUnknownKeys(transaction.Sender, now)):
 		return nil
 	case isDated:
 		if transaction.Acknowledged == 0 {
