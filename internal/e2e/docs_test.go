@@ -75,7 +75,7 @@ var pagePlans = map[string]pagePlan{
 	},
 	"scaling.md":   {skipReason: reasonBenchmark},
 	"scenarios.md": {skipReason: reasonBenchmark},
-	"simulator.md": {excludedLines: map[string]string{"go test": reasonGoTest}},
+	"simulator.md": {excludedLines: map[string]string{"go test": reasonGoTest, "test/compatibility/": reasonGoTest}},
 	"tutorial.md":  {skipReason: "TestInstall runs its blocks"},
 }
 
