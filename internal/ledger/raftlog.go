@@ -94,7 +94,8 @@ func (l *raftLog) write(state storage.HardState, entries []storage.Entry) error 
 }
 
 // advanceBase moves baseIndex up to appliedIndex, but keeps slackBytes of log, and the entries
-// after neededIndex as far as they fit into maxBytes. It reports whether baseIndex moved.
+// after neededIndex as far as they fit into maxBytes. It reports whether the disk has entries up to
+// baseIndex, which it may also have retained at an earlier compaction.
 func (l *raftLog) advanceBase(appliedIndex, neededIndex, slackBytes, maxBytes uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -104,7 +105,8 @@ func (l *raftLog) advanceBase(appliedIndex, neededIndex, slackBytes, maxBytes ui
 		return size < slackBytes || index > neededIndex && size < maxBytes
 	})
 	l.baseIndex += uint64(droppedCount)
-	return droppedCount > 0
+	diskBaseIndex, _ := l.disk.GetBase()
+	return diskBaseIndex < l.baseIndex
 }
 
 // compact lets the disk drop the entries up to index. It may run on any goroutine.
