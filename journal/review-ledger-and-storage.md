@@ -1,4 +1,4 @@
-Commit e47890b has the code that this file describes. That code is not in the product.
+Commit e47890b has the code that this file describes. Its direct I/O and its references into the log are [ported](storage-port.md).
 
 # Review of direct I/O, references into the log, open entries, handovers and forwarding
 

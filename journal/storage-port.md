@@ -39,3 +39,35 @@ an 8 MB history and a 16 MB event log. All 1,800,113 messages of each run execut
 
 The disk is no longer the limit, and the CPU is. The cause of the two tails above a second was not isolated: the same storage had 269 to 579 ms on
 another machine of that type ([runtime-port.md](runtime-port.md)).
+
+## Faults on real processes
+
+A model that wrote none of the port ran these on three ledgers in a line. It then compared every inbox entry with the payload that it had sent, and verified
+25 to 60 proofs, under several leaders. No confirmed message was lost, changed or repeated.
+
+| Fault | Count | Confirmed messages |
+|---|---|---|
+| SIGKILL of one replica, a majority, a ledger or all; wiped disks | 20 on ext4, 9 on ramfs, which has no direct I/O, and 8 on one core | 39,000 |
+| A shutdown of ext4 without a flush, under all replicas at once | 8 | 12,390 |
+| A full tmpfs and a full ext4 under all replicas | 6 each | 22,000 |
+| Flipped bytes in logs, data files and tables; many in a running leader's log | 18; 6 leaders | 23,900 |
+| Snapshots to wiped replicas that were paused after their start | 8 | 15,100 |
+| Restores that dropped 4 to 6 entries on each replica | 4 | 5,892 |
+| Directories of the three earlier releases, which afterwards refuse them and change nothing | 3 | 35,200 |
+| An upgrade from 635ed7f under `bench`, with wiped replicas in mixed groups | 1 | 71,637, by its audit |
+
+One documented bound failed. A replica asked its disk to compact only when its own base had moved, which takes new entries of about the size of the oldest one.
+A quiet ledger therefore kept 63 MiB of log after its inbox was released. It now asks whenever the disk's base is lower, and keeps 28 MiB. Asking after every
+commit would also trim the spare segments, of which a quiet ledger keeps up to twice its last burst, but would add a disk job to every simulated commit, and change what each seed does.
+
+The in-memory file system tears at 4 KiB, so the crash tests never split the page that an append writes again. `TestRepeatedPowerLossesThatTearSectors` gives each
+512-byte sector any of its versions since the last sync. The log passed. A disk that garbles a sector during a write is outside that model, as it was for 635ed7f.
+
+## Uses of Pebble outside its advice
+
+| Use | Decision |
+|---|---|
+| A snapshot stream holds an iterator | Kept. It retains the tables of one commit (`TestStalledSnapshotRetainsOnlyItsOwnTables`). `NewSnapshot` would retain the same values inside newer tables, and still needs an iterator to read them |
+| Private file names, and a sleep in the listener of errors | Kept. `TestFailedWriteOfEachKindOfFileIsReturnedAndReadsContinue` fails if a name changes, or if a read waits for the failed write |
+| `DisableWAL` | Kept. `TestPowerLossBeforeEveryWrite` covers it |
+| A constructor for tests | The port replaced it with `serialScheduler` |
