@@ -28,6 +28,8 @@ const (
 
 // endpoint is the API of one replica.
 type endpoint struct {
+	// isForked is set if the last poll found revisions that conflict with those of the client.
+	isForked      atomic.Bool
 	name, address string
 	// lifetime is the client's. No socket outlives it.
 	lifetime  context.Context

@@ -88,7 +88,7 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool)
 	errs := make(chan error, len(endpoints))
 	for _, replica := range endpoints {
 		go func() {
-			errs <- c.applyRevisionPages(func(request *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
+			err := c.applyRevisionPages(func(request *hopgatev1.ListRevisionsRequest) (*hopgatev1.ListRevisionsResponse, error) {
 				response, err := replica.service.ListRevisions(ctx, newReadRequest(c, request))
 				if err != nil {
 					return nil, err
@@ -96,6 +96,8 @@ func (c *Client) pollRevisions(ledger ir.LedgerID) (hasAnswer, isConfirmed bool)
 				c.recordReport(ledger, response.Msg)
 				return response.Msg, nil
 			})
+			replica.isForked.Store(ir.GetCode(err) == ir.CodeInvalidRevision)
+			errs <- err
 		}()
 	}
 	var answerCount atomic.Int64

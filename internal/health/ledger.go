@@ -46,10 +46,8 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 		return finding
 	}
 	var problems []*Problem
-	if observed.ForkedRevision > 0 {
-		problems = append(problems, newProblem(CauseRegistryForked,
-			"the registry has forked: the ledger's revision %d differs from this directory's or another ledger's",
-			observed.ForkedRevision).setRemedy("run %s, which drops what a move of the sequencer has omitted", "registry resume"))
+	if observed.ForkedRegistry != nil {
+		problems = append(problems, d.diagnoseFork(record.Name, observed.ForkedRegistry))
 	}
 	if problem := diagnoseRestore(observed.Overview); problem != nil {
 		problems = append(problems, problem)
@@ -135,6 +133,7 @@ func (d *diagnosis) explainUnavailability(record *registry.Ledger) *Problem {
 		outage,
 		partition,
 		recovery,
+		diagnoseUnconfirmedFork(err),
 		newProblem(CauseNoLeader, "its replicas run and reach each other (%v)", err).
 			setRemedy("wait for the election; if it does not end, check the replicas' disks, CPU and logs"),
 	)

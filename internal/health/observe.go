@@ -1,7 +1,6 @@
 package health
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -52,8 +51,8 @@ type LedgerObservation struct {
 	Refusals []client.Refusal
 	// RefusalsErr and ChannelsErr say why Refusals or the channels of Overview are incomplete.
 	RefusalsErr, ChannelsErr error
-	// ForkedRevision is the number of a revision that differs from the observer's, or 0.
-	ForkedRevision uint64
+	// ForkedRegistry is the ledger's registry if one of its revisions differs from the observer's, and otherwise nil.
+	ForkedRegistry *registry.Registry
 }
 
 // ProcessObservation is the result of a process's probe, and what the directory shows if the probe failed.
@@ -135,7 +134,7 @@ func (o *Observer) observeLedger(ctx context.Context, name string, revision uint
 	if len(observed.Overview.GetRefusals()) > 0 {
 		observed.Refusals, observed.RefusalsErr = o.ReadRefusals(ctx, name)
 	}
-	observed.ForkedRevision = o.findForkedRevision(ctx, name, observed.Overview.GetRevision())
+	observed.ForkedRegistry = o.fetchForkedRegistry(ctx, name, observed.Overview.GetRevision())
 	group.Wait()
 	return observed
 }
@@ -153,21 +152,6 @@ func (o *Observer) readCurrentOverview(ctx context.Context, name string, revisio
 		}
 	}
 	return overview, err
-}
-
-// findForkedRevision compares the last revision that both the observer and the ledger called name have, which binds
-// the earlier ones by hash. installed is the number of the ledger's last.
-func (o *Observer) findForkedRevision(ctx context.Context, name string, installed uint64) uint64 {
-	known := o.Client.Registry()
-	number := min(installed, known.Revision())
-	if number == 0 {
-		return 0
-	}
-	_, page, err := o.Client.ListRevisions(ctx, name, number-1)
-	if err != nil || len(page) == 0 || bytes.Equal(page[0], known.Revisions()[number-1]) {
-		return 0
-	}
-	return number
 }
 
 // ReadRefusals returns the refusal log of the ledger called name, oldest first. It fetches only the entries

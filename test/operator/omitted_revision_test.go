@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"bytes"
+	"os"
 	"strings"
 	"testing"
 
@@ -91,26 +92,66 @@ func TestHigherTermEndsTheForkOfRestoresWithDisjointSurvivors(t *testing.T) {
 	requireFailure(t, second.Run("send", "--from", "b", "--to", "a", "--payload", "x"), "the sequencer moved")
 }
 
-func TestKnownIssueSequencerWithAnOmittedHandoverKeepsServing(t *testing.T) {
-	t.Parallel()
-	first := testnet.Init(t, testnet.Options{Topology: pairTopology})
-	second := copyNetwork(t, first)
+// startWithOmittedHandover returns two copies of the operator's directory. The ledger a runs from first, with a handover
+// and a later revision, and has snapshots from before both. The ledger b is down, and has a move that omits both.
+func startWithOmittedHandover(t *testing.T) (first, second *testnet.Network) {
+	t.Helper()
+	first = testnet.Init(t, testnet.Options{Topology: pairTopology})
+	second = copyNetwork(t, first)
 	startWithoutWitness(t, first, "a", "b")
+	for _, name := range listReplicas("a") {
+		first.MustRun("chaos", "snapshot", name)
+	}
 	first.MustRun("registry", "rotate-operator", "--timeout", "5s")
+	first.MustRun("client", "add", "first", "--timeout", "5s")
 	first.MustRun("down")
 	startWithoutWitness(t, second, "b", "a")
 	second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
 	second.MustRun("down")
 	startWithoutWitness(t, first, "a", "b")
+	return first, second
+}
+
+func requireHealthText(t *testing.T, network *testnet.Network, expected string) {
+	t.Helper()
+	if report := network.Run("health").Stdout; !strings.Contains(report, expected) {
+		t.Errorf("health prints %q, expected %q", report, expected)
+	}
+}
+
+func TestRemedyOfHealthEndsTheForkOfAnOmittedHandover(t *testing.T) {
+	t.Parallel()
+	first, second := startWithOmittedHandover(t)
+	requireHealthText(t, second, "make another ledger answer")
+	startWithoutWitness(t, second, "b", "a")
+	requireHealthText(t, first, "in the directory that moved the sequencer")
+	requireHealthText(t, second, "`hopgate ledger restore a`")
+
+	first.MustRun("down")
+	for _, name := range listReplicas("a") {
+		first.MustRun("chaos", "rollback", name)
+	}
+	second.MustRun("ledger", "restore", "a", "--timeout", "3s")
+	first.RequireNoError(os.RemoveAll(first.Directory.GetRevisionsDirectory()))
+	first.RequireNoError(os.CopyFS(first.Directory.GetRevisionsDirectory(), os.DirFS(second.Directory.GetRevisionsDirectory())))
+	first.MustRun("up", "a", "relayer-1", "relayer-2")
+	second.MustRun("registry", "rotate-operator")
+	sendMessage(first)
+	if report := second.Run("health").Stdout; strings.Contains(report, "forked") {
+		t.Errorf("health prints %q, expected no fork", report)
+	}
+}
+
+func TestKnownIssueSequencerWithAnOmittedHandoverKeepsServing(t *testing.T) {
+	t.Parallel()
+	first, second := startWithOmittedHandover(t)
 	connection, err := client.Open(string(first.Directory), client.Options{})
 	first.RequireNoError(err)
 	defer connection.Close()
 	move := &ir.RevisionTransaction{Revision: second.LoadRegistry().Revisions()[0]}
 	_, err = connection.SubmitTransaction(t.Context(), "a", move.Encode())
 	t.Log("the result of the move:", err)
-	if report := second.Run("health").Stdout; !strings.Contains(report, "the registry has forked") {
-		t.Errorf("health prints %q, expected the fork", report)
-	}
+	requireHealthText(t, second, "the registry has forked")
 	isServing := first.Run("send", "--from", "a", "--to", "b", "--payload", "x").ExitCode == 0
 	knownissue.Expect(t, isServing, "a ledger serves after it has received a move that omits its revisions")
 }
