@@ -155,3 +155,18 @@ func TestKnownIssueSequencerWithAnOmittedHandoverKeepsServing(t *testing.T) {
 	isServing := first.Run("send", "--from", "a", "--to", "b", "--payload", "x").ExitCode == 0
 	knownissue.Expect(t, isServing, "a ledger serves after it has received a move that omits its revisions")
 }
+
+func TestKnownIssueLedgerWaitsForAWitnessWithOmittedRevisions(t *testing.T) {
+	t.Parallel()
+	first, second := startWithUnsharedRevision(t, []string{"client", "add", "earlier", "--timeout", "5s"})
+	second.MustRun("registry", "move-sequencer", "b", "--timeout", "2s")
+	second.MustRun("down")
+	startWithoutWitness(t, first, "a", "b")
+	second.Run("up", "b", "--timeout", "1s") // It may not become ready.
+	var isBlocked bool
+	testnet.WaitUntil(t, "b serves or refuses the answer of a", func() bool {
+		isBlocked = strings.Contains(second.Run("health").Stdout, "its check with a fails: invalid_revision")
+		return isBlocked || second.Run("send", "--from", "b", "--to", "a", "--payload", "x").ExitCode == 0
+	})
+	knownissue.Expect(t, isBlocked, "a restarted ledger waits for a witness that offers it an omitted revision")
+}
