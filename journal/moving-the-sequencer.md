@@ -87,3 +87,24 @@ An omitted handover still stops no ledger. To the old sequencer, that move equal
 | Make each handover a move | It could never be omitted, but a stolen key could not be replaced while any ledger is down |
 | Accept it until the operator confirms that a second ledger has the handover | An interrupted command leaves the replaced key that power indefinitely |
 | Let another ledger's validators certify the move | Sound, and not built: no checkpoint binds a revision today |
+| Put a handover in force only once a second ledger has it | No move could omit it. It needs a further revision that announces the handover, and a network of two could not replace a stolen key with one ledger down |
+
+So the operator decides which branch is right, and `health` gives the steps: `registry resume` cannot end this fork.
+The same holds, by reading, if a move carries another directory's pending handover past an omitted revision. The move
+then has the new keys' signatures. Go checks that one move and keeps its branch, whereas TypeScript checks the whole
+chain and takes the move's.
+
+## What a third test found
+
+An operator binary of 635ed7f ignores a move, and proposes to the first ledger. With the sequencer down, it committed
+revision 2 there, and the sequencer later committed another. Both had one term, so nothing decided between them.
+
+| Option | Result |
+|---|---|
+| Tell operators to upgrade | One forgotten copy forks the registry |
+| Make the move undecodable for that release | Its SDKs then reach no ledger |
+| Start the description of each revision after a move with the term, and admit no other | Chosen. That binary omits the prefix, and gets a refusal that names the upgrade |
+
+A ledger that restarts also waits for a witness with a longer omitted branch, because its query has only a revision
+number. A stopped witness could withhold its revisions, but the ledger may need some of them to check the witness's
+checkpoints. The wait is safe, and the restore of that witness ends it.

@@ -28,6 +28,8 @@ type Revision struct {
 	Previous ir.Hash `json:"previous"`
 	// Description says what changes, for people.
 	Description string `json:"description"`
+	// SignedTerm is the sequencer's term with which the signed description starts, or 0.
+	SignedTerm Term `json:"-"`
 	Records
 }
 
@@ -44,7 +46,7 @@ func (r *Registry) SignRevision(description string, changes Records, keyring ir.
 	revision := &Revision{
 		Number:      r.Revision() + 1,
 		Previous:    r.hashLastRevision(),
-		Description: changes.Sequencer.formatPrefix() + description,
+		Description: r.formatDescription(changes.Sequencer, description),
 		Records:     changes,
 	}
 	body, err := json.Marshal(revision)
@@ -120,7 +122,7 @@ func splitSigned(
 	if err != nil {
 		return nil, nil, root, ir.Errorf(ir.CodeInvalidRevision, "%v", err)
 	}
-	revision.Sequencer, revision.Description = cutSequencer(revision.Description)
+	revision.cutPrefix()
 	header := newRevisionHeader(revision, body)
 	header.quorum = quorum
 	if hasRoot {

@@ -58,6 +58,48 @@ func cutSequencer(description string) (*Sequencer, string) {
 	return nil, description
 }
 
+// termPrefixFormat starts the signed description of every other revision after a move. A signer that ignores moves
+// omits it, and would propose its revision to the first ledger instead of the sequencer.
+const termPrefixFormat = "term %d: "
+
+// formatDescription returns the signed description of the next revision, whose move is moved or nil.
+func (r *Registry) formatDescription(moved *Sequencer, text string) string {
+	if moved == nil && r.GetTerm() > 0 {
+		return fmt.Sprintf(termPrefixFormat, r.GetTerm()) + text
+	}
+	return moved.formatPrefix() + text
+}
+
+// cutPrefix moves the prefix of the signed description into Sequencer and SignedTerm.
+func (r *Revision) cutPrefix() {
+	if r.Sequencer, r.Description = cutSequencer(r.Description); r.Sequencer != nil {
+		r.SignedTerm = r.Sequencer.Term
+		return
+	}
+	var term Term
+	_, _ = fmt.Sscanf(r.Description, termPrefixFormat, &term) // A failed or inexact scan gives another prefix.
+	if text, hasTerm := strings.CutPrefix(r.Description, fmt.Sprintf(termPrefixFormat, term)); hasTerm {
+		r.SignedTerm, r.Description = term, text
+	}
+}
+
+// CheckSignedTerm fails if the signer of the last revision has ignored a move, and so may have proposed it to a ledger
+// other than the sequencer.
+func (r *Registry) CheckSignedTerm() *ir.Error {
+	if r.GetTerm() == 0 {
+		return nil
+	}
+	revision, err := DecodeRevision(r.revisions[len(r.revisions)-1])
+	if err != nil {
+		return ir.AsError(err, ir.CodeInvalidRevision)
+	}
+	if revision.SignedTerm != r.GetTerm() {
+		return ir.Errorf(ir.CodeInvalidRevision, "revision %d is signed for the sequencer's term %d, expected %d; "+
+			"upgrade the operator's hopgate", revision.Number, revision.SignedTerm, r.GetTerm())
+	}
+	return nil
+}
+
 // GetSequencer returns the ledger that orders the next revision. It is the manifest's first until a move.
 func (r *Registry) GetSequencer() *Ledger {
 	if moved := r.records.Sequencer; moved != nil {

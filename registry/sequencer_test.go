@@ -16,3 +16,18 @@ func TestOnlyTheCanonicalPrefixOfADescriptionIsAMove(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheCanonicalPrefixOfADescriptionIsASignedTerm(t *testing.T) {
+	for description, expected := range map[string]Revision{
+		"term 2: add client x":       {SignedTerm: 2, Description: "add client x"},
+		"sequencer 1, term 2: move":  {SignedTerm: 2, Description: "move"},
+		"term 02: add client x":      {Description: "term 02: add client x"},
+		"add client term 2: example": {Description: "add client term 2: example"},
+	} {
+		revision := Revision{Description: description}
+		if revision.cutPrefix(); revision.SignedTerm != expected.SignedTerm || revision.Description != expected.Description {
+			t.Errorf("%q gives the term %d and the text %q, expected %d and %q",
+				description, revision.SignedTerm, revision.Description, expected.SignedTerm, expected.Description)
+		}
+	}
+}

@@ -91,6 +91,11 @@ func (o *Operator) resumeProposal(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	next, err := o.current.Apply(signed)
+	if err == nil {
+		if refusal := next.CheckSignedTerm(); refusal != nil {
+			err = refusal // No ledger admits it, so a fence must not carry it.
+		}
+	}
 	switch {
 	case revision.Sequencer != nil && (err != nil || o.move == nil || o.move.Term != revision.Sequencer.Term):
 		// Only its own coordinator may commit a move. The fences remain, so the repeated command signs another.

@@ -107,3 +107,20 @@ func TestProgramOfRulesV3FollowsARestoreAndAMoveOfTheSequencer(t *testing.T) {
 	network.MustRun("send", "--from", "b", "--to", "a", "--payload", "x", "--wait")
 	network.MustRun("verify", testnet.WriteFile(t, "proof.json", network.Run("proof", "b/a/inbox/1").Stdout))
 }
+
+// An operator binary of rules 3 proposes to the first ledger, which would order a revision beside the sequencer.
+func TestOperatorOfRulesV3CannotChangeTheRegistryAfterAMove(t *testing.T) {
+	previous := getReleaseBinary(t, "635ed7f")
+	t.Parallel()
+	network, current := startEarlierPair(t, previous)
+	network.Executable = current
+	network.MustRun("restart", "--rolling")
+	network.MustRun("registry", "move-sequencer", "b")
+	network.Executable = previous
+	result := network.Run("client", "add", "earlier")
+	network.Executable = current
+	if !strings.Contains(result.Stderr, "upgrade the operator's hopgate") {
+		t.Errorf("the result is %+v, expected the ledger's refusal", result)
+	}
+	network.MustRun("client", "add", "current")
+}

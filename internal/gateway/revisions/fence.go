@@ -29,7 +29,7 @@ func (l *Log) CheckUnfenced(next *registry.Registry, signed []byte, admittedTerm
 		return ir.Errorf(ir.CodeInvalidRevision, "revision %d has the sequencer's term %d, and %s is fenced at term %d",
 			next.Revision(), next.GetTerm(), l.block.Ledger.Name, minTerm)
 	}
-	return nil
+	return next.CheckSignedTerm()
 }
 
 // ExtendByFence returns current after the revisions of fence, unless minTerm or the ledger's term has replaced that fence.
