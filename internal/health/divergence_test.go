@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/health"
+	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 )
 
@@ -72,4 +73,17 @@ func TestDivergenceReplacesAnAgreeingReplicaOfAnEarlierRelease(t *testing.T) {
 	o.splitStates([]string{"B-r1", "B-r3"}, []string{"B-r2", "B-r4"})
 	o.editProcess("B-r3", func(p *health.ProcessObservation) { p.Replica.Digests = ledger.DigestStatus{} })
 	o.checkProblem(t, "B", health.CauseStateDiverged, "[[down B-r2 B-r3 B-r4] [up --force-recovery B-r2 B-r3 B-r4]]")
+}
+
+// B-r1 reports no dispute and serves, as a leader of 635ed7f does. It sends an empty replica blocks, not a snapshot.
+func TestKnownIssueDivergenceRemedyKeepsOnlyALeaderOfAnEarlierRelease(t *testing.T) {
+	o := newPairObservation(t)
+	serving := o.Ledgers["B"]
+	o.splitStates([]string{"B-r1", "B-r2"}, []string{"B-r3", "B-r4"})
+	o.Ledgers["B"] = serving
+	o.editProcess("B-r1", func(p *health.ProcessObservation) { p.Replica.Digests = ledger.DigestStatus{} })
+	emptiesAllDisputed := slices.ContainsFunc(health.Diagnose(*o.Observation), func(f health.Finding) bool {
+		return len(f.Commands) > 0 && slices.Equal(f.Commands[0], []string{"down", "B-r2", "B-r3", "B-r4"})
+	})
+	knownissue.Expect(t, emptiesAllDisputed, "the remedy leaves no replica that sends a snapshot")
 }

@@ -81,6 +81,28 @@ func TestKnownIssueNewLeaderThatIsBehindRunsDueHandlers(t *testing.T) {
 	knownissue.Expect(t, n.getOverview(alpha).Totals.Executed > 0, "a handler runs while its ledger is behind")
 }
 
+// The leader closes a block to store the correction of the clock that has jumped.
+func TestKnownIssueClockJumpOnALedgerThatIsBehindRunsDueHandlers(t *testing.T) {
+	n, _, _ := startLaggingAlpha(t)
+	n.World.RunFor(time.Minute)
+	n.World.SetClockOffset(n.listReplicas(alpha)[0], time.Hour)
+	n.World.RunFor(5 * time.Second)
+	knownissue.Expect(t, n.getOverview(alpha).Totals.Executed > 0, "a handler runs while its ledger is behind")
+}
+
+// Block time follows each backward step of at most 250 ms, but not their correction.
+func TestKnownIssueCorrectionOfSlowClocksStopsTheirLedger(t *testing.T) {
+	n := startPair(t, "light_client")
+	for stepCount := range time.Duration(11) {
+		n.setAlphaClocks(-stepCount * 200 * time.Millisecond)
+	}
+	n.saveMessage(alpha, "before the correction")
+	n.setAlphaClocks(0)
+	n.World.RunFor(time.Minute)
+	err := n.submitTransaction(alpha, n.signSend(alpha, "after the correction")).Err
+	knownissue.Expect(t, err != nil && strings.Contains(err.Detail, "accept-clock"), "a ledger with correct clocks refuses writes")
+}
+
 func TestLedgerStaysBehindWhileItsWitnessRestarts(t *testing.T) {
 	n, _, _ := startLaggingAlpha(t)
 	n.powerOff(n.listReplicas(beta))
