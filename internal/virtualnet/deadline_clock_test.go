@@ -103,6 +103,25 @@ func TestKnownIssueCorrectionOfSlowClocksStopsTheirLedger(t *testing.T) {
 	knownissue.Expect(t, err != nil && strings.Contains(err.Detail, "accept-clock"), "a ledger with correct clocks refuses writes")
 }
 
+// The backup's disks continue the block time from before the step.
+func TestKnownIssueRestoreFromBeforeAnAcceptedStepRefusesWrites(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.saveMessage(alpha, "kept")
+	n.setClocks(beta, time.Minute)
+	n.setAlphaClocks(time.Minute)
+	disks := n.backUpAlpha()
+	n.acceptAlphaClocks(time.Minute)
+	n.acceptClocks(beta, time.Minute)
+	n.saveMessage(alpha, "lost")
+	n.powerOff(n.listReplicas(alpha))
+	n.signRestore(beta)
+	n.restartFrom(disks)
+	n.waitForLeader(alpha)
+	n.World.RunFor(time.Minute)
+	err := n.submitTransaction(alpha, n.signSend(alpha, "after the restore")).Err
+	knownissue.Expect(t, err != nil && strings.Contains(err.Detail, "accept-clock"), "a restored ledger with correct clocks refuses writes")
+}
+
 func TestLedgerStaysBehindWhileItsWitnessRestarts(t *testing.T) {
 	n, _, _ := startLaggingAlpha(t)
 	n.powerOff(n.listReplicas(beta))
