@@ -97,6 +97,7 @@ func (p *Producer) dateTransaction(transaction *ir.ClientTransaction, now time.T
 	selected := p.selectScope()
 	transaction.IsScoped, transaction.Incarnation = selected.isSet, selected.incarnation
 	transaction.HasEarlierKey = selected.hasEarlierKey
+	transaction.ContinuesAfterRefusal = selected.isSet && p.options.ContinueAfterRefusal
 	localTime, signedAt := ir.Time(now.UnixMilli()), p.client.clocks.getLedgerTime(p.ledger, now)
 	if !p.ledgerScope.isSet {
 		signedAt = min(signedAt, localTime)

@@ -67,8 +67,10 @@ type ClientTransaction struct {
 	Incarnation Incarnation
 	// HasEarlierKey needs IsScoped. Producer is then derived from a key that an earlier incarnation may have applied.
 	HasEarlierKey bool
-	Operations    []Operation
-	Signature     Signature
+	// ContinuesAfterRefusal needs IsScoped. A permanent refusal of an ordered send then fences no later one.
+	ContinuesAfterRefusal bool
+	Operations            []Operation
+	Signature             Signature
 
 	encodedOperations []byte // set by decoding
 }
@@ -89,6 +91,7 @@ func (t *ClientTransaction) appendPrefix(buffer []byte) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, t.Sequence), t.Acknowledged), t.ValidUntil)
 	if t.IsScoped {
 		buffer = wire.AppendBool(wire.AppendUint(append(buffer, 0), t.Incarnation), t.HasEarlierKey)
+		buffer = wire.AppendBool(buffer, t.ContinuesAfterRefusal)
 	} else if t.KeyCreatedAt != 0 {
 		buffer = wire.AppendUint(buffer, t.KeyCreatedAt)
 	}
@@ -142,7 +145,8 @@ func readClientTransaction(reader *wire.Reader, kind transactionKind) *ClientTra
 	}
 	if t.IsScoped = kind == transactionScopedClient; t.IsScoped {
 		reader.Bounded(0)
-		t.Incarnation, t.HasEarlierKey = Incarnation(reader.Bounded(uint64(MaxIncarnation))), reader.Bool()
+		t.Incarnation = Incarnation(reader.Bounded(uint64(MaxIncarnation)))
+		t.HasEarlierKey, t.ContinuesAfterRefusal = reader.Bool(), reader.Bool()
 	}
 	start := reader.Offset()
 	t.Operations = make([]Operation, reader.Bounded(uint64(min(MaxOperations, reader.Remaining()))))

@@ -33,3 +33,9 @@ It stops every later ordered line. The command cannot know that the line belongs
 
 The transactions that resend a refused message of unknown fate had no scope, because their builder receives no heartbeat. A ledger that was restored under rules version 4 refuses those until
 the sender's keys are reconciled, so each such recovery ended in a gap.
+
+## Producers that continue
+
+The fence first applied to every producer. One with `ContinueAfterRefusal` then lost about 95 of 600 valid messages behind one invalid one: all that were in flight.
+Resending those would take a round per message while a ledger is really paused, because both refusals have one code. A mark in the producer's ID would have had to share the
+prefix that rules version 3 reads. So a scoped transaction has the byte `continues`, which turns off only the fence of a permanent refusal.

@@ -79,7 +79,7 @@ func convertStructsToMaps(value reflect.Value) any {
 		for field, element := range value.Fields() {
 			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.Anonymous {
 				maps.Copy(object, convertStructsToMaps(element).(map[string]any))
-			} else if field.IsExported() {
+			} else if field.IsExported() && key != "-" {
 				object[key] = convertStructsToMaps(element)
 			}
 		}

@@ -40,7 +40,8 @@ func (t *Table) applyOperations(
 			*result = run(index)
 			size += getResultSize(result)
 		}
-		if result.Err != nil && (t.block.HasRulesV4() || t.block.HasRulesV3() && result.Err.StopsOrderedChannel()) {
+		fencesEveryRefusal := t.block.HasRulesV4() && !transaction.ContinuesAfterRefusal
+		if result.Err != nil && (fencesEveryRefusal || t.block.HasRulesV3() && result.Err.StopsOrderedChannel()) {
 			fences.recordRefusal(operation, transaction.Sequence, result.Err)
 		}
 	}

@@ -179,7 +179,11 @@ export function signTransaction(
     .writeUint(producer.sequence - 1n)
     .writeUint(getValidUntil(producer, signedAtMs, scope));
   // A restored ledger needs the scope, or below rules version 4 the time, to tell a new producer from one of its lost blocks.
-  if (scope) writer.writeByte(0).writeUint(scope.incarnation).writeByte(Number(scope.hasEarlierKey));
+  if (scope)
+    writer
+      .writeByte(0)
+      .writeUint(scope.incarnation)
+      .writeRaw(Uint8Array.of(Number(scope.hasEarlierKey), 0));
   else writer.writeUint(producer.key?.createdAtMs ?? signedAtMs);
   const prefix = writer.finish();
   const digest = hashParts(Uint8Array.of(0x0a), network, hashParts(body), prefix);
