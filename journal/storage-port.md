@@ -71,3 +71,14 @@ The in-memory file system tears at 4 KiB, so the crash tests never split the pag
 | Private file names, and a sleep in the listener of errors | Kept. `TestFailedWriteOfEachKindOfFileIsReturnedAndReadsContinue` fails if a name changes, or if a read waits for the failed write |
 | `DisableWAL` | Kept. `TestPowerLossBeforeEveryWrite` covers it |
 | A constructor for tests | The port replaced it with `serialScheduler` |
+
+## With the other changes
+
+635ed7f and f3f3db0, which also has the runtime, the stages, the split of the gateway and rules version 4, alternated under the same conditions on a third machine.
+
+| | 635ed7f | f3f3db0 |
+|---|---|---|
+| p99 overhead, ms | 16,081; 30,507; 23,937 | 451; 335; 296 |
+| Cores under load | 21.3; 17.4; 19.1, with a backlog | 21.2; 21.6; 21.2 |
+| Disk per message, KB | 28.6; 32.5; 30.9 | 10.4; 10.7; 10.9 |
+| I/O wait; stolen time, % | 7.1, 23.0, 18.7; 2.8, 1.4, 0.7 | 1.0, 1.0, 0.7; 1.1, 0.1, 0.0 |
