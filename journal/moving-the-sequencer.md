@@ -90,9 +90,9 @@ An omitted handover still stops no ledger. To the old sequencer, that move equal
 | Put a handover in force only once a second ledger has it | No move could omit it. It needs a further revision that announces the handover, and a network of two could not replace a stolen key with one ledger down |
 
 So the operator decides which branch is right, and `health` gives the steps: `registry resume` cannot end this fork.
-The same holds, by reading, if a move carries another directory's pending handover past an omitted revision. The move
+The same holds if a move carries another directory's pending handover past an omitted revision. The move
 then has the new keys' signatures. Go checks that one move and keeps its branch, whereas TypeScript checks the whole
-chain and takes the move's.
+chain and takes the move's. Of 1,521 pairs of branches of up to three revisions, they differ in 36, always in that direction.
 
 ## What a third test found
 
