@@ -38,24 +38,14 @@ The cost of the range: its logs beat every original's. So a poll that finds enou
 - A poll is no snapshot. A slow member combined the copies' answers from before the restore with one log from after it (18 of 800 seeds). A poll with too few originals now counts only if the one before it had a floor of the same history.
 
 **A restore is used once.** The first design let any known restore release the copies. But an operator who restores, finds that the backup was the wrong one, and copies another, starts with the same revision.
-So something else must say whether the restore has served.
+`DIR/run/NAME.incarnation.N` therefore records each incarnation that the replica has applied. It was first one file with the highest number. `rsync -a` of an older network directory overwrote that and kept the newer revision, and the ledger served under a used restore.
+A host that has lost `run/` still does (`TestKnownIssueNewHostsUseARestoreAgain`), because its files equal those of the first start after the restore. Three fixes were considered and not built:
 
 | Option | Verdict |
 |---|---|
-| One file in `run/` with the highest applied incarnation | `rsync -a` of an older network directory overwrote it and kept the newer revision |
-| One such file per incarnation | A host that had lost `run/` reused the restore and its IDs. Missing data was the unsafe side |
 | Compare the copy's birth time with the revision's time | It depends on two hosts' clocks, and refuses a backup that is copied in after `ledger restore` |
+| A flag of `up` that releases the copies | Sound, but it breaks the restore procedure of 635ed7f |
 | Serve only once a witness has stored that the incarnation has begun | Sound while one witness keeps its disks. It needs a new transaction |
-| **A permit that is consumed** | Chosen. Missing data now stops the ledger. It adds `up --restored` to 635ed7f's procedure for several hosts |
-
-Two paths lead into a new incarnation, and both check the permit: the poll, and a leader in an unverified term that gets the revision from a witness.
-The replica consumes it at its first block of that incarnation in a verified term. At the poll would be too early: after a crash there, too few members may have cleared their marks.
-The permit holds the inode number and change time of a second file, which consumption replaces. With one shared identity file, as the mark permits have, `rsync` would bring a consumed permit back.
-
-A permit does not release a group that has already joined in the incarnation's unverified terms. Otherwise the unused permit of one replica that was down during the restore would release later copies.
-An operator who omitted the flag uses `--force-recovery`, which makes the same statement.
-
-The permit does not fix a copy of the network directory from before its first `up`: a directory that is moved to its host after `init` has the same files, and must start.
 
 **A directory that is replaced under its replica.** The first design wrote a new `ORIGIN` by path at each commit and stop. So `rm`, `cp -a`, `down`, `up` turned the copies into originals, and the ledger reused an ID, with `cp -a`, `tar` and `rsync --delete`.
 The replica now compares the file with the one that it last read or wrote, and stops if they differ. Marking the directory as a copy and continuing is not enough: the process acknowledges entries into unlinked files, and clears the mark once it is current.
@@ -67,4 +57,4 @@ Setting the data aside on that frame would be shorter, but a late frame could th
 
 ## What remains
 
-A volume snapshot, and a directory that is renamed away and back, keep their identity. `up --await-restore` marks them. Without it the witnesses are the only check: `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`. `TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs` shows the other case.
+A volume snapshot, and a directory that is renamed away and back, keep their identity. `up --await-restore` marks them. Without it the witnesses are the only check: `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`.

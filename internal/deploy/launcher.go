@@ -43,8 +43,6 @@ type Options struct {
 	LostReplicas []string
 	// AwaitRestore marks the disks of the selected replicas as copies. None of them may run.
 	AwaitRestore bool
-	// RestoredIncarnations maps a ledger's name to the incarnation for which its replicas that Up starts get a permit.
-	RestoredIncarnations map[string]int
 	// OnProgress, unless nil, is called from any goroutine when another process is done.
 	OnProgress func(doneCount, totalCount int)
 	// OnWait, unless nil, is called from any goroutine with the reason for a wait of Up that may end by itself.

@@ -73,9 +73,6 @@ func Up(ctx context.Context, directory netdir.Directory, options Options) (UpRes
 	if err == nil {
 		err = l.waitForPorts(ctx, stopped)
 	}
-	if err == nil {
-		err = l.saveRestorePermits(stopped)
-	}
 	if err != nil {
 		return UpResult{}, err
 	}

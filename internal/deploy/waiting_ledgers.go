@@ -23,9 +23,8 @@ func DescribeCopiedDisks(ledgers []string) string {
 	names := strings.Join(ledgers, " ")
 	return "most replicas of " + strings.Join(ledgers, ", ") + " started on copies of their disks, so final blocks may " +
 		"be lost. Run `hopgate down " + names + "`, `hopgate ledger restore " + names + "` and `hopgate up " + names +
-		"`; in another directory than the restore's, add the --restored that it prints. Only if a ledger has not served " +
-		"since its disks were copied, as after a move or a restore whose --restored was omitted, run `hopgate down " + names +
-		"` and `hopgate up --force-recovery " + names + "` instead"
+		"`. Only if a ledger has not run since its disks were copied, as after a move, omit its restore and start it " +
+		"with --force-recovery"
 }
 
 // DescribeDivergence says why ledgers do not serve, and how to continue.

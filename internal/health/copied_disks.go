@@ -28,7 +28,6 @@ func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 	}
 	names := strings.Join(copied, " ")
 	return newProblem(CauseDiskCopied, "%s", reason).setRemedy("run %s; run %s; on several hosts, then copy revisions/ "+
-		"to the restored replicas' hosts, and add the --restored that it prints there; run %s. Only if a ledger has not "+
-		"served since its disks were copied, as after a move or a restore whose --restored was omitted, start it with "+
-		"--force-recovery instead of a restore", "down "+names, "ledger restore "+names, "up "+names)
+		"to the restored replicas' hosts; run %s. Only if a ledger has not run since its disks were copied, as after a "+
+		"move, omit its restore and start it with --force-recovery", "down "+names, "ledger restore "+names, "up "+names)
 }

@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"github.com/fallowmere/hopgate/internal/wire"
-	"github.com/fallowmere/hopgate/ir"
-)
+import "github.com/fallowmere/hopgate/internal/wire"
 
 // A copy of a disk may lack entries that its replica has acknowledged. An original is a disk that is neither a copy
 // nor empty. A committed entry is on a majority, so a poll with more than members - majority originals has seen it.
@@ -87,11 +84,12 @@ func (r *Replica) hasCurrentPeer() bool {
 
 // selectCopyTerm returns the term at which to join after a poll with term and floor that has too few originals.
 func (r *Replica) selectCopyTerm(term uint64, floor logPosition) uint64 {
-	history, incarnation := getHistory(max(term, floor.term)), ir.Incarnation(term/ir.IncarnationSpan)
-	if history > getHistory(floor.term) && !isUnverifiedTerm(term) &&
-		(floor.term >= incarnation.GetOffset() || r.hasRestorePermit(incarnation)) {
-		return term // A forced recovery or a permitted restore has started a history that has no entry yet.
+	// A restore that this replica has applied on another disk does not cover the blocks that followed it.
+	usedTerm := max(floor.term, r.config.AppliedIncarnation.GetOffset())
+	if getHistory(term) > getHistory(usedTerm) && !isUnverifiedTerm(term) {
+		return term // A restore or a forced recovery has started a history that has no entry yet.
 	}
+	history := getHistory(max(term, usedTerm))
 	if r.config.ForceRecovery && !r.recovery.isDiskReset {
 		return (history + 1) * historySpan
 	}

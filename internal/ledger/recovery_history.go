@@ -59,9 +59,6 @@ func (r *Replica) enterIncarnation() {
 	}
 	if applied, _ := r.getIncarnations(); r.hardState.Term < applied.GetOffset() {
 		term := applied.GetOffset()
-		if r.awaitsRestore() && !r.hasRestorePermit(applied) {
-			term += unverifiedTermOffset
-		}
 		r.startCampaign(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.self.getRaftID()), Term: &term})
 		r.processReady()
 	}

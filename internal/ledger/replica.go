@@ -46,9 +46,6 @@ type Replica struct {
 	installedSnapshotID uint64
 
 	session
-
-	// consumedIncarnation is the last argument of RestorePermit.Consume.
-	consumedIncarnation ir.Incarnation
 }
 
 // session is the state that is derived from the disk's contents.

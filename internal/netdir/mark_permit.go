@@ -20,10 +20,10 @@ func (d Directory) getIdentityPath() string { return d.getMarkPermitPath(".ident
 
 // readIdentity returns a value that a rename of the directory preserves and a copy does not. It includes the change
 // time, which no program can set, because file systems reuse inode numbers.
-func readIdentity(path string) (string, error) {
+func (d Directory) readIdentity() (string, error) {
 	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
+	if err := unix.Stat(d.getIdentityPath(), &status); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: d.getIdentityPath(), Err: err}
 	}
 	return fmt.Sprint(status.Ino, status.Ctim.Nano()), nil
 }
@@ -39,7 +39,7 @@ func (d Directory) SaveMarkPermit(name string) error {
 		return err
 	}
 	defer file.Close()
-	identity, err := readIdentity(d.getIdentityPath())
+	identity, err := d.readIdentity()
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (d Directory) SaveMarkPermit(name string) error {
 // HasMarkPermit reports whether the permit of SaveMarkPermit is valid in this directory.
 func (d Directory) HasMarkPermit(name string) (bool, error) {
 	var contents []byte
-	identity, err := readIdentity(d.getIdentityPath())
+	identity, err := d.readIdentity()
 	if err == nil {
 		contents, err = os.ReadFile(d.getMarkPermitPath(name))
 	}

@@ -35,6 +35,9 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	if record == nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", n.Name)
 	}
+	if n.appliedIncarnation, err = n.Directory.LoadAppliedIncarnation(n.Name); err != nil {
+		return err
+	}
 	disk, err := n.openDisk(record.ID, limits)
 	if err != nil {
 		return err
@@ -95,7 +98,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas, RestorePermit: restorePermit{n},
+		LostReplicas: n.LostReplicas, AppliedIncarnation: n.appliedIncarnation,
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -107,6 +110,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
+			n.recordIncarnation(record.ID, machine.(inspect.Gateway))
 		},
 	})
 }

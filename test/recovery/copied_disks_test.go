@@ -108,95 +108,21 @@ func TestBackupThatWasRestoredBeforeNeedsAnotherRestore(t *testing.T) {
 	f.requireFailure("`hopgate ledger restore a`", "up")
 }
 
-// removeRunFiles leaves run/ as on new hosts of the ledger a.
-func (f *fixture) removeRunFiles() {
-	f.t.Helper()
+// Every file is as at the first start after the restore.
+func TestKnownIssueNewHostsUseARestoreAgain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.requireExecution()
+	const lost = "a/b/inbox/10000000000001"
+	f.loseRestoredMessage(lost, t.TempDir())
 	paths, err := filepath.Glob(filepath.Join(f.getRunDirectory(), "a-r*"))
 	f.RequireNoError(err)
 	for _, path := range paths {
 		f.RequireNoError(os.Remove(path))
 	}
-}
-
-func TestNewHostsDoNotUseARestoreAgain(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	f.requireExecution()
-	f.loseRestoredMessage("a/b/inbox/10000000000001", t.TempDir())
-	f.removeRunFiles()
-	f.requireFailure("`hopgate ledger restore a`", "up")
-	f.applyCopyRemedy()
-	f.requireNextID("a/b/inbox/20000000000001")
-}
-
-// The replicas learn of the restore from their witness, after they have elected a leader.
-func TestNewHostsWithoutTheRevisionDoNotUseARestoreAgain(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	f.requireExecution()
-	f.loseRestoredMessage("a/b/inbox/10000000000001", t.TempDir())
-	f.removeRunFiles()
-	paths, err := filepath.Glob(filepath.Join(string(f.Directory), "revisions", "*"))
-	f.RequireNoError(err)
-	f.RequireNoError(os.Remove(paths[len(paths)-1]))
-	f.Run("up", "a")
-	f.requireFailure("", "send --from a --to b --payload refused --request-timeout 5s")
-	f.applyCopyRemedy()
-	f.requireNextID("a/b/inbox/20000000000001")
-}
-
-// restoreWithoutPermits leaves a as on hosts other than that of `ledger restore`.
-func (f *fixture) restoreWithoutPermits() {
-	f.t.Helper()
-	f.requireExecution()
-	f.backUpDisks()
-	f.rollBackDisks()
-	const expected = "`hopgate up --restored a=1 a`"
-	if result := f.Run("ledger", "restore", "a"); result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) {
-		f.t.Fatalf("ledger restore gives %+v, expected %s", result, expected)
-	}
-	f.removeRunFiles()
-}
-
-func TestRestoredFlagPermitsOneStartOnOtherHosts(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	f.restoreWithoutPermits()
-	f.requireFailure("this directory has incarnation 1", "up --restored a=2 a")
-	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
-	// These replicas have no quorum, so they stop before the first block, and keep their permits.
-	f.runCommand("up --restored a=1 --timeout 2s", replicas[:2]...)
-	f.runCommand("down a")
-	f.runCommand("up --restored a=1 --timeout 2s", replicas[2:]...)
 	f.runCommand("up a")
-	f.requireNextID("a/b/inbox/10000000000001")
-	f.rollBackDisks()
-	f.requireFailure("`hopgate ledger restore a`", "up")
-}
-
-func TestRestoreWithoutPermitsServesAfterAForcedRecovery(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	f.restoreWithoutPermits()
-	f.requireFailure("`hopgate up --force-recovery a`", "up")
-	f.runCommand("down a")
-	f.runCommand("up --force-recovery a")
-	f.requireNextID("a/b/inbox/10000000000001")
-}
-
-// The copy's files equal those of a first start from a directory that was moved after `init`.
-func TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs(t *testing.T) {
-	t.Parallel()
-	f := &fixture{t: t, backupDirectory: t.TempDir(), Network: testnet.Init(t, testnet.Options{Topology: fixtureTopology})}
-	f.copyTree(string(f.Directory), f.backupDirectory)
-	f.runCommand("up")
-	lost := f.runCommand("send --from a --to b --payload lost")
-	f.runCommand("down")
-	f.RequireNoError(os.RemoveAll(string(f.Directory)))
-	f.copyTree(f.backupDirectory, string(f.Directory))
-	f.Run("up")
 	id := strings.TrimSpace(f.Run("send", "--from", "a", "--to", "b", "--payload", "next").Stdout)
-	knownissue.Expect(t, id == lost, "a copy of the network directory from before its first up starts the ledgers anew")
+	knownissue.Expect(t, id == lost, "copies on hosts without run/ serve under a restore that has served before")
 }
 
 func TestMovedLedgerServesAfterAForcedRecovery(t *testing.T) {

@@ -62,9 +62,6 @@ func newUpCommand(c *command.Context) *cobra.Command {
 		"with --force-recovery: do not wait for these replicas, although only they may have the last final blocks")
 	up.Flags().BoolVar(&options.AwaitRestore, "await-restore", false,
 		"mark the started replicas' disks as copies, which a snapshot of a volume or a machine needs")
-	up.Flags().StringToIntVar(&options.RestoredIncarnations, "restored", nil,
-		"start the `LEDGER=INCARNATION` that ledger restore printed on another host; "+
-			"never use it again once that incarnation has served, or IDs are reused")
 	up.MarkFlagsMutuallyExclusive("force-recovery", "await-restore")
 	up.RunE = func(running *cobra.Command, names []string) error {
 		options.Names = names

@@ -3,7 +3,6 @@ package registrycmd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -36,20 +35,10 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 			return err
 		}
 		var changes registry.Records
-		var incarnations []string
 		for _, id := range ids {
 			restored := *operator.Registry().GetLedger(id)
 			restored.Incarnation++
 			changes.Ledgers = append(changes.Ledgers, restored)
-			incarnations = append(incarnations, fmt.Sprintf("%s=%d", restored.Name, restored.Incarnation))
-			// A replica that runs needs its permit as soon as it gets the revision.
-			for _, name := range operator.Registry().GetValidators(id).Members {
-				if c.Directory.HasHostedReplica(name) {
-					if err := c.Directory.SaveRestorePermit(name, restored.Incarnation); err != nil {
-						return err
-					}
-				}
-			}
 		}
 		if err := operator.Revise(ctx, "restore ledger "+strings.Join(names, ", "), changes); err != nil {
 			return err
@@ -66,11 +55,8 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 				c.Directory)
 		} else {
 			c.Logf("If the replicas run from other directories, copy the revisions directory of %s into each before "+
-				"you start them.", c.Directory)
+				"you start them. Otherwise they learn of the restore in time only if another ledger answers.", c.Directory)
 		}
-		c.Logf("In each of those, start them with `hopgate up --restored %s %s`. Do not use that flag again after "+
-			"they have served: each return to a backup needs its own restore.",
-			strings.Join(incarnations, ","), strings.Join(names, " "))
 		return nil
 	}
 	restoreCommand := newChangeCommand(c, restoreCommandName+" LEDGER...",
