@@ -58,3 +58,15 @@ Setting the data aside on that frame would be shorter, but a late frame could th
 ## What remains
 
 A volume snapshot, and a directory that is renamed away and back, keep their identity. `up --await-restore` marks them. Without it the witnesses are the only check: `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`.
+
+## A restore permit, built and taken out
+
+Commit dcd2603 ends `NewHostsUseARestoreAgain`: a restore releases copies only with a permit that the replica consumes and that no copy preserves. Other directories
+than that of `ledger restore` get it from `up --restored`. Its version of this file has the design. The next commit reverts it, because nobody else had tested it and these points were open:
+
+- `TestNewHostsWithoutTheRevisionDoNotUseARestoreAgain` passes without the check in `enterIncarnation`, and neither the simulator nor the virtual network consumes a permit.
+- Followers that are killed before they apply the first block keep their permits, although the leader has served (by reading).
+- `hopgate run` has no such flag, so a restore under systemd takes an `up` and a `down`.
+- An operator who omits the flag is sent to `--force-recovery`, and `health` cannot tell that wait from any other.
+
+No permit fixes a copy of the network directory from before its first `up`: a directory that is moved to its host after `init` has the same files, and must start.

@@ -159,3 +159,18 @@ func TestAwaitRestoreMarksVolumeSnapshots(t *testing.T) {
 	f.applyCopyRemedy()
 	f.requireNextID("a/b/inbox/10000000000001")
 }
+
+// The copy's files equal those of a first start from a directory that was moved after `init`.
+func TestKnownIssueCopyFromBeforeTheFirstStartReusesIDs(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, backupDirectory: t.TempDir(), Network: testnet.Init(t, testnet.Options{Topology: fixtureTopology})}
+	f.copyTree(string(f.Directory), f.backupDirectory)
+	f.runCommand("up")
+	lost := f.runCommand("send --from a --to b --payload lost")
+	f.runCommand("down")
+	f.RequireNoError(os.RemoveAll(string(f.Directory)))
+	f.copyTree(f.backupDirectory, string(f.Directory))
+	f.Run("up")
+	id := strings.TrimSpace(f.Run("send", "--from", "a", "--to", "b", "--payload", "next").Stdout)
+	knownissue.Expect(t, id == lost, "a copy of the network directory from before its first up starts the ledgers anew")
+}

@@ -23,10 +23,12 @@ type fixture struct {
 	backupDirectory string
 }
 
-func startFixture(t *testing.T) *fixture {
-	return &fixture{t: t, backupDirectory: t.TempDir(), Network: testnet.Start(t, testnet.Options{Topology: `
+const fixtureTopology = `
 ledgers: [{name: a, replicas: 4, finality_delay_ms: 100}, {name: b, replicas: 4, finality_delay_ms: 100}]
-links: [{between: [a, b], protocol: light_client}]`})}
+links: [{between: [a, b], protocol: light_client}]`
+
+func startFixture(t *testing.T) *fixture {
+	return &fixture{t: t, backupDirectory: t.TempDir(), Network: testnet.Start(t, testnet.Options{Topology: fixtureTopology})}
 }
 
 func (f *fixture) runCommand(line string, arguments ...string) string {
