@@ -63,3 +63,8 @@ The names and sections are those of [the promises](../docs/promises.md). Counts 
 | Restores of several ledgers, `reconcile --keys`, `resolve`, keyed ordered sends and the 24 hours of a key | Not covered | |
 | The archive, the TypeScript SDK, roles, revocations, policies, shares and limits of the API | Not covered | |
 | Times of failover and rerouting, `health`'s accuracy, the 10-minute window, and 30,000 messages/s | Not covered | |
+
+## The reference network
+
+`DURATION=60 scripts/scenarios.sh promises` ran once at commit 950f200, on 32 otherwise idle cores: 30,000 messages/s under 29 faults of `chaos random --seed 1`, among them a kill of all replicas
+of `hub-b` for 9 s. The verdict was `clean`. Of 1,802,151 sends, 1,801,932 executed, 120 were refused for a deadline that was too short, 59 expired, 39 failed behind those on their channels, and one was cancelled.
