@@ -227,11 +227,16 @@ type SubmitStreamResponse struct {
 	// In a heartbeat: the ledger's registry revision.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// In a heartbeat, these three are as in ListRevisionsResponse.
-	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Incarnation   uint32 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RulesVersion  uint32 `protobuf:"varint,7,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs       uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Incarnation  uint32 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RulesVersion uint32 `protobuf:"varint,7,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// With a response: the time from the transaction's admission to the leader's next tick, and between ticks.
+	// A busy ledger puts new messages into a block at each tick, so a client needs one transaction per tick.
+	// A heartbeat has the current tick_interval_us. 0 means that the leader has no ticks.
+	TickWaitUs     uint32 `protobuf:"varint,8,opt,name=tick_wait_us,json=tickWaitUs,proto3" json:"tick_wait_us,omitempty"`
+	TickIntervalUs uint32 `protobuf:"varint,9,opt,name=tick_interval_us,json=tickIntervalUs,proto3" json:"tick_interval_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -309,6 +314,20 @@ func (x *SubmitStreamResponse) GetIncarnation() uint32 {
 func (x *SubmitStreamResponse) GetRulesVersion() uint32 {
 	if x != nil {
 		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetTickWaitUs() uint32 {
+	if x != nil {
+		return x.TickWaitUs
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetTickIntervalUs() uint32 {
+	if x != nil {
+		return x.TickIntervalUs
 	}
 	return 0
 }
@@ -2805,7 +2824,7 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.hopgate.v1.OperationResultR\aresults\"I\n" +
 	"\x13SubmitStreamRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xe9\x01\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xb5\x02\n" +
 	"\x14SubmitStreamResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12'\n" +
@@ -2813,7 +2832,10 @@ const file_hopgate_v1_ledger_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\rR\vincarnation\x12#\n" +
-	"\rrules_version\x18\a \x01(\rR\frulesVersion\"(\n" +
+	"\rrules_version\x18\a \x01(\rR\frulesVersion\x12 \n" +
+	"\ftick_wait_us\x18\b \x01(\rR\n" +
+	"tickWaitUs\x12(\n" +
+	"\x10tick_interval_us\x18\t \x01(\rR\x0etickIntervalUs\"(\n" +
 	"\x16GetSourceStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x17GetSourceStatusResponse\x120\n" +
