@@ -8,7 +8,7 @@ import (
 
 // Transaction is a *ClientTransaction, *Delivery, *CursorTransaction, *ProtocolTransaction,
 // *RevisionTransaction, *RefusalReport, *SkipTransaction, *CheckpointTransaction, *StreamEndsTransaction,
-// *LostDeliveryReport, *EvidenceDismissal or *FenceTransaction.
+// *LostDeliveryReport, *EvidenceDismissal, *FenceTransaction or *LinkReport.
 type Transaction interface {
 	// Encode returns the canonical encoding, which starts with Version and the transaction's kind.
 	Encode() []byte
@@ -31,6 +31,7 @@ const (
 	transactionDismissal
 	transactionScopedClient
 	transactionFence
+	transactionLinkReport
 )
 
 func startTransaction(kind transactionKind, capacity int) []byte {
@@ -49,7 +50,7 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 	}
 	reader := wire.NewReader(encoded)
 	reader.Version(Version)
-	switch kind := readEnum(reader, transactionFence); kind {
+	switch kind := readEnum(reader, transactionLinkReport); kind {
 	case transactionClient, transactionKeyedClient, transactionScopedClient:
 		transaction = readClientTransaction(reader, kind)
 	case transactionDelivery:
@@ -72,6 +73,8 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 		transaction = &LostDeliveryReport{Witness: ReadLedgerID(reader), Checkpoint: ReadCheckpoint(reader)}
 	case transactionDismissal:
 		transaction = readEvidenceDismissal(reader)
+	case transactionLinkReport:
+		transaction = readLinkReport(reader)
 	case transactionSkip:
 		transaction = &SkipTransaction{
 			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},

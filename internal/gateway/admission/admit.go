@@ -142,6 +142,8 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			}
 		case *ir.LostDeliveryReport, *ir.EvidenceDismissal:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader reports or dismisses a lost delivery")
+		case *ir.LinkReport:
+			err = ir.Errorf(ir.CodeUnauthorized, "only a leader logs the report of a link")
 		case *ir.RefusalReport:
 			err = ir.Errorf(ir.CodeUnauthorized, "only a leader makes refusal reports")
 		}
