@@ -39,3 +39,12 @@ func (r *Replica) advanceNextBlock(dueAt ir.Time) {
 	earliest := p.lastBlockAt + r.config.BlockInterval.Std()*2/5 + 2*r.getStretch()
 	p.nextBlockAt = min(p.nextBlockAt, max(earliest, r.toDeadline(toClockValue(dueAt))))
 }
+
+// GetNextTick returns the time until a leader's next block for new messages, and between such blocks. Both
+// are 0 on any other replica.
+func (r *Replica) GetNextTick() (delay, interval time.Duration) {
+	if !r.proposer.isActive {
+		return 0, 0
+	}
+	return max(r.proposer.nextBlockAt-r.env.Elapsed(), 0), r.getBlockInterval()
+}

@@ -198,7 +198,7 @@ func (r *Replica) includeAdmission(
 		})
 		p.uncommittedShares.Add(submitter, uint64(size))
 	}
-	if !admission.IsDeferrable {
+	if !admission.IsDeferrable && !admission.Timing.IsDeferrable {
 		p.deferredUntil = 0
 	} else if len(p.transactions) == 0 {
 		p.deferredUntil = r.env.Elapsed() + maxDeferral

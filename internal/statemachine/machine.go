@@ -20,6 +20,9 @@ type Block struct {
 	// PrecedesService marks a block of a leader that still waits for its witnesses. The state may be
 	// rolled back, so the machine applies only the block's transactions.
 	PrecedesService bool
+	// IsInterim marks a block between two regular ones, with only transactions that are not expected to
+	// produce output. The machine leaves its periodic work to the next regular block.
+	IsInterim bool
 	// HasRulesV1 is set for a block that a release with rules version 1 wrote. Another replica may have
 	// applied and signed it under those rules, so it must have exactly that effect. All such blocks
 	// precede the others in a log.
@@ -65,7 +68,10 @@ type Admission struct {
 	DueAt ir.Time
 	// IsDeferrable is set if nobody waits for Include. A block of its own would delay the next one by a block interval.
 	IsDeferrable bool
-	// EndsBlock is set if Include takes effect only after its block, and later transactions must be subject to it.
+	// Timing is that of Include.
+	Timing Timing
+	// EndsBlock is set if later transactions must be subject to Include. The leader closes a regular block with
+	// every open transaction at once, so no later one overtakes Include or shares its block.
 	EndsBlock bool
 	// Incarnation is the one that Include starts by restoring this ledger, or 0.
 	Incarnation ir.Incarnation
@@ -87,8 +93,8 @@ type Validators struct {
 // Machine is a deterministic state machine. Only Prepare may run concurrently with other methods.
 // A method that meets a storage failure panics with a Fault.
 type Machine interface {
-	// Admit screens a transaction on the leader, in the order in which it would enter the log. It
-	// changes only the leader's local view of the transactions that are not final yet.
+	// Admit screens a transaction on the leader, in the order in which it would enter the log, except as its
+	// Timing allows. It changes only the leader's local view of the transactions that are not final yet.
 	Admit(transaction []byte, now ir.Time) Admission
 	// FlushReports returns, as transactions for the next block, the records of refusals that Admit has postponed.
 	FlushReports(now ir.Time) (reports [][]byte, hasMore bool)
@@ -100,8 +106,9 @@ type Machine interface {
 	ResetAdmission(pending []Block)
 	// ExtendAdmission adds the next such blocks to the view. Blocks that the view has may be applied in between.
 	ExtendAdmission(pending []Block)
-	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns
-	// one value per block, which does not depend on the other blocks; only its cost does.
+	// Prepare does the stateless work for blocks: decoding, hashing and signature checks. It returns one
+	// value per block. blocks are exactly those of one log entry, on every replica and in every replay, so a
+	// value may depend on the other blocks. No state is saved or restored between them.
 	Prepare(blocks ...Block) []any
 	// Apply executes a final block with the value that Prepare returned for it.
 	Apply(block Block, prepared any) Result
