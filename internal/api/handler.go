@@ -7,6 +7,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -58,8 +59,11 @@ type Config struct {
 	// GetNewestRegistry returns the newest registry that the process has seen, on any goroutine and
 	// also during recovery.
 	GetNewestRegistry func() *registry.Registry
-	Logger            *slog.Logger
-	Limits            Limits
+	// WaitForSavedRevisions, if set, delays an answer at HealthPath until the host's directory has the revisions that
+	// the replica has applied. A command that waits for a healthy replica reads them from there.
+	WaitForSavedRevisions func(ctx context.Context)
+	Logger                *slog.Logger
+	Limits                Limits
 	// Handlers maps further http.ServeMux patterns to handlers for authorized callers. A recovering
 	// replica may have missed a revocation, so it serves a client only the pattern's entry in RecoveryHandlers.
 	Handlers, RecoveryHandlers map[string]http.Handler
@@ -138,6 +142,9 @@ func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 	_, _, readErr := read(request.Context(), s, func(gateway inspect.Gateway) (struct{}, *ir.Error) {
 		return struct{}{}, gateway.CheckRollback()
 	})
+	if s.WaitForSavedRevisions != nil {
+		s.WaitForSavedRevisions(request.Context())
+	}
 	status, statusErr := s.getStatus(request.Context())
 	health := Health{
 		Leader:     status.Leader,

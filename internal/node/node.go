@@ -71,6 +71,8 @@ type node struct {
 	overhead      metrics.Overhead
 	// newest is the registry with the highest revision that the process has seen.
 	newest atomic.Pointer[registry.Registry]
+	// newestSaved is closed when the attempt to save the revisions of newest has ended. It is nil if none was necessary.
+	newestSaved atomic.Pointer[chan struct{}]
 	// clockOffset is a time.Duration.
 	clockOffset  atomic.Int64
 	haltedLinks  atomic.Pointer[[]ir.LinkID]
@@ -251,8 +253,11 @@ func (n *node) observeRegistry(current *registry.Registry) {
 	if !current.IsNewerThan(n.newest.Load()) {
 		return
 	}
+	saved := make(chan struct{})
+	n.newestSaved.Store(&saved)
 	n.newest.Store(current)
 	n.background.Go(func() {
+		defer close(saved)
 		if err := n.Directory.SaveRevisions(current); err != nil {
 			n.logger.Warn("cannot save the registry's revisions", "revision", current.Revision(), "error", err)
 		}
@@ -260,6 +265,17 @@ func (n *node) observeRegistry(current *registry.Registry) {
 			n.stopRole(errProcessReplaced)
 		}
 	})
+}
+
+// waitForSavedRevisions returns when the directory has the revisions that the process has seen, their save has
+// failed, or ctx has ended.
+func (n *node) waitForSavedRevisions(ctx context.Context) {
+	if saved := n.newestSaved.Load(); saved != nil {
+		select {
+		case <-*saved:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // serve announces the process and handles signals until ctx or the runtime ends.

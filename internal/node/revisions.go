@@ -36,6 +36,7 @@ func (n *node) completeRevisions(ctx context.Context, id ir.LedgerID, isGenesis 
 		for _, current := range fetched {
 			n.observeRegistry(current)
 		}
+		n.waitForSavedRevisions(ctx) // `up` reads them once the replica listens.
 	}
 	current, err := n.Directory.ApplyAllRevisions(n.newest.Load())
 	if err == nil {
