@@ -148,7 +148,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 	})
 	return api.NewServer(api.Config{
 		OnRefusal: n.reports.countRefusal, WaitForSavedRevisions: n.waitForSavedRevisions,
-		Ledger:    id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
+		Ledger: id, Replica: replica, Post: n.runtime.Post, GetNewestRegistry: n.newest.Load, Logger: n.logger,
 		Protocols: n.Protocols, NewResolutionChecker: n.newResolutionChecker,
 		OnStreamUpdate: func(delay time.Duration) { replica.GetStages().Histograms[stage.Reading].Observe(delay) },
 		RecoveryHandlers: map[string]http.Handler{
