@@ -74,7 +74,7 @@ func (f DeliveryFormat) DecodeTransaction(encoded []byte) (transaction Transacti
 	case transactionDismissal:
 		transaction = readEvidenceDismissal(reader)
 	case transactionLinkReport:
-		transaction = readLinkReport(reader)
+		transaction = ReadLinkReport(reader)
 	case transactionSkip:
 		transaction = &SkipTransaction{
 			Start:       OutboxStart{Link: ReadLinkID(reader), Sequence: reader.Uint()},
