@@ -37,6 +37,8 @@ Not tried: the raw clock, scaled by a long-term estimate of its rate.
 
 ## What was built
 
+The refusal of writes in this section and in the last one was later [replaced by a step](catching-up-with-witnesses.md).
+
 The attempts above change how time advances in normal operation. These two do not, and need no rules version.
 
 **A source that is behind refuses sends and calls.** It needs two signs: its leader refuses a forward step of over 1 s, and a witness's time is over 1 s ahead.

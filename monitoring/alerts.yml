@@ -22,12 +22,6 @@ groups:
         annotations:
           summary: "A replica of ledger {{ $labels.ledger }} has another state than the majority. `hopgate health` names the one to replace."
           runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/ledger.md#replicas-whose-states-differ
-      - alert: HopgateLedgerTimeBehind
-        expr: max by (ledger) (hopgate_replica_time_behind) == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "Ledger {{ $labels.ledger }} refuses all writes because its block time is behind. Correct its clocks or, if they are right, run the `ledger accept-clock` command that `hopgate health` prints."
-          runbook_url: https://github.com/fallowmere/hopgate/blob/main/docs/ledger.md#time
       - alert: HopgateClockStep
         expr: hopgate_replica_refused_clock_step_seconds != 0
         for: 1m

@@ -124,3 +124,20 @@ func TestClocksSetWhileLedgerIsDownExpireNoMessage(t *testing.T) {
 		return strings.Contains(network.Run("health").Stdout, "accept-clock beta")
 	})
 }
+
+func TestOnlyAnAcceptedStepOfAllClocksMovesTheTimeOfOtherLedgers(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: operationPairTopology})
+	network.MustRun("ledger", "add", "gamma", "--replicas", "4", "--finality-delay", "50ms") // It asks the sequencer.
+	network.WaitForLeader("gamma")
+	network.MustRun("chaos", "clock", "--all", "--offset", "1m")
+	testnet.WaitUntil(t, "every ledger reports the step", func() bool {
+		return strings.Count(network.Run("health").Stdout, "which does not follow them") == 3
+	})
+	network.MustRun("ledger", "accept-clock", "alpha", "--offset", "1m")
+	testnet.WaitUntil(t, "only gamma, which has no link, reports the step", func() bool {
+		health := network.Run("health").Stdout
+		return strings.Contains(health, "accept-clock gamma") && strings.Count(health, "which does not follow them") == 1
+	})
+	network.MustRun("send", "--from", "beta", "--to", "alpha", "--payload", "x", "--timeout", "50s", "--wait")
+}

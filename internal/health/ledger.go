@@ -85,11 +85,6 @@ func (d *diagnosis) diagnoseLedger(record *registry.Ledger, processFindings []Fi
 
 // diagnoseWrites returns the problem of a ledger that serves reads and saves late or not at all, or nil.
 func (d *diagnosis) diagnoseWrites(record *registry.Ledger, leader string) (problem *Problem) {
-	if status := d.Processes[leader].Replica; status.IsTimeBehind {
-		return newProblem(CauseClockOffset, "ledger %s refuses all writes, because its deadlines would be early: its "+
-			"clocks are %s its time, and another ledger's time is ahead too", record.Name, formatOffset(status.ClockOffset),
-		).setClockRemedy(record.Name, status.ClockOffset)
-	}
 	members, workingCount := d.listMembers(record), 0
 	for _, name := range members {
 		if outage := d.outages[name]; outage == nil {

@@ -96,9 +96,9 @@ func (d *diagnosis) describeBlockers(name string, blockers []ledger.Blocker) *Pr
 			"synchronized yet", name).setRemedy("start their time service or, only if the clocks are right, run %s",
 			"ledger skip-witness "+name+" --ledger "+name+" --clock-only")
 	case first.Reason == ledger.BlockClock:
-		return newProblem(CauseClockOffset, "%s has restarted after a reboot, and its clocks are %s the time of %s",
+		return newProblem(CauseClockOffset, "%s is new or has restarted after a reboot, and its clocks are %s the time of %s",
 			name, formatOffset(first.TimeLead), listed).
-			setRemedy("correct the clocks or, only if those of the restarted ledger are right, run %s", skip+" --clock-only")
+			setRemedy("correct the clocks or, only if those of the waiting ledger are right, run %s", skip+" --clock-only")
 	case first.Reason == ledger.BlockStopped:
 		return newProblem(CauseWitnessMissing, "%s has restarted, and its witness %s has lost blocks", name, listed).
 			setRemedy("run %s, with the name of every other ledger that started from old disks",

@@ -142,8 +142,7 @@ func (r *Replica) updateLeaderClock() {
 		r.followUncheckedClocks(low, high, now)
 		r.allowSyncStep(low, now)
 		c.followMedian(low, high, now)
-		c.skipped.addStep(c.stampOffset-previousStampOffset, previousTime, r.proposer.lastBlockTime)
-		c.lostTime = clampDuration(c.lostTime-(c.stampOffset-previousStampOffset), 0, maxClockValue)
+		r.recordStep(c.stampOffset-previousStampOffset, previousTime)
 		r.logRefusedStep(previousStep)
 		r.resumeWitnessPoll()
 	}

@@ -2,15 +2,15 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/fallowmere/hopgate/ir"
 )
 
 // A deadline is the source's block time plus a timeout, and other ledgers compare it with their own time. So a source
-// that is behind would set early deadlines. Its own clocks do not prove that, because they may have made a wrong
-// step. A witness's time that is ahead too does. Any block can run a handler that sends, so the leader then admits no
-// transaction, and closes a block only to start its term or to store a step of its clocks.
+// that is behind would set early deadlines. Its own clocks do not prove a lag, because they may have made a wrong
+// step, and a witness's time alone needs trust. The leader steps to the earlier of the two. That is within
+// maxWitnessTimeLead of a time that another ledger has already, so a wrong step of all clocks moves no ledger.
+// journal/catching-up-with-witnesses.md has the options.
 
 // firstWitnessTimeTimeout bounds the wait of a new leader for a witness that may be down.
 const firstWitnessTimeTimeout = 2 * longWitnessInterval
@@ -20,35 +20,34 @@ func (r *Replica) hasRefusedForwardStep() bool { return r.clock.refusedStep > ma
 
 // resumeWitnessPoll restarts a poll that has ended if the leader needs the witnesses' times.
 func (r *Replica) resumeWitnessPoll() {
-	switch p := r.proposer.witnesses; {
-	case p == nil:
-	case !r.hasRefusedForwardStep():
-		p.maxTimeOffset = 0
-	case p.timer.timer == nil:
+	if p := r.proposer.witnesses; p != nil && p.timer.timer == nil && r.hasRefusedForwardStep() {
 		r.setDeadline(&p.timer, r.env.Elapsed(), func(*Replica) { p.sendQueries() })
 	}
 }
 
-// hasCheckedTime reports whether the last answer has the time of a ledger that serves. After a reboot, one that waits
-// reports the time of its clocks.
-func (w *polledWitness) hasCheckedTime() bool {
-	return w.report != nil && w.report.time > 0 && w.report.progress[w.Ledger].stage == stageServing
+// hasTimeAtStage reports whether the last answer has the time of a ledger that has reached stage. Before
+// stageRegistryConfirmed, that may be only the time of its clocks.
+func (w *polledWitness) hasTimeAtStage(stage waitStage) bool {
+	return w.report != nil && w.report.time > 0 && w.report.progress[w.Ledger].stage >= stage
 }
 
-// getTimeLag returns how far both a serving leader's clocks and a witness's time are ahead of its block time, or 0 if
-// that is at most maxWitnessTimeLead. Its own reports include the lag, so that every ledger with such clocks learns it.
-func (r *Replica) getTimeLag() time.Duration {
-	if p := r.proposer.witnesses; p != nil && !p.isBlocking() {
-		if lag := min(r.clock.refusedStep, p.maxTimeOffset-r.clock.stampOffset); lag > maxWitnessTimeLead {
-			return lag
-		}
+// followWitnessTime steps the time if the clocks and the answer that witness has just given are both far ahead of it.
+func (r *Replica) followWitnessTime(witness *polledWitness) {
+	c := &r.clock
+	lag := min(c.refusedStep, witness.timeOffset-c.stampOffset)
+	if lag <= maxWitnessTimeLead || !witness.hasTimeAtStage(stageRegistryConfirmed) {
+		return
 	}
-	return 0
+	if c.refusedStep-lag <= maxWitnessTimeLead { // The answer's delay must not leave a refused step.
+		lag = c.refusedStep
+	}
+	r.env.Logger().Warn("stepping block time, because the clocks and a witness's time are ahead of it",
+		"ledger", r.config.Ledger, "witness", witness.Ledger, "offset_ms", lag.Milliseconds())
+	r.stepTime(lag)
 }
 
-func (r *Replica) isTimeBehind() bool { return r.getTimeLag() > 0 }
-
-// awaitsWitnessTime reports whether a new leader that serves cannot tell yet that it is behind.
+// awaitsWitnessTime reports whether a new leader that serves cannot tell yet that it is behind. It closes no block
+// meanwhile, because any block can run a handler that sends.
 func (r *Replica) awaitsWitnessTime() bool {
 	p := r.proposer.witnesses
 	return p != nil && !p.isBlocking() && r.hasRefusedForwardStep() && slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool {
@@ -58,12 +57,7 @@ func (r *Replica) awaitsWitnessTime() bool {
 
 // checkTimeLag returns a retryable error, because an earlier copy of the refused transaction may have taken effect.
 func (r *Replica) checkTimeLag() *ir.Error {
-	switch {
-	case r.isTimeBehind():
-		return ir.Errorf(ir.CodeOverloaded, "the time of ledger %d is %s behind its clocks, and behind another ledger's, so "+
-			"messages would expire early; retry after `hopgate ledger accept-clock` (see `hopgate health`)",
-			r.config.Ledger, r.clock.refusedStep.Round(time.Second))
-	case r.awaitsWitnessTime():
+	if r.awaitsWitnessTime() {
 		return ir.Errorf(ir.CodeOverloaded, "the new leader of ledger %d compares its time with other ledgers'; retry shortly",
 			r.config.Ledger)
 	}

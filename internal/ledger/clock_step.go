@@ -11,7 +11,7 @@ import (
 // journal/clock-steps.md has the options.
 
 const (
-	// maxClockStep is the largest step of the ledger's time that needs no operator.
+	// maxClockStep is the largest step of the ledger's time that needs no operator and no witness.
 	maxClockStep = 250 * time.Millisecond
 	// acceptTolerance is how far the offset that an operator accepts may be from the measured one.
 	acceptTolerance = time.Second
@@ -70,7 +70,7 @@ func (s *skippedTime) addStep(step time.Duration, from, lastBlockTime ir.Time) {
 	s.size = clampDuration(s.size+step, 0, maxClockValue)
 }
 
-// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only an operator's step, the
+// getClockStep returns the ClockStep of the block after one at lastBlockTime. Only stepTime, the
 // steps after a suspension, and an unmeasured outage exceed maxClockStep.
 func (s *skippedTime) getClockStep(lastBlockTime ir.Time) ir.Duration {
 	if s.size <= maxClockStep || toClockValue(lastBlockTime) > s.from {
@@ -120,14 +120,31 @@ func (r *Replica) AcceptClockOffset(offset time.Duration) (err *ir.Error) {
 			err = nil
 			r.env.Logger().Warn("stepping block time at an operator's request",
 				"ledger", r.config.Ledger, "offset_ms", c.refusedStep.Milliseconds())
-			// No sample would update the corrections of silent members.
-			for index := range c.corrections {
-				c.corrections[index] = clampDuration(c.corrections[index]+c.refusedStep, -maxClockValue, maxClockValue)
-			}
-			c.hasUnsavedStep, c.limit = true, stepLimit{}
-			c.limit.allowStep(c.refusedStep.Abs()+maxCorrectionError, r.env.Elapsed())
-			r.updateLeaderClock()
+			r.stepTime(c.refusedStep)
 		}
 	})
 	return err
+}
+
+// stepTime moves a leader's time by step, which is refusedStep or a part of it, whatever stepLimit permits.
+func (r *Replica) stepTime(step time.Duration) {
+	c := &r.clock
+	// No sample would update the corrections of silent members.
+	for index := range c.corrections {
+		c.corrections[index] = clampDuration(c.corrections[index]+step, -maxClockValue, maxClockValue)
+	}
+	c.hasUnsavedStep, c.limit = true, stepLimit{}
+	if step == c.refusedStep {
+		c.limit.allowStep(step.Abs()+maxCorrectionError, r.env.Elapsed()) // Later samples may add to the step.
+	} else {
+		r.recordStep(step, r.getNextBlockTime())
+		c.clampToMedian(c.stampOffset+step, c.stampOffset+step)
+	}
+	r.updateLeaderClock()
+}
+
+// recordStep accounts for a leader's step from the block time from.
+func (r *Replica) recordStep(step time.Duration, from ir.Time) {
+	r.clock.skipped.addStep(step, from, r.proposer.lastBlockTime)
+	r.clock.lostTime = clampDuration(r.clock.lostTime-step, 0, maxClockValue)
 }

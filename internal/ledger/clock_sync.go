@@ -48,9 +48,7 @@ func (p *witnessPoll) awaitsClockSync() bool {
 	}
 	return p.isCheckingTime() && synchronizedCount < r.majority &&
 		!slices.Contains(p.wait.timeSkipped, r.config.Ledger) &&
-		!slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool {
-			return w.report != nil && w.report.time > 0 && w.report.progress[w.Ledger].stage >= stageTimeAgreed
-		})
+		!slices.ContainsFunc(p.witnesses, func(w *polledWitness) bool { return w.hasTimeAtStage(stageTimeAgreed) })
 }
 
 // allowSyncStep lets a time that no block has yet follow the synchronization of clocks that were behind.

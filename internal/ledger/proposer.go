@@ -287,11 +287,8 @@ func (r *Replica) getProposalDeadline() time.Duration {
 
 func (r *Replica) getEmptyBlockDeadline() time.Duration {
 	switch p := &r.proposer; {
-	case p.witnesses.isCheckingTime():
-	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock():
-		return p.nextBlockAt
-	case r.isTimeBehind() || r.awaitsWitnessTime():
-	case p.witnesses.hasUnannouncedMember():
+	case p.witnesses.isCheckingTime() || r.awaitsWitnessTime():
+	case r.clock.hasUnsavedStep || p.witnesses.needsServiceBlock() || p.witnesses.hasUnannouncedMember():
 		return p.nextBlockAt
 	case p.witnesses.isWaiting():
 	case p.wake <= r.applied.time && r.applied.height > 0:

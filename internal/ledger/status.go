@@ -87,8 +87,6 @@ type Status struct {
 	// ClockOffset is the median of the members' wall clocks minus block time. It is 0 except on a leader
 	// that has refused that step as too large. AcceptClockOffset makes the step.
 	ClockOffset ir.Duration
-	// IsTimeBehind is set on a leader that refuses every transaction, because a witness confirms ClockOffset.
-	IsTimeBehind bool
 	// OwnClockOffset is this replica's wall clock minus block time, or 0 while QuorumTime is 0.
 	OwnClockOffset ir.Duration
 	// RecoveryWait is empty unless Recovering is set.
@@ -130,7 +128,6 @@ func (r *Replica) GetStatus() Status {
 		status.QuorumTime = ir.Time(r.getQuorumTime().Milliseconds())
 		status.MinBlockTime = ir.Time(r.getLedgerTime().Milliseconds())
 		status.ClockOffset = ir.Duration(r.clock.refusedStep.Round(time.Millisecond).Milliseconds())
-		status.IsTimeBehind = r.isTimeBehind()
 		status.OwnClockOffset = ir.Duration((r.readWallClock() - r.getLedgerTime()).Milliseconds())
 	}
 	return status

@@ -43,8 +43,6 @@ type witnessPoll struct {
 	restartTime ir.Time
 	roundCount  int
 	timer       deadline
-	// maxTimeOffset is the highest timeOffset with hasCheckedTime since the leader has refused a forward step, or 0.
-	maxTimeOffset time.Duration
 	// announcedIncarnations has the members' incarnations at the last block that was closed in service.
 	announcedIncarnations [ir.MaxSigners]uint64
 	hasServiceBlock       bool
@@ -158,7 +156,7 @@ func (r *Replica) startWitnessPoll() {
 	}
 	p := &witnessPoll{replica: r, machine: machine, nextLargeAnswerAt: map[string]time.Duration{}}
 	if !r.hasRunningMajority() {
-		p.wait, p.transitEnd = newWitnessWait(r), r.env.Elapsed()+witnessTransitTime
+		p.wait, p.transitEnd = newWitnessWait(r, machine), r.env.Elapsed()+witnessTransitTime
 	}
 	r.proposer.witnesses = p
 	p.sendQueries()
@@ -334,9 +332,7 @@ func (p *witnessPoll) checkStatements(report *witnessReport) *ir.Error {
 func (p *witnessPoll) handleAnswer(witness *polledWitness, report *witnessReport, transactions [][]byte) {
 	env := p.replica.env
 	witness.report, witness.timeOffset = report, report.time-env.Elapsed()
-	if witness.hasCheckedTime() && p.replica.hasRefusedForwardStep() {
-		p.maxTimeOffset = max(p.maxTimeOffset, witness.timeOffset)
-	}
+	p.replica.followWitnessTime(witness)
 	if p.isChecked(witness) && p.isPollingDeliveries() && witness != p.witnesses[0] {
 		p.reportLostDelivery(witness)
 		return

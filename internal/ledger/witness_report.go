@@ -61,7 +61,7 @@ func (t progressTable) listBelow(stage waitStage, ids, ignored []ir.LedgerID) (b
 
 // witnessReport is the part of an answer that the asking ledger cannot verify.
 type witnessReport struct {
-	// time is its ledger's time plus Replica.getTimeLag, or 0 if it is unknown.
+	// time is its ledger's time, or 0 if it is unknown.
 	time time.Duration
 	// isStopped is set if it has lost blocks itself, and possibly the evidence with them.
 	isStopped bool

@@ -22,7 +22,8 @@ func (p *witnessPoll) acceptsRevisions() bool {
 // checkOperatorTime refuses a restore's request if the ledger's unchecked time is ahead of operatorTime. That request
 // ends the comparison with a silent witness, so operatorTime replaces it unless a witness that serves has answered.
 func (p *witnessPoll) checkOperatorTime(operatorTime ir.Time) *ir.Error {
-	if !p.isCheckingTime() || slices.ContainsFunc(p.witnesses, (*polledWitness).hasCheckedTime) {
+	isServing := func(w *polledWitness) bool { return w.hasTimeAtStage(stageServing) }
+	if !p.isCheckingTime() || slices.ContainsFunc(p.witnesses, isServing) {
 		return nil
 	}
 	if lead := p.replica.getLedgerTime() - toClockValue(operatorTime); lead > maxWitnessTimeLead {

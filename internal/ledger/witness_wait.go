@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -17,8 +18,9 @@ const maxWitnessTimeLead = time.Second
 
 // witnessWait is the state of a leader that waits for its witnesses.
 type witnessWait struct {
-	// isTimeChecked is false from an unmeasured outage until every ledger on which this one depends has
-	// stageTimeAgreed. No block is closed meanwhile, because block time never decreases.
+	// isTimeChecked is false from an unmeasured outage, or the first start in a running network, until every ledger
+	// on which this one depends has stageTimeAgreed. No block is closed meanwhile, because block time never
+	// decreases, and other ledgers may follow it.
 	isTimeChecked bool
 	progress      progressTable
 	// skipped lists the ledgers without which the operator lets this one serve.
@@ -70,9 +72,10 @@ func (b Blocker) IsContradiction() bool {
 	return b.Refusal != nil && b.Refusal.Code == ir.CodeRolledBack
 }
 
-func newWitnessWait(r *Replica) *witnessWait {
+func newWitnessWait(r *Replica, machine statemachine.Witnessed) *witnessWait {
 	isMeasured := r.clock.skipped.getClockStep(r.proposer.lastBlockTime) == 0
-	return &witnessWait{isTimeChecked: isMeasured, progress: progressTable{}}
+	isJoining := r.proposer.lastBlockTime == 0 && machine.HasRevisions()
+	return &witnessWait{isTimeChecked: isMeasured && !isJoining, progress: progressTable{}}
 }
 
 // isContradicting reports whether the last answer has shown a block that this ledger lacks.
@@ -168,9 +171,7 @@ func (p *witnessPoll) listStageBlockers(stage waitStage) []Blocker {
 
 func (p *witnessPoll) newReport() *witnessReport {
 	r := p.replica
-	report := &witnessReport{
-		time: r.getLedgerTime() + r.getTimeLag(), isStopped: p.machine.IsStopped(), progress: progressTable{},
-	}
+	report := &witnessReport{time: r.getLedgerTime(), isStopped: p.machine.IsStopped(), progress: progressTable{}}
 	own := waitProgress{stage: stageServing}
 	if p.wait != nil {
 		maps.Copy(report.progress, p.wait.progress)

@@ -23,8 +23,6 @@ func (e emitter) emitReplica(status ledger.Status) {
 	e.emitGauge("replica_refused_clock_step_seconds",
 		"On a leader, the median of the wall clocks minus block time, if block time does not follow it.",
 		status.ClockOffset.Std().Seconds())
-	e.emitFlag("replica_time_behind", "1 on a leader that refuses all transactions because its block time is behind.",
-		status.IsTimeBehind)
 	e.emitGauge("replica_clock_offset_seconds", "The replica's wall clock minus block time.",
 		status.OwnClockOffset.Std().Seconds())
 	e.emitGauge("replica_diverged_peers", "Members whose state differed from the replica's at the last comparison.",

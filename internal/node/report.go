@@ -111,7 +111,6 @@ func (r *reporter) completeReport(report *probe.Report) {
 		status, disk := role.GetStatus(), role.GetDiskStatus()
 		report.Replica = probe.Replica{
 			RecoveryWait:        string(status.RecoveryWait),
-			IsTimeBehind:        status.IsTimeBehind,
 			Digests:             status.Digests,
 			Blockers:            role.ListBlockers(),
 			ClockOffset:         status.ClockOffset.Std(),

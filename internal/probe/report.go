@@ -65,7 +65,6 @@ type LinkFailure struct {
 type Replica struct {
 	RecoveryWait string              `json:"recovery_wait,omitempty"`
 	ClockOffset  time.Duration       `json:"clock_offset_ns,omitempty"`
-	IsTimeBehind bool                `json:"time_behind,omitempty"`
 	Digests      ledger.DigestStatus `json:"digests,omitzero"`
 	// Blockers is set on a restarted leader that waits for its witnesses.
 	Blockers []ledger.Blocker `json:"blockers,omitempty"`

@@ -61,18 +61,11 @@ links: [{between: [a, b], protocol: optimistic}, {between: [b, c], protocol: lig
 	return n
 }
 
-// setClockOffset steps the clocks of a ledger, and accepts the step as its operator.
+// setClockOffset steps the clocks of a ledger. It follows them if a neighbour has that time.
 func (n distantNetwork) setClockOffset(id ir.LedgerID, offset time.Duration) {
 	for _, name := range n.Registry.GetValidators(id).Members {
 		n.World.SetClockOffset(name, offset)
 	}
-	n.World.RunFor(time.Second)
-	leader := n.GetLeader(id)
-	n.World.Post(leader, func() {
-		if err := n.GetReplica(leader).AcceptClockOffset(offset); err != nil {
-			n.t.Fatal(err)
-		}
-	})
 }
 
 // auditAfter runs the network for duration, audits all events, and checks the destination's verdict,

@@ -13,7 +13,7 @@ type Block struct {
 	Time         ir.Time
 	Transactions [][]byte
 	// ClockStep bounds how much of the time since the previous block has not passed, because block time
-	// stepped forward: at an operator's request, or after the leader's clock had stopped.
+	// stepped forward: to its clocks, or after the leader's clock had stopped.
 	ClockStep ir.Duration
 	// ClockLag is how far Time is behind the median of the wall clocks while the ledger refuses that step, or else 0.
 	ClockLag ir.Duration

@@ -12,6 +12,8 @@ type Witness struct {
 type Witnessed interface {
 	// ListWitnesses returns the ledgers that a new leader asks.
 	ListWitnesses() []Witness
+	// HasRevisions reports whether the network has changed since its genesis, and so has run.
+	HasRevisions() bool
 	// EncodeWitnessQuery returns the query for the witnesses.
 	EncodeWitnessQuery() []byte
 	// CheckWitnessQuery fails if query is malformed. acceptsReport is false for the query of an earlier release.

@@ -1,172 +1,169 @@
 package virtualnet_test
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
-	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/topology"
 	"github.com/fallowmere/hopgate/ir"
 )
 
-// hideWitnessTime gives alpha a leader that does not learn beta's time, and so accepts sends while it is behind.
-func (n *pair) hideWitnessTime() {
-	hasNewLeader := false
-	n.World.Filter = func(from, _ string, frame []byte) bool {
-		return clientwire.Kind(frame[0]) != clientwire.KindWitnessQuery || !slices.Contains(n.listReplicas(alpha), from) ||
-			hasNewLeader && len(n.GetReplica(from).ListBlockers()) > 0
+// requireTimeOffset checks that the time of a new block of the ledger id is expected ahead of true time.
+func (n *pair) requireTimeOffset(id ir.LedgerID, expected time.Duration) {
+	n.t.Helper()
+	n.requireCode("", id, n.SignOperations(id, &ir.Call{Application: "lending", Input: []byte(`{}`)}))
+	offset := n.getOverview(id).Time.Std().Sub(n.World.Now())
+	if (offset - expected).Abs() > 500*time.Millisecond {
+		n.t.Fatalf("the time of ledger %d is %s ahead of true time, expected %s", id, offset, expected)
 	}
-	n.Start(n.GetLeader(alpha))
-	n.World.RunFor(2 * time.Second)
-	hasNewLeader = true // After a later restart of the group, a waiting leader needs its witness.
-}
-
-// The source follows small backward steps, and refuses their correction in one step.
-func TestSourceThatIsBehindRefusesSendsUntilItsClocksAreAccepted(t *testing.T) {
-	const step, lag = 200 * time.Millisecond, 12 * time.Second
-	n := startPair(t, "light_client")
-	n.exchangeMessages()
-	for offset := step; offset <= lag; offset += step {
-		n.setClocks(alpha, -(offset % lag)) // The last step is the correction.
-		n.World.RunFor(time.Second)
-	}
-	send := n.SignOperations(alpha, &ir.Send{Destination: beta, Application: "inbox", Timeout: 10 * ir.Second})
-	if err := n.submitTransaction(alpha, send).Err; err == nil || !strings.Contains(err.Detail, "accept-clock") {
-		t.Fatalf("the send has the error %v, expected one that names accept-clock", err)
-	}
-	inbound := n.saveMessage(beta, "to the ledger that is behind")
-
-	n.World.PowerOff(n.GetLeader(alpha))
-	for range 2000 { // A client repeats its send while the new leader asks its witness.
-		if n.World.RunFor(time.Millisecond); n.GetLeader(alpha) != "" {
-			n.requireCode(ir.CodeOverloaded, alpha, send)
-		}
-	}
-
-	name := n.GetLeader(alpha)
-	n.World.Post(name, func() {
-		leader := n.GetReplica(name)
-		if err := leader.AcceptClockOffset(leader.GetStatus().ClockOffset.Std()); err != nil {
-			t.Error(err)
-		}
-	})
-	n.waitForExecution(n.submitTransaction(alpha, send).Results[0].Sent[0])
-	n.waitForExecution(inbound)
-}
-
-// startLaggingAlpha returns a network in which alpha is behind, with a message that alpha has deferred and one whose
-// callback on alpha sends.
-func startLaggingAlpha(t *testing.T) (n *pair, deferred, first ir.MessageID) {
-	n = startPair(t, "light_client")
-	deferred = n.saveMessage(beta, "deferred")
-	n.World.RunFor(2 * time.Second)
-	n.powerOff(n.listRelayers())
-	first = n.saveMessage(alpha, "first")
-	n.setClocks(beta, time.Minute)
-	n.setAlphaClocks(time.Minute)
-	n.acceptClocks(beta, time.Minute)
-	n.startAll(n.listRelayers())
-	return n, deferred, first
-}
-
-// A leader must close one block to serve reads, and that block runs the handlers that are due.
-func TestKnownIssueNewLeaderThatIsBehindRunsDueHandlers(t *testing.T) {
-	n, _, _ := startLaggingAlpha(t)
-	n.World.RunFor(time.Minute)
-	n.World.PowerOff(n.GetLeader(alpha))
-	n.World.RunFor(5 * time.Second)
-	knownissue.Expect(t, n.getOverview(alpha).Totals.Executed > 0, "a handler runs while its ledger is behind")
-}
-
-// The leader closes a block to store the correction of the clock that has jumped.
-func TestKnownIssueClockJumpOnALedgerThatIsBehindRunsDueHandlers(t *testing.T) {
-	n, _, _ := startLaggingAlpha(t)
-	n.World.RunFor(time.Minute)
-	n.World.SetClockOffset(n.listReplicas(alpha)[0], time.Hour)
-	n.World.RunFor(5 * time.Second)
-	knownissue.Expect(t, n.getOverview(alpha).Totals.Executed > 0, "a handler runs while its ledger is behind")
 }
 
 // Block time follows each backward step of at most 250 ms, but not their correction.
-func TestKnownIssueCorrectionOfSlowClocksStopsTheirLedger(t *testing.T) {
-	n := startPair(t, "light_client")
-	for stepCount := range time.Duration(11) {
-		n.setAlphaClocks(-stepCount * 200 * time.Millisecond)
+func TestSourceCatchesUpAfterTheCorrectionOfSlowClocks(t *testing.T) {
+	const step = 200 * time.Millisecond
+	for _, lag := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		n := startPair(t, "light_client")
+		n.exchangeMessages()
+		for offset := step; offset <= lag; offset += step {
+			n.setClocks(alpha, -offset)
+			n.World.RunFor(time.Second)
+		}
+		n.requireTimeOffset(alpha, -lag)
+		n.setClocks(alpha, 0)
+		n.World.RunFor(500 * time.Millisecond)
+		send := n.SignOperations(alpha, &ir.Send{Destination: beta, Application: "inbox", Timeout: 2 * ir.Second})
+		n.waitForExecution(n.submitTransaction(alpha, send).Results[0].Sent[0])
+		if offset := n.GetReplica(n.GetLeader(alpha)).GetStatus().ClockOffset; offset != 0 {
+			t.Errorf("alpha still refuses a step of %d ms", offset)
+		}
 	}
-	n.saveMessage(alpha, "before the correction")
-	n.setAlphaClocks(0)
-	n.World.RunFor(time.Minute)
-	err := n.submitTransaction(alpha, n.signSend(alpha, "after the correction")).Err
-	knownissue.Expect(t, err != nil && strings.Contains(err.Detail, "accept-clock"), "a ledger with correct clocks refuses writes")
 }
 
 // The backup's disks continue the block time from before the step.
-func TestKnownIssueRestoreFromBeforeAnAcceptedStepRefusesWrites(t *testing.T) {
+func TestRestoreFromBeforeAnAcceptedStepCatchesUp(t *testing.T) {
 	n := startPair(t, "light_client")
 	n.saveMessage(alpha, "kept")
 	n.setClocks(beta, time.Minute)
 	n.setAlphaClocks(time.Minute)
 	disks := n.backUpAlpha()
 	n.acceptAlphaClocks(time.Minute)
-	n.acceptClocks(beta, time.Minute)
 	n.saveMessage(alpha, "lost")
 	n.powerOff(n.listReplicas(alpha))
 	n.signRestore(beta)
 	n.restartFrom(disks)
 	n.waitForLeader(alpha)
-	n.World.RunFor(time.Minute)
-	err := n.submitTransaction(alpha, n.signSend(alpha, "after the restore")).Err
-	knownissue.Expect(t, err != nil && strings.Contains(err.Detail, "accept-clock"), "a restored ledger with correct clocks refuses writes")
+	n.requireTimeOffset(alpha, time.Minute)
 }
 
-func TestLedgerStaysBehindWhileItsWitnessRestarts(t *testing.T) {
-	n, _, _ := startLaggingAlpha(t)
-	n.powerOff(n.listReplicas(beta))
-	n.setClocks(beta, time.Hour)
-	n.startAll(n.listReplicas(beta))
-	n.World.RunFor(5 * time.Second)
-	if name, _ := n.findWaitingLeader(beta); name == "" {
-		t.Fatal("beta serves, expected it to wait for the time of alpha")
+func TestDueHandlerRunsAtTheTimeOfALedgerThatHasCaughtUp(t *testing.T) {
+	const step = time.Hour
+	for name, injectFault := range map[string]func(*pair){
+		"no fault":   func(*pair) {},
+		"clock jump": func(n *pair) { n.World.SetClockOffset(n.listReplicas(alpha)[0], 2*step) },
+		"new leader that learns the lag": func(n *pair) {
+			n.World.Filter = func(from, _ string, _ []byte) bool { return !slices.Contains(n.listReplicas(alpha), from) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startPair(t, "light_client")
+			deferred := n.saveMessage(beta, "deferred")
+			n.setClocks(beta, step)
+			n.setAlphaClocks(step)
+			injectFault(n)
+			n.acceptClocks(beta, step)
+			n.World.RunFor(time.Minute)
+			n.World.Filter = nil
+			n.waitForVerdict(deferred)
+			elapsed, err := time.ParseDuration(string(n.GetGateway(alpha).GetDestinationStatus(deferred).Outcome.Result))
+			if n.requireNoError(err); elapsed < step {
+				t.Fatalf("the handler has run at a block time of %s after the start, expected at least %s", elapsed, step)
+			}
+		})
 	}
-	n.requireCode(ir.CodeOverloaded, alpha, n.signSend(alpha, "early"))
 }
 
-func TestLedgerThatIsBehindRunsNoHandlerUntilItsClocksAreAccepted(t *testing.T) {
-	n, deferred, first := startLaggingAlpha(t)
-	leader := n.GetLeader(alpha)
-	n.Start(slices.DeleteFunc(slices.Clone(n.listReplicas(alpha)), func(name string) bool { return name == leader })[0])
-	height := n.getOverview(alpha).Height
-	n.World.RunFor(time.Minute)
-	if overview := n.getOverview(alpha); overview.Height != height {
-		t.Fatalf("alpha has gone from height %d to %d with the totals %+v, expected no block", height, overview.Height, overview.Totals)
-	}
-	n.acceptAlphaClocks(time.Minute)
-	n.waitForExecution(deferred)
-	n.waitForExecution(first)
-	n.waitForExecution(ir.MessageID{Stream: first.Stream, Sequence: first.Sequence + 1})
+func TestNewLeaderAdmitsNoSendBeforeItKnowsItsLag(t *testing.T) {
+	n := startPair(t, "light_client")
+	n.setClocks(beta, time.Minute)
+	n.setAlphaClocks(time.Minute)
+	n.World.Partition(n.listReplicas(alpha), n.listReplicas(beta))
+	n.acceptClocks(beta, time.Minute)
+	send := n.SignOperations(alpha, &ir.Send{Destination: beta, Application: "inbox", Timeout: 10 * ir.Second})
+	n.World.PowerOff(n.GetLeader(alpha))
+	n.waitForLeader(alpha)
+	n.requireCode(ir.CodeOverloaded, alpha, send)
+	n.World.Heal()
+	n.World.RunFor(time.Second)
+	n.waitForExecution(n.submitTransaction(alpha, send).Results[0].Sent[0])
 }
 
-func TestSourceRefusesSendsOnceADistantLedgerAcceptsTheirCommonStep(t *testing.T) {
+func TestAcceptedStepReachesEveryLedgerWithThoseClocks(t *testing.T) {
 	n := startChain(t, 200, 200)
-	n.exchangeMessages()
-	setAllClocks := func(offset time.Duration) {
-		for _, id := range []ir.LedgerID{alpha, beta, gamma} {
-			n.setClocks(id, offset)
-		}
-		n.World.RunFor(2 * time.Second)
+	n.World.RunFor(10 * time.Minute) // The first poll of the witnesses ends.
+	for _, id := range []ir.LedgerID{alpha, beta, gamma} {
+		n.setClocks(id, time.Minute)
 	}
-	setAllClocks(time.Minute)
+	n.World.RunFor(2 * time.Second)
+	n.requireTimeOffset(alpha, 0)
 	n.acceptClocks(gamma, time.Minute)
-	n.requireCode(ir.CodeOverloaded, alpha, n.signSend(alpha, "after the step"))
-	setAllClocks(0)
-	n.exchangeMessages()
+	n.requireTimeOffset(alpha, time.Minute)
+	n.requireTimeOffset(beta, time.Minute)
+}
+
+func TestLedgerStepsToTheEarlierOfItsClocksAndItsWitness(t *testing.T) {
+	for clockOffset, expected := range map[time.Duration]time.Duration{
+		0: 0, 30 * time.Second: 30 * time.Second, time.Hour: time.Minute,
+	} {
+		n := startPair(t, "light_client")
+		n.setClocks(beta, time.Minute)
+		n.setAlphaClocks(clockOffset)
+		n.acceptClocks(beta, time.Minute)
+		n.World.RunFor(time.Minute)
+		n.requireTimeOffset(alpha, expected)
+		n.startAll(n.listReplicas(alpha)) // A block has stored the step.
+		n.waitForLeader(alpha)
+		n.requireTimeOffset(alpha, expected)
+	}
+}
+
+// The clocks of the added ledger agree with those of its neighbour, which would follow its time.
+func TestLedgerThatIsAddedDuringAWrongStepMovesNoTime(t *testing.T) {
+	for _, links := range [][]topology.Link{{{Between: []string{"alpha", "gamma"}, Protocol: "light_client"}}, nil} {
+		n := startPair(t, "light_client")
+		n.setClocks(beta, time.Hour)
+		n.setAlphaClocks(time.Hour)
+		extension, err := topology.Extend(n.current, []topology.Ledger{{Name: "gamma", Replicas: 4}}, links,
+			topology.Options{Protocols: n.Protocols, Random: rand.NewChaCha8([32]byte{1})})
+		n.requireNoError(err)
+		maps.Copy(n.ProcessKeys, extension.ProcessKeys)
+		n.installRevision(alpha, extension.Records)
+		added := n.current.GetValidators(gamma).Members
+		setAddedClocks := func(offset time.Duration) {
+			for _, name := range added {
+				n.World.SetClockOffset(name, offset)
+			}
+		}
+		setAddedClocks(time.Hour)
+		for _, name := range added {
+			n.Add(name, n.current)
+		}
+		if n.World.RunUntil(func() bool { return n.GetLeader(gamma) != "" }, time.Minute) {
+			t.Fatal("gamma serves, expected it to wait for the time of alpha")
+		}
+		n.requireTimeOffset(alpha, 0)
+		setAddedClocks(0)
+		n.waitForLeader(gamma)
+		n.requireTimeOffset(gamma, 0)
+	}
 }
 
 // The rebooted ledger reports the time of its clocks, which nothing has confirmed.
-func TestUncheckedTimeOfARebootedNeighbourRefusesNoSend(t *testing.T) {
+func TestUncheckedTimeOfARebootedNeighbourMovesNoTime(t *testing.T) {
 	n := startPair(t, "light_client")
 	n.exchangeMessages()
 	n.setAlphaClocks(time.Hour)
@@ -174,20 +171,10 @@ func TestUncheckedTimeOfARebootedNeighbourRefusesNoSend(t *testing.T) {
 	n.setClocks(beta, time.Hour)
 	n.startAll(n.listReplicas(beta))
 	n.World.RunFor(10 * time.Second)
-	n.saveMessage(alpha, "at the right time")
+	n.requireTimeOffset(alpha, 0)
 	if _, blockers := n.findWaitingLeader(beta); len(blockers) != 1 || blockers[0].Reason != ledger.BlockClock {
 		t.Fatalf("the blockers of beta are %+v, expected the time of alpha", blockers)
 	}
-}
-
-func TestLedgerRefusesSendsOnceItsNeighbourAcceptsTheirCommonStep(t *testing.T) {
-	n := startPair(t, "light_client")
-	n.World.RunFor(10 * time.Minute) // The first poll of the witnesses ends.
-	n.setClocks(beta, time.Minute)
-	n.setAlphaClocks(time.Minute)
-	n.saveMessage(beta, "before the step")
-	n.acceptAlphaClocks(time.Minute)
-	n.requireCode(ir.CodeOverloaded, beta, n.signSend(beta, "after the step"))
 }
 
 // The source's run equals one in which the destination's clocks are ahead.
@@ -205,7 +192,7 @@ func TestKnownIssueSourceWhoseClocksStayBehindSetsEarlyDeadlines(t *testing.T) {
 	knownissue.Expect(t, isEarly, "a message expires before its timeout has passed")
 }
 
-func TestWrongStepOfEitherLedgersClocksRefusesNoSend(t *testing.T) {
+func TestWrongStepOfEitherLedgersClocksMovesNoTime(t *testing.T) {
 	for _, stepped := range [][]ir.LedgerID{{alpha}, {beta}, {alpha, beta}} {
 		n := startPair(t, "light_client")
 		n.exchangeMessages()
@@ -214,5 +201,7 @@ func TestWrongStepOfEitherLedgersClocksRefusesNoSend(t *testing.T) {
 		}
 		n.World.RunFor(5 * time.Second)
 		n.exchangeMessages()
+		n.requireTimeOffset(alpha, 0)
+		n.requireTimeOffset(beta, 0)
 	}
 }

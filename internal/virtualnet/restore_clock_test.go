@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
 )
 
@@ -39,11 +40,23 @@ func (n *pair) rebootAlphaWithCorrectClocks() {
 	n.waitForLeader(alpha)
 }
 
+// hideWitnessTime keeps every ledger from catching up. A query that ends with an epoch count is that of an earlier
+// release, and its answer has no time.
+func (n *pair) hideWitnessTime() {
+	n.World.Filter = func(_, _ string, frame []byte) bool {
+		if clientwire.Kind(frame[0]) == clientwire.KindWitnessQuery {
+			frame[len(frame)-1] = 1
+		}
+		return true
+	}
+}
+
 // loseAcceptedStep rolls alpha back to a backup whose block time is restoreClockStep behind. The clocks have offset
 // at the backup and at the restore. It returns a transaction of a lost block after the accepted step.
 func loseAcceptedStep(t *testing.T, rulesVersion uint32, offset time.Duration) (*pair, *ir.ClientTransaction) {
 	t.Helper()
 	n := startPairWithRules(t, rulesVersion)
+	n.hideWitnessTime()
 	n.powerOff(n.listReplicas(alpha))
 	n.World.RunFor(restoreClockStep + time.Second)
 	n.setClocks(alpha, -restoreClockStep)
@@ -62,7 +75,6 @@ func loseAcceptedStep(t *testing.T, rulesVersion uint32, offset time.Duration) (
 	n.restartFrom(disks)
 	n.waitForLeader(alpha)
 	n.World.RunFor(2 * time.Second)
-	n.hideWitnessTime()
 	return n, lost
 }
 
@@ -70,6 +82,11 @@ func TestLostTransactionIsRefusedAfterARestoreThatUndoesAnAcceptedStep(t *testin
 	t.Parallel()
 	for name, advanceTime := range map[string]func(*pair){
 		"accepted step": func(n *pair) { n.acceptAlphaClocks(restoreClockStep) },
+		"step to the witness's time": func(n *pair) {
+			n.World.Filter = nil
+			n.World.RunFor(2 * time.Second)
+			n.requireTimeOffset(alpha, 0)
+		},
 		"elapsed time": func(n *pair) {
 			n.World.RunFor(restoreClockStep)
 			n.saveMessage(alpha, "new")

@@ -195,17 +195,3 @@ func TestRunbookLinksExist(t *testing.T) {
 		}
 	}
 }
-
-func TestLedgerThatRefusesWritesExportsThatItsTimeIsBehind(t *testing.T) {
-	network := testnet.Start(t, testnet.Options{Topology: topology})
-	s := newScraper(t, network.MustRun("metrics", "config", "--client", "prometheus"))
-	network.MustRun("chaos", "clock", "--all", "--offset", "1m")
-	testnet.WaitUntil(t, "both ledgers report the step", func() bool {
-		return strings.Count(network.Run("health").Stdout, "which does not follow them") == 2
-	})
-	s.waitForSums(map[string]float64{"hopgate_replica_time_behind": 0})
-	network.MustRun("ledger", "accept-clock", "A", "--offset", "1m")
-	s.waitForSums(map[string]float64{"hopgate_replica_time_behind": 1})
-	network.MustRun("ledger", "accept-clock", "B", "--offset", "1m")
-	s.waitForSums(map[string]float64{"hopgate_replica_time_behind": 0})
-}

@@ -96,6 +96,9 @@ func (e *Evidence) GetNewestRegistry() *registry.Registry {
 	return e.block.Registry
 }
 
+// HasRevisions implements statemachine.Witnessed.
+func (e *Evidence) HasRevisions() bool { return e.GetNewestRegistry().Revision() > 0 }
+
 // ListWitnesses implements statemachine.Witnessed.
 func (e *Evidence) ListWitnesses() (witnesses []statemachine.Witness) {
 	newest := e.GetNewestRegistry()
@@ -109,6 +112,10 @@ func (e *Evidence) ListWitnesses() (witnesses []statemachine.Witness) {
 	})
 	if len(connected) > 0 {
 		ids = connected
+	}
+	// An added ledger without a link may get one later, so its first time needs a check too.
+	if sequencer := newest.GetSequencer().ID; len(ids) == 0 && e.block.Height == 0 && e.HasRevisions() && sequencer != e.block.LedgerID {
+		ids = append(ids, sequencer)
 	}
 	for _, id := range ids {
 		witnesses = append(witnesses, statemachine.Witness{Ledger: id, Replicas: newest.GetValidators(id).Members})
