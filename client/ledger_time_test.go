@@ -68,3 +68,27 @@ func TestLaterTransactionsAreValidDespiteClockSkew(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedTransactionIsSentAgainWithItsFirstSignature(t *testing.T) {
+	const ledgerLag = 3 * time.Hour
+	ledgerStart := time.Now().Add(-ledgerLag)
+	var transmissions []ir.ClientTransaction
+	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
+		if transmissions = append(transmissions, *transaction); len(transmissions) < 3 {
+			return fault{refusal: ir.CodeOverloaded}
+		}
+		return fault{}
+	})
+	ledger.timeMs.Store(uint64(ledgerStart.UnixMilli()))
+	if _, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"}); err != nil {
+		t.Fatal(err)
+	}
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	for index, sent := range transmissions {
+		signedAt := sent.ValidUntil.Add(-ir.DefaultValidity).Std()
+		if sent.Signature != transmissions[0].Signature || signedAt.Sub(ledgerStart) > ledgerLag/2 {
+			t.Errorf("transmission %d is dated %v, expected the first signature and about %v", index, signedAt, ledgerStart)
+		}
+	}
+}

@@ -18,7 +18,8 @@ const maxStallTimeout = 30 * time.Minute
 
 // ProducerOptions configure a Producer. The zero value is valid.
 type ProducerOptions struct {
-	// BatchInterval is the shortest time between transactions that are not full. The default is 20 ms.
+	// BatchInterval is the shortest time between transactions that are not full. By default a busy producer sends
+	// one just before each of the ledger's blocks, and any other producer at most one per 20 ms.
 	BatchInterval time.Duration
 	// BufferBytes bounds the messages that are not in a transaction yet. The default is 16 MiB.
 	BufferBytes int
@@ -135,7 +136,6 @@ func (c *Client) startProducer(ledger ir.LedgerID, id ir.ProducerID, options Pro
 }
 
 func (c *Client) newProducer(ledger ir.LedgerID, id ir.ProducerID, options ProducerOptions) *Producer {
-	options.BatchInterval = cmp.Or(options.BatchInterval, 20*time.Millisecond)
 	options.BufferBytes = cmp.Or(options.BufferBytes, 16<<20)
 	options.StallTimeout = min(cmp.Or(options.StallTimeout, 2*time.Minute), maxStallTimeout) + c.Registry().GetLedger(ledger).FinalityDelay.Std()
 	p := &Producer{

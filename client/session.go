@@ -85,6 +85,7 @@ func (p *Producer) hasNoProgressFor(timeout time.Duration) bool {
 // that it leads. It returns nil if the session ended with errSessionDone.
 func (p *Producer) runSession(current *connection, onLeader func()) *replicaError {
 	s := &session{stream: current.replica.service.SubmitStream(current.ctx), unanswered: map[uint64]*transaction{}}
+	s.batches.fixedInterval = p.options.BatchInterval
 	var transmitter sync.WaitGroup
 	_ = s.stream.Send(nil) // This sends the headers. Receive reports the cause of a failure.
 	response, err := s.stream.Receive()
@@ -147,6 +148,9 @@ func decodeResponse(response *hopgatev1.SubmitStreamResponse) ([]ir.OperationRes
 func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamResponse) error {
 	if response.Tag == 0 {
 		p.recordHeartbeat(response)
+		p.mutex.Lock()
+		s.batches.recordInterval(time.Duration(response.TickIntervalUs) * time.Microsecond)
+		p.mutex.Unlock()
 		p.client.observeRevision(p.ledger, response.Revision)
 		p.client.startPoll(p.ledger)
 		p.reportResults(nil)
@@ -168,6 +172,10 @@ func (p *Producer) handleResponse(s *session, response *hopgatev1.SubmitStreamRe
 		p.window.recordRefusal(transmitted, response.Tag, failure.cause)
 	} else {
 		transmitted.results, transmitted.refusal, p.progressAt = results, nil, time.Now()
+		if transmitted.tag == response.Tag {
+			s.batches.recordTick(transmitted.transmittedAt, time.Duration(response.TickWaitUs)*time.Microsecond,
+				time.Duration(response.TickIntervalUs)*time.Microsecond)
+		}
 	}
 	var finished []*operation
 	// Under the same lock, because the next transaction acknowledges the refusals of the answered ones.

@@ -18,7 +18,7 @@ type session struct {
 	// unanswered maps tags to the transactions that were transmitted with them.
 	unanswered map[uint64]*transaction
 	lastTag    uint64
-	batchedAt  time.Time
+	batches    batchTimer
 }
 
 func (p *Producer) hasFullBatch() bool {
@@ -67,7 +67,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 		if len(p.queue) == 0 || w.isFull() || p.awaitsRefusals() {
 			return nil, 0, 0
 		}
-		if delay := s.batchedAt.Add(p.options.BatchInterval).Sub(now); delay > 0 && !p.hasFullBatch() {
+		if delay := s.batches.getDelay(now, len(w.transactions) == 0); delay > 0 && !p.hasFullBatch() {
 			return nil, 0, delay
 		}
 		if delay := p.throttle.nextBatchAt.Sub(now); delay > 0 {
@@ -80,7 +80,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 			p.client.getReconciliation(p.ledger).firstAt.After(w.startedAt) {
 			w.reset() // The restored ledger would refuse the old ID, which would stop the reconciled channels.
 		}
-		s.batchedAt = now
+		s.batches.recordBatch(now)
 		batch := p.takeBatch(now)
 		p.chargeSendRate(batch, now)
 		w.push(batch)
@@ -92,6 +92,7 @@ func (p *Producer) selectTransmission(s *session) (*transaction, uint64, time.Du
 	w.next++
 	s.lastTag++
 	selected.unrefusedCount++
+	selected.transmittedAt = now
 	selected.tag, s.unanswered[s.lastTag] = s.lastTag, selected
 	return selected, s.lastTag, 0
 }

@@ -20,6 +20,8 @@ type transaction struct {
 	size       int
 	// tag is of the latest transmission, or 0 if the transaction waits for another one.
 	tag uint64
+	// transmittedAt is the time of the latest transmission.
+	transmittedAt time.Time
 	// unrefusedCount counts the transmissions that the ledger may have applied.
 	unrefusedCount int
 	// results is the ledger's final answer, and refusal its refusal of the whole transaction.

@@ -41,6 +41,7 @@ type Replica interface {
 	WatchBlocks(changed func()) (cancel func())
 	Certify(statement []byte, done func(certificate ir.Quorum, err *ir.Error))
 	GetStatus() ledger.Status
+	GetNextTick() (delay, interval time.Duration)
 }
 
 // Config configures a handler.

@@ -42,14 +42,18 @@ type submission struct {
 	reservedBytes int
 	// time is the ledger's time, in a heartbeat.
 	time ir.Time
+	// tickWait and tickInterval are the results of Replica.GetNextTick after the admission.
+	tickWait, tickInterval time.Duration
 }
 
 // submit runs on the actor.
 func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 	var current *registry.Registry
+	var tickWait, tickInterval time.Duration
 	isLinkTransaction := ir.IsLinkTransaction(transaction)
 	finish := func(response []byte, err *ir.Error) {
 		answer := submission{response: response, err: err, registry: current}
+		answer.tickWait, answer.tickInterval = tickWait, tickInterval
 		answer.reservedBytes = max(len(response)*c.response.expansion-submissionOverhead, 0)
 		if !c.answers.tryAdd(answer.reservedBytes) {
 			answer = submission{err: errAnswerDropped}
@@ -73,6 +77,7 @@ func (s *server) submit(c *caller, transaction []byte, done func(submission)) {
 		finish(nil, err)
 	} else {
 		s.Replica.Submit(transaction, finish)
+		tickWait, tickInterval = s.Replica.GetNextTick()
 	}
 }
 
@@ -187,9 +192,11 @@ func (q *answerQueue) flush(stream *submitStream) error {
 	q.mutex.Unlock()
 	for index, answer := range answers {
 		if err := stream.Send(&hopgatev1.SubmitStreamResponse{
-			Tag:      answer.tag,
-			Response: answer.response,
-			Error:    convertError(answer.err, answer.leader),
+			Tag:            answer.tag,
+			Response:       answer.response,
+			Error:          convertError(answer.err, answer.leader),
+			TickWaitUs:     uint32(answer.tickWait.Microseconds()),
+			TickIntervalUs: uint32(answer.tickInterval.Microseconds()),
 		}); err != nil {
 			return err
 		}
@@ -258,7 +265,9 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	answer, err := awaitTask(ctx, s, &c.writes, func(finish func(submission, *ir.Error)) {
 		current, err := s.checkLeader(c)
 		status := s.Replica.GetStatus()
-		finish(submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}, err)
+		answer := submission{registry: current, leader: status.LeaderName, time: status.MinBlockTime}
+		_, answer.tickInterval = s.Replica.GetNextTick()
+		finish(answer, err)
 	})
 	if flushErr := queue.flush(stream); flushErr != nil {
 		return flushErr
@@ -268,6 +277,7 @@ func (s *server) sendLeaderHeartbeat(ctx context.Context, stream *submitStream, 
 	}
 	heartbeat := &hopgatev1.SubmitStreamResponse{Revision: answer.registry.Revision(), TimeMs: uint64(answer.time)}
 	heartbeat.Incarnation, heartbeat.RulesVersion = s.getIncarnationAndRules(answer.registry)
+	heartbeat.TickIntervalUs = uint32(answer.tickInterval.Microseconds())
 	return stream.Send(heartbeat)
 }
 

@@ -36,6 +36,12 @@ func (r *admittingReplica) GetStatus() ledger.Status {
 	return ledger.Status{Leader: !r.isDeposed.Load()}
 }
 
+const testTickWait, testTickInterval = 30 * time.Millisecond, 70 * time.Millisecond
+
+func (*admittingReplica) GetNextTick() (delay, interval time.Duration) {
+	return testTickWait, testTickInterval
+}
+
 func (r *admittingReplica) Inspect(visit func(statemachine.Machine)) bool {
 	visit(r.machine)
 	return true
@@ -159,5 +165,20 @@ links: [{between: [A, B], protocol: light_client}, {between: [A, C], protocol: l
 	response, err := submitAsClient(t, replica, "admin", nil)
 	if err != nil || !slices.Equal(response.Results[0].Sent, []string{"A/C/inbox/1"}) {
 		t.Errorf("the response is %v with the error %v, expected A/C/inbox/1", response, err)
+	}
+}
+
+func TestSubmitStreamReportsTheTicksOfTheLeader(t *testing.T) {
+	replica := newAdmittingReplica(t)
+	var pending []func([]byte, *ir.Error)
+	replica.onSubmit = func(done func([]byte, *ir.Error)) { pending = append(pending, done) }
+	s := newServer(Config{Ledger: 1, Replica: replica, Post: runCallback})
+	var answer submission
+	ctx := addCaller(t.Context(), s, keys.Identity{Kind: keys.KindProcess}, http.NoBody)
+	s.submit(getCaller(ctx), nil, func(final submission) { answer = final })
+	pending[0](nil, nil)
+	if answer.tickWait != testTickWait || answer.tickInterval != testTickInterval {
+		t.Errorf("the answer has the ticks %s and %s, expected %s and %s",
+			answer.tickWait, answer.tickInterval, testTickWait, testTickInterval)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fallowmere/hopgate/internal/gateway/gatewaytest"
 	"github.com/fallowmere/hopgate/internal/keys"
@@ -45,6 +46,8 @@ type deposedReplica struct {
 func (r deposedReplica) GetStatus() ledger.Status {
 	return ledger.Status{Leader: !r.body.isReading.Load()}
 }
+
+func (deposedReplica) GetNextTick() (delay, interval time.Duration) { return 0, 0 }
 
 func (r deposedReplica) Inspect(visit func(statemachine.Machine)) bool {
 	visit(r.machine)
