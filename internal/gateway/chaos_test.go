@@ -16,6 +16,9 @@ func TestRandomFaultsHeal(t *testing.T) {
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
 			t.Parallel()
 			f := newSeededFixture(t, seed)
+			for _, ledger := range f.Ledgers {
+				ledger.HasInterimBlocks = seed%2 == 1
+			}
 			for range 30 {
 				f.injectFault()
 				for range 3 {

@@ -107,8 +107,7 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	prepared := c.parts.Decoder.DecodeTransaction(batch, encoded)
 	batch.Verify()
 	err := cmp.Or(c.parts.Witness.CheckStopped(prepared.Decoded), prepared.Check.Err)
-	var dueAt ir.Time
-	work := prepared.EstimatedWork
+	timing, work := c.getTiming(prepared.Decoded), prepared.EstimatedWork
 	if err == nil {
 		switch transaction := prepared.Decoded.(type) {
 		case *ir.ClientTransaction:
@@ -117,7 +116,7 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			}
 		case *ir.Delivery:
 			if err = c.checkDelivery(batch, &prepared, transaction, now); err == nil {
-				dueAt, work = c.admitDelivery(transaction, now)
+				timing, work = c.admitDelivery(transaction, now)
 			}
 		case *ir.CursorTransaction:
 			err = c.parts.Links.CheckCursor(transaction.Cursor, now)
@@ -127,8 +126,7 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 			err = c.admitLinkChange(transaction.Link, prepared.LinkChange, now)
 		case *ir.CheckpointTransaction:
 			if err = c.parts.Witness.AdmitCheckpoint(transaction); err == nil {
-				isOwn := transaction.Checkpoint.Ledger == c.parts.Block.LedgerID
-				return statemachine.Admission{Include: encoded, IsDeferrable: !isOwn}
+				return statemachine.Admission{Include: encoded, Timing: timing}
 			}
 		case *ir.StreamEndsTransaction:
 			err = c.parts.Restore.CheckStreamEnds(&transaction.StreamEnds)
@@ -150,9 +148,11 @@ func (c *Controller) Admit(encoded []byte, now ir.Time) statemachine.Admission {
 	}
 	if err == nil {
 		c.parts.Witness.AdmitStatement(prepared.GetEvidence(), now)
-		return statemachine.Admission{Include: encoded, DueAt: dueAt, Work: work}
+		return statemachine.Admission{Include: encoded, Timing: timing, Work: work}
 	}
 	report := c.reportRefusal(prepared.Decoded, err, now)
 	isReportPending := report == nil && prepare.IsLogged(prepared.Decoded, err)
-	return statemachine.Admission{Include: report, Err: err, IsReportPending: isReportPending}
+	return statemachine.Admission{
+		Include: report, Err: err, IsReportPending: isReportPending, Timing: statemachine.Timing{MayBeOvertaken: true},
+	}
 }

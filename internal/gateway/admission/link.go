@@ -6,6 +6,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway/producers"
 	"github.com/fallowmere/hopgate/internal/gateway/quota"
 	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/verifier"
 )
@@ -99,8 +100,8 @@ func (c *Controller) checkDelivery(
 	return c.parts.Block.Protocols[record.Protocol].CheckDelivery(c.speculate(delivery.Link, now), checkpoint)
 }
 
-// admitDelivery adds a checked delivery to the view and returns when it is due, and its work.
-func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir.Time, work int) {
+// admitDelivery adds a checked delivery to the view and returns its timing and its work.
+func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (_ statemachine.Timing, work int) {
 	link := c.getLinkAdmission(delivery.Link)
 	bundle, _ := delivery.DecodeRawBody() // a malformed body costs what decoded of it
 	if c.parts.Block.Registry.GetProfile(delivery.Link).Link.RateLimit > 0 {
@@ -108,7 +109,7 @@ func (c *Controller) admitDelivery(delivery *ir.Delivery, now ir.Time) (dueAt ir
 	}
 	c.chargeSampledForgeries(delivery, &bundle, now)
 	link.addBatch(delivery.Sequence)
-	return c.getBatchDueTime(delivery, &bundle, now), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
+	return c.getBatchTiming(delivery, &bundle), producers.EstimateWork(len(delivery.Body), len(bundle.Packets))
 }
 
 // ChargeForgeries replaces the estimate of an applied delivery's forged signatures with signatureCount.

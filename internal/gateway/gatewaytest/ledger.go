@@ -26,6 +26,8 @@ type Ledger struct {
 	IsDown bool
 	// HasRulesV1 marks new blocks as written under rules version 1. Clearing it is the upgrade.
 	HasRulesV1 bool
+	// HasInterimBlocks marks the new blocks in which every transaction has no output as interim.
+	HasInterimBlocks bool
 	// OnEvent, if set, is called for each final event.
 	OnEvent func(*event.Event)
 	// OnBlock, if set, is called for each final block with its result.
@@ -53,6 +55,8 @@ type proposal struct {
 	prepared any
 	// work is the sum of the admissions' estimates.
 	work int
+	// noOutputCount is the number of transactions that were admitted with HasNoOutput.
+	noOutputCount int
 }
 
 func newLedger(n *Network, config gateway.Config, shadowApplications []app.Application) *Ledger {
@@ -87,6 +91,9 @@ func (l *Ledger) Submit(transaction []byte, done func(ir.Response)) *ir.Error {
 			l.proposeBlock()
 		}
 		l.open.work += admission.Work
+		if admission.Timing.HasNoOutput {
+			l.open.noOutputCount++
+		}
 		l.Include(admission.Include, done)
 	}
 	return admission.Err
@@ -128,6 +135,7 @@ func (l *Ledger) proposeBlock() {
 	l.open.block.Height = l.last.Height + 1
 	l.open.block.Time = l.network.Now
 	l.open.block.HasRulesV1 = l.HasRulesV1
+	l.open.block.IsInterim = l.HasInterimBlocks && l.open.noOutputCount == max(len(l.open.waiters), 1)
 	l.open.prepared = l.Prepare(l.open.block)[0]
 	l.last = l.open.block
 	l.pending = append(l.pending, l.open)
