@@ -21,7 +21,7 @@ type stoppedProducer struct {
 
 // startStoppedProducer makes the ledger refuse m1 with code while m2 is in flight. The transaction of m2 gets
 // secondFault, but only after the producer has abandoned it.
-func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secondFault fault) stoppedProducer {
+func startStoppedProducer(t *testing.T, code ir.Code, secondFault fault) stoppedProducer {
 	var original ir.ProducerID
 	var isAbandoned atomic.Bool
 	hasSecond, transmitted := false, make(chan struct{})
@@ -41,7 +41,6 @@ func startStoppedProducer(t *testing.T, rulesVersion uint32, code ir.Code, secon
 		hasSecond = true
 		return fault{disconnect: true, drop: true}
 	})
-	ledger.rulesVersion.Store(rulesVersion)
 	producer := newProducer(t, sdk, client.ProducerOptions{StallTimeout: 3 * time.Second})
 	first := startOrderedSend(t, producer, "m1")
 	<-transmitted
@@ -67,7 +66,7 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodePaused, ir.CodeRateLimited} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
-			s := startStoppedProducer(t, 3, code, fault{operationRefusal: code})
+			s := startStoppedProducer(t, code, fault{operationRefusal: code})
 			expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
 			if err := <-startOrderedSend(t, s.producer, "m3"); err == nil || errors.Is(err, client.ErrUnknownFate) {
 				t.Fatalf("the error of m3 is %v, expected one without an effect", err)
@@ -78,36 +77,12 @@ func TestStoppedChannelSkipsNoUnknownFate(t *testing.T) {
 	}
 }
 
-func TestPermanentRefusalExcludesTheMessagesInFlightFromRulesVersion4(t *testing.T) {
+func TestPermanentRefusalExcludesTheMessagesInFlight(t *testing.T) {
 	t.Parallel()
-	s := startStoppedProducer(t, 4, ir.CodeNoPath, fault{operationRefusal: ir.CodePaused})
+	s := startStoppedProducer(t, ir.CodeNoPath, fault{operationRefusal: ir.CodePaused})
 	expectNoEffect(t, s.secondErr, ir.CodeUnavailable)
 	s.savePayloads(t, "m1", "m2")
 	expectPayloads(t, s.ledger, "m1", "m2")
-}
-
-func TestMessageInFlightBehindAPermanentRefusalHasAnUnknownFateUnderRulesVersion3(t *testing.T) {
-	t.Parallel()
-	expectUnknownFate(t, startStoppedProducer(t, 3, ir.CodeNoPath, fault{}).secondErr)
-}
-
-// The ledger answers no transaction. Its heartbeats have the revision of the client, with rules version 3 or later.
-func TestReplicaThatReportsNoRulesVersionGetsSeveralMessagesInFlight(t *testing.T) {
-	hasSecond, signalSecond := context.WithTimeout(t.Context(), time.Minute)
-	defer signalSecond()
-	ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
-		if transaction.Sequence > 1 || len(transaction.Operations) > 1 {
-			signalSecond()
-		}
-		return fault{omitsAnswer: true}
-	})
-	ledger.omitsRulesVersion.Store(true)
-	producer := newProducer(t, sdk, client.ProducerOptions{})
-	startOrderedSend(t, producer, "m1")
-	startOrderedSend(t, producer, "m2")
-	if <-hasSecond.Done(); !errors.Is(hasSecond.Err(), context.Canceled) {
-		t.Error("m2 was not transmitted before the answer to m1")
-	}
 }
 
 func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
@@ -115,7 +90,7 @@ func TestRefusedResubmissionOfAFencedMessageAddsNoGap(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
-			s := startStoppedProducer(t, 3, ir.CodePaused, fault{refusal: code})
+			s := startStoppedProducer(t, ir.CodePaused, fault{refusal: code})
 			s.savePayloads(t, "m1", "m2")
 			expectPayloads(t, s.ledger, "m1", "m2")
 		})
@@ -156,9 +131,14 @@ func TestFenceExcludesOnlyTheOrderedMessagesOfItsChannel(t *testing.T) {
 	}
 }
 
-// The ledger would save each message behind the refused one, in its transaction or in a later one.
+// The ledger would save each message behind the refused one, in its transaction or in a later one. Version 0 is a
+// replica that reports none.
 func TestLedgerWithoutFencesGetsNoMessageBehindAnUnansweredOne(t *testing.T) {
-	for _, bufferBytes := range []int{0, 1} { // With 1, each message is a transaction.
+	for _, test := range []struct {
+		rulesVersion uint32
+		code         ir.Code
+		bufferBytes  int // With 1, each message is a transaction.
+	}{{2, ir.CodePaused, 0}, {2, ir.CodePaused, 1}, {3, ir.CodeNoPath, 0}, {3, ir.CodeNoPath, 1}, {0, ir.CodeTooLarge, 0}} {
 		isAccepted := make(chan struct{})
 		ledger, sdk := startFakeLedgerWithTimeout(t, time.Minute, func(transaction *ir.ClientTransaction) fault {
 			<-isAccepted
@@ -166,16 +146,17 @@ func TestLedgerWithoutFencesGetsNoMessageBehindAnUnansweredOne(t *testing.T) {
 				t.Errorf("a transaction has %d messages of the channel, expected 1", len(transaction.Operations))
 			}
 			if getFirstPayload(transaction) == "m1" {
-				return fault{operationRefusal: ir.CodePaused}
+				return fault{operationRefusal: test.code}
 			}
 			return fault{}
 		})
-		ledger.rulesVersion.Store(2)
-		producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: bufferBytes, BatchInterval: time.Nanosecond})
+		ledger.rulesVersion.Store(test.rulesVersion)
+		ledger.omitsRulesVersion.Store(test.rulesVersion == 0)
+		producer := newProducer(t, sdk, client.ProducerOptions{BufferBytes: test.bufferBytes, BatchInterval: time.Nanosecond})
 		first, second := startOrderedSend(t, producer, "m1"), startOrderedSend(t, producer, "m2")
 		time.AfterFunc(100*time.Millisecond, func() { close(isAccepted) }) // A longer delay does not change the result.
-		expectNoEffect(t, <-first, ir.CodePaused)
-		expectNoEffect(t, <-second, ir.CodePaused)
+		expectNoEffect(t, <-first, test.code)
+		expectNoEffect(t, <-second, test.code)
 		mustSucceed(t, producer.Flush(t.Context()))
 		third, fourth := startOrderedSend(t, producer, "m3"), startOrderedSend(t, producer, "m4")
 		mustSucceed(t, errors.Join(<-third, <-fourth))

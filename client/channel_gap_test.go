@@ -70,6 +70,7 @@ func TestUndecidableFateFailsEveryMessageUntilResumeChannel(t *testing.T) {
 	for _, code := range []ir.Code{ir.CodeRolledBack, ir.CodeTransactionExpired} {
 		startLedger := func(t *testing.T) (*fakeLedger, *client.Client) {
 			ledger, sdk := startLedgerWithLostTransaction(t, code)
+			ledger.rulesVersion.Store(3) // The client signs with its own time, which is then long past.
 			ledger.timeMs.Store(uint64(time.Now().Add((ir.DefaultValidity + ir.ProducerRetention).Std()).UnixMilli()))
 			return ledger, sdk
 		}
@@ -268,6 +269,7 @@ func TestStoppedChannelDoesNotSaveAFailedMessageBeforeAMissingOne(t *testing.T) 
 	})
 	t.Run("expiry", func(t *testing.T) {
 		ledger, sdk := startLedgerWithLostTransaction(t, ir.CodeTransactionExpired)
+		ledger.rulesVersion.Store(3) // The client signs with its own time, which is then long past.
 		ledger.timeMs.Store(uint64(time.Now().Add(2 * ir.ProducerRetention.Std()).UnixMilli()))
 		producer := newProducer(t, sdk, client.ProducerOptions{})
 		expectUnknownFate(t, <-startOrderedSend(t, producer, "m1"))

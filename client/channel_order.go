@@ -6,25 +6,10 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/ir"
-	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
 )
 
 // This file connects the operations of a producer with keepsChannelOrder to the state machines of their channels.
 // The methods of Producer need its mutex.
-
-// minRulesVersionWithFences is the first in which a ledger refuses a producer's messages behind one with a transient
-// refusal. The next version does so after any refusal.
-const minRulesVersionWithFences = 3
-
-// hasLedgerFences reports whether heartbeat proves minRulesVersionWithFences. A replica of an earlier release reports
-// only its revision, and the client's registry can be ahead of that.
-func (p *Producer) hasLedgerFences(heartbeat *hopgatev1.SubmitStreamResponse) bool {
-	if heartbeat.RulesVersion > 0 {
-		return heartbeat.RulesVersion >= minRulesVersionWithFences
-	}
-	current := p.client.Registry()
-	return heartbeat.Revision >= current.Revision() && current.GetLedger(p.ledger).HasRulesV3()
-}
 
 // acceptInOrder adds accepted, the next operation, to its ordered channel, or returns that channel's error.
 func (p *Producer) acceptInOrder(accepted *operation) error {
@@ -56,8 +41,8 @@ func (p *Producer) admitOperation(queued *operation) bool {
 	isAdmitted := true
 	p.withChannel(queued, func() {
 		if isAdmitted, _ = queued.message.Admit(); isAdmitted {
-			queued.message.Transmit(p.hasFences)
-			queued.hasRulesV4 = p.ledgerScope.isSet
+			// Rules version 4 has both scopes and fences for every refusal. Version 3 fences only transient ones.
+			queued.message.Transmit(p.ledgerScope.isSet)
 		} else {
 			queued.channel.expediteResend()
 		}
@@ -94,8 +79,7 @@ func (p *Producer) finishOperation(final *operation, result ir.OperationResult, 
 		if result.Err != nil && final.message.IsFenced() {
 			final.err = final.message.GetStopError() // The refusal of a fence does not name its cause.
 		}
-		excludesSuccessors := final.hasRulesV4 || result.Err == nil || result.Err.StopsOrderedChannel()
-		final.message.Fail(ir.AsError(err, ir.CodeInternal), excludesSuccessors)
+		final.message.Fail(ir.AsError(err, ir.CodeInternal))
 	})
 }
 

@@ -51,7 +51,7 @@ type fakeLedger struct {
 	isDestinationDown atomic.Bool
 	// timeMs is the time in a stream's first heartbeat.
 	timeMs atomic.Uint64
-	// incarnation and rulesVersion are in every heartbeat. The default of rulesVersion is 3.
+	// incarnation and rulesVersion are in every heartbeat. The default of rulesVersion is 4.
 	incarnation, rulesVersion atomic.Uint32
 	// omitsRulesVersion makes the heartbeats those of a replica of 635ed7f.
 	omitsRulesVersion atomic.Bool
@@ -132,7 +132,7 @@ func (l *fakeLedger) SubmitStream(ctx context.Context, stream *connect.BidiStrea
 		heartbeats = nil
 	}
 	sendResponse := func(response *hopgatev1.SubmitStreamResponse) error {
-		response.Incarnation, response.RulesVersion = l.incarnation.Load(), cmp.Or(l.rulesVersion.Load(), 3)
+		response.Incarnation, response.RulesVersion = l.incarnation.Load(), cmp.Or(l.rulesVersion.Load(), 4)
 		if l.omitsRulesVersion.Load() {
 			response.RulesVersion = 0
 		}

@@ -195,10 +195,11 @@ func TestChannelContinuesOnceAnUnknownFateHasExpired(t *testing.T) {
 // A restored ledger needs the time to tell a new producer from one of its lost blocks.
 func TestTransactionWithoutAKeyHasItsSigningTime(t *testing.T) {
 	var createdAt atomic.Int64
-	_, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
+	ledger, sdk := startFakeLedger(t, func(transaction *ir.ClientTransaction) fault {
 		createdAt.Store(int64(transaction.KeyCreatedAt))
 		return fault{}
 	})
+	ledger.rulesVersion.Store(3)
 	startedAt := time.Now().UnixMilli()
 	_, err := sdk.Send(t.Context(), "A", client.Message{Destination: "B"})
 	if at := createdAt.Load(); err != nil || at < startedAt || at > time.Now().UnixMilli() {

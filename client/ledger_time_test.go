@@ -33,6 +33,7 @@ func TestClientWhoseClockIsAheadUsesTheLedgerTime(t *testing.T) {
 		expectLedgerTime("the start of the validity", transaction.ValidUntil.Add(-ir.DefaultValidity).Std())
 		return fault{}
 	})
+	ledger.rulesVersion.Store(3)
 	// The poll of A gets no time, so only the heartbeat can correct the clock there.
 	if keyTime, err := sdk.GetKeyTime(t.Context(), "A"); err != nil || keyTime.UnixMilli() < startedAt.UnixMilli() {
 		t.Errorf("GetKeyTime returned %v and %v, expected the local time", keyTime, err)

@@ -57,8 +57,6 @@ type operation struct {
 	// channel and message are set for an ordered message of a producer with keepsChannelOrder.
 	channel *channelEntry
 	message ordering.Message
-	// hasRulesV4 is set if the ledger had reported that version before the last transaction with message.
-	hasRulesV4 bool
 	// pendingGroup is the result of pendingSends.addSend in Producer.Send, or nil.
 	pendingGroup *sync.WaitGroup
 	// result and err are the arguments of done once isFinal is set.
@@ -88,8 +86,6 @@ type Producer struct {
 	window     window
 	// ledgerScope is from the last heartbeat. It is set from rules version 4 on.
 	ledgerScope scope
-	// hasFences is set once the ledger has reported minRulesVersionWithFences or later.
-	hasFences bool
 	// sender identifies the producer to its ordered channels.
 	sender ordering.Producer
 	// unreported has the accepted operations whose callbacks are not due yet. It needs keepsChannelOrder.

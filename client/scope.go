@@ -55,7 +55,6 @@ func (p *Producer) recordHeartbeat(heartbeat *hopgatev1.SubmitStreamResponse) {
 	incarnation := max(ir.Incarnation(heartbeat.GetIncarnation()), p.client.Registry().GetLedger(p.ledger).Incarnation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasFences = p.hasFences || p.hasLedgerFences(heartbeat)
 	p.ledgerScope = scope{isSet: acceptsScopes(heartbeat), incarnation: incarnation}
 }
 

@@ -18,7 +18,17 @@ A channel executed message 118 after 34, although its sender followed the manual
 
 The fence moves once. If each fenced send moved it, a producer with `ContinueAfterRefusal`, which never drains its window, would be refused for ever.
 
-Below rules version 4, the producer stops at the refusal, and the messages in flight can be saved. They count as unknown fates in an outage, not as fenced.
+## Below rules version 4
+
+At first the producer only stopped at the refusal, and the messages in flight could still be saved. That is a skip, so it now keeps one message per channel in flight, and TypeScript refuses a batch with several.
+
+| Option | Result |
+|---|---|
+| Pipeline after a message has been saved | Not sound: a revision can remove the path between two transactions, and restore it |
+| One transaction in flight, with messages that share every cause of a refusal | Not built. The SDK would have to mirror each of the ledger's permanent refusals, in two languages, for a state that one command ends |
+| One message in flight | Chosen. It is the rule of version 2, and deletes the case of version 3. The upgrade steps activate the rules before they change the SDKs |
+
+The signal of the next section went with that case: a replica that reports no version cannot have version 4.
 
 ## Replicas that report no rules version
 

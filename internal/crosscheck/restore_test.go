@@ -15,7 +15,7 @@ func TestClientWithAClockThatIsAhead(t *testing.T) { runWithRules(t, "clock.js",
 
 func TestClientAcrossTheActivationOfScopes(t *testing.T) { runWithRules(t, "scope.js", 3) }
 
-func TestClientAcrossTheActivationOfFences(t *testing.T) { runWithRules(t, "fences.js", 2) }
+func TestClientAcrossTheActivationOfFences(t *testing.T) { runWithRules(t, "fences.js", 3) }
 
 func TestClientResendsARefusedResubmission(t *testing.T) { runOnTwoLedgers(t, "resend.js") }
 

@@ -79,7 +79,7 @@ func TestFlushKeepsTheStopOfALaterMessage(t *testing.T) {
 	var channel ordering.Channel
 	var producer, other ordering.Producer
 	message, _ := channel.Accept(&producer, 2)
-	message.Fail(&ir.Error{Code: ir.CodePaused}, true)
+	message.Fail(&ir.Error{Code: ir.CodePaused})
 	message.Report()
 	channel.Flush(&producer, 1)
 	channel.Flush(&other, 2)

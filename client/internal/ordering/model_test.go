@@ -77,7 +77,7 @@ func (m *model) sendMessage() {
 }
 
 func (m *model) failMessage(message *modelMessage, cause *ir.Error) {
-	message.Fail(cause, true)
+	message.Fail(cause)
 	message.hasFailed = true
 	m.finished = append(m.finished, message)
 }

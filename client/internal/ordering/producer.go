@@ -87,17 +87,12 @@ func (m Message) Transmit(hasFences bool) {
 	}
 }
 
-// Fail stops the channel behind m, which had no effect because of cause. Unless excludesSuccessors is set, the ledger
-// may still save the messages that are in flight behind m.
-func (m Message) Fail(cause *ir.Error, excludesSuccessors bool) {
+// Fail stops the channel behind m, which had no effect because of cause.
+func (m Message) Fail(cause *ir.Error) {
 	if m.state.stop == nil {
 		cause = newStopError(cause)
 	}
-	if excludesSuccessors {
-		m.state.stopAt(m.index, cause)
-	} else {
-		m.state.stopAt(m.state.lastTransmitted, cause)
-	}
+	m.state.stopAt(m.index, cause)
 }
 
 func newStopError(cause *ir.Error) *ir.Error {

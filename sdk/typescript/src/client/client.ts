@@ -274,11 +274,12 @@ export class Client {
   /** Throws if `ledger` could refuse an ordered message of a transaction, and save the next one of its channel. */
   async #requireFences(ledger: Ledger): Promise<void> {
     await this.#pollRevisions(ledger);
-    if (!this.#scopes.hasFences(ledger)) await this.refreshRegistry(ledger.name);
+    // Rules version 4 has both scopes and fences for every refusal. Version 3 fences only transient ones.
+    if (!this.#scopes.acceptsScopes(ledger)) await this.refreshRegistry(ledger.name);
     checkRule(
-      this.#scopes.hasFences(this.#registry.resolveLedger(ledger.name)),
+      this.#scopes.acceptsScopes(this.#registry.resolveLedger(ledger.name)),
       "invalid_argument",
-      `below rules version 3, ledger ${ledger.name} accepts one message per ordered channel in a batch; run \`hopgate registry activate-rules\``,
+      `below rules version 4, ledger ${ledger.name} accepts one message per ordered channel in a batch; run \`hopgate registry activate-rules\``,
     );
   }
 

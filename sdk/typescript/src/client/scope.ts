@@ -3,7 +3,6 @@ import type { Ledger } from "../verifier/records.js";
 import type { Responses } from "./responses.js";
 import type { Producer, Scope } from "./transaction.js";
 
-const FENCE_RULES_VERSION = 3;
 const SCOPE_RULES_VERSION = 4;
 /** How long a report gives the incarnation of new keys. A restore takes longer. */
 export const MAX_REPORT_AGE_MS = 1000;
@@ -22,12 +21,6 @@ export class LedgerScopes {
   /** The registry's record can be ahead of the ledger, so it counts only until the ledger has answered. */
   acceptsScopes(ledger: Ledger): boolean {
     return (this.#reports.get(ledger.id)?.rulesVersion ?? ledger.rules_version) >= SCOPE_RULES_VERSION;
-  }
-
-  /** Whether the ledger refuses a producer's ordered messages behind a refused one. Without a reported version, the registry's counts. */
-  hasFences(ledger: Ledger): boolean {
-    const reportedVersion = this.#reports.get(ledger.id)?.rulesVersion ?? 0;
-    return (reportedVersion > 0 ? reportedVersion : ledger.rules_version) >= FENCE_RULES_VERSION;
   }
 
   getIncarnation(ledger: Ledger): number {
