@@ -12,17 +12,18 @@ import (
 )
 
 const (
-	subscriptionLease  = 6 * time.Second
+	subscriptionLease  = 12 * time.Second
 	maxSubscriberCount = 4096
 	maxTopicCount      = 256
 )
 
-// subscriber is an agent that gets a leader's keep-alives and the publications on its topics.
+// subscriber is an agent that is told when its leader steps down, and gets the publications on its topics.
 type subscriber struct {
 	agentRoute
 	topics            []byte
 	expiresAt, sentAt time.Duration
 	deferredFrames    [][]byte
+	needsKeepAlives   bool
 }
 
 type topicData struct {
@@ -41,6 +42,10 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			refusal = ir.Errorf(ir.CodeTooLarge, "reply of %d bytes exceeds the frame limit of %d",
 				len(encoded), clientwire.MaxFrameSize)
 			encoded = clientwire.Reply{ID: request.ID, Err: refusal}.Encode()
+		}
+		// The deferred publications share the reply's socket write, and the reply reveals no gap in them.
+		if index := r.findSubscriber(from.name); index >= 0 {
+			r.sendDeferredFrames(r.subscribers[index])
 		}
 		r.sendToAgent(from, encoded)
 	}
@@ -67,7 +72,7 @@ func (r *Replica) receiveRequest(from agentRoute, frame []byte) error {
 			})
 		})
 	default:
-		return r.subscribe(from, request.Payload)
+		return r.subscribe(from, request.Payload, request.ID != clientwire.NoKeepAlivesID)
 	}
 	return nil
 }
@@ -109,11 +114,15 @@ func (r *Replica) encodeStatus() []byte {
 	return status.Encode()
 }
 
-func (r *Replica) subscribe(route agentRoute, topics []byte) error {
+func (r *Replica) findSubscriber(name string) int {
+	return slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == name })
+}
+
+func (r *Replica) subscribe(route agentRoute, topics []byte, needsKeepAlives bool) error {
 	if len(topics) > maxTopicCount {
 		return fmt.Errorf("%d topics exceed the limit of %d", len(topics), maxTopicCount)
 	}
-	index := slices.IndexFunc(r.subscribers, func(s *subscriber) bool { return s.name == route.name })
+	index := r.findSubscriber(route.name)
 	if index < 0 {
 		index = len(r.subscribers)
 		if index >= maxSubscriberCount {
@@ -123,6 +132,7 @@ func (r *Replica) subscribe(route agentRoute, topics []byte) error {
 	}
 	renewed := r.subscribers[index]
 	renewed.agentRoute, renewed.topics, renewed.expiresAt = route, topics, r.env.Elapsed()+subscriptionLease
+	renewed.needsKeepAlives = needsKeepAlives
 	r.sendToSubscriber(renewed, r.encodeStatus())
 	return nil
 }
@@ -132,16 +142,20 @@ func (r *Replica) sendToSubscriber(receiver *subscriber, frame []byte) {
 	r.sendToAgent(receiver.agentRoute, frame)
 }
 
+func (r *Replica) sendDeferredFrames(receiver *subscriber) {
+	for _, frame := range receiver.deferredFrames {
+		r.sendToSubscriber(receiver, frame)
+	}
+	receiver.deferredFrames = nil
+}
+
 // keepSubscribersAlive drops the expired subscribers and sends the deferred publications, or the status to a quiet one.
 func (r *Replica) keepSubscribersAlive() {
 	now := r.env.Elapsed()
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(s *subscriber) bool { return now >= s.expiresAt })
 	for _, receiver := range r.subscribers {
-		for _, frame := range receiver.deferredFrames {
-			r.sendToSubscriber(receiver, frame)
-		}
-		receiver.deferredFrames = nil
-		if now-receiver.sentAt >= heartbeatInterval {
+		r.sendDeferredFrames(receiver)
+		if receiver.needsKeepAlives && now-receiver.sentAt >= heartbeatInterval {
 			r.sendToSubscriber(receiver, r.encodeStatus())
 		}
 	}
@@ -187,7 +201,7 @@ func (r *Replica) publish(ended *publication) {
 		for _, receiver := range r.subscribers {
 			switch {
 			case len(frame) > clientwire.MaxFrameSize || !slices.Contains(receiver.topics, byte(output.topic)):
-			case output.topic >= statemachine.FirstDeferredTopic:
+			case output.topic.IsDeferred():
 				receiver.deferredFrames = append(receiver.deferredFrames, frame)
 			default:
 				r.sendToSubscriber(receiver, frame)

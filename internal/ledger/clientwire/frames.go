@@ -54,6 +54,9 @@ func openFrame(frame []byte) (Kind, *wire.Reader) {
 	return kind, reader
 }
 
+// NoKeepAlivesID is the ID of a subscription whose sender needs no status while the leader has nothing else for it.
+const NoKeepAlivesID = 1
+
 // Request is a frame from an agent.
 type Request struct {
 	Kind   Kind

@@ -208,9 +208,14 @@ func (c *Client) startRequest(kind clientwire.Kind, payload []byte, done func([]
 	c.nextID++
 	c.queuedBytes += len(started.frame)
 	c.requests = append(c.requests, started)
-	if c.hasLeader {
-		c.sendRequest(started)
+	if !c.hasLeader {
+		return
 	}
+	// The status precedes the reply, so that GetTime is current for done.
+	if kind == clientwire.KindQuery && c.env.Elapsed()-c.renewedAt >= minRenewalInterval {
+		c.sendSubscription()
+	}
+	c.sendRequest(started)
 }
 
 func (c *Client) checkCapacity(payloadSize int) *ir.Error {

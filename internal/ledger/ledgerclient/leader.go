@@ -9,10 +9,13 @@ import (
 )
 
 const (
-	// A leader sends a frame to each subscriber at least every 600 ms, and forgets it after 6 s.
+	// A client that expects a frame asks for the leader's status at the last tick before maxSilentTickCount.
 	connectedTickInterval = 400 * time.Millisecond
 	maxSilentTickCount    = 3
-	renewalInterval       = 2 * time.Second
+	// A subscription, which the leader forgets after 12 s, is renewed with the first query after minRenewalInterval.
+	// The renewal and the status then need no socket writes of their own.
+	minRenewalInterval = 400 * time.Millisecond
+	maxRenewalInterval = 4 * time.Second
 	// The search interval grows by minSearchInterval with every second pass over the replicas.
 	minSearchInterval = 50 * time.Millisecond
 	maxSearchInterval = 400 * time.Millisecond
@@ -32,6 +35,8 @@ type leaderSearch struct {
 	hasFollowedHint bool
 	silentTickCount int
 	renewedAt       time.Duration
+	// isStatusDue is set from a renewal until the target's next status.
+	isStatusDue bool
 	// searchStartedAt is the monotonic time of the current search's first attempt.
 	searchStartedAt time.Duration
 	// proxy names the replica through which the leader is reached, or is empty. It applies only with hasLeader.
@@ -68,7 +73,7 @@ func (c *Client) stopTimer() {
 
 func (c *Client) scheduleTick() {
 	c.stopTimer()
-	interval := connectedTickInterval
+	interval := actor.GetDelayToPhase(c.env, connectedTickInterval, 0)
 	if !c.hasLeader {
 		interval = min(minSearchInterval*time.Duration(1+c.attemptCount/(2*len(c.replicas))), maxSearchInterval)
 	}
@@ -82,13 +87,27 @@ func (c *Client) handleTick() {
 		return
 	}
 	c.silentTickCount++
+	if !c.expectsFrame() {
+		c.silentTickCount = 0
+	}
 	switch {
 	case !c.hasLeader || c.silentTickCount >= maxSilentTickCount:
 		c.askNextReplica()
-	case c.env.Elapsed()-c.renewedAt >= renewalInterval:
+	case c.silentTickCount == maxSilentTickCount-1 || c.env.Elapsed()-c.renewedAt >= maxRenewalInterval:
 		c.sendSubscription()
 	}
 	c.scheduleTick()
+}
+
+// expectsFrame reports whether the leader's silence is a sign of its failure.
+func (c *Client) expectsFrame() bool {
+	return c.isStatusDue || c.queuedBytes > 0 || c.needsKeepAlives()
+}
+
+// needsKeepAlives reports whether the client waits for publications. The leader then sends a frame at least every
+// 600 ms.
+func (c *Client) needsKeepAlives() bool {
+	return slices.ContainsFunc(c.subscriptions, func(s *subscription) bool { return !s.topic.IsDeferred() })
 }
 
 func (c *Client) startSearch() {
@@ -126,8 +145,12 @@ func (c *Client) sendSubscription() {
 			topics = append(topics, byte(subscriber.topic))
 		}
 	}
-	c.renewedAt = c.env.Elapsed()
-	c.sendToTarget(clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}.Encode())
+	c.renewedAt, c.isStatusDue = c.env.Elapsed(), true
+	renewal := clientwire.Request{Kind: clientwire.KindSubscribe, Ledger: c.ledger, Payload: topics}
+	if !c.needsKeepAlives() {
+		renewal.ID = clientwire.NoKeepAlivesID
+	}
+	c.sendToTarget(renewal.Encode())
 	if c.hasProxy() {
 		// An answer ends the use of the proxy.
 		c.env.Send(c.replicas[c.target], c.encodeProbe())
@@ -136,6 +159,7 @@ func (c *Client) sendSubscription() {
 
 func (c *Client) handleStatus(replicaIndex int, proxy string, status clientwire.Status) {
 	leaderIndex := int(status.Leader) - 1
+	c.isStatusDue = c.isStatusDue && replicaIndex != c.target
 	isSearchLate := c.attemptCount > 0 && c.env.Elapsed()-c.searchStartedAt >= proxyDelay
 	if isSearchLate && leaderIndex >= 0 && leaderIndex != replicaIndex && proxy == "" {
 		c.sendThroughProxy(c.replicas[replicaIndex], leaderIndex, c.encodeProbe())
