@@ -171,8 +171,29 @@ func (b *builder) getPools(topology *Topology, index int) (pools []signerPool) {
 	return pools
 }
 
-// assignSigners sets the key sets of the new links. Within a pool, all links out of one ledger
-// share a group.
+// listCohorts divides the ledgers of linkCounts by their primary relayer, highest load first. A ledger of the
+// running network is a cohort by itself.
+func (b *builder) listCohorts(linkCounts map[ir.LedgerID]int) (cohorts [][]ir.LedgerID) {
+	// A cohort's key is the ID of one of its ledgers.
+	keysByRelayer, keys := map[string]ir.LedgerID{}, map[ir.LedgerID]ir.LedgerID{}
+	for _, ledger := range b.added.Ledgers {
+		keys[ledger.ID] = cmp.Or(keysByRelayer[ledger.Relayers[0]], ledger.ID)
+		keysByRelayer[ledger.Relayers[0]] = keys[ledger.ID]
+	}
+	members, loads := map[ir.LedgerID][]ir.LedgerID{}, map[ir.LedgerID]int{}
+	for _, ledger := range sortByCount(linkCounts) {
+		key := cmp.Or(keys[ledger], ledger)
+		members[key] = append(members[key], ledger)
+		loads[key] += ledgerLoad + linkCounts[ledger]
+	}
+	for _, key := range sortByCount(loads) {
+		cohorts = append(cohorts, members[key])
+	}
+	return cohorts
+}
+
+// assignSigners sets the key sets of the new links. Within a pool, all links out of the ledgers of one
+// primary relayer share a group, so that a signer gets their checkpoints in one socket write.
 func (b *builder) assignSigners(topology *Topology) {
 	var pools []signerPool
 	linkCounts := map[signerPool]map[ir.LedgerID]int{}
@@ -194,16 +215,21 @@ func (b *builder) assignSigners(topology *Topology) {
 		}
 	}
 	for _, pool := range pools {
-		groupCount := min(len(linkCounts[pool]), (directionCounts[pool]+capacities[pool]-1)/capacities[pool])
+		cohorts := b.listCohorts(linkCounts[pool])
+		groupCount := min(len(cohorts), (directionCounts[pool]+capacities[pool]-1)/capacities[pool])
 		for len(b.groups[pool]) < groupCount {
 			b.groupCounts[pool.role]++
 			name := fmt.Sprint(pool.role, "-", b.groupCounts[pool.role])
 			b.addKeySet(name, name+"-", pool.role, pool.Signers)
 			b.groups[pool] = append(b.groups[pool], name)
 		}
-		for _, ledger := range sortByCount(linkCounts[pool]) {
-			if member := (poolMember{pool: pool, ledger: ledger}); b.assigned[member] == "" {
-				b.assigned[member] = chooseLeastLoaded(b.groups[pool], b.loads, ledgerLoad+linkCounts[pool][ledger])
+		for _, ledgers := range cohorts {
+			group := chooseLeastLoaded(b.groups[pool], b.loads, 0)
+			for _, ledger := range ledgers {
+				if member := (poolMember{pool: pool, ledger: ledger}); b.assigned[member] == "" {
+					b.assigned[member] = group
+					b.loads[group] += ledgerLoad + linkCounts[pool][ledger]
+				}
 			}
 		}
 	}
