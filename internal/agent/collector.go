@@ -37,8 +37,9 @@ type quorumKey struct {
 
 // signerGroup orders a key set's members by preference. A late or faulty member moves to the end.
 type signerGroup struct {
-	members []string
-	order   []int
+	members  []string
+	order    []int
+	gatherer gatherer
 }
 
 func (g *signerGroup) demote(memberIndex int) {
@@ -79,7 +80,9 @@ func (h *Host) CollectSignatures(request SignatureRequest, done func(ir.Quorum, 
 		keySet:     request.KeySet.Name,
 		checkpoint: request.Checkpoint,
 	}, done, func(finish func(ir.Quorum, *ir.Error)) {
-		h.collector.start(&collection{SignatureRequest: request, finish: finish})
+		h.collector.getGroup(request.KeySet).gatherer.add(h.Env, request.Checkpoint.Ledger, func() {
+			h.collector.start(&collection{SignatureRequest: request, finish: finish})
+		})
 	})
 }
 

@@ -33,6 +33,9 @@ const frameVersion = 1
 // revisionPollInterval is the time between the polls with which an idle agent finds new revisions.
 const revisionPollInterval = 2 * time.Second
 
+// repeatResolution is the least time between two wake-ups for Repeat.
+const repeatResolution = 250 * time.Millisecond
+
 // Config configures an agent.
 type Config struct {
 	// Registry is the newest registry that the process knows.
@@ -53,6 +56,8 @@ type Host struct {
 	ListLinkFailures func() []probe.LinkFailure
 
 	config Config
+	// repeatOrigin is random, so that processes that start together do not poll together.
+	repeatOrigin time.Duration
 
 	ledgers          []*Ledger
 	ledgersByID      map[ir.LedgerID]*Ledger
@@ -76,6 +81,7 @@ func NewHost(env actor.Environment, config Config) *Host {
 		Env: env, config: config, ledgersByID: map[ir.LedgerID]*Ledger{}, ledgersByReplica: map[string]*Ledger{},
 		handlers: map[FrameKind]func(string, *wire.Reader){},
 	}
+	host.repeatOrigin = time.Duration(env.Random().Int64())
 	host.collector = collector{host: host, groups: map[string]*signerGroup{}, collections: map[uint64]*collection{}}
 	host.certificates.isValid, host.collector.quorums.isValid = host.isCertificateValid, host.isQuorumValid
 	host.Handle(FrameSignReply, host.collector.handleReply)
@@ -98,14 +104,17 @@ func (h *Host) Handle(kind FrameKind, handler func(from string, reader *wire.Rea
 // StartFrame returns the header of a frame of kind.
 func StartFrame(kind FrameKind) []byte { return append(make([]byte, 0, 128), byte(kind), frameVersion) }
 
-// Repeat calls callback every interval, from a random phase on.
+// Repeat calls callback every interval, rounded down to a multiple of repeatResolution unless it is shorter. All
+// callbacks have the process's phase, so that they share wake-ups and their requests share socket writes.
 func (h *Host) Repeat(interval time.Duration, callback func()) {
+	interval = interval.Truncate(min(interval, repeatResolution))
+	phase := h.repeatOrigin % interval
 	var run func()
 	run = func() {
-		h.Env.After(interval, run)
+		h.Env.After(actor.GetDelayToPhase(h.Env, interval, phase), run)
 		callback()
 	}
-	h.Env.After(time.Duration(h.Env.Random().Int64N(int64(interval))), run)
+	h.Env.After(actor.GetDelayToPhase(h.Env, interval, phase), run)
 }
 
 // Start implements actor.Actor.

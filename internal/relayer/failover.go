@@ -22,8 +22,9 @@ const (
 	// noticeInterval is the least time between a primary's yield notices for one link.
 	noticeInterval = 500 * time.Millisecond
 	// A standby that must take over again within falseNoticePeriod of yielding ignores contention and the primary's
-	// notices for distrustPeriod.
-	falseNoticePeriod = 10 * time.Second
+	// notices for distrustPeriod. A takeover from a slow primary can take over two lagTimeouts, because the primary
+	// may just meet the first deadline.
+	falseNoticePeriod = 3 * lagTimeout
 	distrustPeriod    = time.Minute
 )
 

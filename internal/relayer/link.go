@@ -16,6 +16,8 @@ const (
 	lossWindow = 12
 	// pollThreshold is the number of such batches at which the receiver is polled before the next tick.
 	pollThreshold = 48
+	// finalityPollTickCount is the number of ticks between polls while every batch is admitted, but not final.
+	finalityPollTickCount = 4
 
 	// After a refusal a link waits between these bounds: briefly at first, because most refusals are
 	// transient, and longer if they repeat, so that a lasting one costs the receiver little.
@@ -94,6 +96,8 @@ func (l *link) needsPolling() bool {
 	switch {
 	case l.isBackingOff || l.final+1 >= l.next:
 		return false
+	case l.isSynced && l.base >= l.next:
+		return l.receiver.tickCount%finalityPollTickCount == 0
 	case !l.isSynced || len(l.entries) == 0:
 		return true
 	case l.isActive:
@@ -121,6 +125,8 @@ func (l *link) advance() {
 	}
 	if l.sentCount > sentCount && (l.sentCount >= min(l.window, pollThreshold) || !l.hasRoom()) {
 		l.requestPoll()
+	} else if l.sentCount > sentCount {
+		l.receiver.pollEarly()
 	}
 	l.readOutbox()
 }

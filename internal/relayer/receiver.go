@@ -17,6 +17,9 @@ type receiver struct {
 	ledger    *agent.Ledger
 	links     []*link
 	isPolling bool
+	tickCount int
+	// hasPolledEarly is set from pollEarly until the next tick.
+	hasPolledEarly bool
 	// submittedRevision is the last revision that was sent to the current leader, at the monotonic time submittedAt.
 	submittedRevision uint64
 	submittedAt       time.Duration
@@ -85,9 +88,30 @@ func (r *receiver) handleNewLeader() {
 }
 
 func (r *receiver) handleTick() {
+	r.tickCount++
 	r.submitMoves()
 	for _, served := range r.links {
 		served.isReadDelayed = false
+	}
+	if r.hasPolledEarly {
+		r.hasPolledEarly = false
+		r.pollLinks()
+	} else {
+		r.pollUnconfirmed()
+	}
+}
+
+// pollEarly makes the poll of the next tick now. After a submission, the poll shares its socket write and the
+// leader's wake-up.
+func (r *receiver) pollEarly() {
+	if !r.hasPolledEarly {
+		r.hasPolledEarly = true
+		r.pollUnconfirmed()
+	}
+}
+
+func (r *receiver) pollUnconfirmed() {
+	for _, served := range r.links {
 		served.isPollDue = served.isPollDue || served.needsPolling()
 	}
 	r.pollLinks()

@@ -6,14 +6,12 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/linkquery"
+	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/optimistic"
 )
 
 const (
-	// claimInterval is the least time between two claim transactions on a link.
-	// The checkpoints within it share one signature, and their windows start up to that much later.
-	claimInterval = 60 * time.Millisecond
 	// auditInterval is the time between the queries that confirm a link's claims.
 	auditInterval = 500 * time.Millisecond
 	// outboxPollInterval is the time between the polls that find batches whose publication was missed.
@@ -22,17 +20,25 @@ const (
 
 // proposer claims the checkpoints of its links' batches, as the primary or as a standby.
 type proposer struct {
-	host      *agent.Host
-	checker   *agent.Checker
-	links     []*proposerLink
-	linksByID map[ir.LinkID]*proposerLink
+	host          *agent.Host
+	checker       *agent.Checker
+	links         []*proposerLink
+	linksByID     map[ir.LinkID]*proposerLink
+	subscriptions map[ir.LedgerID]subscription
 
 	isFlushScheduled bool
-	nextFlushAt      time.Duration
+}
+
+type subscription struct {
+	topic  statemachine.Topic
+	cancel func()
 }
 
 func installProposer(host *agent.Host) {
-	installed := &proposer{host: host, checker: agent.NewChecker(host), linksByID: map[ir.LinkID]*proposerLink{}}
+	installed := &proposer{
+		host: host, checker: agent.NewChecker(host),
+		linksByID: map[ir.LinkID]*proposerLink{}, subscriptions: map[ir.LedgerID]subscription{},
+	}
 	serveAssignments(host, optimistic.RoleProposer, installed.checker, installed.addLink)
 }
 
@@ -45,13 +51,29 @@ func (p *proposer) addLink(assignment agent.Assignment) {
 	}
 	if sender := link.sender; !slices.ContainsFunc(p.links, func(other *proposerLink) bool { return other.sender == sender }) {
 		poll := func() { p.pollOutboxes(sender) }
-		sender.Subscribe(linkquery.TopicWindowed, p.handlePublication)
 		sender.WatchLeader(poll)
 		p.host.Repeat(outboxPollInterval, poll)
 	}
 	p.links, p.linksByID[link.id] = append(p.links, link), link
+	p.updateSubscription(link.sender)
 	link.receiver.WatchLeader(link.rescanTail)
 	p.host.Repeat(auditInterval, link.handleTick)
+}
+
+// updateSubscription selects the deferred topic while the proposer is a standby on all links out of sender.
+func (p *proposer) updateSubscription(sender *agent.Ledger) {
+	topic := linkquery.TopicWindowedDeferred
+	if slices.ContainsFunc(p.links, func(link *proposerLink) bool { return link.sender == sender && link.isActive }) {
+		topic = linkquery.TopicWindowed
+	}
+	previous, isSubscribed := p.subscriptions[sender.ID]
+	if previous.topic == topic {
+		return
+	}
+	if isSubscribed {
+		previous.cancel()
+	}
+	p.subscriptions[sender.ID] = subscription{topic: topic, cancel: sender.Subscribe(topic, p.handlePublication)}
 }
 
 func (p *proposer) pollOutboxes(sender *agent.Ledger) {
@@ -79,15 +101,14 @@ func (p *proposer) handlePublication(publication linkquery.Publication) {
 	}
 }
 
-// scheduleFlush claims on all links at once, so that certificates are verified in one batch and
-// claims share the receivers' blocks.
+// scheduleFlush claims after the current burst of events, whose certificates are verified in one batch.
 func (p *proposer) scheduleFlush() {
 	if p.isFlushScheduled {
 		return
 	}
 	p.isFlushScheduled = true
-	p.host.Env.After(max(p.nextFlushAt-p.host.Env.Elapsed(), 0), func() {
-		p.isFlushScheduled, p.nextFlushAt = false, p.host.Env.Elapsed()+claimInterval
+	p.host.Env.After(0, func() {
+		p.isFlushScheduled = false
 		p.checker.Flush()
 		for _, link := range p.links {
 			link.submitClaims()

@@ -11,11 +11,14 @@ import (
 
 const (
 	// takeoverDelay is how long a checkpoint stays unclaimed per preceding proposer before a standby claims it.
-	takeoverDelay = time.Second
+	// The standby learns of the checkpoint up to 400 ms late.
+	takeoverDelay = 600 * time.Millisecond
 	// standbyDelay lets a primary that is back claim first, which makes an active standby yield.
-	standbyDelay = claimInterval + 30*time.Millisecond
+	standbyDelay = 30 * time.Millisecond
 	// headProbeTickCount is the number of ticks between checks that the receiver's next batch is claimed.
 	headProbeTickCount = 10
+	// idleAuditTickCount is the number of ticks between audits without candidates, which find removed proposers.
+	idleAuditTickCount = 4
 	// tailLength is the number of newest batches whose claims are checked after a restart or a leader change.
 	tailLength = 128
 	// scanPageSize is the number of positions that one request reads from the outbox.
@@ -56,8 +59,8 @@ type proposerLink struct {
 	// The positions in [backfillNext, backfillEnd) precede the tail at the proposer's start, and are still to be read.
 	backfillNext, backfillEnd uint64
 
-	isScanning, isAuditing bool
-	tickCount              int
+	isScanning, isAuditing, isPostponed bool
+	tickCount                           int
 }
 
 func (l *proposerLink) isStopped() bool {
@@ -209,7 +212,7 @@ func (l *proposerLink) handleTick() {
 	if isWaiting && l.tickCount%backfillTickCount == 0 {
 		l.backfillPage()
 	}
-	if isWaiting || len(l.candidates) > 0 {
+	if isWaiting && l.tickCount%idleAuditTickCount == 0 || l.isActive && len(l.candidates) > 0 || l.isOverdue(1) {
 		l.auditClaims()
 	}
 	l.scanOutbox()
@@ -244,7 +247,7 @@ func (l *proposerLink) auditClaims() {
 				continue
 			}
 			if status.State.IsValid() && status.Proposer < l.memberIndex {
-				l.isActive = false
+				l.setActive(false)
 			}
 			l.candidates[index] = nil
 		}
@@ -267,10 +270,22 @@ func (l *proposerLink) getRank() (rank int) {
 	return rank
 }
 
+// isOverdue reports whether the oldest candidate has waited for the takeover of the standby with rank.
+func (l *proposerLink) isOverdue(rank int) bool {
+	return len(l.candidates) > 0 && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay
+}
+
+func (l *proposerLink) setActive(isActive bool) {
+	if l.isActive != isActive {
+		l.isActive = isActive
+		l.proposer.updateSubscription(l.sender)
+	}
+}
+
 func (l *proposerLink) updateRole() {
 	rank, hasCandidate := l.getRank(), len(l.candidates) > 0
-	if !l.isActive && (rank == 0 || hasCandidate && l.host.Env.Elapsed()-l.candidates[0].addedAt >= time.Duration(rank)*takeoverDelay) {
-		l.isActive = true
+	if !l.isActive && (rank == 0 || l.isOverdue(rank)) {
+		l.setActive(true)
 		l.host.Env.Logger().Info("taking over the claims of a link", "link", l.host.Registry().FormatLink(l.id))
 	}
 	if l.isActive && hasCandidate {
@@ -280,7 +295,7 @@ func (l *proposerLink) updateRole() {
 
 // submitClaims claims the due candidates whose certificates are verified.
 func (l *proposerLink) submitClaims() {
-	if !l.isActive || l.proposers == nil || l.isStopped() {
+	if !l.isActive || len(l.candidates) == 0 || l.proposers == nil || l.isStopped() {
 		return
 	}
 	var checkpoints []ir.Checkpoint
@@ -289,7 +304,7 @@ func (l *proposerLink) submitClaims() {
 		switch {
 		case !due.isDue || due.isConfirming:
 		case len(checkpoints) == optimistic.MaxCheckpoints || isStandby && l.host.Env.Elapsed()-due.addedAt < standbyDelay:
-			l.proposer.scheduleFlush()
+			l.postponeClaims()
 		case l.host.IsValidatorEpochValid(l.sender.ID, due.verifiedEpoch) || l.proposer.checker.Has(due.checkpoint):
 			checkpoints = append(checkpoints, due.checkpoint)
 			due.isDue = false
@@ -300,6 +315,16 @@ func (l *proposerLink) submitClaims() {
 	if len(checkpoints) > 0 {
 		claim := optimistic.NewClaim(l.proposers[l.memberIndex].Generation, checkpoints)
 		l.submitSigned(optimistic.RoleProposer, l.memberIndex, claim, l.logSubmissionError)
+	}
+}
+
+func (l *proposerLink) postponeClaims() {
+	if !l.isPostponed {
+		l.isPostponed = true
+		l.host.Env.After(standbyDelay, func() {
+			l.isPostponed = false
+			l.proposer.scheduleFlush()
+		})
 	}
 }
 

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// signatureLead is how long before a claim matures its signatures are collected.
-	signatureLead = 300 * time.Millisecond
+	// A claim's signatures are collected at the last multiple of collectionInterval that is signatureLead before
+	// it matures, so that a signer gets the requests of all links in one socket write.
+	signatureLead      = 300 * time.Millisecond
+	collectionInterval = 500 * time.Millisecond
 	// maturityMargin covers the error of the relayer's estimate of the receiver's time.
 	maturityMargin = 3 * time.Millisecond
 	// A claim that is missing or challenged is polled four times per window, within these limits.
@@ -113,7 +115,8 @@ func (l *sourceLink) handleStatus(request *agent.Request, status optimistic.Stat
 	if request.IsProbe {
 		finish(nil)
 	} else {
-		env.After(max(remaining-signatureLead, 0), func() { l.collectEvidence(request, finish) })
+		collectAt := (maturesAt - signatureLead).Truncate(collectionInterval)
+		env.After(max(collectAt-env.Elapsed(), 0), func() { l.collectEvidence(request, finish) })
 	}
 	return true
 }
