@@ -7,6 +7,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/agent"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
+	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol/committee"
 	"github.com/fallowmere/hopgate/protocol/lightclient"
@@ -229,7 +230,8 @@ func TestIdleAgentsSendFewFrames(t *testing.T) {
 		f.World.RunFor(10 * time.Second)
 		frameCounts := map[string]int{}
 		f.World.Filter = func(from, _ string, frame []byte) bool {
-			if kind := clientwire.Kind(frame[0]); kind == clientwire.KindSubmit || kind == clientwire.KindCertify || kind > clientwire.MaxKind {
+			if kind := clientwire.Kind(frame[0]); kind == clientwire.KindSubmit || kind == clientwire.KindCertify ||
+				kind > clientwire.MaxKind && !linkstate.IsFrame(frame) {
 				t.Errorf("%s: idle process %s sent a frame of kind %#x", name, from, kind)
 			} else if kind.IsRequest() {
 				frameCounts[from]++

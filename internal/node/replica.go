@@ -18,6 +18,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/gateway"
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/metrics"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/stage"
@@ -54,7 +55,9 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	var replica *ledger.Replica
 	if err := n.startTransport(func(env actor.Environment) actor.Actor {
 		replica = n.newReplica(env, record, disk)
-		return replica
+		return linkstate.NewMonitor(env, replica, linkstate.Config{
+			Ledger: record.ID, Keyring: n.Directory.GetProcessKeyring(n.Name), Signatures: n.signatures,
+		})
 	}, func(from string) { replica.ReceivePartialFrame(from) }); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/api"
 	"github.com/fallowmere/hopgate/internal/keys"
 	"github.com/fallowmere/hopgate/internal/ledger"
+	"github.com/fallowmere/hopgate/internal/linkstate"
 	"github.com/fallowmere/hopgate/internal/netdir"
 	"github.com/fallowmere/hopgate/internal/probe"
 	"github.com/fallowmere/hopgate/internal/timeutil"
@@ -102,7 +103,11 @@ func (r *reporter) serveReport(ctx context.Context, client keys.Identity, stream
 }
 
 func (r *reporter) completeReport(report *probe.Report) {
-	switch role := r.role.(type) {
+	role := r.role
+	if monitor, ok := role.(*linkstate.Monitor); ok {
+		role = monitor.Replica
+	}
+	switch role := role.(type) {
 	case *agent.Host:
 		if role.ListLinkFailures != nil {
 			report.LinkFailures = role.ListLinkFailures()

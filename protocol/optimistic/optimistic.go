@@ -3,6 +3,8 @@
 package optimistic
 
 import (
+	"slices"
+
 	"github.com/fallowmere/hopgate/internal/wire"
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/protocol"
@@ -107,12 +109,28 @@ const maxStatusClaimCount = 16
 // maxStatusClockOffset is how far ahead of the block time a claim may be for GetStatus. A false one can have any time.
 const maxStatusClockOffset = 24 * ir.Hour
 
+// getClaimedHeight searches the last maxStatusClaimCount entries of the log, because claims may be out of order.
+func (s *state) getClaimedHeight() uint64 {
+	height := s.passedHeight
+	for index := s.logNext; index > s.logFirst && s.logNext-index < maxStatusClaimCount; index-- {
+		reader := wire.NewReader(s.link.Store.Get(getIndexKey(prefixLog, index-1)))
+		reader.Version(version)
+		for _, claimed := range slices.Backward(readCheckpoints(reader)) {
+			if claimed.Height > height && s.getStatus(claimed).State.IsValid() {
+				height = claimed.Height
+			}
+		}
+	}
+	return height
+}
+
 // GetStatus implements protocol.Protocol.
 func (Protocol) GetStatus(link *protocol.Link) protocol.LinkStatus {
 	current := loadState(link)
 	status := protocol.LinkStatus{Counters: map[string]uint64{
 		"claims": current.claimCount, "challenges": current.challengeCount, "answers": current.answerCount, "lies": current.lieCount,
 	}}
+	status.ClaimedHeight = current.getClaimedHeight()
 	firstHeight := max(current.passedHeight, link.Profile.From.Incarnation.GetOffset()) + 1
 	for _, stored := range current.listClaims(firstHeight, ^uint64(0), maxStatusClaimCount) {
 		claimed := current.getStatus(stored.checkpoint)

@@ -15,6 +15,8 @@ import (
 type State struct {
 	Outbound []*outboundLink
 	Inbound  []*inboundLink
+	// LinkReports has the last report of each link and reporter, if it has a fault.
+	LinkReports []ir.LinkReport `json:",omitempty"`
 }
 
 // Table is a ledger's ends of its links.

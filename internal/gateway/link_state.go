@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"github.com/fallowmere/hopgate/internal/linkstate"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+var _ linkstate.Gateway = (*Gateway)(nil)
+
+// GetInboundProgress implements linkstate.Gateway.
+func (g *Gateway) GetInboundProgress(link ir.LinkID, now ir.Time) linkstate.Progress {
+	return g.admission.GetInboundProgress(link, now)
+}
+
+// GetNextBatchTime implements linkstate.Gateway.
+func (g *Gateway) GetNextBatchTime(link ir.LinkID, sequence uint64) ir.Time {
+	return g.links.GetNextBatchTime(link, sequence)
+}
+
+// FindLastBatch implements linkstate.Gateway.
+func (g *Gateway) FindLastBatch(link ir.LinkID, height uint64) (sequence uint64) {
+	return g.links.FindLastBatch(link, height)
+}
+
+// ListLinkReports implements linkstate.Gateway.
+func (g *Gateway) ListLinkReports() []ir.LinkReport { return g.links.ListReports() }
