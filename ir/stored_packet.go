@@ -1,15 +1,26 @@
 package ir
 
-import "github.com/fallowmere/hopgate/internal/wire"
+import (
+	"slices"
 
-// AppendStoredPacket appends a verified packet with the covers that its proof may need.
+	"github.com/fallowmere/hopgate/internal/wire"
+)
+
+// prefixStoredCovers starts a stored packet with covers. A bundle starts with its hop count, and a verified packet
+// has at least one hop.
+const prefixStoredCovers = 0
+
+// AppendStoredPacket appends a verified packet with the covers that its proof may need. Without a cover, that is
+// the packet's bundle.
 func AppendStoredPacket(buffer []byte, packet *Packet) []byte {
-	buffer = wire.AppendUint(buffer, packet.hopCount)
-	for _, hop := range packet.Hops() {
-		if buffer = wire.AppendBool(buffer, hop.Cover != nil); hop.Cover != nil {
-			own := *hop.Cover
-			own.FirstRoot, own.BodyHashes = hop.Checkpoint.Root, own.BodyHashes.getSuffix(int(hop.anchorDistance))
-			buffer = own.Append(buffer)
+	if slices.ContainsFunc(packet.Hops(), func(hop *Hop) bool { return hop.Cover != nil }) {
+		buffer = wire.AppendUint(append(buffer, prefixStoredCovers), packet.hopCount)
+		for _, hop := range packet.Hops() {
+			if buffer = wire.AppendBool(buffer, hop.Cover != nil); hop.Cover != nil {
+				own := *hop.Cover
+				own.FirstRoot, own.BodyHashes = hop.Checkpoint.Root, own.BodyHashes.getSuffix(int(hop.anchorDistance))
+				buffer = own.Append(buffer)
+			}
 		}
 	}
 	return appendBundle(buffer, []*Packet{packet}, nil)
@@ -17,17 +28,19 @@ func AppendStoredPacket(buffer []byte, packet *Packet) []byte {
 
 // DecodeStoredPacket decodes what AppendStoredPacket wrote. The result aliases encoded.
 func DecodeStoredPacket(network Hash, encoded []byte) (*Packet, error) {
-	reader := wire.NewReader(encoded)
 	var covers [MaxHops]*Cover
-	for index := range reader.Bounded(MaxHops) {
-		if reader.Bool() {
-			covers[index] = ReadCover(reader)
+	if len(encoded) > 0 && encoded[0] == prefixStoredCovers {
+		reader := wire.NewReader(encoded[1:])
+		for index := range reader.Bounded(MaxHops) {
+			if reader.Bool() {
+				covers[index] = ReadCover(reader)
+			}
+		}
+		if encoded = reader.Rest(); reader.Err() != nil {
+			return nil, reader.Err()
 		}
 	}
-	if reader.Err() != nil {
-		return nil, reader.Err()
-	}
-	packets, err := DecodeBundle(network, reader.Rest())
+	packets, err := DecodeBundle(network, encoded)
 	if err != nil {
 		return nil, err
 	}

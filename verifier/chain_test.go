@@ -2,6 +2,7 @@ package verifier_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/fallowmere/hopgate/internal/forge"
@@ -62,10 +63,11 @@ func selectSenderKeys(n *forgetest.Network, link ir.LinkID) signature.Keyring {
 
 // FULL-CHAIN and NO-PARTIAL. The signature cache is shared, so genuine material is cached already.
 func TestEveryAttackIsRefused(t *testing.T) {
-	t.Run("unlinked", func(t *testing.T) { checkAttacks(t, forgetest.New(t), forge.ListAttacks()) })
-	t.Run("linked", func(t *testing.T) {
-		checkAttacks(t, forgetest.NewLinked(t), append(forge.ListAttacks(), forge.ListLinkAttacks()...))
+	t.Run("unlinked", func(t *testing.T) {
+		needsLinks := func(attack forge.Attack) bool { return attack.NeedsLinks }
+		checkAttacks(t, forgetest.New(t), slices.DeleteFunc(forge.ListAttacks(), needsLinks))
 	})
+	t.Run("linked", func(t *testing.T) { checkAttacks(t, forgetest.NewLinked(t), forge.ListAttacks()) })
 }
 
 func checkAttacks(t *testing.T, n *forgetest.Network, attacks []forge.Attack) {

@@ -269,7 +269,7 @@ func TestGenuineHopsCoverNoForgery(t *testing.T) {
 	n.Rotate(0, "b-validator", "c-proposer", "c-watcher", "d-attestor")
 	for hopCount := 2; hopCount <= ir.MaxHops; hopCount++ {
 		material := n.NewMaterial(forgetest.NewMessage(hopCount))
-		for _, attack := range append(forge.ListAttacks(), forge.ListLinkAttacks()...) {
+		for _, attack := range forge.ListAttacks() {
 			forged, err := n.BuildAttack(attack, material)
 			if hopCount < ir.MaxHops && errors.Is(err, forge.ErrNotApplicable) {
 				continue

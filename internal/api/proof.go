@@ -60,6 +60,22 @@ func (s *server) encodeProof(ctx context.Context, proof *ir.Proof) ([]byte, *ir.
 	return proof.Encode(), nil
 }
 
+// newHistoryReader returns a reader that loads each record outside the actor.
+func (s *server) newHistoryReader(ctx context.Context) ir.HistoryReader {
+	return func(index uint64) ([]byte, error) {
+		page, _, err := read(ctx, s, func(gateway inspect.Gateway) (inspect.Page, *ir.Error) {
+			return gateway.LocateLog(inspect.LogHistory, index-1, 0), nil
+		})
+		if err == nil {
+			err = s.loadPage(ctx, inspect.LogHistory, &page)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return page.GetRecord(index), nil
+	}
+}
+
 // buildProof returns the proof that request asks for, without its certificate.
 func (s *server) buildProof(ctx context.Context, request *hopgatev1.GetProofRequest) (*ir.Proof, *ir.Error) {
 	digest, err := parseDigest(request.Digest)
@@ -68,7 +84,7 @@ func (s *server) buildProof(ctx context.Context, request *hopgatev1.GetProofRequ
 	}
 	decision, err := s.findDecision(ctx, request.Id)
 	if err == nil {
-		return decision.BuildProof(digest)
+		return decision.BuildProof(digest, s.Protocols, s.newHistoryReader(ctx))
 	}
 	if err.Code != ir.CodeInvalidArgument {
 		return nil, err

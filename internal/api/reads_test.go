@@ -17,6 +17,7 @@ import (
 	"github.com/fallowmere/hopgate/internal/statemachine"
 	"github.com/fallowmere/hopgate/ir"
 	hopgatev1 "github.com/fallowmere/hopgate/proto/hopgate/v1"
+	"github.com/fallowmere/hopgate/protocol/standard"
 	"github.com/fallowmere/hopgate/registry"
 )
 
@@ -75,7 +76,7 @@ links: [{between: [A, B], protocol: light_client}]
 `, inbox.Application{})
 	source, destination := network.GetLedger("A"), network.GetLedger("B")
 	f := &readFixture{network: network, replica: &barrierReplica{machine: destination.Gateway, leaderName: "B-r1", catchUp: func() { network.Settle(ir.Minute) }}}
-	f.server = newServer(Config{Ledger: destination.ID, Replica: f.replica, Post: runCallback})
+	f.server = newServer(Config{Ledger: destination.ID, Replica: f.replica, Post: runCallback, Protocols: standard.NewSet()})
 	for range 2 {
 		f.replica.catchUp()
 		status, err := source.GetSourceStatus(source.Send(1, &ir.Send{Destination: destination.ID, Application: inbox.Name})[0])

@@ -76,20 +76,22 @@ func (r *Reader) salvageProof(ledger *registry.Ledger, id ir.MessageID, protocol
 // buildRecordProof returns the verified proof of id from found, which lists id. Its ledger may have decided it under a
 // revision that a move of the sequencer has omitted.
 func (r *Reader) buildRecordProof(found *record, id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
-	proof, err := buildProofUnderRegistry(r.Registry, found, id, protocols)
+	proof, err := r.buildProofUnderRegistry(r.Registry, found, id, protocols)
 	if err == nil || r.Registry.GetTerm() == 0 {
 		return proof, err
 	}
 	registries, loadErr := netdir.Directory(r.directory).LoadSupersededRegistries(r.Registry)
 	for _, superseded := range registries {
-		if proof, err := buildProofUnderRegistry(superseded, found, id, protocols); err == nil {
+		if proof, err := r.buildProofUnderRegistry(superseded, found, id, protocols); err == nil {
 			return proof, nil
 		}
 	}
 	return nil, errors.Join(err, loadErr)
 }
 
-func buildProofUnderRegistry(current *registry.Registry, found *record, id ir.MessageID, protocols protocol.Set) (*ir.Proof, error) {
+func (r *Reader) buildProofUnderRegistry(
+	current *registry.Registry, found *record, id ir.MessageID, protocols protocol.Set,
+) (*ir.Proof, error) {
 	name, destination := current.FormatMessageID(id), current.GetLedgerName(id.Destination)
 	if found.revisionCount > current.Revision() {
 		return nil, ir.Errorf(ir.CodeInvalidRevision, "the proof of %s needs revision %d, and the archive has %d; run `hopgate archive` again",
@@ -105,6 +107,10 @@ func buildProofUnderRegistry(current *registry.Registry, found *record, id ir.Me
 	}
 	proof := &ir.Proof{Certificate: found.certificate}
 	if proof.Journey, err = history.BuildJourney(position); err == nil {
+		covers := r.listCovers(r.Registry.GetLedger(id.Destination), history, found.index)
+		if refusal := verifier.ReplaceInvalidEvidence(current, protocols, proof.Journey, covers); refusal != nil {
+			return nil, fmt.Errorf("record %d of ledger %s: %w", found.index, destination, refusal)
+		}
 		err = verifier.AttachRegistry(current, protocols, proof)
 	}
 	if err == nil {

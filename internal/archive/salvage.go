@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"iter"
 	"os"
 
 	"github.com/fallowmere/hopgate/ir"
@@ -16,9 +17,8 @@ func salvageRecords(directory string, id ir.MessageID) (candidates []*record) {
 		if _, _, err := current.readIndex(id); err == nil && position < len(segments)-1 {
 			continue
 		}
-		encoded, _ := os.ReadFile(current.getPath(segmentSuffix))
-		for body, rest := findIntactFrame(encoded); body != nil; body, rest = findIntactFrame(rest) {
-			if candidate, err := decodeRecord(body); err == nil && candidate.hasMessage(id) {
+		for candidate := range current.listIntactRecords() {
+			if candidate.hasMessage(id) {
 				candidates = append(candidates, candidate)
 			}
 		}
@@ -27,6 +27,18 @@ func salvageRecords(directory string, id ir.MessageID) (candidates []*record) {
 		candidates = append(candidates, salvageRecords(tail, id)...)
 	}
 	return candidates
+}
+
+// listIntactRecords yields the frames at any offset of the segment that decode as a record.
+func (s segment) listIntactRecords() iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		encoded, _ := os.ReadFile(s.getPath(segmentSuffix)) // searchDirectory reports a file that cannot be read.
+		for body, rest := findIntactFrame(encoded); body != nil; body, rest = findIntactFrame(rest) {
+			if candidate, err := decodeRecord(body); err == nil && !yield(candidate) {
+				return
+			}
+		}
+	}
 }
 
 // findIntactFrame returns the body of the first intact frame at any offset of encoded, or nil, and the bytes after it.

@@ -131,21 +131,22 @@ func (i *Injector) forgeOnPath(ctx context.Context, attacks []forge.Attack, path
 			i.registry.FormatLink(profiles[0].ID))
 	}
 	run := &attackRun{Injector: i, path: path, log: refusalLog{client: i.client, ledger: to}}
-	// Forgeries are submitted while the message is pending, and replays after it has executed.
-	for _, isReplay := range []bool{false, true} {
+	// Forgeries are submitted while the message is pending. Replays follow its execution, and so do the attacks that
+	// leave it genuine, because a cover may let it execute.
+	for _, isExecuted := range []bool{false, true} {
 		halt, err := i.HaltLink(ctx, from, to, true)
 		if err != nil {
 			return run.results, err
 		}
-		if !isReplay {
+		if !isExecuted {
 			run.captured, err = i.captureMessage(ctx, path, 2)
 		}
 		for _, attack := range attacks {
-			if err == nil && attack.IsReplay == isReplay {
+			if err == nil && (attack.IsReplay || attack.IsCoverable) == isExecuted {
 				err = run.runAttack(ctx, attack)
 			}
 		}
-		if err == nil && !isReplay {
+		if err == nil && !isExecuted {
 			err = run.checkPending(ctx)
 		}
 		if err = errors.Join(err, halt.Undo(ctx)); err == nil {

@@ -1,7 +1,6 @@
 package forge
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/fallowmere/hopgate/internal/wire"
@@ -32,29 +31,21 @@ func splitAncestry(proof []byte) (ancestry, merkleProof []byte) {
 	return proof[:size], proof[size:]
 }
 
-// ListLinkAttacks returns attempts to pass a forged checkpoint as an ancestor of a signed one. They need material
-// with linked checkpoints, which no ledger produces.
-func ListLinkAttacks() []Attack {
+// listLinkAttacks returns attempts to pass a forged checkpoint as an ancestor of a signed one.
+func listLinkAttacks() []Attack {
 	return []Attack{
-		newSenderAttack("altered_ancestry", 2, ir.CodeInvalidSignature, editLinkedHop(func(_ *draft, hop *ir.RawHop) {
-			hop.Proof[1] ^= 1
-		})),
-		newSenderAttack("removed_ancestry", 2, ir.CodeInvalidSignature, editLinkedHop(func(_ *draft, hop *ir.RawHop) {
-			_, hop.Proof = splitAncestry(hop.Proof)
+		newLinkAttack("altered_ancestry", edit(func(d *draft) { d.bundle.Hops[0].Proof[1] ^= 1 })),
+		newLinkAttack("removed_ancestry", edit(func(d *draft) {
+			_, d.bundle.Hops[0].Proof = splitAncestry(d.bundle.Hops[0].Proof)
 		})),
 		// Only the body hash binds the time of a covered checkpoint.
-		newSenderAttack("backdated_ancestor", 2, ir.CodeInvalidSignature, editLinkedHop(func(_ *draft, hop *ir.RawHop) {
-			hop.Checkpoint.Time--
-		})),
-		newSenderAttack("forged_ancestor", 2, ir.CodeInvalidSignature, editLinkedHop(func(d *draft, hop *ir.RawHop) {
+		newLinkAttack("backdated_ancestor", edit(func(d *draft) { d.bundle.Hops[0].Checkpoint.Time-- })),
+		newLinkAttack("forged_ancestor", edit(func(d *draft) {
 			alterPayload(d)
-			hop.Proof = addCoverPath(hop.Proof, hop.Checkpoint)
+			extendFirstHop(d)
 		})),
-		newSenderAttack("forged_anchor", 2, ir.CodeInvalidSignature, func(d *draft) error {
-			extendHop := func(_ *draft, hop *ir.RawHop) { hop.Proof = addCoverPath(hop.Proof, hop.Checkpoint) }
-			if err := editLinkedHop(extendHop)(d); err != nil {
-				return err
-			}
+		newLinkAttack("forged_anchor", func(d *draft) error {
+			extendFirstHop(d)
 			return forgeHistory(d)
 		}),
 		newRelayerAttack("covered_delivery", 1, ir.CodeMalformed, edit(func(d *draft) {
@@ -63,20 +54,19 @@ func ListLinkAttacks() []Attack {
 	}
 }
 
+func newLinkAttack(name string, mutate func(*draft) error) Attack {
+	attack := newSenderAttack(name, 2, ir.CodeInvalidSignature, mutate)
+	attack.NeedsLinks = true
+	return attack
+}
+
+func extendFirstHop(d *draft) {
+	hop := &d.bundle.Hops[0]
+	hop.Proof = addCoverPath(hop.Proof, hop.Checkpoint)
+}
+
 // addCoverPath extends the proof of checkpoint to the next height.
 func addCoverPath(proof []byte, checkpoint ir.Checkpoint) []byte {
 	checkpoint.Height++
 	return slices.Concat(EncodeCoverPath(make(ir.HashList, hashSize), checkpoint), proof)
-}
-
-// editLinkedHop adapts a change of the first hop that needs its ancestry.
-func editLinkedHop(change func(*draft, *ir.RawHop)) func(*draft) error {
-	return func(d *draft) error {
-		hop := &d.bundle.Hops[0]
-		if hop.Proof[0] != prefixAncestry {
-			return fmt.Errorf("%w: the first hop's checkpoint is not linked", ErrNotApplicable)
-		}
-		change(d, hop)
-		return nil
-	}
 }

@@ -40,13 +40,15 @@ type Attack struct {
 	// IsCoverable says that only signatures of a genuine upstream hop are invalid. If that hop is linked, a
 	// verifier.Group that has a cover of it accepts the message.
 	IsCoverable bool
+	// NeedsLinks says that the attack applies only if the first hop has a linked checkpoint.
+	NeedsLinks bool
 
 	mutate func(*draft) error
 }
 
 // FindAttack returns the attack called name.
 func FindAttack(name string) (Attack, bool) {
-	attacks := append(ListAttacks(), ListLinkAttacks()...)
+	attacks := ListAttacks()
 	if index := slices.IndexFunc(attacks, func(attack Attack) bool { return attack.Name == name }); index >= 0 {
 		return attacks[index], true
 	}
@@ -95,6 +97,9 @@ func (f Forge) BuildAttack(attack Attack, material Material) (_ *ir.Delivery, er
 	}
 	if hopCount := len(d.bundle.Hops) + 1; hopCount < attack.MinHops {
 		return nil, fmt.Errorf("%w: %s needs %d hops, the path has %d", ErrNotApplicable, attack.Name, attack.MinHops, hopCount)
+	}
+	if attack.NeedsLinks && d.bundle.Hops[0].Proof[0] != prefixAncestry {
+		return nil, fmt.Errorf("%w: %s needs a linked checkpoint, of rules version 4", ErrNotApplicable, attack.Name)
 	}
 	if position := material.Position; attack.NeedsKeys && position != (Position{}) {
 		d.delivery.Sequence = position.Sequence

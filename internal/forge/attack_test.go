@@ -88,7 +88,7 @@ func TestGatewayRefusesAttacksAndExecutesTheGenuineMessageOnce(t *testing.T) {
 }
 
 func checkAttack(t *testing.T, attack forge.Attack, hopCount int) {
-	n, message := forgetest.New(t), forgetest.NewMessage(hopCount)
+	n, message := forgetest.NewWithRulesV4(t), forgetest.NewMessage(hopCount)
 	n.Rotate(0, "b-validator", "d-attestor")
 	material, id := n.NewMaterial(message), message.Header.ID
 	d := openDestination(n, id.Destination, material.Genuine.Checkpoint.Time)

@@ -52,8 +52,10 @@ func editQuorums(change func(*ir.Quorum, *registry.KeySet)) func(*draft) error {
 }
 
 // ListAttacks returns the 13 adversarial classes of XIR (arXiv:2609.20010), then attacks modelled
-// on bridge incidents. Every forged history has its hash links recomputed.
-func ListAttacks() []Attack { return append(listAdversarialClasses(), listIncidents()...) }
+// on bridge incidents, then those on linked checkpoints. Every forged history has its hash links recomputed.
+func ListAttacks() []Attack {
+	return slices.Concat(listAdversarialClasses(), listIncidents(), listLinkAttacks())
+}
 
 func listAdversarialClasses() []Attack {
 	return []Attack{

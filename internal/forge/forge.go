@@ -16,6 +16,7 @@ type Forge struct {
 	Registry *registry.Registry
 	Keyring  ir.Keyring
 	// LinksCheckpoints makes Deliver link a checkpoint whose Position has no Chain, as the first of a new chain.
+	// It always does so for a sender with rules version 4.
 	LinksCheckpoints bool
 }
 

@@ -28,7 +28,7 @@ func (f Forge) Deliver(link ir.LinkID, position Position, packets ...*ir.Packet)
 		return nil, err
 	}
 	encoder := ir.Encoder{Chain: position.Chain}
-	if encoder.Chain == nil && f.LinksCheckpoints {
+	if encoder.Chain == nil && (f.LinksCheckpoints || profile.From.HasRulesV4()) {
 		encoder.Chain = new(ir.Chain)
 	}
 	deliveries := encoder.AppendDeliveries(nil, link, position.Sequence, packets)

@@ -29,20 +29,19 @@ func deliverBody(n *forgetest.Network, hopCount int, edit func(*ir.RawBundle)) *
 	return delivery
 }
 
-// describeResults returns all that ledger c outputs for encoded, when a leader admits it and when a block has it.
-func describeResults(t *testing.T, rulesVersion uint32, encoded []byte) (text, digest string) {
+// describeResults returns all that ledger c outputs for a block with encoded, under rules version 3.
+func describeResults(t *testing.T, encoded []byte) (text, digest string) {
 	n := forgetest.New(t)
 	ledger := *n.Registry.GetLedger(3)
-	ledger.RulesVersion = rulesVersion
+	ledger.RulesVersion = 3
 	n.Revise(registry.Records{Ledgers: []registry.Ledger{ledger}})
 	d := openDestination(n, 3, forgetest.Start)
 	d.block.Height, d.block.Time = d.block.Height+1, d.block.Time.Add(ir.Second)
-	admissionErr := d.Admit(encoded, d.block.Time).Err
 	d.block.Transactions = [][]byte{encoded}
 	result := d.Apply(d.block, d.Prepare(d.block)[0])
 	response, err := ir.DecodeResponse(result.Responses[0])
 	n.Check(err)
-	text = fmt.Sprintf("\nadmission: %v\nblock: %v", admissionErr, response.Err)
+	text = fmt.Sprintf("\nblock: %v", response.Err)
 	for _, refusal := range d.ListRefusals(0, 10) {
 		text += fmt.Sprintf("\nlog: %v; sequence %d", &refusal.Err, refusal.ID.Sequence)
 	}
@@ -50,7 +49,7 @@ func describeResults(t *testing.T, rulesVersion uint32, encoded []byte) (text, d
 }
 
 // The expected results are those of release 635ed7f for the same bytes under rules version 3.
-func TestLedgerRefusesLinkedEvidenceAsRelease635ed7fDoes(t *testing.T) {
+func TestBlockOfRulesV3RefusesLinkedEvidenceAsRelease635ed7fDoes(t *testing.T) {
 	n, linked := forgetest.New(t), forgetest.NewLinked(t)
 	longAncestry := linked.Send(forgetest.NewMessage(2)).Deliveries[1]
 	longAncestry.Proof = append(forge.EncodeAncestry(ir.Hash{}, make(ir.HashList, ir.MaxGap*len(ir.Hash{}))), 0)
@@ -63,19 +62,15 @@ func TestLedgerRefusesLinkedEvidenceAsRelease635ed7fDoes(t *testing.T) {
 		expectedDigest, expectedText string
 	}{
 		{"linked_batch", linked.Send(forgetest.NewMessage(2)).Deliveries[1], "b580bf24c2077d8a", `
-admission: malformed: malformed encoding: node kind 4 is unknown, too deep or a surplus leaf at byte 1
 block: malformed: malformed encoding: node kind 4 is unknown, too deep or a surplus leaf at byte 1
 log: hop 2: malformed: malformed encoding: node kind 4 is unknown, too deep or a surplus leaf at byte 1; sequence 7`},
 		{"long_ancestry", longAncestry, "669d5204b54d8838", `
-admission: malformed: malformed encoding: value 1027 exceeds the limit of 817 at byte 211
 block: malformed: malformed encoding: value 1027 exceeds the limit of 817 at byte 211
 log: malformed: malformed encoding: value 1027 exceeds the limit of 817 at byte 211; sequence 0`},
 		{"linked_hop", deliverBody(n, 2, addAncestry), "aa905881b9004666", `
-admission: <nil>
 block: <nil>
 log: hop 1: malformed: Merkle proof: malformed encoding: node kind 4 is unknown, too deep or a surplus leaf at byte 1; sequence 7`},
 		{"linked_transit_hop", deliverBody(n, 3, addAncestry), "a2f56871f3160b7c", `
-admission: <nil>
 block: <nil>
 log: hop 1: malformed: Merkle proof: malformed encoding: node kind 4 is unknown, too deep or a surplus leaf at byte 1; sequence 7`},
 		{"covered_hop", deliverBody(n, 2, func(bundle *ir.RawBundle) {
@@ -85,20 +80,16 @@ log: hop 1: malformed: Merkle proof: malformed encoding: node kind 4 is unknown,
 			coverPath := forge.EncodeCoverPath(make(ir.HashList, len(ir.Hash{})), anchor)
 			bundle.Hops[0].Proof = slices.Concat(coverPath, bundle.Hops[0].Proof)
 		}), "5e6ac8e9e47d478b", `
-admission: <nil>
 block: <nil>
 log: hop 1: malformed: Merkle proof: malformed encoding: node kind 5 is unknown, too deep or a surplus leaf at byte 1; sequence 7`},
 		{"gaps", deliverBody(n, 4, func(bundle *ir.RawBundle) { bundle.Packets[0].Gaps[0] = 1 }), "c3facba5d9041d60", `
-admission: <nil>
 block: <nil>
 log: malformed: malformed encoding: value 6 exceeds the limit of 4 at byte 432; sequence 0`},
 	} {
-		for _, rulesVersion := range []uint32{3, 4} {
-			text, digest := describeResults(t, rulesVersion, test.delivery.Encode())
-			if text != test.expectedText || rulesVersion == 3 && digest != test.expectedDigest {
-				t.Errorf("%s under rules version %d has the digest %s and\n%s\nexpected %s and\n%s",
-					test.name, rulesVersion, digest, text, test.expectedDigest, test.expectedText)
-			}
+		text, digest := describeResults(t, test.delivery.Encode())
+		if text != test.expectedText || digest != test.expectedDigest {
+			t.Errorf("%s has the digest %s and\n%s\nexpected %s and\n%s",
+				test.name, digest, text, test.expectedDigest, test.expectedText)
 		}
 	}
 }

@@ -16,6 +16,7 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *prepare.Transac
 		g.block.LogRefusal(prepare.DescribeRefusal(delivery, err))
 	}
 	transitOwner := quota.LedgerOwnerPrefix + g.block.Registry.GetProfile(delivery.Link).From.Name
+	decisionCount := len(g.destination.ListDecisions())
 	for index, packet := range prepared.Arrival.Packets {
 		checked := &prepared.Packets[index]
 		err := checked.Err
@@ -27,6 +28,9 @@ func (g *Gateway) applyDelivery(delivery *ir.Delivery, prepared *prepare.Transac
 		if err != nil {
 			g.block.RefusePacket(packet, &checked.Header, err)
 		}
+	}
+	if len(g.destination.ListDecisions()) > decisionCount && g.block.HasRulesV4() {
+		g.current.arrivals = append(g.current.arrivals, &prepared.Arrival)
 	}
 	return nil
 }

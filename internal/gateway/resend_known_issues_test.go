@@ -51,7 +51,7 @@ func TestKnownIssueManyDroppedDeferredMessagesAreResentLate(t *testing.T) {
 
 func TestKnownIssueMixedChannelsKeepOverflowingASmallEarlyQuota(t *testing.T) {
 	f := newFixture(t)
-	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 500_000 })
+	f.reviseLedger(beta, func(ledger *registry.Ledger) { ledger.Limits.EarlyBytes = 450_000 })
 	load, maxLatency := f.newMixedLoad(300), f.trackLatency()
 	load.sendMessages(8*ir.Second, 500)
 	f.hub.IsDown = true

@@ -4,7 +4,9 @@ import (
 	"bytes"
 
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/registry"
+	"github.com/fallowmere/hopgate/verifier"
 )
 
 // Candidate is a message's state at its destination, and the next history record that may hold its decision.
@@ -38,6 +40,8 @@ type Decision struct {
 	// record has the decision at index. It is nil without a decision and after pruning.
 	record *HistoryRecord
 	index  int
+	// recordIndex is that of record in the history.
+	recordIndex uint64
 }
 
 // FindDecision searches the history for a message's decision, on any goroutine. loadCandidate returns
@@ -57,7 +61,7 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 		}
 		if index := candidate.Record.findIndex(found.ID); index >= 0 {
 			history := candidate.Record.History
-			found.record, found.index = candidate.Record, index
+			found.record, found.index, found.recordIndex = candidate.Record, index, candidate.History.First
 			decided := history.Decisions[index]
 			found.Status.Outcome, found.Status.Packet = decided.Outcome, decided.Packet
 			found.Status.Height, found.Status.Time = history.Checkpoint.Height, history.Checkpoint.Time
@@ -68,8 +72,11 @@ func FindDecision(loadCandidate func(position uint64) (Candidate, *ir.Error)) (D
 	}
 }
 
-// BuildProof is Gateway.BuildProof, on any goroutine. digest is as in DestinationStatus.Match.
-func (d *Decision) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
+// BuildProof is Gateway.BuildProof, on any goroutine. digest is as in DestinationStatus.Match. It calls readRecord
+// only for the cover of a hop whose own signatures are invalid.
+func (d *Decision) BuildProof(
+	digest ir.Hash, protocols protocol.Set, readRecord ir.HistoryReader,
+) (*ir.Proof, *ir.Error) {
 	if d.Status.RestoreErr != nil {
 		return nil, d.Status.RestoreErr
 	}
@@ -84,5 +91,26 @@ func (d *Decision) BuildProof(digest ir.Hash) (*ir.Proof, *ir.Error) {
 	if err != nil {
 		return nil, ir.AsError(err, ir.CodeInternal)
 	}
-	return &ir.Proof{Journey: tree.BuildJourney(d.index)}, nil
+	journey, covers := tree.BuildJourney(d.index), d.record.History.ListCovers(d.recordIndex, readRecord)
+	switch err := verifier.ReplaceInvalidEvidence(d.Registry, protocols, journey, covers); {
+	case err == nil:
+		return &ir.Proof{Journey: journey}, nil
+	case err.Code == ir.CodePruned:
+		return d.buildStatusProof(digest)
+	default:
+		return nil, err
+	}
+}
+
+// NewHistoryReader returns a reader of the history for the goroutine that may call readLog, which is Gateway.ReadLog.
+func NewHistoryReader(readLog func(log Log, after uint64, maxBytes int) Page) ir.HistoryReader {
+	return func(index uint64) ([]byte, error) { return readLog(LogHistory, index-1, 0).GetRecord(index), nil }
+}
+
+// GetRecord returns the page's first record if it has index, and otherwise nil.
+func (p Page) GetRecord(index uint64) []byte {
+	if p.First != index || len(p.Records) == 0 {
+		return nil
+	}
+	return p.Records[0]
 }

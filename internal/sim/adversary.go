@@ -26,6 +26,8 @@ type adversary struct {
 	captured []*ir.Delivery
 	// conflictingLinks got an authentic checkpoint that may contradict a genuine one, which freezes a light client.
 	conflictingLinks []ir.LinkID
+	// corruptedDigests are of genuine messages that a hub has forwarded with invalid signatures.
+	corruptedDigests []ir.Hash
 }
 
 // compromise adds a ledger to list for a while. It prefers the ledgers that forward.
@@ -68,7 +70,11 @@ func (s *simulation) filterFrame(_, _ string, frame []byte) bool {
 	case slices.Contains(a.haltedLedgers, sender), a.areAlternatesHalted && s.isAlternate(delivery.Link):
 		return false
 	case slices.Contains(a.forgingHubs, sender) && s.drawChance(70):
-		s.submitAttack(delivery, true)
+		if s.drawChance(50) {
+			s.attackCovers(delivery)
+		} else {
+			s.submitAttack(delivery, true)
+		}
 	case slices.Contains(a.droppingHubs, sender) && s.drawChance(70):
 		s.rewriteBatch(delivery)
 	case slices.Contains(a.lyingRelayers, sender):

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fallowmere/hopgate/internal/inspect"
 	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/protocol"
 	"github.com/fallowmere/hopgate/verifier"
 )
 
@@ -18,6 +19,7 @@ const (
 
 // checkDecisionProofs verifies the proofs of some of the decisions of l.
 func (s *simulation) checkDecisionProofs(l *ledgerState) {
+	s.checkCoveredProofs(l)
 	for _, d := range drawPermutation(s, l.decided)[:min(len(l.decided), proofsPerLedger)] {
 		report, err := s.verifyProof(l, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
 			return state.BuildProof(d.message.id)
@@ -44,7 +46,9 @@ func (s *simulation) checkFinalOutcomes() {
 			continue
 		}
 		proofCounts[isConflict]++
-		report, err := s.verifyProof(destination, m.buildDestinationProof)
+		report, err := s.verifyProof(destination, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+			return m.buildDestinationProof(state, s.Protocols)
+		})
 		s.checkProof(m, report, err)
 		if !m.savedIn.isLost {
 			report, err = s.verifyProof(source, m.buildSourceProof)
@@ -53,7 +57,7 @@ func (s *simulation) checkFinalOutcomes() {
 	}
 }
 
-func (m *messageRecord) buildDestinationProof(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+func (m *messageRecord) buildDestinationProof(state inspect.Gateway, protocols protocol.Set) (*ir.Proof, *ir.Error) {
 	found, err := inspect.FindDecision(func(position uint64) (inspect.Candidate, *ir.Error) {
 		candidate := state.LocateDecision(m.id, position)
 		err := candidate.History.Load()
@@ -62,7 +66,7 @@ func (m *messageRecord) buildDestinationProof(state inspect.Gateway) (*ir.Proof,
 	if err != nil {
 		return nil, err
 	}
-	return found.BuildProof(m.digest)
+	return found.BuildProof(m.digest, protocols, inspect.NewHistoryReader(state.ReadLog))
 }
 
 func (m *messageRecord) buildSourceProof(state inspect.Gateway) (*ir.Proof, *ir.Error) {

@@ -105,7 +105,9 @@ func TestProgramOfRulesV3FollowsARestoreAndAMoveOfTheSequencer(t *testing.T) {
 	network.Executable = previous
 	defer func() { network.Executable = current }()
 	network.MustRun("send", "--from", "b", "--to", "a", "--payload", "x", "--wait")
-	network.MustRun("verify", testnet.WriteFile(t, "proof.json", network.Run("proof", "b/a/inbox/1").Stdout))
+	network.MustRun("status", "b/a/inbox/1")
+	network.Executable = current // The proof has linked checkpoints.
+	network.MustRun("verify", testnet.WriteFile(t, "proof.json", network.MustRun("proof", "b/a/inbox/1")))
 }
 
 // An operator binary of rules 3 proposes to the first ledger, which would order a revision beside the sequencer.

@@ -43,7 +43,8 @@ func (c *Controller) chargeSampledForgeries(delivery *ir.Delivery, bundle *ir.Ra
 	}
 }
 
-// estimateForgeries returns an unbiased estimate of the delivery's prepare.Transaction.ForgedSignatureCount.
+// estimateForgeries returns an unbiased estimate of the delivery's prepare.Transaction.ForgedSignatureCount, if no
+// invalid hop gets a cover. Whether one does is known only with the log entry, and ChargeForgeries then refunds it.
 func (c *Controller) estimateForgeries(sampler *hopSampler, delivery *ir.Delivery, now ir.Time) (estimate int) {
 	unverified := c.parts.Decoder.NewBatch(c.parts.Block.Registry, now)
 	prepared := prepare.Transaction{Check: &verifier.Result{}}

@@ -52,10 +52,15 @@ func (c *Controller) checkPause(link ir.LinkID) *ir.Error {
 	return nil
 }
 
-// checkDelay says whether the next batch of the link with id must wait.
-func (c *Controller) checkDelay(id ir.LinkID, link *linkAdmission, now ir.Time) *ir.Error {
+// checkDelay says whether delivery, the next batch of link, must wait.
+func (c *Controller) checkDelay(delivery *ir.Delivery, link *linkAdmission, now ir.Time) *ir.Error {
+	id := delivery.Link
 	if err := c.checkPause(id); err != nil {
 		return err
+	}
+	if delivery.IsLinked() && !c.parts.Block.HasRulesV4() { // The revision has reached the sender first.
+		return ir.Errorf(ir.CodePaused, "batch %d of %s has a linked checkpoint, and waits until %s has activated "+
+			"rules version 4", delivery.Sequence, c.parts.Block.Registry.FormatLink(id), c.parts.Block.Ledger.Name)
 	}
 	limit := int64(c.parts.Block.Registry.GetProfile(id).Link.RateLimit)
 	if limit > 0 && link.packetBudget.Refill(now, limit, limit) <= 0 {
@@ -83,7 +88,7 @@ func (c *Controller) checkDelivery(
 	if err := links.CheckSequence(delivery, link.cursor); err != nil {
 		return err
 	}
-	if link.delayErr = c.checkDelay(delivery.Link, link, now); link.delayErr != nil {
+	if link.delayErr = c.checkDelay(delivery, link, now); link.delayErr != nil {
 		link.delayedSequence = delivery.Sequence
 		return link.delayErr
 	}

@@ -114,7 +114,7 @@ func (d *Destination) storeEarly(stream *inStream, c *channelV1, packet *ir.Pack
 	if d.block.Store.Get(key) != nil {
 		return ir.Errorf(ir.CodeDuplicateMessage, "a different message with this identity waits for its predecessor")
 	}
-	bundle := ir.EncodeBundle([]*ir.Packet{packet})
+	bundle := ir.AppendStoredPacket(nil, packet)
 	used := uint64(0)
 	for _, other := range d.state.InStreams {
 		if other.Stream.Source == stream.Stream.Source {
@@ -159,11 +159,11 @@ func (d *Destination) loadEarly(stream ir.Stream, sequence uint64) (*ir.Packet, 
 	if bundle == nil {
 		return nil, ir.Header{}
 	}
-	packets, err := ir.DecodeBundle(d.block.Network, bundle)
+	packet, err := ir.DecodeStoredPacket(d.block.Network, bundle)
 	persist.CheckStored(err)
-	header, err := ir.DecodeHeader(packets[0].Header)
+	header, err := ir.DecodeHeader(packet.Header)
 	persist.CheckStored(err)
-	return packets[0], header
+	return packet, header
 }
 
 // findDrainable returns the sequence of a waiting message that is next, or behind a failure.

@@ -52,7 +52,7 @@ func (d *Destination) GetDestinationStatus(id ir.MessageID) inspect.DestinationS
 
 // BuildProof implements the method of inspect.Gateway.
 func (d *Destination) BuildProof(id ir.MessageID) (*ir.Proof, *ir.Error) {
-	return d.findDecision(id).BuildProof(ir.Hash{})
+	return d.findDecision(id).BuildProof(ir.Hash{}, d.block.Protocols, inspect.NewHistoryReader(d.history.ReadLog))
 }
 
 // DescribeStalledChannel returns the channel with name, which has early messages.

@@ -73,11 +73,11 @@ func (d *Destination) loadWaiting(stream *inStream, sequence uint64) *waitingMes
 	record := d.block.Store.Get(persist.GetMessageKey(persist.PrefixWaiting, stream.Stream, sequence))
 	reader := wire.NewReader(record)
 	owner := string(reader.Blob())
-	packets, err := ir.DecodeBundle(d.block.Network, reader.Rest())
+	packet, err := ir.DecodeStoredPacket(d.block.Network, reader.Rest())
 	persist.CheckStored(err)
-	header, err := ir.DecodeHeader(packets[0].Header)
+	header, err := ir.DecodeHeader(packet.Header)
 	persist.CheckStored(err)
-	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packets[0], header: header}
+	return &waitingMessage{reason: reason, owner: owner, size: uint64(len(record)), packet: packet, header: header}
 }
 
 // getWaitingQuota returns the quota of the stream's source for early messages, and otherwise that of its application.
@@ -94,7 +94,7 @@ func (d *Destination) storeWaiting(
 ) *ir.Error {
 	d.reportDeferral(stream, &packet.Attempt, header, reason)
 	owner := d.block.GetInboundOwner(header)
-	record := append(wire.AppendBytes(nil, owner), ir.EncodeBundle([]*ir.Packet{packet})...)
+	record := ir.AppendStoredPacket(wire.AppendBytes(nil, owner), packet)
 	quota, limit := d.getWaitingQuota(stream.Stream, reason)
 	if !quota.Allows(owner, uint64(len(record)), limit) {
 		d.reportDrop(stream, packet.Attempt.Path, header.ID.Sequence)
@@ -159,8 +159,7 @@ func (d *Destination) receiveUndecided(stream *inStream, packet *ir.Packet, head
 // checkStoredPacket checks a waiting message's chain again, because a key may have been revoked since.
 func (d *Destination) checkStoredPacket(packet *ir.Packet, header *ir.Header) *ir.Error {
 	d.block.Work.AddWork(block.MessageWork + len(packet.Payload) + block.HopWork*len(packet.Hops()))
-	d.block.Batch.AddPacket(packet)
-	d.block.Batch.Verify()
+	d.block.Batch.AddVerifiedPacket(packet)
 	_, err := d.block.Batch.CheckChain(packet, d.block.LedgerID)
 	if err != nil {
 		return err

@@ -17,6 +17,8 @@ type State struct {
 	ArchiveCursor uint64
 	// ArchiveOwner is the ID of the only archive that may move ArchiveCursor, or empty if any may.
 	ArchiveOwner string `json:",omitzero"`
+	// StoredCovers has the covers in the records of the last log entry.
+	StoredCovers ir.StoredCovers `json:",omitempty"`
 }
 
 // Log is what a ledger retains of its past blocks.
@@ -54,8 +56,12 @@ func (l *Log) AppendEvents(record []byte) { l.events.Append(record) }
 // GetFirstRecordIndex returns the stored index of the oldest retained history record.
 func (l *Log) GetFirstRecordIndex() uint64 { return l.records.First() }
 
-// AppendRecord stores the decisions of the current block, and returns their stored index.
+// StartEntry precedes the first block of a log entry, so that no record refers to a cover in an earlier entry's.
+func (l *Log) StartEntry() { clear(l.state.StoredCovers) }
+
+// AppendRecord stores the decisions of the current block with their covers, and returns their stored index.
 func (l *Log) AppendRecord(history *ir.History) uint64 {
+	l.state.StoredCovers.AttachCovers(history, l.records.Next())
 	l.block.Record = l.block.Encoder.AppendHistory(l.block.Record[:0], history)
 	historyIndex := l.records.AppendDerived(l.block.Record, statemachine.Derivation{Sources: l.block.Encoder.GetSources()})
 	l.block.Encoder.Reset()

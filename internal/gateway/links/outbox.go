@@ -66,9 +66,10 @@ func (t *Table) EnqueuePacket(packet *ir.Packet) {
 	link.packets = append(link.packets, packet)
 }
 
-// MakeBatches turns the block's packets into deliveries, which the caller seals and passes to StoreBatches. Their
-// bodies are in the block's Encoder until then.
+// MakeBatches turns the block's packets into deliveries, which the caller passes to SealCheckpoint and then to
+// StoreBatches. Their bodies are in the block's Encoder until then.
 func (t *Table) MakeBatches() (deliveries []*ir.Delivery) {
+	t.block.Encoder.Chain = t.getChain()
 	for _, link := range t.state.Outbound {
 		if len(link.packets) > 0 {
 			deliveries = t.block.Encoder.AppendDeliveries(deliveries, link.Link, link.batches.Next(), link.packets)

@@ -17,6 +17,8 @@ type State struct {
 	Inbound  []*inboundLink
 	// LinkReports has the last report of each link and reporter, if it has a fault.
 	LinkReports []ir.LinkReport `json:",omitempty"`
+	// Chain is empty below rules version 4.
+	Chain ir.Chain `json:",omitzero"`
 }
 
 // Table is a ledger's ends of its links.

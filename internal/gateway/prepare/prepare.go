@@ -17,10 +17,13 @@ import (
 	"github.com/fallowmere/hopgate/verifier"
 )
 
-// Block is a pure function of a block and of the registry in its batch.
+// Block is a pure function of a block's log entry and of the registry in its batch.
 type Block struct {
 	Batch        *verifier.Batch
 	Transactions []Transaction
+
+	entry *entry
+	index int // in entry.blocks
 }
 
 // Transaction is a decoded transaction with the results of its checks.
@@ -37,7 +40,8 @@ type Transaction struct {
 	Checkpoint     ir.Checkpoint        // of a delivery
 	Arrival        ir.Arrival           // of a delivery
 	Packets        []Packet             // one per packet of arrival
-	// ForgedSignatureCount is the number of signatures in the hops of arrival that have an invalid one.
+	// ForgedSignatureCount is the number of signatures in the hops of arrival that have an invalid one. A covered
+	// hop is not verified, so it costs nothing and does not count.
 	ForgedSignatureCount int
 }
 
@@ -59,27 +63,15 @@ type Decoder struct {
 	Signatures *signature.Verifier
 }
 
-// PrepareBlocks is statemachine.Machine.Prepare under the registry current. It verifies the signatures of all blocks
-// in one batch, and returns a *Block for each.
-func (d *Decoder) PrepareBlocks(current *registry.Registry, blocks []statemachine.Block) []any {
-	values := make([]any, len(blocks))
-	batches := make([]*verifier.Batch, len(blocks))
-	for index, block := range blocks {
-		batches[index] = d.NewBatch(current, block.Time)
-		values[index] = d.decodeBlock(batches[index], block)
-	}
-	verifier.VerifyBatches(d.Signatures, batches...)
-	for _, value := range values {
-		d.checkChains(value.(*Block))
-	}
-	return values
-}
-
 func (d *Decoder) decodeBlock(batch *verifier.Batch, block statemachine.Block) *Block {
 	prepared := &Block{Batch: batch, Transactions: make([]Transaction, len(block.Transactions))}
+	format := ir.UnlinkedFormat
+	if batch.Registry.GetLedger(d.Ledger).HasRulesV4() {
+		format = ir.LinkedFormat
+	}
 	for index, encoded := range block.Transactions {
 		transaction := &prepared.Transactions[index]
-		*transaction = d.DecodeTransaction(batch, encoded)
+		*transaction = d.decodeInFormat(format, batch, encoded)
 		if delivery, ok := transaction.Decoded.(*ir.Delivery); ok && transaction.Check.Err == nil {
 			d.OpenDelivery(batch, transaction, delivery, block.Time)
 			// A revocation makes the forgeries that hubs have queued free to refuse, so they do not slow their link.
@@ -142,9 +134,16 @@ func (t *Transaction) countForgedSignatures(batch *verifier.Batch) {
 	}
 }
 
-// DecodeTransaction adds a transaction's checks to batch, except those of a delivery's evidence.
-func (d *Decoder) DecodeTransaction(batch *verifier.Batch, encoded []byte) (prepared Transaction) {
-	decoded, decodeErr := ir.UnlinkedFormat.DecodeTransaction(encoded)
+// DecodeTransaction adds a transaction's checks to batch, except those of a delivery's evidence. It is for admission,
+// and decodes a linked delivery under any rules: a pending block may follow their activation.
+func (d *Decoder) DecodeTransaction(batch *verifier.Batch, encoded []byte) Transaction {
+	return d.decodeInFormat(ir.LinkedFormat, batch, encoded)
+}
+
+func (d *Decoder) decodeInFormat(
+	format ir.DeliveryFormat, batch *verifier.Batch, encoded []byte,
+) (prepared Transaction) {
+	decoded, decodeErr := format.DecodeTransaction(encoded)
 	err := ir.AsError(decodeErr, ir.CodeMalformed)
 	prepared.Decoded = decoded
 	switch transaction := decoded.(type) {
@@ -225,6 +224,8 @@ func (d *Decoder) OpenDelivery(batch *verifier.Batch, prepared *Transaction, del
 		}
 		if checked.IsTerminal {
 			batch.AddPacket(packet)
+		} else {
+			batch.AddForwardedHop(arrival.Hop)
 		}
 	}
 }

@@ -64,8 +64,7 @@ func (s *Source) applyDeferredAcknowledgement(stream *outStream) {
 	persist.CheckStored(err)
 	packet, isComplete := packets[0], true
 	s.block.Work.AddWork(block.HopWork * len(packet.Hops()))
-	s.block.Batch.AddPacket(packet)
-	s.block.Batch.Verify()
+	s.block.Batch.AddVerifiedPacket(packet)
 	_, refusal := s.block.Batch.CheckChain(packet, s.block.LedgerID)
 	if refusal == nil {
 		isComplete, refusal = s.applyAcknowledgement(stream, packet)

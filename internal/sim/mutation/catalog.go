@@ -39,6 +39,12 @@ func listPromiseBugs() []Mutation {
 				Old:  "if result.Err != nil {",
 				New:  "if result.Err != nil && (index == len(hops)-1 || result.Profile == nil) {",
 			}),
+		newMutation("cover_without_hash_link", getCheck(audit.RuleMessageAltered),
+			Edit{Path: "ir/cover.go", Old: "return *root == hop.Checkpoint.Root", New: "return true"}),
+		newMutation("cover_by_invalid_anchor", getCheck(audit.RuleMessageAltered),
+			Edit{Path: "verifier/group.go", Old: "if run.anchor.Err == nil {", New: "if true {"}),
+		newMutation("history_without_covers", sim.CheckProof,
+			Edit{Path: "ir/history_covers.go", Old: "if hop.Cover == nil ||", New: "if true ||"}),
 		// The verified packets wait in memory for the next block. The destination's check that a hub
 		// forwards in the block that verifies is removed too, so that only a restart shows the bug.
 		newMutation("forward_in_separate_block", sim.CheckDigest,

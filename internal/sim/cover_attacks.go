@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fallowmere/hopgate/internal/inspect"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/verifier"
+)
+
+// editPacket returns a copy of packet after edit, with its hashes recomputed.
+func (s *simulation) editPacket(packet *ir.Packet, edit func(*ir.RawBundle)) *ir.Packet {
+	bundle := ir.NewRawBundle([]*ir.Packet{packet})
+	edit(&bundle)
+	return requireValue(ir.DecodeBundle(s.Registry.Network(), bundle.Encode()))[0]
+}
+
+// corruptHop returns a copy of packet with an invalid signature in one of its hops, which leaves the message genuine.
+func (s *simulation) corruptHop(packet *ir.Packet) *ir.Packet {
+	s.adversary.corruptedDigests = append(s.adversary.corruptedDigests, packet.Digest)
+	return s.editPacket(packet, func(bundle *ir.RawBundle) {
+		hop := &bundle.Hops[s.random.IntN(len(bundle.Hops))]
+		hop.Evidence = bytes.Clone(hop.Evidence)
+		hop.Evidence[8] ^= 1
+	})
+}
+
+// attackCovers replaces delivery with an authentic batch that has two records of each upstream hop of a packet, so
+// that the last record is the anchor of the first.
+func (s *simulation) attackCovers(delivery *ir.Delivery) {
+	candidates := s.listFinalTransitPackets(delivery)
+	if len(candidates) == 0 {
+		return
+	}
+	genuine := drawElement(s, candidates...)
+	alterPayload := func(bundle *ir.RawBundle) { bundle.Packets[0].Payload = append(slices.Clip(genuine.Payload), '!') }
+	var packets []*ir.Packet
+	name := drawElement(s, "corrupted_covered_hop", "corrupted_hops", "forged_covered_hop", "forged_predecessor", "forged_run")
+	switch name {
+	case "corrupted_covered_hop":
+		packets = []*ir.Packet{s.corruptHop(genuine), genuine}
+	case "corrupted_hops": // Only a later batch of the same log entry can cover them.
+		for _, packet := range s.decodePackets(delivery) {
+			if len(packet.Hops()) > 0 && len(packet.Hops())+1 == packet.Attempt.Path.Len() {
+				packet = s.corruptHop(packet)
+			}
+			packets = append(packets, packet)
+		}
+	case "forged_covered_hop":
+		packets = []*ir.Packet{s.editPacket(genuine, alterPayload), genuine}
+	case "forged_predecessor": // Each forged hop has the ancestry of the genuine one, and claims the height before it.
+		packets = []*ir.Packet{s.editPacket(genuine, func(bundle *ir.RawBundle) {
+			alterPayload(bundle)
+			for index := range bundle.Hops {
+				bundle.Hops[index].Checkpoint.Height--
+			}
+		}), genuine}
+	case "forged_run":
+		packets = []*ir.Packet{s.editPacket(genuine, alterPayload), s.editPacket(genuine, alterPayload)}
+	}
+	s.count(fmt.Sprintf("cover_attack/%d_hops", genuine.Attempt.Path.Len()))
+	s.submitForgery(name, delivery, s.signReplacement(delivery, packets...))
+}
+
+// checkCoveredProofs requires a journey proof of each decision of l whose signatures a hub has corrupted.
+func (s *simulation) checkCoveredProofs(l *ledgerState) {
+	for _, d := range l.decided {
+		if !slices.Contains(s.adversary.corruptedDigests, d.message.digest) {
+			continue
+		}
+		isPruned := false
+		report, err := s.verifyProof(l, func(state inspect.Gateway) (*ir.Proof, *ir.Error) {
+			page := state.LocateLog(inspect.LogHistory, 0, 0)
+			isPruned = page.First > page.GetOffset()+1 || state.GetDestinationStatus(d.message.id).Packet == nil
+			return state.BuildProof(d.message.id)
+		})
+		if err == nil && report.Kind != verifier.KindJourney && !isPruned {
+			err = errors.New("the history is complete and gives no journey proof")
+		}
+		s.count("proof/after_corrupted_hop")
+		s.checkProof(d.message, report, err)
+	}
+}
