@@ -1,7 +1,7 @@
 # Simulator seeds that fail
 
 **Found by** the simulator. Of seeds 1 to 3,000 at commit eeb48b6, only 642 fails, with `false_stop`. A batch that stolen keys forged stops an intact ledger after its restart,
-although the keys are revoked. No check was relaxed for it. Its direct test is `TestKnownIssueForgedBatchStopsARestartedLedger`.
+although the keys are revoked. No check was relaxed for it. It was [fixed later](lost-batch-after-service.md#only-the-validators-stop-a-ledger-after-its-restart), when it failed seed 90.
 
 ## Earlier failures
 

@@ -43,3 +43,23 @@ Any finite limit leaves the bug, and without one every leader polls for ever.
 **Why a revocation does not end that stop.** Argued, not built. In seed 642 the revocation is signed 15 s before the stop, and installed after it. A
 ledger that has really lost the batch's block sees the same order of events, and would resume and reuse IDs. A revision does not record whether the
 operator passed `--no-rollback`, nor which evidence that flag was about.
+
+## Only the validators stop a ledger after its restart
+
+Since [copied disks](copied-disks.md) are recognized, this stop matters only for volume snapshots that start without `up --await-restore`. Its cost applied to every restart, and failed seed 90.
+
+| Option | Result |
+|---|---|
+| The validators' certificate in every committee batch, verified only by the sender | Not built. It loses nothing, but adds the certificate's bytes to every batch and every log, for evidence that the relayer submits within a second anyway |
+| No batch of a link's own signers stops a ledger | Not built. A skipped witness could then never stop it, although its answer would have kept it waiting |
+| Such a batch counts only if the witness accepted it at least 2 s before the wait ended | Chosen. A witness that answered had shown it, so in effect this is the check of a skipped one. The 2 s cover the poll's 500 ms and the ledgers' skew |
+
+The witness marks those batches in its answer. The leader decides before it writes the report, so no block computes anything else.
+
+**What is lost.** A true committee or optimistic batch that reaches the witness after the restart no longer stops the ledger by itself. Its relayer's checkpoint still does
+(`TestRelayerWithALateLostBatchOfACommitteeStopsTheLedger`). If every relayer dies between the two, the ledger keeps serving, as it did for a batch after the minute;
+the sender of a reused ID gets no foreign verdict (`TestLostBatchThatStopsNoLedgerGivesNoForeignVerdict`). That is within the limit on volume snapshots. The stop never prevented the first reuse.
+
+**What stays.** A batch that is forged during the outage keeps the ledger waiting, or stops it if that witness was skipped or was cut off for the last 2 s of the wait.
+
+**Changed tests.** Those of the dismissal now forge with the validators' keys, and their outage lasts 5 s.

@@ -19,7 +19,7 @@ ledgers:
   - {name: alpha, replicas: 4, finality_delay_ms: 200}
   - {name: beta, replicas: 4, finality_delay_ms: 200}
   - {name: gamma, replicas: 4, finality_delay_ms: 200}
-links: [{between: [alpha, beta], protocol: committee}, {between: [alpha, gamma], protocol: committee}]`)
+links: [{between: [alpha, beta], protocol: light_client}, {between: [alpha, gamma], protocol: committee}]`)
 	n.exchangeMessages()
 	n.World.RunFor(time.Minute)
 	n.World.Filter = dropCheckpoints
@@ -27,6 +27,7 @@ links: [{between: [alpha, beta], protocol: committee}, {between: [alpha, gamma],
 	send := n.SignOperations(alpha, &ir.Send{Destination: gamma, Application: inbox.Name})
 	n.waitForVerdict(n.submitTransaction(alpha, send).Results[0].Sent[0])
 	n.powerOff(slices.Concat(n.listRelayers(), n.listReplicas(alpha), n.listReplicas(gamma)))
+	n.World.RunFor(5 * time.Second) // The operator puts the old disks back.
 	return n, disks, outageTime
 }
 

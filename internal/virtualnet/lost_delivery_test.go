@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/internal/forge"
-	"github.com/fallowmere/hopgate/internal/knownissue"
 	"github.com/fallowmere/hopgate/internal/ledger"
 	"github.com/fallowmere/hopgate/internal/ledger/clientwire"
 	"github.com/fallowmere/hopgate/ir"
@@ -54,25 +53,44 @@ func (n *pair) requireNoForeignVerdict(id ir.MessageID) {
 }
 
 func TestLostBatchThatArrivesAfterTheWitnessAnswerStopsTheLedger(t *testing.T) {
-	for _, protocol := range []string{"light_client", "committee"} {
-		for _, delay := range []time.Duration{0, 50 * time.Second} {
-			t.Run(fmt.Sprintf("%s/delay=%v", protocol, delay), func(t *testing.T) {
-				t.Parallel()
-				n, delayed := rollBackWithDelayedBatch(t, protocol)
-				if delay > 0 {
-					n.callAlpha()
-					n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
-					n.World.RunFor(delay)
-				}
-				n.requireCode("", beta, delayed)
-				n.World.RunFor(time.Second)
-				n.requireStop()
-				n.Start(n.GetLeader(alpha))
-				n.requireStop()
-				n.requireServiceAfterRestore()
-			})
-		}
+	for _, delay := range []time.Duration{0, 50 * time.Second} {
+		t.Run(fmt.Sprintf("delay=%v", delay), func(t *testing.T) {
+			t.Parallel()
+			n, delayed := rollBackWithDelayedBatch(t, "light_client")
+			if delay > 0 {
+				n.callAlpha()
+				n.Start(n.GetLeader(alpha)) // Its successor does not wait, and must continue the poll.
+				n.World.RunFor(delay)
+			}
+			n.requireCode("", beta, delayed)
+			n.World.RunFor(time.Second)
+			n.requireStop()
+			n.Start(n.GetLeader(alpha))
+			n.requireStop()
+			n.requireServiceAfterRestore()
+		})
 	}
+}
+
+// A committee's batch alone may be forged. The relayer that delivers it also has the validators' certificate.
+func TestRelayerWithALateLostBatchOfACommitteeStopsTheLedger(t *testing.T) {
+	t.Parallel()
+	n, disks := startWithoutCheckpoints(t, "committee")
+	isRelayerCutOff := false
+	n.World.Filter = func(from, to string, frame []byte) bool {
+		request, _ := clientwire.DecodeRequest(frame)
+		_, err := ir.DecodeDelivery(slices.Clone(request.Payload))
+		isRelayerCutOff = isRelayerCutOff || err == nil
+		return dropCheckpoints(from, to, frame) && (!isRelayerCutOff || !slices.Contains(n.listRelayers(), from))
+	}
+	n.saveMessage(alpha, "lost")
+	n.waitUntil("a relayer submits the batch", func() bool { return isRelayerCutOff })
+	n.restartFrom(disks)
+	n.waitForLeader(alpha)
+	n.World.Filter = nil
+	n.waitUntil("alpha stops", n.isAlphaStopped)
+	n.requireStop()
+	n.requireServiceAfterRestore()
 }
 
 func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
@@ -89,17 +107,19 @@ func TestLateLostBatchStopsTheLedgerAlthoughNewBatchesFollowIt(t *testing.T) {
 	n.requireNoForeignVerdict(reused)
 }
 
-func TestLostBatchThatArrivesAfterAMinuteGivesNoForeignVerdict(t *testing.T) {
+func TestLostBatchThatStopsNoLedgerGivesNoForeignVerdict(t *testing.T) {
 	t.Parallel()
-	n, delayed := rollBackWithDelayedBatch(t, "committee")
-	n.World.RunFor(2 * time.Minute)
-	if err := n.submitTransaction(beta, delayed).Err; err != nil {
-		t.Fatalf("beta refuses the delayed batch: %v", err)
+	for _, delay := range []time.Duration{0, 2 * time.Minute} {
+		n, delayed := rollBackWithDelayedBatch(t, "committee")
+		n.World.RunFor(delay)
+		if err := n.submitTransaction(beta, delayed).Err; err != nil {
+			t.Fatalf("beta refuses the delayed batch: %v", err)
+		}
+		reused := n.saveMessage(alpha, "other")
+		n.startAll(n.listRelayers())
+		n.World.RunFor(time.Minute)
+		n.requireNoForeignVerdict(reused)
 	}
-	reused := n.saveMessage(alpha, "other")
-	n.startAll(n.listRelayers())
-	n.World.RunFor(time.Minute)
-	n.requireNoForeignVerdict(reused)
 }
 
 func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
@@ -134,7 +154,8 @@ func TestLostBatchStopsALedgerWhenItsSkippedWitnessReturns(t *testing.T) {
 // forgeDeliveryAt makes beta accept a batch of a block that alpha never had, with blockTime.
 func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
 	link := n.getAlphaProfile().ID
-	position := forge.Position{Sequence: n.GetGateway(beta).GetInbound(link).Admitted + 1, Height: 1e6, Time: blockTime}
+	sequence := n.GetGateway(beta).GetInbound(link).Admitted + 1
+	position := forge.Position{Sequence: sequence, Height: 1e6 + sequence, Time: blockTime}
 	attempt := ir.Attempt{Number: 1, Kind: ir.KindDeliver, Path: ir.NewPath(link)}
 	packet := ir.NewPacket(n.Registry.Network(), []byte("header"), nil, attempt)
 	delivery, err := n.newForge().Deliver(link, position, packet)
@@ -143,9 +164,9 @@ func (n *pair) forgeDeliveryAt(blockTime ir.Time) {
 }
 
 // startWithRestartedAlpha returns a pair whose alpha has just restarted on its own disks, and a time of that outage.
-func startWithRestartedAlpha(t *testing.T) (n *pair, outageTime ir.Time) {
+func startWithRestartedAlpha(t *testing.T, protocol string) (n *pair, outageTime ir.Time) {
 	t.Helper()
-	n = startPair(t, "committee")
+	n = startPair(t, protocol)
 	n.exchangeMessages()
 	n.World.RunFor(2 * time.Minute)
 	outageTime = n.getOverview(alpha).Time.Add(ir.Second)
@@ -154,17 +175,19 @@ func startWithRestartedAlpha(t *testing.T) (n *pair, outageTime ir.Time) {
 	return n, outageTime
 }
 
-func TestKnownIssueForgedBatchStopsARestartedLedger(t *testing.T) {
+func TestForgedBatchOfACommitteeStopsNoRestartedLedger(t *testing.T) {
 	t.Parallel()
-	n, outageTime := startWithRestartedAlpha(t)
+	n, outageTime := startWithRestartedAlpha(t, "committee")
 	n.forgeDeliveryAt(outageTime)
-	knownissue.Expect(t, n.World.RunUntil(n.isAlphaStopped, time.Minute),
-		"stolen keys of a link stop its sender in the minute after a majority's restart")
+	if n.World.RunUntil(n.isAlphaStopped, 2*time.Minute) {
+		t.Fatal("alpha stops although it lost no block, and its validators' keys are not stolen")
+	}
+	n.callAlpha()
 }
 
 func TestSkipEndsTheStopByAForgedBatchForThatRestart(t *testing.T) {
 	t.Parallel()
-	n, outageTime := startWithRestartedAlpha(t)
+	n, outageTime := startWithRestartedAlpha(t, "light_client")
 	n.forgeDeliveryAt(outageTime)
 	n.waitUntil("alpha stops", n.isAlphaStopped)
 	n.requireCode(ir.CodeUnauthorized, alpha, &ir.EvidenceDismissal{})
@@ -196,7 +219,7 @@ func TestForgedBatchStopsNoLedgerOutsideTheLimitsOfARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, outageTime := startWithRestartedAlpha(t)
+			n, outageTime := startWithRestartedAlpha(t, "light_client")
 			submitForgery(n, outageTime)
 			n.Start(n.GetLeader(alpha))
 			if n.World.RunUntil(n.isAlphaStopped, time.Minute) {

@@ -12,13 +12,16 @@ import (
 )
 
 // A ledger may learn of a lost batch only when it serves: the witness was skipped, or accepted the batch after its
-// answer. The ledger then stops. Stolen keys of a link can forge that evidence, so it must be dated in an outage of the
-// ledger and accepted by maxDeliveryDelay after it, and the operator can dismiss it. A claim is not enough, because it
-// needs only one key and has executed nothing.
+// answer. The ledger then stops if the batch is dated in one of its outages, and the operator can dismiss that.
+// Only the ledger's own validators can stop it with a batch that arrives after the restart. That of a link's other
+// signers counts only if it would have kept the ledger waiting, had the witness not been skipped. A claim is not
+// enough, because it needs only one key and has executed nothing.
 
 const (
 	// maxDeliveryDelay is the time after a restart until which a witness's acceptance of a batch can stop the ledger.
 	maxDeliveryDelay = ir.Minute
+	// maxAnswerAge covers the time from a witness's last answer to the end of the wait, and the ledgers' clock skew.
+	maxAnswerAge = 2 * ir.Second
 	// minRestartGap is the least difference of block times that can have a rollback in it.
 	minRestartGap = ir.Second / 4
 	// maxEarlierDeliveryCount bounds each list of earlierDeliveries.
@@ -72,25 +75,30 @@ func (s *acceptedStatement) extendEarlierDeliveries(next *acceptedStatement) ear
 	return earlier
 }
 
-// ListWitnessedDeliveries implements statemachine.Witnessed.
+// ListWitnessedDeliveries implements statemachine.Witnessed. A last byte of 1 marks the deliveries of a link with
+// signers of its own. An earlier release neither writes nor reads it.
 func (e *Evidence) ListWitnessedDeliveries(encodedQuery []byte) (deliveries [][]byte) {
 	query, _ := decodeWitnessQuery(encodedQuery) // CheckWitnessQuery has accepted it.
 	for _, accepted := range slices.Concat(e.admission.statements, e.state.Statements) {
 		if accepted.Ledger == query.ledger && accepted.Origin == originDelivery {
-			deliveries = slices.Concat(deliveries, [][]byte{accepted.encodeDelivery()},
-				accepted.Earlier.BeforeGaps, accepted.Earlier.BeforeOutages,
-				slices.Concat(accepted.Earlier.BeforeLongOutages[:]...))
+			profile := e.block.Registry.GetProfile(accepted.Link)
+			hasLinkSigners := profile == nil || len(profile.KeySets) > 0
+			for _, encoded := range slices.Concat([][]byte{accepted.encodeDelivery()}, accepted.Earlier.BeforeGaps,
+				accepted.Earlier.BeforeOutages, slices.Concat(accepted.Earlier.BeforeLongOutages[:]...)) {
+				deliveries = append(deliveries, wire.AppendBool(slices.Clip(encoded), hasLinkSigners))
+			}
 		}
 	}
 	return deliveries
 }
 
-// isLostDelivery reports whether a batch with checkpoint, which witness accepted at acceptedAt, stops the ledger.
-func (e *Evidence) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, acceptedAt ir.Time) bool {
+// isLostDelivery reports whether a batch with checkpoint, which witness has accepted, stops the ledger. Only a restart
+// at or after minRestartTime counts.
+func (e *Evidence) isLostDelivery(witness ir.LedgerID, checkpoint ir.Checkpoint, minRestartTime ir.Time) bool {
 	dismissedAt := max(e.state.Dismissed.Time, e.state.Dismissed.WitnessTimes[witness])
 	isInOutage := func(restart restore.Restart) bool {
 		return restart.PreviousTime <= checkpoint.Time && checkpoint.Time < restart.Time &&
-			restart.Time > dismissedAt && acceptedAt <= restart.Time.Add(maxDeliveryDelay)
+			restart.Time > dismissedAt && restart.Time >= minRestartTime
 	}
 	return e.needsEvidence(witness) && slices.ContainsFunc(e.restore.ListRestarts(), isInOutage) &&
 		e.describeMissingBlock(checkpoint) != "" && !e.isDismissed(checkpoint.Encode())
@@ -118,7 +126,11 @@ func (e *Evidence) ReportLostDelivery(witness ir.LedgerID, deliveries [][]byte) 
 		reader := wire.NewReader(encoded)
 		acceptedAt := ir.ReadTime(reader)
 		statement, _ := ir.DecodeStatement(reader.Blob()) // A malformed one is no evidence.
-		if checkpoint, ok := statement.(ir.Checkpoint); ok && e.isLostDelivery(witness, checkpoint, acceptedAt) {
+		minRestartTime := acceptedAt.Add(-maxDeliveryDelay)
+		if hasLinkSigners := reader.Remaining() > 0 && reader.Bool(); hasLinkSigners {
+			minRestartTime = acceptedAt.Add(maxAnswerAge)
+		}
+		if checkpoint, ok := statement.(ir.Checkpoint); ok && e.isLostDelivery(witness, checkpoint, minRestartTime) {
 			return (&ir.LostDeliveryReport{Witness: witness, Checkpoint: checkpoint}).Encode()
 		}
 	}
