@@ -34,6 +34,9 @@ type failover struct {
 type connection struct {
 	failover *failover
 	replica  *endpoint
+	// peers includes replica.
+	peers    []*endpoint
+	prober   prober
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *time.Timer
@@ -47,11 +50,12 @@ func (f *failover) getTimeout() time.Duration {
 }
 
 // connect returns a connection whose watchdog is running.
-func (f *failover) connect(ctx context.Context, replica *endpoint) *connection {
+func (f *failover) connect(ctx context.Context, replicas replicaSet, index int) *connection {
 	ctx, cancel := context.WithCancelCause(ctx)
 	opened := &connection{
 		failover: f,
-		replica:  replica,
+		replica:  replicas.endpoints[index],
+		peers:    replicas.endpoints,
 		cancel:   cancel,
 		watchdog: time.AfterFunc(f.getTimeout(), func() { cancel(errSilent) }),
 	}
@@ -64,6 +68,8 @@ func (f *failover) connect(ctx context.Context, replica *endpoint) *connection {
 // handle runs process for a received message. The watchdog does not count that time.
 func (c *connection) handle(process func() error) error {
 	c.watchdog.Stop()
+	c.prober.stopProbes()
+	defer c.scheduleProbes()
 	c.failover.failureCount = 0
 	if c.failover.timeoutCount > 0 && time.Since(c.failover.timedOutAt) > timeoutMemory {
 		c.failover.timeoutCount = 0
@@ -75,7 +81,11 @@ func (c *connection) handle(process func() error) error {
 // close ends the connection and classifies err, the reason for it.
 func (c *connection) close(err error) *replicaError {
 	c.watchdog.Stop()
+	c.prober.stopProbes()
 	defer c.cancel(nil)
+	if failure, ok := errors.AsType[*replicaError](context.Cause(c.ctx)); ok {
+		return failure
+	}
 	if errors.Is(context.Cause(c.ctx), errSilent) {
 		// net/http would open the next stream on the same socket, whose path may have lost its state.
 		if used := c.socket.Load(); used != nil {

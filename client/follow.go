@@ -36,7 +36,7 @@ func follow[Request, Response any](ctx context.Context, c *Client, ledger ir.Led
 	policy := failover{client: c}
 	replicas := c.awaitReplicas(ctx, ledger)
 	for index := c.selectReader(replicas); ; replicas = c.awaitReplicas(ctx, ledger) {
-		current := policy.connect(ctx, replicas.endpoints[index])
+		current := policy.connect(ctx, replicas, index)
 		stream, err := method(current.replica.service, current.ctx, connect.NewRequest(newRequest()))
 		var visitErr error
 		if err == nil {

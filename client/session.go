@@ -27,7 +27,7 @@ func (p *Producer) run() {
 		if index < 0 {
 			index = replicas.selectFrom(int(replicas.leader.Load()))
 		}
-		failure := p.runSession(policy.connect(p.lifetime, replicas.endpoints[index]), func() {
+		failure := p.runSession(policy.connect(p.lifetime, replicas, index), func() {
 			replicas.leader.Store(int32(index))
 			replicas.reader.Store(int32(index))
 		})

@@ -198,7 +198,7 @@ func (c *Client) SubmitTransaction(ctx context.Context, ledgerName string, encod
 	mayBeFinal := false
 	var last *replicaError
 	for index := replicas.selectFrom(int(replicas.leader.Load())); ; replicas = c.getReplicas(ledger) {
-		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas.endpoints[index]), encoded)
+		results, failure, unrefused := submitOnce(policy.connect(ctx, replicas, index), encoded)
 		if failure == nil {
 			replicas.leader.Store(int32(index))
 			return ir.Response{Results: results}, nil
