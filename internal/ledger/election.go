@@ -55,6 +55,14 @@ type election struct {
 	preVoteMask uint64
 	// voteTransitEnd is the monotonic time until which this replica's written vote counts as pending.
 	voteTransitEnd time.Duration
+
+	growth logGrowth
+	// lateTickCount counts a leader's consecutive late ticks. It last handed over for them in lateTerm.
+	lateTickCount      int
+	lateTerm           uint64
+	nextLateHandoverAt time.Duration
+	// roster names the subscribers of the last leader that has sent them.
+	roster []string
 }
 
 func (r *Replica) startElectionTimer() {
@@ -68,13 +76,6 @@ func (r *Replica) scheduleCampaign(delay time.Duration) {
 	r.setDeadline(&r.election.timer, r.election.campaignAt, (*Replica).handleElectionTimer)
 }
 
-func (r *Replica) recordLeaderContact() {
-	now := r.env.Elapsed()
-	r.election.campaignAt = now + r.election.timeout
-	r.election.leaseEnd = now + leaderLease
-	r.election.campaignCount = 0
-}
-
 // startFastElection reacts to a hint that the leader's process has ended. If the hint is wrong,
 // the other followers' leases defeat the pre-vote.
 func (r *Replica) startFastElection() {
@@ -82,8 +83,7 @@ func (r *Replica) startFastElection() {
 		return
 	}
 	r.election.leaseEnd = 0
-	rank := (r.self.index - r.leader.index - 1 + len(r.members)) % len(r.members)
-	r.scheduleCampaign(campaignStagger/5 + time.Duration(rank)*campaignStagger)
+	r.scheduleCampaign(campaignStagger/5 + r.getCampaignStagger())
 }
 
 func (r *Replica) handleElectionTimer() {
@@ -142,7 +142,7 @@ func (r *Replica) isElectionMessageAllowed(message *pb.Message) bool {
 func (r *Replica) handleLeaderChange(leaderID uint64) {
 	wasLeader := r.leader == r.self
 	r.leader, r.proof.leaderIndex = nil, 0
-	r.election.preVoteMask = 0
+	r.election.preVoteMask, r.election.growth = 0, logGrowth{}
 	if leaderID != raft.None {
 		r.leader = r.members[leaderID-1]
 		r.election.termLeader = r.leader
@@ -162,7 +162,7 @@ func (r *Replica) handleLeaderChange(leaderID uint64) {
 				peer.servingIncarnation = 0
 			}
 		}
-		r.election.campaignCount, r.election.unappliedTickCount = 0, 0
+		r.election.campaignCount, r.election.unappliedTickCount, r.election.lateTickCount = 0, 0, 0
 		r.election.leaseEnd = 0
 		r.consensus.readContext = 0
 		r.consensus.proposedIndex, r.proof.termStartIndex = r.log.last.index, r.log.last.index
@@ -187,11 +187,12 @@ func (r *Replica) stopLeading() {
 }
 
 func (r *Replica) handleHeartbeatTimer() {
+	lateness := r.env.Elapsed() - r.election.timer.at
 	r.setDeadline(&r.election.timer, r.env.Elapsed()+heartbeatInterval, (*Replica).handleHeartbeatTimer)
 	activeCount := 1
 	for _, peer := range r.peers {
 		peer.follower.silentTickCount++
-		if peer.follower.silentTickCount <= maxSilentTickCount {
+		if peer.follower.silentTickCount <= r.getMaxSilentTickCount() {
 			activeCount++
 		}
 		r.checkUpload(peer)
@@ -210,6 +211,8 @@ func (r *Replica) handleHeartbeatTimer() {
 		}
 	}
 	r.checkApplyProgress()
+	r.checkTickLateness(lateness)
+	r.shareRoster()
 	r.reportProvenIndex()
 	r.updateQuorumClock()
 	r.stepLocal(pb.MsgBeat)

@@ -50,6 +50,8 @@ const (
 	frameUnsynchronized
 	// frameOriginalsPresent tells a member with an unverified term that the sender's poll has found enough originals.
 	frameOriginalsPresent
+	// frameRoster has the names of a leader's subscribers.
+	frameRoster
 )
 
 // member is a replica's view of a member of its ledger.
@@ -220,6 +222,8 @@ func (r *Replica) receivePeerFrame(peer *member, frame []byte) error {
 		err = r.receiveRestore(reader)
 	case kind == frameOriginalsPresent:
 		err = r.receiveOriginalsPresent(reader)
+	case kind == frameRoster:
+		err = r.receiveRoster(peer, reader)
 	case kind == frameRunning:
 		peer.servingIncarnation, err = peer.incarnation, reader.Finish()
 		peer.follower.hasReportedRunning = r.leader == r.self

@@ -250,6 +250,7 @@ func (r *Replica) runEvent(handle func()) {
 		r.advanceReads()
 		r.confirmRunningMembers()
 		r.advanceProposer()
+		r.announceLeadership()
 		if !r.hasNestedEvent && !r.node.HasReady() {
 			break
 		}

@@ -1,0 +1,81 @@
+package ledger
+
+import "time"
+
+// A short election timeout would depose the leaders of idle or overloaded ledgers for every stall. It therefore applies
+// only to a busy ledger whose log grows without pauses: there the appends are frequent heartbeats, and silence is rare.
+// The leader and its followers see the same appends, so they need no frame to agree on it.
+const (
+	// The log is steady once it has grown by Config.BusyLogRate for minSteadyDuration, with no gap above maxSteadyGap.
+	minSteadyDuration = 3 * time.Second
+	maxSteadyGap      = 250 * time.Millisecond
+	// shortElectionTimeout exceeds the 360 ms until the heartbeat that follows the last append.
+	shortElectionTimeout = 450 * time.Millisecond
+	shortLeaderLease     = 400 * time.Millisecond
+	shortSilentTickCount = 2
+)
+
+// A leader hands over after maxLateTickCount consecutive heartbeat ticks that are each a whole interval late. If all
+// members are short of CPU that does not help, so it does so in only one term per lateHandoverInterval.
+const (
+	maxLateTickCount     = 5
+	lateHandoverInterval = 30 * time.Second
+)
+
+// logGrowth measures the appends since the last gap.
+type logGrowth struct {
+	startedAt, lastAt time.Duration
+	byteCount         int
+}
+
+func (g *logGrowth) recordAppend(byteCount int, now time.Duration) {
+	if now-g.lastAt > maxSteadyGap {
+		*g = logGrowth{startedAt: now}
+	}
+	g.lastAt, g.byteCount = now, g.byteCount+byteCount
+}
+
+func (r *Replica) isLogSteady() bool {
+	g, now := &r.election.growth, r.env.Elapsed()
+	duration := now - g.startedAt
+	return now-g.lastAt <= maxSteadyGap && duration >= minSteadyDuration &&
+		float64(g.byteCount) >= float64(r.config.BusyLogRate)*duration.Seconds()
+}
+
+func (r *Replica) recordLeaderContact() {
+	e, now := &r.election, r.env.Elapsed()
+	timeout, lease := e.timeout, leaderLease
+	if r.leader != nil && r.isLogSteady() {
+		timeout, lease = shortElectionTimeout+r.getCampaignStagger(), shortLeaderLease
+	}
+	e.campaignAt, e.leaseEnd, e.campaignCount = now+timeout, now+lease, 0
+	if e.campaignAt < e.timer.at {
+		r.scheduleCampaign(timeout)
+	}
+}
+
+// getCampaignStagger returns this follower's delay among those that lose the leader at the same time.
+func (r *Replica) getCampaignStagger() time.Duration {
+	rank := (r.self.index - r.leader.index - 1 + len(r.members)) % len(r.members)
+	return time.Duration(rank) * campaignStagger
+}
+
+// getMaxSilentTickCount returns the number of ticks without a quorum after which this leader steps down, so that its
+// clients look for the successor that the followers have elected by then.
+func (r *Replica) getMaxSilentTickCount() int {
+	if r.isLogSteady() {
+		return shortSilentTickCount
+	}
+	return maxSilentTickCount
+}
+
+// checkTickLateness hands over if this leader's process runs too seldom to serve, and too often to be deposed.
+func (r *Replica) checkTickLateness(lateness time.Duration) {
+	e, now := &r.election, r.env.Elapsed()
+	if e.lateTickCount++; lateness < heartbeatInterval {
+		e.lateTickCount = 0
+	} else if e.lateTickCount%maxLateTickCount == 0 && (e.lateTerm == r.hardState.Term || now >= e.nextLateHandoverAt) {
+		e.lateTerm, e.nextLateHandoverAt = r.hardState.Term, now+lateHandoverInterval
+		r.handOverAfterStall("its process")
+	}
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// startBusyLoad makes the log grow by twice the default Config.BusyLogRate.
+func (g *testGroup) startBusyLoad() (stop func()) {
+	return g.repeat(20*time.Millisecond, func() {
+		if leader := g.findLeader(); leader != nil {
+			g.sentCount++
+			g.submit(leader, fmt.Sprint(g.sentCount, strings.Repeat(" ", 20<<10)))
+		}
+	})
+}
+
+func TestBusyLedgerAndItsAgentsReplaceAHungLeaderInHalfASecond(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		agent, oldLeader := g.startAgent(), g.waitForLeader()
+		g.subscribe(agent)
+		defer g.startBusyLoad()()
+		g.world.RunFor(5*time.Second + time.Duration(seed)*37*time.Millisecond)
+		hasNewLeader, isCutOff := false, seed%2 == 0
+		agent.WatchLeader(func() { hasNewLeader = true })
+		if isCutOff {
+			g.world.Partition(getNames(oldLeader), append(getNames(g.getOthers(oldLeader)...), "agent"))
+		} else {
+			g.world.Pause(oldLeader.name)
+		}
+		g.waitUntil("new leader that the agent knows", 520*time.Millisecond, func() bool { return hasNewLeader })
+		if isCutOff {
+			g.waitUntil("step-down", 200*time.Millisecond, func() bool { return !oldLeader.GetStatus().Leader })
+		}
+	})
+}
+
+func TestOnlyASteadyLogShortensTheElectionTimeout(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 5, nil)
+		leader := g.waitForLeader()
+		term := leader.hardState.Term
+		pauseLeader := func(duration time.Duration) {
+			g.world.Pause(leader.name)
+			g.world.RunFor(duration)
+			g.world.Resume(leader.name)
+		}
+		stopLoad := g.startLoad(20 * time.Millisecond)
+		g.world.RunFor(5 * time.Second)
+		pauseLeader(500 * time.Millisecond)
+		stopLoad()
+		// A short stall announces the longer ones of an overload.
+		stopLoad = g.startBusyLoad()
+		g.world.RunFor(5 * time.Second)
+		for _, duration := range []time.Duration{260 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond} {
+			pauseLeader(duration)
+			g.world.RunFor(2 * time.Second)
+		}
+		g.world.RunFor(5*time.Second + time.Duration(seed)*37*time.Millisecond)
+		stopLoad()
+		if g.world.RunFor(2 * time.Second); g.findLeader() != leader || leader.hardState.Term != term {
+			t.Fatalf("the term has changed from %d to %d", term, leader.hardState.Term)
+		}
+	})
+}
+
+// stopIntermittently lets replica run for 50 ms in each 500 ms.
+func (g *testGroup) stopIntermittently(replica *testReplica) (stop func()) {
+	return g.repeat(500*time.Millisecond, func() {
+		g.world.Pause(replica.name)
+		g.world.After(450*time.Millisecond, func() { g.world.Resume(replica.name) })
+	})
+}
+
+func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		g := newTestGroup(t, seed, 4+int(seed%4), nil)
+		oldLeader := g.waitForLeader()
+		if seed%2 == 0 {
+			defer g.startLoad(20 * time.Millisecond)()
+		}
+		g.world.RunFor(time.Second + time.Duration(seed)*37*time.Millisecond)
+		defer g.stopIntermittently(oldLeader)()
+		g.waitUntil("other leader", 4*time.Second, func() bool { return g.findLeader() != nil && g.findLeader() != oldLeader })
+	})
+}
+
+func TestLedgerWhoseMembersAreAllShortOfCPUSeldomHandsOver(t *testing.T) {
+	g := newTestGroup(t, 1, 4, nil)
+	term := g.waitForLeader().hardState.Term
+	for _, replica := range g.replicas {
+		defer g.stopIntermittently(replica)()
+	}
+	g.world.RunFor(lateHandoverInterval)
+	if changeCount := g.waitForLeader().hardState.Term - term; changeCount > uint64(len(g.replicas)) {
+		t.Fatalf("the leader has changed %d times, expected at most once per member", changeCount)
+	}
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// An agent notices a hung leader only after a second. A leader with a steady log therefore gives its followers the names
+// of its subscribers, to which its successor announces itself. A missing name costs that agent the second.
+
+// rosterTickCount is the number of heartbeat ticks between two rosters.
+const rosterTickCount = 5
+
+func (r *Replica) shareRoster() {
+	if r.election.tickCount%rosterTickCount != 0 || !r.isLogSteady() {
+		return
+	}
+	var names []byte
+	for _, agent := range r.subscribers {
+		names = wire.AppendBytes(names, agent.name)
+	}
+	for _, peer := range r.peers {
+		r.env.Send(peer.name, append(r.startPeerFrame(peer, frameRoster, len(names)), names...))
+	}
+}
+
+func (r *Replica) receiveRoster(peer *member, reader *wire.Reader) error {
+	var names []string
+	for reader.Remaining() > 0 && reader.Err() == nil && len(names) < maxSubscriberCount {
+		names = append(names, reader.String(ir.MaxNameSize))
+	}
+	err := reader.Finish()
+	if err == nil && peer == r.leader {
+		r.election.roster = names
+	}
+	return err
+}
+
+// announceLeadership sends the status to the last roster once this replica leads and serves.
+func (r *Replica) announceLeadership() {
+	if len(r.election.roster) == 0 || !r.isLeading() {
+		return
+	}
+	for _, name := range r.election.roster {
+		r.env.Send(name, r.encodeStatus())
+	}
+	r.election.roster = nil
+}
