@@ -88,13 +88,14 @@ linters:
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/routegroup, desc: only the source retries }
             - { pkg: github.com/fallowmere/hopgate/internal/gateway/source, desc: the two ends of a stream share only streamrules }
         row4:
-          files: ["!$test", "**/internal/{atomicfile,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
+          files: ["!$test", "**/internal/{atomicfile,fileid,keys,ledger,monotonic,netdir,probe,storage,timeutil,transport}/**"]
           list-mode: lax
           allow:
             - github.com/fallowmere/hopgate/app$
             - github.com/fallowmere/hopgate/event
             - github.com/fallowmere/hopgate/internal/actor$
             - github.com/fallowmere/hopgate/internal/atomicfile
+            - github.com/fallowmere/hopgate/internal/fileid
             - github.com/fallowmere/hopgate/internal/jsontree
             - github.com/fallowmere/hopgate/internal/keys
             - github.com/fallowmere/hopgate/internal/ledger
@@ -127,6 +128,7 @@ linters:
             - github.com/fallowmere/hopgate/internal/api
             - github.com/fallowmere/hopgate/internal/archive
             - github.com/fallowmere/hopgate/internal/atomicfile
+            - github.com/fallowmere/hopgate/internal/fileid
             - github.com/fallowmere/hopgate/internal/explorer
             - github.com/fallowmere/hopgate/internal/health
             - github.com/fallowmere/hopgate/internal/gateway$

@@ -38,14 +38,7 @@ The cost of the range: its logs beat every original's. So a poll that finds enou
 - A poll is no snapshot. A slow member combined the copies' answers from before the restore with one log from after it (18 of 800 seeds). A poll with too few originals now counts only if the one before it had a floor of the same history.
 
 **A restore is used once.** The first design let any known restore release the copies. But an operator who restores, finds that the backup was the wrong one, and copies another, starts with the same revision.
-`DIR/run/NAME.incarnation.N` therefore records each incarnation that the replica has applied. It was first one file with the highest number. `rsync -a` of an older network directory overwrote that and kept the newer revision, and the ledger served under a used restore.
-A host that has lost `run/` still does (`TestKnownIssueNewHostsUseARestoreAgain`), because its files equal those of the first start after the restore. Three fixes were considered and not built:
-
-| Option | Verdict |
-|---|---|
-| Compare the copy's birth time with the revision's time | It depends on two hosts' clocks, and refuses a backup that is copied in after `ledger restore` |
-| A flag of `up` that releases the copies | Sound, but it breaks the restore procedure of 635ed7f |
-| Serve only once a witness has stored that the incarnation has begun | Sound while one witness keeps its disks. It needs a new transaction |
+So the restore also has a permit, which works once: [restore-permit.md](restore-permit.md).
 
 **A directory that is replaced under its replica.** The first design wrote a new `ORIGIN` by path at each commit and stop. So `rm`, `cp -a`, `down`, `up` turned the copies into originals, and the ledger reused an ID, with `cp -a`, `tar` and `rsync --delete`.
 The replica now compares the file with the one that it last read or wrote, and stops if they differ. Marking the directory as a copy and continuing is not enough: the process acknowledges entries into unlinked files, and clears the mark once it is current.
@@ -58,15 +51,3 @@ Setting the data aside on that frame would be shorter, but a late frame could th
 ## What remains
 
 A volume snapshot, and a directory that is renamed away and back, keep their identity. `up --await-restore` marks them. Without it the witnesses are the only check: `TestKnownIssueVolumeSnapshotsOfEveryLedgerReuseIDs`.
-
-## A restore permit, built and taken out
-
-Commit dcd2603 ends `NewHostsUseARestoreAgain`: a restore releases copies only with a permit that the replica consumes and that no copy preserves. Other directories
-than that of `ledger restore` get it from `up --restored`. Its version of this file has the design. The next commit reverts it, because nobody else had tested it and these points were open:
-
-- `TestNewHostsWithoutTheRevisionDoNotUseARestoreAgain` passes without the check in `enterIncarnation`, and neither the simulator nor the virtual network consumes a permit.
-- Followers that are killed before they apply the first block keep their permits, although the leader has served (by reading).
-- `hopgate run` has no such flag, so a restore under systemd takes an `up` and a `down`.
-- An operator who omits the flag is sent to `--force-recovery`, and `health` cannot tell that wait from any other.
-
-No permit fixes a copy of the network directory from before its first `up`: a directory that is moved to its host after `init` has the same files, and must start.

@@ -41,7 +41,8 @@ var procedures = map[string]procedure{
 	ProfilePath:       {role: registry.ClientAdministrator}, // A profile can stop every goroutine.
 	netdir.ClockPath:  {role: registry.ClientWriter},        // Its handler refuses all but netdir.OperatorTool.
 
-	netdir.SkipWitnessPath: {role: registry.ClientWriter}, // So does this one.
+	netdir.SkipWitnessPath:   {role: registry.ClientWriter}, // So do these.
+	netdir.FinishRestorePath: {role: registry.ClientWriter},
 
 	rpc.LedgerServiceGetOverviewProcedure:      {role: registry.ClientMonitor},
 	rpc.LedgerServiceGetReplicaStatusProcedure: {role: registry.ClientMonitor},

@@ -22,9 +22,10 @@ var errDiverged = errors.New("state_diverged")
 func DescribeCopiedDisks(ledgers []string) string {
 	names := strings.Join(ledgers, " ")
 	return "most replicas of " + strings.Join(ledgers, ", ") + " started on copies of their disks, so final blocks may " +
-		"be lost. Run `hopgate down " + names + "`, `hopgate ledger restore " + names + "` and `hopgate up " + names +
-		"`. Only if a ledger has not run since its disks were copied, as after a move, omit its restore and start it " +
-		"with --force-recovery"
+		"be lost. If you have just restored them, run `hopgate ledger finish-restore " + names + "` in the directory " +
+		"of that command. Otherwise run `hopgate down " + names + "`, `hopgate ledger restore " + names + "` and " +
+		"`hopgate up " + names + "`. Only if a ledger has not run since its disks were copied, as after a move, omit " +
+		"its restore and start it with --force-recovery"
 }
 
 // DescribeDivergence says why ledgers do not serve, and how to continue.
@@ -33,8 +34,10 @@ func DescribeDivergence(ledgers []string) string {
 		"`hopgate health` shows the remedy"
 }
 
+// awaitsRestore asks the leader, because a follower learns only later that the leader had a restore permit.
 func awaitsRestore(replicas []netdir.ReplicaStatus) bool {
-	return slices.ContainsFunc(replicas, func(status netdir.ReplicaStatus) bool { return status.AwaitsRestore })
+	leader := findNewestLeader(replicas)
+	return leader != nil && leader.AwaitsRestore
 }
 
 func awaitsClockSync(replicas []netdir.ReplicaStatus) bool {

@@ -15,11 +15,19 @@ func (d *diagnosis) awaitsRestore(record *registry.Ledger) bool {
 // explainCopiedDisks returns the problem of a ledger with too few original disks. All such ledgers need one restore,
 // because none of them takes the revision of another's.
 func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
-	var copied []string
+	var copied, restored []string
 	for _, other := range d.Registry.Records().Ledgers {
-		if d.awaitsRestore(&other) {
+		switch {
+		case !d.awaitsRestore(&other):
+		case slices.Contains(d.PermittedLedgers, other.Name):
+			restored = append(restored, other.Name)
+		default:
 			copied = append(copied, other.Name)
 		}
+	}
+	if slices.Contains(restored, record.Name) {
+		return newProblem(CauseRestorePending, "%s was restored on other hosts, and waits for this directory's permit",
+			record.Name).setRemedy("run %s", "ledger finish-restore "+strings.Join(restored, " "))
 	}
 	reason := "most replicas of " + record.Name + " started on copies of their disks, so final blocks may be lost"
 	if problem := d.diagnoseBlockedRestore(copied); problem != nil {
@@ -27,7 +35,8 @@ func (d *diagnosis) explainCopiedDisks(record *registry.Ledger) *Problem {
 		return problem.addPrefix("%s; ", reason)
 	}
 	names := strings.Join(copied, " ")
-	return newProblem(CauseDiskCopied, "%s", reason).setRemedy("run %s; run %s; on several hosts, then copy revisions/ "+
-		"to the restored replicas' hosts; run %s. Only if a ledger has not run since its disks were copied, as after a "+
-		"move, omit its restore and start it with --force-recovery", "down "+names, "ledger restore "+names, "up "+names)
+	return newProblem(CauseDiskCopied, "%s", reason).setRemedy("if you have just restored it from another directory, "+
+		"repeat this command there. Otherwise run %s; run %s, and follow what it prints for other hosts; run %s. Only if a "+
+		"ledger has not run since its disks were copied, as after a move, omit its restore and start it with --force-recovery",
+		"down "+names, "ledger restore "+names, "up "+names)
 }

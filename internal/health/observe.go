@@ -41,6 +41,8 @@ type Observation struct {
 	Window    time.Duration
 	Ledgers   map[string]LedgerObservation
 	Processes map[string]ProcessObservation
+	// PermittedLedgers names the ledgers for which the directory has an unused restore permit.
+	PermittedLedgers []string
 }
 
 // LedgerObservation is what a ledger's API answered. Overview is nil if Err is set.
@@ -82,6 +84,11 @@ func NewObserver(directory netdir.Directory, network *client.Client) (*Observer,
 // ObserveNetwork observes every ledger and process once.
 func (o *Observer) ObserveNetwork(ctx context.Context, window time.Duration) Observation {
 	observed := Observation{Registry: o.Client.RefreshRegistry(ctx), Time: time.Now(), Window: window}
+	for _, record := range observed.Registry.Records().Ledgers { // First, because a leader may consume a permit meanwhile.
+		if o.directory.HasRestorePermit(record.Name, record.Incarnation) {
+			observed.PermittedLedgers = append(observed.PermittedLedgers, record.Name)
+		}
+	}
 	var group sync.WaitGroup
 	group.Go(func() { observed.Processes = o.observeProcesses(ctx) })
 	observed.Ledgers = collectByName(observed.Registry.Records().Ledgers, ledgerConcurrency,

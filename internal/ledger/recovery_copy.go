@@ -1,13 +1,16 @@
 package ledger
 
-import "github.com/fallowmere/hopgate/internal/wire"
+import (
+	"github.com/fallowmere/hopgate/internal/wire"
+	"github.com/fallowmere/hopgate/ir"
+)
 
 // A copy of a disk may lack entries that its replica has acknowledged. An original is a disk that is neither a copy
 // nor empty. A committed entry is on a majority, so a poll with more than members - majority originals has seen it.
 //
 // A group with fewer originals continues in an unverified term: one in the upper half of its history's range. A leader
 // of such a term never serves. Raft stores the term and spreads it, so the state survives restarts and elections. Only
-// a restore or a forced recovery ends it, because only they start another history.
+// a forced recovery or the permit of a restore ends it, because only they start another history.
 
 const unverifiedTermOffset = historySpan / 2
 
@@ -15,6 +18,15 @@ func isUnverifiedTerm(term uint64) bool { return term%historySpan >= unverifiedT
 
 // awaitsRestore reports whether the replica's group may have lost committed entries to copies of its disks.
 func (r *Replica) awaitsRestore() bool { return isUnverifiedTerm(r.hardState.Term) }
+
+// needsRestorePermit is awaitsRestore, unless the replica has yet to apply a restore that it knows of.
+func (r *Replica) needsRestorePermit() bool {
+	if !r.awaitsRestore() {
+		return false
+	}
+	applied, known := r.getIncarnations()
+	return applied >= known
+}
 
 // hasEnoughOriginals reports whether the poll's originals intersect every majority.
 func (r *Replica) hasEnoughOriginals() bool {
@@ -84,17 +96,16 @@ func (r *Replica) hasCurrentPeer() bool {
 
 // selectCopyTerm returns the term at which to join after a poll with term and floor that has too few originals.
 func (r *Replica) selectCopyTerm(term uint64, floor logPosition) uint64 {
-	// A restore that this replica has applied on another disk does not cover the blocks that followed it.
-	usedTerm := max(floor.term, r.config.AppliedIncarnation.GetOffset())
-	if getHistory(term) > getHistory(usedTerm) && !isUnverifiedTerm(term) {
-		return term // A restore or a forced recovery has started a history that has no entry yet.
+	history := getHistory(term)
+	// The term of truncateForRestore shows only that a replica knows of the restore, which may have served before.
+	if history > getHistory(floor.term) && !isUnverifiedTerm(term) && term%ir.IncarnationSpan != 0 {
+		return term // A leader or a forced recovery has started a history that has no entry yet.
 	}
-	history := getHistory(max(term, usedTerm))
 	if r.config.ForceRecovery && !r.recovery.isDiskReset {
 		return (history + 1) * historySpan
 	}
 	r.env.Logger().Warn("too few replicas have their original disks, so final blocks may be lost; the ledger does not "+
-		"serve until it is restored or forced to recover", "ledger", r.config.Ledger)
+		"serve until a restore is finished or its recovery is forced", "ledger", r.config.Ledger)
 	return max(term, history*historySpan+unverifiedTermOffset)
 }
 

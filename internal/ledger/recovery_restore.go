@@ -94,7 +94,11 @@ func (r *Replica) truncateForRestore(restoreTerm, lastIndex uint64) {
 	r.env.Logger().Info("dropping the entries that are not known to be committed, because the ledger is restored",
 		"ledger", r.config.Ledger, "entry_count", r.log.last.index-lastIndex)
 	lastIndex = min(lastIndex, r.getLastIssuedIndex())
+	isUnverified := r.awaitsRestore()
 	r.restartIncarnation(r.recovery.isDiskReset, func() {
+		if isUnverified { // restoreTerm replaces the term that keeps this disk from counting as an original.
+			checkError(r.config.Disk.MarkCopy())
+		}
 		checkError(r.config.Disk.Log().Truncate(storage.HardState{Term: restoreTerm, Commit: lastIndex}, lastIndex))
 		checkError(r.config.Disk.ReloadState())
 	})

@@ -98,6 +98,8 @@ type Status struct {
 	Digests          DigestStatus
 	// AwaitsRestore is set on a current replica of a group that has started with too few original disks.
 	AwaitsRestore bool
+	// Incarnation is the last restore that a current replica has applied.
+	Incarnation ir.Incarnation
 	Counters
 }
 
@@ -109,7 +111,10 @@ func (r *Replica) GetStatus() Status {
 		ApplyLag: ir.Duration(r.getReportedLag().Milliseconds()), UncommittedBytes: r.proposer.uncommittedBytes,
 		PendingBytes: r.pipeline.pendingBytes, SubscriberCount: len(r.subscribers), Counters: r.counters,
 		AcceptsRevisions: r.proposer.witnesses.acceptsRevisions(), Digests: r.getDigestStatus(),
-		AwaitsRestore: r.isServing() && r.awaitsRestore(),
+		AwaitsRestore: r.isServing() && r.needsRestorePermit(),
+	}
+	if !status.Recovering {
+		status.Incarnation, _ = r.getIncarnations()
 	}
 	switch {
 	case status.Recovering:

@@ -242,7 +242,7 @@ func (r *Replica) ListBlockers() []Blocker {
 	if !p.isWaiting() {
 		return nil
 	}
-	if r.awaitsRestore() {
+	if r.needsRestorePermit() {
 		return slices.Insert(p.listBlockers(), 0, Blocker{Ledger: r.config.Ledger, Reason: BlockCopy})
 	}
 	return p.listBlockers()

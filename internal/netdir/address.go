@@ -20,6 +20,8 @@ type ReplicaStatus struct {
 	Name   string `json:"name"`
 	PID    int    `json:"pid"`
 	Leader bool   `json:"leader"`
+	// IsElected is set on a leader even if it does not serve.
+	IsElected bool `json:"elected,omitempty"`
 	// State is the replica's part in the consensus, such as "follower" or "recovering".
 	State  string `json:"state"`
 	Term   uint64 `json:"term"`
@@ -38,6 +40,8 @@ type ReplicaStatus struct {
 	AwaitsClockSync bool `json:"awaits_clock_sync,omitempty"`
 	// AwaitsRestore is set while the ledger does not serve because it has too few original disks.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// Incarnation is the last restore that a current replica has applied.
+	Incarnation ir.Incarnation `json:"incarnation,omitempty"`
 	// IsDiverged is set while the replica does not serve because no majority has its state.
 	IsDiverged bool `json:"diverged,omitempty"`
 }

@@ -50,9 +50,6 @@ type Config struct {
 // node is what all roles share.
 type node struct {
 	Config
-	// appliedIncarnation is a replica's saved ledger.Config.AppliedIncarnation.
-	appliedIncarnation ir.Incarnation
-
 	process     *registry.Process
 	logger      *slog.Logger
 	lock        *netdir.Lock

@@ -36,9 +36,6 @@ func (n *node) runReplica(ctx context.Context, limits resources) (err error) {
 	if record == nil {
 		return ir.Errorf(ir.CodeInvalidArgument, "replica %s is a validator of no ledger", n.Name)
 	}
-	if n.appliedIncarnation, err = n.Directory.LoadAppliedIncarnation(n.Name); err != nil {
-		return err
-	}
 	disk, err := n.openDisk(record.ID, limits)
 	if err != nil {
 		return err
@@ -101,7 +98,7 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FinalityDelay: record.FinalityDelay, BlockInterval: record.BlockInterval,
 		SavedTime: savedTime, AwaitsClockSync: awaitsClockSync,
 		Disk: disk, Keyring: n.Directory.GetProcessKeyring(n.Name), Verifier: n.signatures, ForceRecovery: n.ForceRecovery,
-		LostReplicas: n.LostReplicas, AppliedIncarnation: n.appliedIncarnation,
+		LostReplicas: n.LostReplicas, ConsumeRestorePermit: n.newPermitConsumer(record.Name),
 		Open: func(store statemachine.Store) (statemachine.Machine, error) {
 			machine, err := n.openGateway(record.ID, current, store)
 			if err != nil {
@@ -113,7 +110,6 @@ func (n *node) newReplica(env actor.Environment, record *registry.Ledger, disk s
 		FindOrigin: func(transaction []byte) (stage.Origin, bool) { return stage.FindOrigin(n.newest.Load(), transaction) },
 		OnBlock: func(machine statemachine.Machine) {
 			n.observeRegistry(machine.(inspect.Gateway).GetRegistry())
-			n.recordIncarnation(record.ID, machine.(inspect.Gateway))
 		},
 	})
 }
@@ -146,7 +142,7 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			Term: status.Term, Height: status.AppliedHeight, RulesVersion: registry.RulesVersion, Applications: applicationNames,
 			ApplicationVersions: app.GetVersionRanges(n.Applications), MinRulesVersion: registry.MinRulesVersion,
 			AwaitedWitness: witness, AwaitsRestore: status.AwaitsRestore, AwaitsClockSync: awaitsClockSync,
-			IsDiverged: status.Digests.DisputedHeight > 0,
+			IsDiverged: status.Digests.DisputedHeight > 0, Incarnation: status.Incarnation, IsElected: status.LeaderName == n.Name,
 		})
 	})
 	return api.NewServer(api.Config{
@@ -161,14 +157,15 @@ func (n *node) newAPIServer(id ir.LedgerID, replica *ledger.Replica) api.Server 
 			}),
 		},
 		Handlers: map[string]http.Handler{
-			"GET " + api.MetricsPath:         metrics.NewHandler(metricsConfig),
-			"GET " + stage.Path:              metrics.NewStageHandler(metricsConfig),
-			"GET " + netdir.StatusPath:       serveStatus,
-			"POST " + netdir.ClockPath:       n.newClockHandler(replica),
-			"POST " + netdir.SkipWitnessPath: n.newSkipWitnessHandler(replica),
-			api.ProfilePath:                  http.HandlerFunc(pprof.Index),
-			api.ProfilePath + "profile":      http.HandlerFunc(pprof.Profile),
-			api.ProfilePath + "trace":        http.HandlerFunc(pprof.Trace),
+			"GET " + api.MetricsPath:           metrics.NewHandler(metricsConfig),
+			"GET " + stage.Path:                metrics.NewStageHandler(metricsConfig),
+			"GET " + netdir.StatusPath:         serveStatus,
+			"POST " + netdir.ClockPath:         n.newClockHandler(replica),
+			"POST " + netdir.SkipWitnessPath:   n.newSkipWitnessHandler(replica),
+			"POST " + netdir.FinishRestorePath: n.newFinishRestoreHandler(replica),
+			api.ProfilePath:                    http.HandlerFunc(pprof.Index),
+			api.ProfilePath + "profile":        http.HandlerFunc(pprof.Profile),
+			api.ProfilePath + "trace":          http.HandlerFunc(pprof.Trace),
 		},
 	}, n.credentials.ServerConfig())
 }

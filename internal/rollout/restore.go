@@ -2,11 +2,42 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fallowmere/hopgate/ir"
 	"github.com/fallowmere/hopgate/registry"
 )
+
+// RestoreLedgers starts the next incarnation of Config.RestoredLedgers, and returns their records. It leaves their
+// restore permits in the directory.
+func (o *Operator) RestoreLedgers(ctx context.Context) ([]registry.Ledger, error) {
+	names := slices.Compact(slices.Sorted(slices.Values(o.RestoredLedgers)))
+	ids, err := o.current.ResolveLedgers(names)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.ActivateRulesForRestore(ctx); err != nil {
+		return nil, err
+	}
+	var changes registry.Records
+	for _, id := range ids {
+		restored := *o.current.GetLedger(id)
+		restored.Incarnation++
+		changes.Ledgers = append(changes.Ledgers, restored)
+	}
+	savePermits := func() (err error) {
+		for _, restored := range changes.Ledgers {
+			err = errors.Join(err, o.Directory.SaveRestorePermit(restored.Name, restored.Incarnation))
+		}
+		return err
+	}
+	if err := o.saveRevision(ctx, "restore ledger "+strings.Join(names, ", "), changes, savePermits); err != nil {
+		return nil, err
+	}
+	return changes.Ledgers, o.install(ctx)
+}
 
 // IsOffline reports whether the change restores every ledger while all are down. No ledger can order its revision, so
 // it is only saved in the directory.

@@ -93,6 +93,34 @@ func TestRunningCopiesGetTheirRestoreFromAWitness(t *testing.T) {
 	}
 }
 
+// The replicas have waited, so their disks have lost the mark of a copy, when they learn of the restore.
+func TestWaitingCopiesNeedThePermitOfTheirRestore(t *testing.T) {
+	for _, isKnownAtStart := range []bool{false, true} {
+		t.Run(fmt.Sprint("isKnownAtStart=", isKnownAtStart), func(t *testing.T) {
+			t.Parallel()
+			n, _, _ := startCopiedAlpha(t)
+			n.lacksPermit = true
+			n.powerOff(n.listReplicas(alpha))
+			n.signRestore(beta)
+			for _, name := range n.listReplicas(alpha) {
+				if isKnownAtStart {
+					n.SetRegistry(name, n.current)
+				}
+			}
+			n.startAll(n.listReplicas(alpha))
+			n.requireAwaitedRestore(alpha, 20*time.Second)
+			name, _ := n.findWaitingLeader(alpha)
+			n.World.Post(name, func() { n.GetReplica(name).FinishRestore(2) })
+			n.requireAwaitedRestore(alpha, 20*time.Second)
+			n.World.Post(name, func() { n.GetReplica(name).FinishRestore(1) })
+			n.waitForLeader(alpha)
+			if id := n.saveMessage(alpha, "other"); id.Sequence != ir.IncarnationSpan+1 {
+				t.Fatalf("the first message after the restore is %v, expected the first of incarnation 1", id)
+			}
+		})
+	}
+}
+
 func TestCopiesOrderNoRevisionForTheRestoreOfAnotherLedger(t *testing.T) {
 	t.Parallel()
 	n, _, _ := startCopiedAlpha(t)
@@ -119,7 +147,6 @@ func TestCopiesNeedAnotherRestoreAfterTheirFirstHasServed(t *testing.T) {
 		if id := n.saveMessage(alpha, "other"); id.Sequence != expected.GetOffset()+1 {
 			t.Fatalf("the first message is %v, expected the first of incarnation %d", id, expected)
 		}
-		n.appliedIncarnation = expected
 		n.restartFrom(toFileCopies(disks))
 		n.requireAwaitedRestore(alpha, 20*time.Second)
 	}

@@ -134,7 +134,8 @@ func TestRemedyOfHealthEndsTheForkOfAnOmittedHandover(t *testing.T) {
 	second.MustRun("ledger", "restore", "a", "--timeout", "3s")
 	first.RequireNoError(os.RemoveAll(first.Directory.GetRevisionsDirectory()))
 	first.RequireNoError(os.CopyFS(first.Directory.GetRevisionsDirectory(), os.DirFS(second.Directory.GetRevisionsDirectory())))
-	first.MustRun("up", "a", "relayer-1", "relayer-2")
+	first.Run("up", "a", "relayer-1", "relayer-2", "--timeout", "1s") // a does not become ready.
+	second.MustRun("ledger", "finish-restore", "a")
 	second.MustRun("registry", "rotate-operator")
 	sendMessage(first)
 	if report := second.Run("health").Stdout; strings.Contains(report, "forked") {

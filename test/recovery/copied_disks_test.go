@@ -75,14 +75,14 @@ func TestCopyOfAWholeNetworkServesOnlyAfterARestore(t *testing.T) {
 }
 
 // loseRestoredMessage restores a from a new backup, saves the message expected, of which b gets nothing, and returns to
-// that backup. It copies run/ to outputDirectory before the restore.
+// that backup. It copies run/ to outputDirectory before the first start.
 func (f *fixture) loseRestoredMessage(expected, outputDirectory string) {
 	f.t.Helper()
 	f.backupDirectory = f.t.TempDir()
 	f.backUpDisks()
 	f.rollBackDisks()
-	f.copyTree(f.getRunDirectory(), outputDirectory)
 	f.runCommand("ledger restore a")
+	f.copyTree(f.getRunDirectory(), outputDirectory)
 	f.runCommand("down", f.LoadRegistry().GetLedgerByName("a").Relayers...)
 	f.runCommand("up a")
 	f.requireNextID(expected)
@@ -100,29 +100,12 @@ func TestBackupThatWasRestoredBeforeNeedsAnotherRestore(t *testing.T) {
 	f.applyCopyRemedy()
 	f.requireNextID("a/b/inbox/20000000000001")
 
-	// A tool that deletes no file keeps the newest revision, so it must keep the record of that restore's use too.
+	// A tool that deletes no file keeps the newest revision, and brings back the permit of that restore.
 	runBackup := t.TempDir()
 	f.requireExecution()
 	f.loseRestoredMessage("a/b/inbox/30000000000001", runBackup)
 	f.copyTree(runBackup, f.getRunDirectory())
 	f.requireFailure("`hopgate ledger restore a`", "up")
-}
-
-// Every file is as at the first start after the restore.
-func TestKnownIssueNewHostsUseARestoreAgain(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t)
-	f.requireExecution()
-	const lost = "a/b/inbox/10000000000001"
-	f.loseRestoredMessage(lost, t.TempDir())
-	paths, err := filepath.Glob(filepath.Join(f.getRunDirectory(), "a-r*"))
-	f.RequireNoError(err)
-	for _, path := range paths {
-		f.RequireNoError(os.Remove(path))
-	}
-	f.runCommand("up a")
-	id := strings.TrimSpace(f.Run("send", "--from", "a", "--to", "b", "--payload", "next").Stdout)
-	knownissue.Expect(t, id == lost, "copies on hosts without run/ serve under a restore that has served before")
 }
 
 func TestMovedLedgerServesAfterAForcedRecovery(t *testing.T) {

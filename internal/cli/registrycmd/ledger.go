@@ -34,7 +34,7 @@ func newLedgerCommand(c *command.Context) *cobra.Command {
 		newLedgerSetCommand(c),
 		newAcceptClockCommand(c),
 		newSkipWitnessCommand(c),
-		newLedgerRestoreCommand(c),
+		newLedgerRestoreCommand(c), newFinishRestoreCommand(c),
 		newLedgerLossesCommand(c), newLedgerReconcileCommand(c),
 	)
 }

@@ -21,42 +21,27 @@ import (
 
 const (
 	restoreCommandName  = "restore"
+	restoreTimeout      = time.Minute
 	restoreSkipInterval = 500 * time.Millisecond
 )
 
 func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 	restore := func(ctx context.Context, operator *rollout.Operator, arguments []string) error {
-		names := slices.Compact(slices.Sorted(slices.Values(arguments)))
-		ids, err := operator.Registry().ResolveLedgers(names)
+		ledgers, err := operator.RestoreLedgers(ctx)
 		if err != nil {
 			return err
 		}
-		if err := operator.ActivateRulesForRestore(ctx); err != nil {
-			return err
-		}
-		var changes registry.Records
-		for _, id := range ids {
-			restored := *operator.Registry().GetLedger(id)
-			restored.Incarnation++
-			changes.Ledgers = append(changes.Ledgers, restored)
-		}
-		if err := operator.Revise(ctx, "restore ledger "+strings.Join(names, ", "), changes); err != nil {
-			return err
-		}
-		for _, restored := range changes.Ledgers {
+		for _, restored := range ledgers {
 			c.Logf("Ledger %[1]s continues as incarnation %[2]d, with sequences above %[3]d. "+
 				"`hopgate ledger losses %[1]s` lists the messages to reconcile. It refuses ordered sends and "+
 				"unknown idempotency keys until `hopgate ledger reconcile %[1]s`.",
 				restored.Name, restored.Incarnation, restored.Incarnation.GetOffset())
 		}
 		if operator.IsOffline() {
-			c.Logf("No ledger runs, so only %s has this revision. If the replicas run from other directories, copy "+
-				"its revisions directory into each BEFORE you start them, or they serve the old incarnation.",
-				c.Directory)
-		} else {
-			c.Logf("If the replicas run from other directories, copy the revisions directory of %s into each before "+
-				"you start them. Otherwise they learn of the restore in time only if another ledger answers.", c.Directory)
+			c.Logf("No ledger runs, so only %s has this revision.", c.Directory)
 		}
+		c.Logf("If the replicas run from other directories, copy the revisions directory of %s into each BEFORE you "+
+			"start them, and then run `hopgate ledger finish-restore %s` here.", c.Directory, strings.Join(arguments, " "))
 		return nil
 	}
 	restoreCommand := newChangeCommand(c, restoreCommandName+" LEDGER...",
@@ -71,6 +56,26 @@ func newLedgerRestoreCommand(c *command.Context) *cobra.Command {
 		return runChange(running, names)
 	}
 	return restoreCommand
+}
+
+func newFinishRestoreCommand(c *command.Context) *cobra.Command {
+	finish := &cobra.Command{
+		Use: "finish-restore LEDGER...", Short: "Let restored ledgers serve whose replicas run from other directories",
+		Args: cobra.MinimumNArgs(1),
+	}
+	timeout := finish.Flags().Duration("timeout", restoreTimeout, "time to wait for the ledgers' leaders")
+	finish.RunE = func(running *cobra.Command, names []string) error {
+		if err := checkTimeout(*timeout); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(running.Context(), *timeout)
+		defer cancel()
+		if err := deploy.FinishRestores(ctx, c.Directory, names); err != nil {
+			return err
+		}
+		return c.Print(map[string]any{"ledgers": names}, "No longer waiting for a restore: %s.", strings.Join(names, ", "))
+	}
+	return finish
 }
 
 // skipRestoredWitnesses lets the other ledgers serve without those in names until ctx ends. The restore needs them,

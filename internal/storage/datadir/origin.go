@@ -9,16 +9,14 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
+	"github.com/fallowmere/hopgate/internal/fileid"
 	"github.com/fallowmere/hopgate/internal/storage"
 	"github.com/fallowmere/hopgate/internal/storage/diskfile"
 )
 
 const (
 	originName = "ORIGIN"
-	// originFormat is the content of that file: its own fileIdentity.
-	originFormat = "%d %d\n"
 	// originSizeCount is the number of sizes through which padding takes successive files, and the smallest of them.
 	// rsync would skip a file with the backup's size that was written in the same second.
 	originSizeCount = 64
@@ -27,30 +25,17 @@ const (
 var errReplaced = errors.New("the data directory was replaced or deleted while the replica was running; " +
 	"stop a replica before you copy a backup into its directory")
 
-// fileIdentity is what a copy of a file does not preserve, and a rename, chown, chmod or remount does.
-type fileIdentity struct {
-	inode uint64
-	// birthTime is in Unix nanoseconds, or 0 if unavailable. It distinguishes the files that reuse an inode number.
-	birthTime int64
-}
-
-func (i fileIdentity) matches(other fileIdentity) bool {
-	return i.inode == other.inode && (i.birthTime == other.birthTime || i.birthTime == 0 || other.birthTime == 0)
-}
-
 // originVersion is one instance of the file with its content. The zero value is a missing file.
 type originVersion struct {
 	exists   bool
-	identity fileIdentity
+	identity fileid.Identity
 	content  string
 }
 
 // isCopy reports whether the content is anything but the file's own identity. A directory without the file, as earlier
 // releases leave it, counts as an original.
 func (v originVersion) isCopy() bool {
-	var stored fileIdentity
-	_, syntaxErr := fmt.Sscanf(v.content, originFormat, &stored.inode, &stored.birthTime)
-	return v.exists && (syntaxErr != nil || !stored.matches(v.identity))
+	return v.exists && !v.identity.Matches(v.content)
 }
 
 func readOriginVersion(fs vfs.FS, path string) (originVersion, error) {
@@ -68,7 +53,7 @@ func readOriginVersion(fs vfs.FS, path string) (originVersion, error) {
 
 // originFile tells a data directory from its copies. The file contains its own identity, so a new file with that
 // content does not match. An original replaces the file at each Open, state commit and Close, so an earlier content that
-// is written into the existing file does not match either. A copy keeps the mismatch until clearCopy.
+// is written into the existing file does not match either. A copy keeps the mismatch until ClearCopy.
 type originFile struct {
 	fs   vfs.FS
 	path string
@@ -108,13 +93,13 @@ func (o *originFile) renew() error {
 	return o.replaceFile()
 }
 
-func (o *originFile) clearCopy() error {
+func (o *originFile) setIsCopy(isCopy bool) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if !o.isCopy {
+	if o.isCopy == isCopy {
 		return nil
 	}
-	o.isCopy = false
+	o.isCopy = isCopy
 	return o.replaceFile()
 }
 
@@ -157,23 +142,22 @@ func (o *originFile) writeIdentity(file vfs.File) error {
 	identity, err := readFileIdentity(file)
 	if err == nil && !o.isCopy {
 		size := originSizeCount + (len(o.version.content)+1)%originSizeCount
-		_, err = fmt.Fprintf(file, "%-*s", size, fmt.Sprintf(originFormat, identity.inode, identity.birthTime))
+		_, err = fmt.Fprintf(file, "%-*s", size, identity)
 	}
 	return err
 }
 
 // readFileIdentity returns the zero value for a file in memory.
-func readFileIdentity(file vfs.File) (fileIdentity, error) {
+func readFileIdentity(file vfs.File) (fileid.Identity, error) {
 	if file.Fd() == vfs.InvalidFd {
-		return fileIdentity{}, nil
+		return fileid.Identity{}, nil
 	}
-	var status unix.Stat_t
-	err := unix.Fstat(int(file.Fd()), &status)
-	return fileIdentity{inode: status.Ino, birthTime: readBirthTime(int(file.Fd()))}, err
+	return fileid.Read(file.Fd())
 }
 
 func (d *fileDisk) IsCopy() bool     { return d.origin.getIsCopy() }
-func (d *fileDisk) ClearCopy() error { return d.origin.clearCopy() }
+func (d *fileDisk) ClearCopy() error { return d.origin.setIsCopy(false) }
+func (d *fileDisk) MarkCopy() error  { return d.origin.setIsCopy(true) }
 
 // renewingState is a state whose commits renew origin. That covers a copy of a running replica.
 type renewingState struct {

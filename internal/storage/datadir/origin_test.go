@@ -129,13 +129,6 @@ func TestDeclaredCopyStaysOne(t *testing.T) {
 	requireEqual(t, "IsCopy", f.checkIsCopy(), true)
 }
 
-func TestBirthTimeDistinguishesAReusedInode(t *testing.T) {
-	stored := fileIdentity{inode: 7, birthTime: 100}
-	requireEqual(t, "match with another birth time", stored.matches(fileIdentity{inode: 7, birthTime: 101}), false)
-	requireEqual(t, "match without a birth time", stored.matches(fileIdentity{inode: 7}), true)
-	requireEqual(t, "match with another inode", stored.matches(fileIdentity{inode: 8}), false)
-}
-
 func TestPowerLossKeepsAnOriginal(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	disk := openSmallDisk(t, fs)

@@ -1,4 +1,4 @@
-package datadir
+package fileid
 
 import "golang.org/x/sys/unix"
 

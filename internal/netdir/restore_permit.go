@@ -1,0 +1,77 @@
+package netdir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/fallowmere/hopgate/internal/atomicfile"
+	"github.com/fallowmere/hopgate/internal/fileid"
+	"github.com/fallowmere/hopgate/ir"
+)
+
+// FinishRestorePath is the path on a replica's API address at which OperatorTool, after ConsumeRestorePermit, posts the
+// permit's incarnation as the parameter "incarnation".
+const FinishRestorePath = "/finish-restore"
+
+// A restore permit lets a ledger start one incarnation from copied disks, once. The restore's revision cannot, because
+// it is the same when the copies are put back a second time. Only the directory of the restore has the permit. The file
+// contains its own identity, so no copy of it is valid.
+
+func (d Directory) getRestorePermitPath(ledger string, incarnation ir.Incarnation) string {
+	return d.join("run", fmt.Sprintf("%s.restore-permit.%d", ledger, incarnation))
+}
+
+// SaveRestorePermit creates the permit for incarnation of the ledger with that name.
+func (d Directory) SaveRestorePermit(ledger string, incarnation ir.Incarnation) error {
+	path := d.getRestorePermitPath(ledger, incarnation)
+	if err := atomicfile.Write(path, nil, 0o600); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	identity, identityErr := fileid.Read(file.Fd())
+	_, err = file.WriteString(identity.String())
+	return errors.Join(identityErr, err, file.Sync(), file.Close())
+}
+
+// HasRestorePermit reports whether the permit of SaveRestorePermit is readable and valid.
+func (d Directory) HasRestorePermit(ledger string, incarnation ir.Incarnation) bool {
+	file, err := os.Open(d.getRestorePermitPath(ledger, incarnation))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return containsOwnIdentity(file)
+}
+
+// ConsumeRestorePermit durably invalidates the permit of SaveRestorePermit, and reports whether it was valid. Of
+// concurrent callers, at most one gets true.
+func (d Directory) ConsumeRestorePermit(ledger string, incarnation ir.Incarnation) (bool, error) {
+	file, err := os.OpenFile(d.getRestorePermitPath(ledger, incarnation), os.O_RDWR, 0)
+	if err == nil {
+		defer file.Close()
+		if !containsOwnIdentity(file) {
+			return false, nil
+		}
+		// The truncation also invalidates a backup that is a hard link.
+		err = errors.Join(file.Truncate(0), file.Sync())
+	}
+	if err == nil {
+		err = os.Remove(file.Name())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func containsOwnIdentity(file *os.File) bool {
+	identity, identityErr := fileid.Read(file.Fd())
+	content, err := io.ReadAll(file)
+	return identityErr == nil && err == nil && identity.Matches(string(content))
+}

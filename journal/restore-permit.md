@@ -1,0 +1,41 @@
+# A restore releases copies once
+
+**Problem.** A ledger on [copied disks](copied-disks.md) serves after a restore. If the operator puts the copies back a second time, every file of the replicas equals that of the first start,
+and the ledger reuses the IDs of the new incarnation. Something outside the replicas' files must say whether the restore has served.
+
+| Option | Verdict |
+|---|---|
+| One file in `run/` with the highest applied incarnation | `rsync -a` of an older network directory overwrote it and kept the newer revision |
+| One such file per incarnation | A host that had lost `run/` reused the restore and its IDs. Missing data was the unsafe side |
+| Compare the copy's birth time with the revision's time | It depends on two hosts' clocks, and refuses a backup that is copied in after `ledger restore` |
+| Serve only once a witness has stored that the incarnation has begun | No new step. It fails when every ledger returns to its backup, which is the usual drill |
+| A permit per replica, and `up --restored` on other hosts (dcd2603, reverted) | See below |
+| **One permit per restore, in the directory of `ledger restore`** | Chosen |
+
+## What the review of dcd2603 found
+
+Its open points had one cause: there were as many permits as replicas, and the flag could create more.
+
+- A follower that was killed before the first block kept its permit, and one permit on a later leader was enough.
+- `up --restored` in a script, or from the shell's history, released the copies again. Only a warning prevented that.
+- The poll and the leader each checked the permit, and only the poll had an effective test.
+- A replica without a permit joined in an unverified term, which beats the verified one. So the flag on only some hosts stopped the ledger, and only `--force-recovery` or another restore continued.
+- `hopgate run` had no flag, and `chown` invalidated the permit.
+
+## The design
+
+A group with too few originals always joins in an unverified term, whether or not it knows of a restore. So one place releases it: a leader that has applied the restore consumes the permit,
+and campaigns in the next history. If the leader runs elsewhere, `ledger finish-restore` consumes the permit and tells it. That needs no flag and no restart, so it is the same under systemd,
+and repeating it is harmless. `health` names it when its directory has the permit. The procedure on one machine is unchanged.
+
+**A third path,** which dcd2603 and the first version of this design both missed. A waiting group has cleared its copy marks, because its unverified term has that state.
+When it then learned of a restore, it truncated its logs and stored the restore's first term, which is verified. Its disks counted as originals, and it served without a permit.
+The rewritten test of the witness path showed that. The truncation now marks such a disk as a copy again.
+
+The permit is consumed before the campaign. A crash between the two loses it, which costs another restore. The other order could release copies twice.
+
+A restore of a ledger with enough originals needs no permit, and its leader discards it. A leader on another host cannot, so `ledger finish-restore` discards it too.
+An operator who omits that step keeps an unused permit. It releases later copies only if that operator then runs the command instead of a restore.
+Requiring the permit on originals would close that, but a group with enough originals sets the data of an unverified term aside, by design.
+
+A volume snapshot of the directory between `ledger restore` and the start keeps the permit, as it keeps every other identity.

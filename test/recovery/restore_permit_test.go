@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fallowmere/hopgate/internal/testnet"
+)
+
+func (f *fixture) removeFiles(pattern string) {
+	f.t.Helper()
+	paths, err := filepath.Glob(pattern)
+	f.RequireNoError(err)
+	if len(paths) == 0 {
+		f.t.Fatalf("no file matches %s", pattern)
+	}
+	for _, path := range paths {
+		f.RequireNoError(os.Remove(path))
+	}
+}
+
+// startWaitingLedger starts the replicas of a ledger that may not become ready.
+func (f *fixture) startWaitingLedger(name string) { f.Run("up", name, "--timeout", "1s") }
+
+// Without the revision, the replicas learn of the restore from b, which starts after they have elected a leader.
+func TestNewHostsDoNotUseARestoreAgain(t *testing.T) {
+	t.Parallel()
+	for name, hasRevision := range map[string]bool{"with the revision": true, "without the revision": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t)
+			f.requireExecution()
+			f.loseRestoredMessage("a/b/inbox/10000000000001", t.TempDir())
+			f.removeFiles(filepath.Join(f.getRunDirectory(), "a*"))
+			if hasRevision {
+				f.startWaitingLedger("a")
+			} else {
+				f.runCommand("down b")
+				f.removeFiles(filepath.Join(f.Directory.GetRevisionsDirectory(), "*"))
+				f.startWaitingLedger("a")
+				testnet.WaitUntil(t, "a awaits a restore", func() bool { return strings.Contains(f.Run("ps").Stdout, "awaits restore") })
+				f.startWaitingLedger("b")
+				testnet.WaitUntil(t, "the revision is back", func() bool { return f.LoadRegistry().Revision() > 0 })
+			}
+			f.requireFailure("no unused permit for incarnation 1 of a", "ledger finish-restore a")
+			f.requireFailure("", "send --from a --to b --payload refused --request-timeout 1s")
+			f.applyCopyRemedy()
+			f.requireNextID("a/b/inbox/20000000000001")
+		})
+	}
+}
+
+// restoreFromOtherDirectory restores a in a copy of the directory, from which no replica runs, and returns that copy.
+func (f *fixture) restoreFromOtherDirectory() *fixture {
+	f.t.Helper()
+	f.requireExecution()
+	f.backUpDisks()
+	f.rollBackDisks()
+	other := &fixture{t: f.t, Network: testnet.New(f.t, "")}
+	f.copyTree(string(f.Directory), string(other.Directory))
+	const expected = "`hopgate ledger finish-restore a`"
+	if result := other.Run("ledger", "restore", "a"); result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) {
+		f.t.Fatalf("ledger restore gives %+v, expected %s", result, expected)
+	}
+	f.copyTree(other.Directory.GetRevisionsDirectory(), f.Directory.GetRevisionsDirectory())
+	return other
+}
+
+func TestFinishRestoreReleasesOtherHostsOnce(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	operator := f.restoreFromOtherDirectory()
+	operator.requireFailure("no leader of a", "ledger finish-restore a --timeout 200ms")
+	f.requireFailure("`hopgate ledger finish-restore a`", "up")
+	f.requireFailure("repeat this command there", "ledger finish-restore a")
+	testnet.WaitUntil(t, "health names finish-restore", func() bool {
+		return strings.Contains(operator.Run("health").Stdout, "`hopgate ledger finish-restore a`")
+	})
+	operator.runCommand("ledger finish-restore a")
+	operator.runCommand("ledger finish-restore a")
+	f.requireNextID("a/b/inbox/10000000000001")
+
+	f.rollBackDisks()
+	f.startWaitingLedger("a")
+	operator.requireFailure("`hopgate ledger restore a`", "ledger finish-restore a")
+}
