@@ -41,8 +41,7 @@ A wrong guess: the move could be proposed as an ordinary revision. If another co
 revision of that number, the proposal looks like a move that omits it, and the coordinator stops. So a move reaches its
 coordinator only inside a fence, which never stops a ledger.
 
-A move counts as evidence only under the receiver's current operators. Otherwise a replaced key could stop every ledger.
-The cost is that an omitted handover is reported by `health`, and stops nothing.
+A move does not count as evidence under operators that a final handover has replaced. Otherwise a stolen key could stop every ledger.
 
 Real processes showed two more holders of an omitted revision:
 
@@ -79,20 +78,7 @@ Each ran on real processes, with a control that passed.
 A client now also reloads the revisions when a ledger's fence has a higher term than its registry, so it no longer
 waits for a revision with a higher number.
 
-An omitted handover still stops no ledger. To the old sequencer, that move equals one that a replaced key has forged.
-
-| Option | Why not |
-|---|---|
-| Accept the previous operators' move | A replaced key could stop any ledger, and force a restore from before the handover |
-| Make each handover a move | It could never be omitted, but a stolen key could not be replaced while any ledger is down |
-| Accept it until the operator confirms that a second ledger has the handover | An interrupted command leaves the replaced key that power indefinitely |
-| Let another ledger's validators certify the move | Sound, and not built: no checkpoint binds a revision today |
-| Put a handover in force only once a second ledger has it | No move could omit it. It needs a further revision that announces the handover, and a network of two could not replace a stolen key with one ledger down |
-
-So the operator decides which branch is right, and `health` gives the steps: `registry resume` cannot end this fork.
-The same holds if a move carries another directory's pending handover past an omitted revision. The move
-then has the new keys' signatures. Go checks that one move and keeps its branch, whereas TypeScript checks the whole
-chain and takes the move's. Of 1,521 pairs of branches of up to three revisions, they differ in 36, always in that direction.
+An omitted handover stopped no ledger. [omitted-handover.md](omitted-handover.md) has the options.
 
 ## What a third test found
 

@@ -45,6 +45,7 @@ type Registry struct {
 	genesis   *Registry         // nil at revision 0
 	// moveNumbers are the numbers of the revisions with a Sequencer, in ascending order.
 	moveNumbers []uint64
+	handovers   handoverState
 	// A partial registry has these two without revisions and headers.
 	revisionNumber uint64
 	revisionDigest ir.Hash

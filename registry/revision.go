@@ -31,6 +31,9 @@ type Revision struct {
 	// SignedTerm is the sequencer's term with which the signed description starts, or 0.
 	SignedTerm Term `json:"-"`
 	Records
+
+	// previousHandover is the signed handover that a move directly follows, or empty.
+	previousHandover []byte
 }
 
 func (r *Registry) hashLastRevision() ir.Hash {
@@ -185,6 +188,7 @@ func (r *Registry) Apply(signed []byte) (*Registry, error) {
 	if next.moveNumbers = slices.Clip(r.moveNumbers); revision.Sequencer != nil {
 		next.moveNumbers = append(next.moveNumbers, revision.Number)
 	}
+	next.handovers = r.handovers.applyRevision(revision)
 	next.revisions, next.headers = append(r.Revisions(), signed), append(slices.Clip(r.headers), header)
 	return next, nil
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -39,11 +40,7 @@ type Sequencer struct {
 // verifier that lacks it, although a move affects no proof.
 const movePrefixFormat = "sequencer %d, term %d: "
 
-// formatPrefix returns "" if s is nil.
 func (s *Sequencer) formatPrefix() string {
-	if s == nil {
-		return ""
-	}
 	return fmt.Sprintf(movePrefixFormat, s.Ledger, s.Term)
 }
 
@@ -64,16 +61,20 @@ const termPrefixFormat = "term %d: "
 
 // formatDescription returns the signed description of the next revision, whose move is moved or nil.
 func (r *Registry) formatDescription(moved *Sequencer, text string) string {
-	if moved == nil && r.GetTerm() > 0 {
+	switch {
+	case moved != nil:
+		return moved.formatPrefix() + text + r.formatPreviousHandover()
+	case r.GetTerm() > 0:
 		return fmt.Sprintf(termPrefixFormat, r.GetTerm()) + text
 	}
-	return moved.formatPrefix() + text
+	return text
 }
 
 // cutPrefix moves the prefix of the signed description into Sequencer and SignedTerm.
 func (r *Revision) cutPrefix() {
 	if r.Sequencer, r.Description = cutSequencer(r.Description); r.Sequencer != nil {
 		r.SignedTerm = r.Sequencer.Term
+		r.cutPreviousHandover()
 		return
 	}
 	var term Term
@@ -135,8 +136,8 @@ func (r *Registry) checkMove(moved *Sequencer, next *Registry) error {
 	return nil
 }
 
-// IsSupersededBy reports whether signed is a move of a later term that omits a revision of r. Only the current
-// operators of r count, so that a replaced key cannot undo its handover.
+// IsSupersededBy reports whether signed is a move of a later term that omits a revision of r. A replaced key
+// cannot undo a final handover.
 func (r *Registry) IsSupersededBy(signed []byte) bool {
 	revision, header, _, err := splitSigned(r.network, signed, decodeSignedFields)
 	if err != nil || revision.Sequencer == nil || revision.Sequencer.Term <= r.GetTerm() {
@@ -144,12 +145,20 @@ func (r *Registry) IsSupersededBy(signed []byte) bool {
 	}
 	isConflicting := revision.Number <= r.Revision() ||
 		revision.Number == r.Revision()+1 && revision.Previous != r.hashLastRevision()
-	return isConflicting && header.isRootSigned() && header.checkSignatures(r.records.Operators) == nil
+	return isConflicting && r.isAuthenticMove(revision, header)
 }
 
-// Supersedes reports whether a move of r omits a revision of other.
+// Supersedes reports whether a move of r omits revisions of other, and none of those is a final handover.
 func (r *Registry) Supersedes(other *Registry) bool {
-	return r.GetTerm() > other.GetTerm() && slices.ContainsFunc(r.ListMoves(r.Revision()), other.IsSupersededBy)
+	if r.GetTerm() <= other.GetTerm() {
+		return false
+	}
+	for index := range min(len(r.revisions), len(other.revisions)) {
+		if !bytes.Equal(r.revisions[index], other.revisions[index]) {
+			return other.handovers.finalNumber <= uint64(index)
+		}
+	}
+	return false
 }
 
 // IsNewerThan reports whether a holder of other must replace it with r.

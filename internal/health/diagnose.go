@@ -51,7 +51,8 @@ func Diagnose(observed Observation) []Finding {
 			d.diagnoseChannels(&ledger),
 		)
 	}
-	return slices.Concat(processes, ledgers, links, evidence, traffic, d.diagnoseVersions(), d.diagnosePlacement())
+	return slices.Concat(processes, ledgers, links, evidence, traffic,
+		d.diagnoseVersions(), d.diagnosePlacement(), d.diagnoseHandover())
 }
 
 func (d *diagnosis) listMembers(ledger *registry.Ledger) []string {

@@ -86,6 +86,7 @@ const (
 	CauseRegistryForked      Cause = "registry_forked"
 	CauseMixedReleases       Cause = "mixed_releases"
 	CauseVersionInactive     Cause = "version_inactive"
+	CauseRotationUnconfirmed Cause = "rotation_unconfirmed"
 	CauseSharedHost          Cause = "shared_host"
 	CauseLinkFrozen          Cause = "link_frozen"
 	CauseBatchesRefused      Cause = "batches_refused"

@@ -37,6 +37,16 @@ func (d *diagnosis) diagnoseVersions() (findings []Finding) {
 	return findings
 }
 
+// diagnoseHandover returns a finding while a rotation of the operator keys lacks its confirmation.
+func (d *diagnosis) diagnoseHandover() []Finding {
+	if !d.Registry.HasProvisionalHandover() {
+		return nil
+	}
+	problem := newProblem(CauseRotationUnconfirmed, "the replaced operator keys can still move the sequencer, which stops ledgers").
+		setRemedy("while the sequencer and another ledger answer, run %s", "registry resume")
+	return []Finding{{Kind: KindRegistry, Name: "operators", Condition: Degraded, Problem: *problem}}
+}
+
 // diagnosePlacement returns a finding for each ledger that the failure of one host would stop.
 func (d *diagnosis) diagnosePlacement() (findings []Finding) {
 	for _, ledger := range d.Registry.Records().Ledgers {

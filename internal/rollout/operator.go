@@ -220,8 +220,8 @@ func (o *Operator) saveRevision(ctx context.Context, description string, changes
 	return o.commitProposal(ctx, next, description)
 }
 
-// install sends each reachable ledger the revisions that it lacks. It skips ledgers that were added
-// after the last catchUp.
+// install sends each reachable ledger the revisions that it lacks, and then confirms a provisional handover. It skips
+// ledgers that were added after the last catchUp.
 func (o *Operator) install(ctx context.Context) error {
 	err := forEachLedger(o.GetStatus().Ledgers, func(state *LedgerState) error {
 		if state.isSuperseded {
@@ -243,7 +243,7 @@ func (o *Operator) install(ctx context.Context) error {
 	if err = errors.Join(ctx.Err(), err); err != nil {
 		return fmt.Errorf("%w\nRevision %d is saved; finish its rollout with `hopgate registry resume`", err, o.current.Revision())
 	}
-	return nil
+	return o.confirmHandover(ctx)
 }
 
 // GetStatus returns the state of the rollout as far as the operator knows it.

@@ -27,10 +27,21 @@ func (o *Operator) RotateOperators(ctx context.Context) error {
 		}
 		return err
 	}
-	if err := o.saveRotation(ctx, "rotate the operator keys", registry.Records{Operators: next}, saveKeys); err != nil {
+	if err := o.saveRotation(ctx, registry.ProvisionalHandoverText, registry.Records{Operators: next}, saveKeys); err != nil {
 		return err
 	}
 	return o.install(ctx)
+}
+
+// confirmHandover makes a provisional handover final, once no move of the sequencer can omit it.
+func (o *Operator) confirmHandover(ctx context.Context) error {
+	status := o.GetStatus()
+	holderCount := len(status.Ledgers) - len(status.ListLaggingLedgers())
+	if _, unavailable := o.getSequencer(); unavailable != nil || o.move != nil || !status.IsHandoverProvisional ||
+		holderCount < min(2, len(status.Ledgers)) {
+		return ctx.Err()
+	}
+	return o.Revise(ctx, registry.HandoverConfirmationText, registry.Records{})
 }
 
 // RotateClient gives the client called name a new signing key and TLS certificate, and revokes the

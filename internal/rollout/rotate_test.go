@@ -59,7 +59,7 @@ func TestOperatorKeyIsDeletedOnlyAfterItsHandover(t *testing.T) {
 
 	n.isReadOnly["a"] = false
 	requireNoError(t, n.addClient("shop"))
-	if current := n.registries["b"]; current.Revision() != 2 || current.Records().Operators.Keys[0] == oldKey {
+	if current := n.registries["b"]; current.Revision() != 3 || current.HasProvisionalHandover() || current.Records().Operators.Keys[0] == oldKey {
 		t.Errorf("ledger b has revision %d with the operators %v", current.Revision(), current.Records().Operators)
 	}
 	if _, err := n.directory.GetOperatorKeyring().Load(oldKey); !errors.Is(err, fs.ErrNotExist) {

@@ -28,6 +28,8 @@ type Status struct {
 	// Sequencer names the ledger that orders revisions. It takes none while IsMoveUnfinished is set.
 	Sequencer        string `json:"sequencer"`
 	IsMoveUnfinished bool   `json:"move_unfinished,omitempty"`
+	// IsHandoverProvisional is set while replaced operator keys can still stop a ledger with a move of the sequencer.
+	IsHandoverProvisional bool `json:"handover_provisional,omitempty"`
 	// Signed lists the revisions that the command made.
 	Signed  []Summary      `json:"signed,omitempty"`
 	Ledgers []*LedgerState `json:"ledgers"`
@@ -48,7 +50,9 @@ func NewStatus(current *registry.Registry, states []*LedgerState) *Status {
 	for _, keySet := range listStagedKeySets(current) {
 		status.StagedKeySets = append(status.StagedKeySets, keySet.Name)
 	}
-	status.Complete = !status.IsMoveUnfinished && !status.NeedsActivation() && len(status.ListLaggingLedgers()) == 0
+	status.IsHandoverProvisional = current.HasProvisionalHandover()
+	status.Complete = !status.IsMoveUnfinished && !status.IsHandoverProvisional && !status.NeedsActivation() &&
+		len(status.ListLaggingLedgers()) == 0
 	return status
 }
 

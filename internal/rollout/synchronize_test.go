@@ -105,7 +105,7 @@ func TestLostRevisionsAreFetchedAfterAHandover(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.RemoveAll(n.directory.GetRevisionsDirectory()))
 	requireNoError(t, n.addClient("shop"))
-	n.requireAgreement(2)
+	n.requireAgreement(3)
 }
 
 func TestLinkWaitsForTheProcessesOfAnEarlierChange(t *testing.T) {

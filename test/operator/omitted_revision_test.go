@@ -93,14 +93,18 @@ func TestHigherTermEndsTheForkOfRestoresWithDisjointSurvivors(t *testing.T) {
 }
 
 // startWithOmittedHandover returns two copies of the operator's directory. The ledger a runs from first, with a handover
-// and a later revision, and has snapshots from before both. The ledger b is down, and has a move that omits both.
-func startWithOmittedHandover(t *testing.T) (first, second *testnet.Network) {
+// and a later revision, and has snapshots from before both. The ledger b is down, and has a move that omits both. With
+// isConfirmed, b had the handover on the disks of first, and has lost it.
+func startWithOmittedHandover(t *testing.T, isConfirmed bool) (first, second *testnet.Network) {
 	t.Helper()
 	first = testnet.Init(t, testnet.Options{Topology: pairTopology})
 	second = copyNetwork(t, first)
 	startWithoutWitness(t, first, "a", "b")
 	for _, name := range listReplicas("a") {
 		first.MustRun("chaos", "snapshot", name)
+	}
+	if isConfirmed {
+		first.MustRun("up", "b")
 	}
 	first.MustRun("registry", "rotate-operator", "--timeout", "5s")
 	first.MustRun("client", "add", "first", "--timeout", "5s")
@@ -119,14 +123,31 @@ func requireHealthText(t *testing.T, network *testnet.Network, expected string) 
 	}
 }
 
-func TestRemedyOfHealthEndsTheForkOfAnOmittedHandover(t *testing.T) {
+func TestRemedyOfHealthEndsTheForkOfALostHandover(t *testing.T) {
 	t.Parallel()
-	first, second := startWithOmittedHandover(t)
+	first, second := startWithOmittedHandover(t, true)
 	requireHealthText(t, second, "make another ledger answer")
 	startWithoutWitness(t, second, "b", "a")
 	requireHealthText(t, first, "in the directory that moved the sequencer")
 	requireHealthText(t, second, "`hopgate ledger restore a`")
+	submitMove(t, first, second)
+	first.MustRun("send", "--from", "a", "--to", "b", "--payload", "x") // A replaced key could have signed that move.
+	requireRestoreEndsFork(t, first, second)
+}
 
+// submitMove offers the ledger a, which runs from first, revision 1 of second.
+func submitMove(t *testing.T, first, second *testnet.Network) {
+	t.Helper()
+	connection, err := client.Open(string(first.Directory), client.Options{})
+	first.RequireNoError(err)
+	defer connection.Close()
+	move := &ir.RevisionTransaction{Revision: second.LoadRegistry().Revisions()[0]}
+	_, err = connection.SubmitTransaction(t.Context(), "a", move.Encode())
+	t.Log("the result of the move:", err)
+}
+
+func requireRestoreEndsFork(t *testing.T, first, second *testnet.Network) {
+	t.Helper()
 	first.MustRun("down")
 	for _, name := range listReplicas("a") {
 		first.MustRun("chaos", "rollback", name)
@@ -143,18 +164,30 @@ func TestRemedyOfHealthEndsTheForkOfAnOmittedHandover(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSequencerWithAnOmittedHandoverKeepsServing(t *testing.T) {
+func TestSequencerWithAnOmittedHandoverStops(t *testing.T) {
 	t.Parallel()
-	first, second := startWithOmittedHandover(t)
-	connection, err := client.Open(string(first.Directory), client.Options{})
-	first.RequireNoError(err)
-	defer connection.Close()
-	move := &ir.RevisionTransaction{Revision: second.LoadRegistry().Revisions()[0]}
-	_, err = connection.SubmitTransaction(t.Context(), "a", move.Encode())
-	t.Log("the result of the move:", err)
-	requireHealthText(t, second, "the registry has forked")
-	isServing := first.Run("send", "--from", "a", "--to", "b", "--payload", "x").ExitCode == 0
-	knownissue.Expect(t, isServing, "a ledger serves after it has received a move that omits its revisions")
+	first, second := startWithOmittedHandover(t, false)
+	submitMove(t, first, second)
+	requireFailure(t, first.Run("send", "--from", "a", "--to", "b", "--payload", "x"), "the sequencer moved")
+	first.MustRun("down")
+	startWithoutWitness(t, second, "b", "a")
+	requireRestoreEndsFork(t, first, second)
+}
+
+func TestResumeConfirmsAHandoverOnceASecondLedgerHasIt(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Options{Topology: pairTopology})
+	network.MustRun("down", "b")
+	const remedy = "replaced operator keys can still move the sequencer"
+	if output := network.MustRun("registry", "rotate-operator"); !strings.Contains(output, remedy) {
+		t.Errorf("rotate-operator prints %q, expected %q", output, remedy)
+	}
+	requireHealthText(t, network, remedy)
+	network.MustRun("up")
+	network.MustRun("registry", "resume")
+	if network.LoadRegistry().HasProvisionalHandover() {
+		t.Error("the handover is provisional, expected its confirmation")
+	}
 }
 
 func TestKnownIssueLedgerWaitsForAWitnessWithOmittedRevisions(t *testing.T) {

@@ -108,6 +108,9 @@ func describeStatus(status *rollout.Status) string {
 	if status.IsMoveUnfinished {
 		lines = append(lines, "A move of the sequencer is unfinished. Repeat `hopgate registry move-sequencer LEDGER`, or the restore that began it.")
 	}
+	if status.IsHandoverProvisional {
+		lines = append(lines, "The replaced operator keys can still move the sequencer. Run `hopgate registry resume` while the sequencer and another ledger answer.")
+	}
 	if proposal := status.Proposal; proposal != nil {
 		lines = append(lines, fmt.Sprintf("Revision %d (%s) is signed and not in effect. Run `hopgate registry resume`.",
 			proposal.Number, proposal.Description))

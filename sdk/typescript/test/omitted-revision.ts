@@ -20,10 +20,3 @@ for (const command of ["registry move-sequencer b", "client add shop", "registry
     assert.deepEqual(client.registry.revisionHashes, (await loadRegistry(directory)).revisionHashes);
   });
 }
-
-test("replaced operators cannot omit their handover", async () => {
-  const [moved, omitted] = [await loadRegistry(directory), await loadRegistry(bundle)];
-  assert.deepEqual([moved.supersedes(omitted), omitted.supersedes(moved)], [true, false]);
-  const history = omitted.history.map((revision) => ({ ...revision, isHandover: true }));
-  assert.equal(moved.supersedes(Object.create(omitted, { history: { value: history } }) as typeof omitted), false);
-});

@@ -102,3 +102,16 @@ test("a directory with a missing revision is refused", async (context) => {
   await rm(join(directory, "revisions", "000001.revision"));
   await assert.rejects(loadRegistry(directory), /000001\.revision is missing/);
 });
+
+test("a branch supersedes those that branches.json lists", () => {
+  const vectors = JSON.parse(readVectorFile("branches.json").toString()) as { name: string; revision: string; supersedes: string[] }[];
+  const branches = new Map<string, Registry>();
+  for (const { name, revision } of vectors) {
+    branches.set(name, applyKnownRevisions(branches.get(name.slice(0, -1)) ?? genesis, [revision]));
+  }
+  const actual = [...branches.values()].map((branch) => [...branches].filter(([, other]) => branch.supersedes(other)).map(([name]) => name));
+  assert.deepEqual(
+    actual,
+    vectors.map(({ supersedes }) => supersedes),
+  );
+});

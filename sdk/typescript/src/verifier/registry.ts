@@ -17,6 +17,8 @@ import { decodeExactly, encodeText, type Reader } from "./wire.js";
 
 const MAX_REVISION_BODY_SIZE = 2 ** 20 - 4096;
 const MOVE_PREFIX = /^sequencer [1-9]\d*, term ([1-9]\d*): /;
+const PROVISIONAL_HANDOVER_TEXT = "rotate the operator keys, pending confirmation";
+const HANDOVER_CONFIRMATION_TEXT = "confirm the operator keys";
 
 const asManifest = asSparseObject({ version: asNumber(), network: asHex, authority: asText, operators: asEpoch, ...RECORD_LISTS });
 const asRevisionBody = asSparseObject({
@@ -34,6 +36,8 @@ export interface AppliedRevision {
   /** The revision digest. Format version 1 has none. */
   digest: Uint8Array | undefined;
   isHandover: boolean;
+  /** Set if the revision makes every handover up to it final: a confirmation, or a handover that needs none. */
+  finalizesHandovers: boolean;
   /** The term of the last move of the sequencer up to this revision, or 0. */
   term: bigint;
 }
@@ -94,10 +98,11 @@ export class Registry extends RegistryView {
     return this.history.slice(0, other.revision).findIndex(({ hash }, index) => hash !== other.history[index]?.hash);
   }
 
-  /** Reports whether a move of the sequencer omits a revision of `other`. Replaced operators cannot omit their handover. */
+  /** Reports whether a move of the sequencer omits revisions of `other`, and none of those is a final handover. */
   supersedes(other: Registry): boolean {
     const index = this.findConflict(other);
-    return index >= 0 && this.term > other.term && !other.history.slice(index).some(({ isHandover }) => isHandover);
+    const finalCount = other.history.findLastIndex(({ finalizesHandovers }) => finalizesHandovers) + 1;
+    return index >= 0 && this.term > other.term && !other.history.slice(index, finalCount).some(({ isHandover }) => isHandover);
   }
 
   /** Verifies the next signed revision (rules R1 to R7) and returns the resulting registry. */
@@ -118,7 +123,11 @@ export class Registry extends RegistryView {
     checkRule(!root || equalBytes(root, getRoot(tree)), "invalid_revision", `root of revision ${number} differs from that of its records`);
     checkRule(root ?? !this.revisionDigest, "invalid_revision", `revision ${number} has format version 1 after a revision of version 2`);
     const term = BigInt(MOVE_PREFIX.exec(changes.description)?.[1] ?? this.term);
-    const history = [...this.history, { hash: bytesToHex(sha256(signed)), digest, isHandover: changes.operators !== undefined, term }];
+    const isHandover = changes.operators !== undefined;
+    const finalizesHandovers = isHandover
+      ? !changes.description.endsWith(PROVISIONAL_HANDOVER_TEXT)
+      : changes.description.endsWith(HANDOVER_CONFIRMATION_TEXT);
+    const history = [...this.history, { hash: bytesToHex(sha256(signed)), digest, isHandover, finalizesHandovers, term }];
     return new Registry(this.network, this.authority, records, this.manifestEntries, history, tree, this.genesis);
   }
 
