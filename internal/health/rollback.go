@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/fallowmere/hopgate/client"
+	"github.com/fallowmere/hopgate/ir"
+	"github.com/fallowmere/hopgate/registry"
 )
 
 // diagnoseRollback returns the problem of a ledger that has stopped because it lost final blocks, or nil.
-func diagnoseRollback(overview *client.Overview) *Problem {
+func diagnoseRollback(record *registry.Ledger, overview *client.Overview) *Problem {
 	if overview.GetRollback() == nil {
 		return nil
 	}
@@ -17,6 +19,10 @@ func diagnoseRollback(overview *client.Overview) *Problem {
 		return newProblem(CauseRegistryForked, "ledger %s has stopped, because it has a revision that a move of the "+
 			"sequencer omitted", overview.Ledger).setRemedy("run %s; replace its data with a backup from before that "+
 			"revision; run %s and %s", "down "+overview.Ledger, "ledger restore "+overview.Ledger, "up "+overview.Ledger)
+	}
+	if ir.Incarnation(overview.Restore.GetIncarnation()) < record.Incarnation {
+		return newProblem(CauseRestorePending, "ledger %s was restored, and stays stopped until it has installed that "+
+			"revision", overview.Ledger).setRemedy("run %s", "registry resume")
 	}
 	// Only the ledger's error names the witness of uncertified evidence.
 	if _, arguments, ok := strings.Cut(overview.Rollback.Detail, "ledger skip-witness "); ok {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -52,14 +53,24 @@ func TestNewHostsDoNotUseARestoreAgain(t *testing.T) {
 	}
 }
 
+// copyOperatorDirectory returns a copy of the network directory without the files that running replicas change.
+func (f *fixture) copyOperatorDirectory() *fixture {
+	f.t.Helper()
+	other := &fixture{t: f.t, Network: testnet.New(f.t, "")}
+	f.RequireNoError(os.MkdirAll(string(other.Directory), 0o700))
+	command := exec.CommandContext(f.t.Context(), "cp", "-a", "manifest.json", "operator", "processes", "clients", "revisions", string(other.Directory))
+	command.Dir = string(f.Directory)
+	f.RequireNoError(command.Run())
+	return other
+}
+
 // restoreFromOtherDirectory restores a in a copy of the directory, from which no replica runs, and returns that copy.
 func (f *fixture) restoreFromOtherDirectory() *fixture {
 	f.t.Helper()
 	f.requireExecution()
 	f.backUpDisks()
 	f.rollBackDisks()
-	other := &fixture{t: f.t, Network: testnet.New(f.t, "")}
-	f.copyTree(string(f.Directory), string(other.Directory))
+	other := f.copyOperatorDirectory()
 	const expected = "`hopgate ledger finish-restore a`"
 	if result := other.Run("ledger", "restore", "a"); result.ExitCode != 0 || !strings.Contains(result.Stderr, expected) {
 		f.t.Fatalf("ledger restore gives %+v, expected %s", result, expected)

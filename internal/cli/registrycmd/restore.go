@@ -3,20 +3,16 @@ package registrycmd
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/fallowmere/hopgate/client"
 	"github.com/fallowmere/hopgate/internal/cli/command"
 	"github.com/fallowmere/hopgate/internal/deploy"
 	"github.com/fallowmere/hopgate/internal/rollout"
 	"github.com/fallowmere/hopgate/internal/timeutil"
-	"github.com/fallowmere/hopgate/ir"
-	"github.com/fallowmere/hopgate/registry"
 )
 
 const (
@@ -89,82 +85,5 @@ func skipRestoredWitnesses(ctx context.Context, c *command.Context, names []stri
 		} else if err != nil {
 			return // The change fails for the same reason, and reports it.
 		}
-	}
-}
-
-// lossRow is a range of a stream that the lost blocks of a restored ledger may have saved or executed.
-type lossRow struct {
-	Stream string `json:"stream"`
-	First  uint64 `json:"first"`
-	Last   uint64 `json:"last"`
-	// Unknown is "saved" for an outbound stream and "executed" for an inbound one.
-	Unknown string `json:"unknown"`
-	// IsUnopened is set for an outbound stream that had no message in the backup.
-	IsUnopened bool `json:"unopened,omitempty"`
-}
-
-// appendUnopenedStreams adds the streams from the restored source to one destination, given as "source/destination" in
-// endpoints, that rows lacks for the incarnation lost. A lost block may have opened any of them.
-func appendUnopenedStreams(
-	rows []lossRow, endpoints string, applications []registry.Application, lost ir.Incarnation,
-) []lossRow {
-	first, last := lost.GetOffset()+1, (lost + 1).GetOffset()
-	for _, application := range applications {
-		stream := endpoints + "/" + application.Name
-		isCovering := func(row lossRow) bool { return row.Stream == stream && row.First <= last && last <= row.Last }
-		if !slices.ContainsFunc(rows, isCovering) {
-			rows = append(rows, lossRow{Stream: stream, First: first, Last: last, Unknown: "saved", IsUnopened: true})
-		}
-	}
-	return rows
-}
-
-func newLedgerLossesCommand(c *command.Context) *cobra.Command {
-	listLosses := func(running *cobra.Command, arguments []string) error {
-		connection, err := client.Open(string(c.Directory), client.Options{Name: c.Client})
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		overview, err := connection.GetOverview(running.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		if stop := overview.Rollback; stop != nil {
-			return ir.Errorf(ir.CodeRolledBack, "%s", stop.Detail)
-		}
-		if pending := overview.Restore.GetPendingSources(); len(pending) > 0 {
-			c.Logf("The streams from %s are not known yet.", strings.Join(pending, ", "))
-		}
-		var rows []lossRow
-		for _, lost := range overview.Restore.GetUnknownRanges() {
-			row := lossRow{
-				Stream: lost.Source + "/" + lost.Destination + "/" + lost.Application,
-				First:  lost.First, Last: lost.Last, Unknown: "executed",
-			}
-			if lost.Source == overview.Ledger {
-				row.Unknown = "saved"
-			}
-			rows = append(rows, row)
-		}
-		id, err := connection.Registry().ResolveLedger(overview.Ledger)
-		if err != nil {
-			return err
-		}
-		records := connection.RefreshRegistry(running.Context(), id).Records()
-		for lost := range ir.Incarnation(overview.Restore.GetIncarnation()) {
-			for _, destination := range records.Ledgers {
-				if destination.ID != id {
-					rows = appendUnopenedStreams(rows, overview.Ledger+"/"+destination.Name, records.Applications, lost)
-				}
-			}
-		}
-		return command.PrintList(c, rows, []string{"STREAM", "FIRST", "LAST", "LOST BLOCKS MAY HAVE"},
-			func(row lossRow) []any { return []any{row.Stream, row.First, row.Last, row.Unknown} })
-	}
-	return &cobra.Command{
-		Use:   "losses LEDGER",
-		Short: "List the sequences that a restored ledger's lost blocks may have saved or executed",
-		Args:  cobra.ExactArgs(1), RunE: listLosses,
 	}
 }

@@ -75,8 +75,17 @@ func (e *Evidence) IsStopped() bool {
 	return len(e.state.Rollbacks) > 0 || e.state.IsSuperseded || e.block.IsIncarnationEnded
 }
 
-// CheckRollback implements the method of inspect.Gateway.
+// CheckRollback implements the method of inspect.Gateway. Its text depends on the process, so Apply must not use it.
 func (e *Evidence) CheckRollback() *ir.Error {
+	if len(e.state.Rollbacks) > 0 && !e.state.IsSuperseded &&
+		e.GetNewestRegistry().GetLedger(e.block.LedgerID).Incarnation > e.block.Ledger.Incarnation {
+		return ir.Errorf(ir.CodeRolledBack, "%s was restored, and is stopped until it has installed that revision",
+			e.block.Ledger.Name)
+	}
+	return e.checkInstalledStop()
+}
+
+func (e *Evidence) checkInstalledStop() *ir.Error {
 	switch {
 	case e.state.IsSuperseded:
 		return e.checkSuperseded()
@@ -107,7 +116,7 @@ func (e *Evidence) CheckStopped(transaction ir.Transaction) *ir.Error {
 	case *ir.CheckpointTransaction, *ir.RefusalReport, *ir.EvidenceDismissal:
 		return nil
 	}
-	return e.CheckRollback()
+	return e.checkInstalledStop()
 }
 
 // RecordRestart follows a block at previousTime. A stopped ledger has not restarted.
